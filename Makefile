@@ -1,0 +1,44 @@
+# make demo    shows the whole story on this machine
+# make test    runs the linters and every test
+# make build   gives bin/tidemark, bin/tidemark-lab and the extension
+PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_config)
+VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+export PG_CONFIG
+
+.PHONY: build extension programs test lint demo generate clean deps-build deps-test
+
+build: extension programs
+
+programs:
+	go build -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+
+# The lab and the tests load the extension from bin/extension, so nothing is installed system-wide.
+extension: deps-build
+	$(MAKE) -s -C extension COPT=-Werror
+	@mkdir -p bin/extension
+	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--1.0.sql bin/extension/
+
+demo: build
+	bin/tidemark-lab demo
+
+test: deps-test build lint
+	go test -race -timeout 80m ./...
+
+lint:
+	@test -z "$$(gofmt -l .)" || { echo 'not formatted:'; gofmt -l .; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+generate:
+	protoc --plugin=$$(go tool -n protoc-gen-go) --plugin=$$(go tool -n protoc-gen-go-grpc) \
+		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. internal/wire/*.proto
+
+deps-build:
+	@scripts/install-packages gcc libc6-dev postgresql-15 postgresql-server-dev-15
+
+deps-test: deps-build
+	@scripts/install-packages spin
+
+clean:
+	$(MAKE) -s -C extension clean
+	rm -rf bin build dist

@@ -1,0 +1,19 @@
+\echo Use "CREATE EXTENSION tidemark" to load this file. \quit
+
+GRANT USAGE ON SCHEMA tidemark TO PUBLIC;
+
+-- Who this server is. It has one row once the server is enrolled.
+CREATE TABLE tidemark.node (
+    singleton        boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    deployment       text    NOT NULL,
+    cluster          text    NOT NULL,
+    name             text    NOT NULL,
+    shard_pattern    text    NOT NULL,
+    excluded_schemas text[]  NOT NULL,
+    side             text    NOT NULL CHECK (side IN ('primary', 'standby')),
+    reign            bigint  NOT NULL,
+    armed            boolean NOT NULL,
+    sealed_epoch     bigint  NOT NULL DEFAULT 0,
+    secret           text    NOT NULL DEFAULT replace(gen_random_uuid()::text, '-', ''),
+    apply_term       bigint  NOT NULL DEFAULT 0
+);

@@ -1,0 +1,53 @@
+/*
+ * tidemark.h
+ *		What the extension's three parts offer each other.
+ *
+ * commit/	the clock, the fence, resolved marks and cross-node commits
+ * rows/	table identities, row images, the output plugin, apply and history
+ * schema/	capturing and replaying schema changes
+ *
+ * schema/ uses rows/, and both use commit/.
+ */
+#ifndef TIDEMARK_H
+#define TIDEMARK_H
+
+#include "access/xlogdefs.h"
+#include "datatype/timestamp.h"
+
+#define ERRCODE_TM_STALE_TERM		MAKE_SQLSTATE('T','M','0','0','1')
+#define ERRCODE_TM_DIVERGED			MAKE_SQLSTATE('T','M','0','0','2')
+#define ERRCODE_TM_STREAM_GAP		MAKE_SQLSTATE('T','M','0','0','3')
+#define ERRCODE_TM_BROKEN_STREAM	MAKE_SQLSTATE('T','M','0','0','4')
+
+/*
+ * A commit record carries our timestamp in its origin timestamp, which counts
+ * from 2000.  Ours count from 1970.
+ */
+#define TM_EPOCH_OFFSET \
+	((int64) (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY)
+
+/* The first byte of each logical message that we write. */
+#define TM_MESSAGE_MARK		'M'
+#define TM_MESSAGE_SCHEMA	'S'
+#define TM_MESSAGE_DELTA	'D'
+
+/* The setting tidemark.internal: this session is Tidemark's own. */
+extern bool tm_internal;
+
+extern void tm_commit_init(void);
+extern void tm_rows_init(void);
+extern void tm_schema_init(void);
+
+/* A fresh reading of the clock, above every earlier one. */
+extern int64 tm_clock_tick(void);
+
+/* Is this the replicated database of an enrolled node on the primary side? */
+extern bool tm_is_primary(void);
+
+/* The secret prefix of our logical messages, or NULL if not enrolled. */
+extern const char *tm_message_prefix(void);
+
+/* Is WAL up to here flushed, and on the synchronous replica if there is one? */
+extern bool tm_is_durable(XLogRecPtr lsn);
+
+#endif							/* TIDEMARK_H */

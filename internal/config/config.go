@@ -1,0 +1,166 @@
+// Package config reads the one YAML file that describes a deployment.
+//
+// Every process of a deployment can be given the same file. Addresses are always taken from here, never from etcd, so
+// a site behind address translation can have a copy with its own view of them.
+package config
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Config is a deployment. tidemark.example.yaml explains each key.
+type Config struct {
+	Deployment     string        `yaml:"deployment"`
+	Shards         string        `yaml:"shards,omitempty"`
+	ExcludeSchemas []string      `yaml:"exclude_schemas,omitempty"`
+	StateDir       string        `yaml:"state_dir,omitempty"`
+	Interval       time.Duration `yaml:"interval,omitempty"`
+	Lease          time.Duration `yaml:"lease,omitempty"`
+	Agent          Agent         `yaml:"agent,omitempty"`
+	Retention      Retention     `yaml:"retention,omitempty"`
+	Archive        Archive       `yaml:"archive,omitempty"`
+	TLS            TLS           `yaml:"tls,omitempty"`
+	Etcd           []EtcdMember  `yaml:"etcd"`
+	Clusters       []Cluster     `yaml:"clusters"`
+
+	// Path is the file that this was read from.
+	Path string `yaml:"-"`
+}
+
+// Agent bounds what each agent may use.
+type Agent struct {
+	MemoryMiB    int `yaml:"memory_mib,omitempty"`
+	SpoolMiB     int `yaml:"spool_mib,omitempty"`
+	ApplyWorkers int `yaml:"apply_workers,omitempty"`
+	CopyWorkers  int `yaml:"copy_workers,omitempty"`
+}
+
+// Retention says how long sync points can be read.
+type Retention struct {
+	History time.Duration `yaml:"history,omitempty"`
+	Archive time.Duration `yaml:"archive,omitempty"`
+}
+
+// Archive says where sync points are kept beyond live history. With no URL there is no archive.
+type Archive struct {
+	URL string `yaml:"url,omitempty"`
+}
+
+// TLS protects the traffic between Tidemark's processes and to etcd.
+type TLS struct {
+	Disabled bool   `yaml:"disabled,omitempty"`
+	Dir      string `yaml:"dir,omitempty"`
+}
+
+// EtcdMember is one member of etcd. Peer is needed only if "tidemark witness" runs it.
+type EtcdMember struct {
+	Name         string `yaml:"name"`
+	Site         string `yaml:"site"` // a cluster's name, or any other for the witness site
+	Client       string `yaml:"client"`
+	Peer         string `yaml:"peer,omitempty"`
+	ListenClient string `yaml:"listen_client,omitempty"` // defaults to Client
+	ListenPeer   string `yaml:"listen_peer,omitempty"`   // defaults to Peer
+}
+
+// Cluster is one region's fleet.
+type Cluster struct {
+	Name         fleet.ClusterName `yaml:"name"`
+	Coordinators []Coordinator     `yaml:"coordinators"`
+	Nodes        []Node            `yaml:"nodes"`
+}
+
+// Endpoint is where a Tidemark process is reached.
+type Endpoint struct {
+	Address string `yaml:"address"`
+	Listen  string `yaml:"listen,omitempty"` // defaults to Address
+	HTTP    string `yaml:"http,omitempty"`   // metrics and health
+}
+
+// Coordinator is a process that stands for election while its cluster is the standby.
+type Coordinator struct {
+	Name     string `yaml:"name"`
+	Endpoint `yaml:",inline"`
+
+	Cluster fleet.ClusterName `yaml:"-"`
+}
+
+// Node is a PostgreSQL leader and its replicas.
+type Node struct {
+	Name    fleet.NodeName `yaml:"name"`
+	Servers []Server       `yaml:"servers"`
+}
+
+// Server is one PostgreSQL server, and the endpoint of its agent.
+type Server struct {
+	Name     fleet.ServerName `yaml:"name"`
+	Conninfo string           `yaml:"conninfo"`
+	Endpoint `yaml:",inline"`
+
+	Cluster fleet.ClusterName `yaml:"-"`
+	Node    fleet.NodeName    `yaml:"-"`
+}
+
+// Cluster finds a cluster by name. An unknown name gives an empty one.
+func (c *Config) Cluster(name fleet.ClusterName) Cluster {
+	for _, cluster := range c.Clusters {
+		if cluster.Name == name {
+			return cluster
+		}
+	}
+	return Cluster{}
+}
+
+// Node finds a node by name. An unknown name gives one with no servers.
+func (c Cluster) Node(name fleet.NodeName) Node {
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return Node{}
+}
+
+// Servers lists every server of the cluster.
+func (c Cluster) Servers() []Server {
+	var servers []Server
+	for _, node := range c.Nodes {
+		servers = append(servers, node.Servers...)
+	}
+	return servers
+}
+
+// Server finds a server by name.
+func (c *Config) Server(name fleet.ServerName) (Server, error) {
+	for _, cluster := range c.Clusters {
+		for _, server := range cluster.Servers() {
+			if server.Name == name {
+				return server, nil
+			}
+		}
+	}
+	return Server{}, c.unknown("server", string(name))
+}
+
+// Coordinator finds a coordinator by name.
+func (c *Config) Coordinator(name string) (Coordinator, error) {
+	for _, cluster := range c.Clusters {
+		for _, coordinator := range cluster.Coordinators {
+			if coordinator.Name == name {
+				return coordinator, nil
+			}
+		}
+	}
+	return Coordinator{}, c.unknown("coordinator", name)
+}
+
+// EtcdMember finds a member of etcd by name.
+func (c *Config) EtcdMember(name string) (EtcdMember, error) {
+	for _, member := range c.Etcd {
+		if member.Name == name {
+			return member, nil
+		}
+	}
+	return EtcdMember{}, c.unknown("etcd member", name)
+}

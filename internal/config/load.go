@@ -1,0 +1,143 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Load reads and checks a configuration file, and fills in the defaults.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, problem.New(problem.BadConfig, "cannot read the configuration: %w", err).
+			WithHint("Name the file with -c. tidemark.example.yaml is a commented one to start from.")
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).
+			WithDetail("%v", err).WithHint("Compare it with tidemark.example.yaml.")
+	}
+	c.Path = path
+	return c, nil
+}
+
+// Parse is Load for text that is already in memory. Unknown keys are errors.
+func Parse(text []byte) (*Config, error) {
+	c := &Config{
+		Shards:    "shard_*",
+		StateDir:  "/var/lib/tidemark",
+		Interval:  20 * time.Millisecond,
+		Lease:     6 * time.Second,
+		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4},
+		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
+		TLS:       TLS{Dir: "/etc/tidemark/tls"},
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(c); err != nil {
+		return nil, err
+	}
+	c.derive()
+	return c, c.check()
+}
+
+func (c *Config) derive() {
+	for i := range c.Etcd {
+		member := &c.Etcd[i]
+		member.ListenClient = cmp.Or(member.ListenClient, member.Client)
+		member.ListenPeer = cmp.Or(member.ListenPeer, member.Peer)
+	}
+	for _, cluster := range c.Clusters {
+		for i := range cluster.Coordinators {
+			coordinator := &cluster.Coordinators[i]
+			coordinator.Cluster = cluster.Name
+			coordinator.Listen = cmp.Or(coordinator.Listen, coordinator.Address)
+		}
+		for _, node := range cluster.Nodes {
+			for i := range node.Servers {
+				server := &node.Servers[i]
+				server.Cluster, server.Node = cluster.Name, node.Name
+				server.Listen = cmp.Or(server.Listen, server.Address)
+			}
+		}
+	}
+}
+
+// Names become parts of etcd keys, paths and transaction identifiers.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+// checker keeps the first thing that is wrong.
+type checker struct {
+	seen map[string]bool
+	err  error
+}
+
+func (k *checker) require(ok bool, format string, args ...any) {
+	if !ok && k.err == nil {
+		k.err = fmt.Errorf(format, args...)
+	}
+}
+
+func (k *checker) name(kind, name string) {
+	k.require(validName.MatchString(name), "%s %q needs a name of up to 63 letters, digits, '_', '.' and '-'", kind, name)
+	k.require(!k.seen[kind+" "+name], "%s %q appears twice", kind, name)
+	k.seen[kind+" "+name] = true
+}
+
+func (k *checker) address(owner, address string) {
+	_, _, err := net.SplitHostPort(address)
+	k.require(err == nil, "%q needs an address of the form host:port, not %q", owner, address)
+}
+
+func (c *Config) check() error {
+	k := checker{seen: map[string]bool{}}
+	k.name("deployment", c.Deployment)
+	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
+		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)
+	k.require(c.Lease >= time.Second, "lease must be at least 1s, not %v", c.Lease)
+	k.require(c.Agent.MemoryMiB >= 64, "agent.memory_mib must be at least 64")
+	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1,
+		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
+	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
+	k.require(len(c.Etcd) > 0, "etcd lists no members")
+	for _, member := range c.Etcd {
+		k.name("etcd member", member.Name)
+		k.address(member.Name, member.Client)
+	}
+	k.require(len(c.Clusters) == 2, "clusters must list two clusters, not %d", len(c.Clusters))
+	for i, cluster := range c.Clusters {
+		k.name("cluster", string(cluster.Name))
+		k.require(len(cluster.Coordinators) > 0, "cluster %q has no coordinator", cluster.Name)
+		for _, coordinator := range cluster.Coordinators {
+			k.name("coordinator", coordinator.Name)
+			k.address(coordinator.Name, coordinator.Address)
+		}
+		k.require(len(cluster.Nodes) > 0, "cluster %q has no nodes", cluster.Name)
+		other := c.Clusters[len(c.Clusters)-1-i]
+		for _, node := range cluster.Nodes {
+			k.name(string(cluster.Name)+" node", string(node.Name))
+			k.require(len(node.Servers) > 0, "node %q of %q has no servers", node.Name, cluster.Name)
+			k.require(other.Node(node.Name).Name != "", "node %q has no twin in %q", node.Name, other.Name)
+			for _, server := range node.Servers {
+				k.name("server", string(server.Name))
+				k.address(string(server.Name), server.Address)
+				k.require(server.Conninfo != "", "server %q has no conninfo", server.Name)
+			}
+		}
+	}
+	return k.err
+}
+
+func (c *Config) unknown(kind, name string) error {
+	return problem.New(problem.BadConfig, "cannot find %s %q in %s", kind, name, c.Path).
+		WithHint("Use one of the names in that file, or add this one to it.")
+}

@@ -1,0 +1,65 @@
+package fleet
+
+import "time"
+
+// Epoch numbers the spans in which one cluster may write. It starts at 1 and only rises.
+type Epoch uint64
+
+// ClusterName names one region's fleet.
+type ClusterName string
+
+// NodeName names a node and its twin.
+type NodeName string
+
+// ServerName names one PostgreSQL server, and the agent beside it.
+type ServerName string
+
+// Side is what a cluster is doing in a reign.
+type Side string
+
+// The two sides.
+const (
+	Primary Side = "primary"
+	Standby Side = "standby"
+)
+
+// Phase is how far a handoff has come.
+type Phase string
+
+// The phases. docs/architecture.md says what each node does in each.
+const (
+	Open     Phase = "open"
+	Draining Phase = "draining"
+	Revoked  Phase = "revoked"
+)
+
+// Role is the record in etcd that says who may write. It changes only by compare-and-swap.
+type Role struct {
+	Epoch   Epoch       `json:"epoch"`
+	Phase   Phase       `json:"phase"`
+	Primary ClusterName `json:"primary"`
+	Standby ClusterName `json:"standby"`
+	// Reign is the epoch in which Primary took over. An aborted switchover starts a new epoch but not a new reign.
+	Reign Epoch `json:"reign"`
+	// Base is the sync point from which the reign started, or zero for the first.
+	Base Marker `json:"base"`
+	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
+	Diverged bool `json:"diverged,omitempty"`
+	// Nodes are the members, sorted. Every marker covers exactly these.
+	Nodes []NodeName `json:"nodes"`
+	// Grid is fixed for a reign, because both sides must agree on it.
+	Grid Grid `json:"grid_ns"`
+	// Lease is the longest lease that any server may be granted, and so what a successor must wait out.
+	Lease time.Duration `json:"lease_ns"`
+
+	// Revision is etcd's revision of this value. It is not stored.
+	Revision int64 `json:"-"`
+}
+
+// SideOf is the side that a cluster is on.
+func (r Role) SideOf(cluster ClusterName) Side {
+	if cluster == r.Primary {
+		return Primary
+	}
+	return Standby
+}

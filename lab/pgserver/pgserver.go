@@ -1,0 +1,171 @@
+// Package pgserver makes and runs real PostgreSQL servers, with the extension from this build, in folders of their own.
+//
+// Nothing is installed system-wide, so several builds can run side by side. As root, servers run as an unprivileged user.
+package pgserver
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Superuser is the role that initdb creates.
+const Superuser = "postgres"
+
+// Install is PostgreSQL's programs, and a private copy of the extension.
+type Install struct {
+	BinDir string
+	// Settings are the lines of postgresql.conf that load the extension and let it decode.
+	Settings []string
+	owner    *syscall.Credential
+}
+
+// NewInstall copies the built extension from extensionDir to below dir, where the servers' user can read it.
+func NewInstall(extensionDir, dir string) (*Install, error) {
+	pgConfig := os.Getenv("PG_CONFIG")
+	if pgConfig == "" {
+		pgConfig = "/usr/lib/postgresql/15/bin/pg_config"
+	}
+	out, err := exec.Command(pgConfig, "--bindir", "--sharedir").Output()
+	if err != nil {
+		return nil, fmt.Errorf("cannot run %s (install PostgreSQL 15, or set PG_CONFIG): %w", pgConfig, err)
+	}
+	binDir, shareDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
+	in := &Install{BinDir: binDir}
+	if in.owner, err = unprivileged(); err != nil {
+		return nil, err
+	}
+	scripts := filepath.Join(dir, shareDir, "extension")
+	if err := os.CopyFS(scripts, os.DirFS(extensionDir)); err != nil && !os.IsExist(err) {
+		return nil, fmt.Errorf("cannot copy the extension (run \"make build\"): %w", err)
+	}
+	in.Settings = []string{
+		"shared_preload_libraries = 'tidemark'",
+		fmt.Sprintf("dynamic_library_path = '%s:$libdir'", scripts),
+		"wal_level = logical",
+		"max_prepared_transactions = 200",
+	}
+	known, err := in.Command("postgres", "--describe-config").Output()
+	if err != nil {
+		return nil, fmt.Errorf("cannot run postgres: %w", err)
+	}
+	// The first is Debian's addition; elsewhere the extension must be installed. The second came in a minor release.
+	for _, optional := range [][2]string{{"extension_destdir", dir}, {"output_plugin_libraries", "pgoutput, test_decoding, tidemark"}} {
+		if strings.Contains(string(known), optional[0]+"\t") {
+			in.Settings = append(in.Settings, fmt.Sprintf("%s = '%s'", optional[0], optional[1]))
+		}
+	}
+	return in, nil
+}
+
+func unprivileged() (*syscall.Credential, error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	u, err := user.Lookup("postgres")
+	if err != nil {
+		if u, err = user.Lookup("nobody"); err != nil {
+			return nil, fmt.Errorf("cannot find an unprivileged user to run PostgreSQL: %w", err)
+		}
+	}
+	uid, _ := strconv.Atoi(u.Uid)
+	gid, _ := strconv.Atoi(u.Gid)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, nil
+}
+
+// Command prepares one of PostgreSQL's programs to run as the servers' user, in a process group of its own.
+func (in *Install) Command(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(filepath.Join(in.BinDir, program), args...)
+	cmd.Dir = "/"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: in.owner, Setsid: true}
+	return cmd
+}
+
+// Run runs one of PostgreSQL's programs to its end.
+func (in *Install) Run(program string, args ...string) error {
+	if out, err := in.Command(program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s failed: %w\n%s", program, err, out)
+	}
+	return nil
+}
+
+// MakeDir creates a folder that belongs to the servers' user.
+func (in *Install) MakeDir(dir string) error {
+	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil || in.owner == nil {
+		return err
+	}
+	return os.Chown(dir, int(in.owner.Uid), int(in.owner.Gid))
+}
+
+// Server is a data folder and the port that it is served on.
+type Server struct {
+	Install *Install
+	Dir     string
+	Port    int
+}
+
+// Init runs initdb.
+func (s Server) Init() error {
+	if err := s.Install.MakeDir(s.Dir); err != nil {
+		return err
+	}
+	return s.Install.Run("initdb", "-D", s.Dir, "-U", Superuser, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+}
+
+// Configure appends lines to postgresql.conf, where later lines win.
+func (s Server) Configure(lines ...string) error {
+	f, err := os.OpenFile(filepath.Join(s.Dir, "postgresql.conf"), os.O_APPEND|os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = f.WriteString(strings.Join(lines, "\n") + "\n")
+	return err
+}
+
+// LogPath is where the server logs.
+func (s Server) LogPath() string { return s.Dir + ".log" }
+
+// Start starts the postmaster and does not wait for it. The caller reaps it.
+func (s Server) Start() (*exec.Cmd, error) {
+	log, err := os.OpenFile(s.LogPath(), os.O_APPEND|os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd := s.Install.Command("postgres", "-D", s.Dir, "-p", strconv.Itoa(s.Port), "-k", "")
+	cmd.Stdout, cmd.Stderr = log, log
+	return cmd, cmd.Start()
+}
+
+// Conninfo connects a role to the server from this machine.
+func (s Server) Conninfo(role string) string {
+	return fmt.Sprintf("host=127.0.0.1 port=%d user=%s dbname=postgres sslmode=disable", s.Port, role)
+}
+
+// WaitReady returns once the server takes connections.
+func (s Server) WaitReady(ctx context.Context) error {
+	for {
+		conn, err := pgx.Connect(ctx, s.Conninfo(Superuser))
+		if err == nil {
+			return conn.Close(ctx)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("server did not start (see %s): %w", s.LogPath(), err)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,133 @@
+// Package pgtest gives a test a real PostgreSQL server with the extension, and removes it afterwards.
+package pgtest
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+)
+
+// Patience bounds every wait. It is long because it is reached only by a failing test.
+const Patience = 2 * time.Minute
+
+// Server is a running server that belongs to one test.
+type Server struct {
+	pgserver.Server
+	t          testing.TB
+	postmaster *exec.Cmd
+}
+
+// BinDir is where "make build" leaves the programs and the extension.
+func BinDir() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..", "..", "bin")
+}
+
+// New gives a server with a folder name and a port, but no data. Start suits most tests.
+func New(t testing.TB) *Server {
+	t.Helper()
+	// Not t.TempDir: the server's user must be able to reach it.
+	dir, err := os.MkdirTemp("", "tidemark-test-")
+	Must(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	Must(t, os.Chmod(dir, 0o755))
+	install, err := pgserver.NewInstall(filepath.Join(BinDir(), "extension"), filepath.Join(dir, "install"))
+	Must(t, err)
+	s := &Server{Server: pgserver.Server{Install: install, Dir: filepath.Join(dir, "data"), Port: FreePort(t)}, t: t}
+	t.Cleanup(func() {
+		s.Crash()
+		if log, err := os.ReadFile(s.LogPath()); err == nil && t.Failed() {
+			t.Logf("the end of the log of the server on port %d:\n%s", s.Port, log[max(0, len(log)-4000):])
+		}
+	})
+	return s
+}
+
+// Start gives a running server in which the extension is created but not enrolled.
+func Start(t testing.TB, settings ...string) *Server {
+	t.Helper()
+	s := New(t)
+	Must(t, s.Init())
+	Must(t, s.Configure(s.Install.Settings...))
+	Must(t, s.Configure("shared_buffers = 32MB", "fsync = off"))
+	Must(t, s.Configure(settings...))
+	s.Boot()
+	s.Exec("CREATE EXTENSION tidemark")
+	return s
+}
+
+// Boot starts the postmaster and waits until it takes connections.
+func (s *Server) Boot() {
+	s.t.Helper()
+	var err error
+	s.postmaster, err = s.Server.Start()
+	Must(s.t, err)
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	Must(s.t, s.WaitReady(ctx))
+}
+
+// Crash stops the server at once, with no checkpoint.
+func (s *Server) Crash() {
+	if s.postmaster != nil {
+		_ = s.postmaster.Process.Signal(syscall.SIGQUIT)
+		_ = s.postmaster.Wait()
+		s.postmaster = nil
+	}
+}
+
+// Connect opens a connection that is closed with the test.
+func (s *Server) Connect(role string) *pgx.Conn {
+	s.t.Helper()
+	conn, err := pgx.Connect(context.Background(), s.Conninfo(role))
+	Must(s.t, err)
+	s.t.Cleanup(func() { conn.Close(context.Background()) })
+	return conn
+}
+
+// Exec runs SQL as the superuser on a connection of its own.
+func (s *Server) Exec(sql string, args ...any) {
+	s.t.Helper()
+	conn, err := pgx.Connect(context.Background(), s.Conninfo(pgserver.Superuser))
+	Must(s.t, err)
+	defer conn.Close(context.Background())
+	_, err = conn.Exec(context.Background(), sql, args...)
+	Must(s.t, err)
+}
+
+// FreePort finds a port that nothing listens on.
+func FreePort(t testing.TB) int {
+	t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	Must(t, err)
+	defer l.Close()
+	return l.Addr().(*net.TCPAddr).Port
+}
+
+// Must ends the test on an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Eventually waits until the condition holds.
+func Eventually(t testing.TB, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
