@@ -1,0 +1,154 @@
+// Package oracle judges a run by what its clients and operators were told.
+//
+// It shares no code with the replicator and trusts none of its checksums. It rebuilds the snapshot at U from the record
+// of transfers, and compares that with rows that were read by plain SQL. Judge is a pure function of a History, so a
+// record that was kept can be judged again.
+package oracle
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+)
+
+// Point is a sync point, as "tidemark points --json" prints it.
+type Point struct {
+	Number   int64  `json:"number"`
+	Epoch    int64  `json:"epoch"`
+	U        int64  `json:"u,string"`
+	D        int64  `json:"d,string"`
+	Checksum string `json:"checksum"`
+}
+
+// Sighting is a sync point, and when an observer learned of it, in microseconds since 1970.
+type Sighting struct {
+	Point
+	Seen int64 `json:"seen"`
+}
+
+// Listing is a run of sync points from one source, in the order in which that gave them.
+type Listing struct {
+	Source string  `json:"source"`
+	Points []Point `json:"points"`
+	// Whole says that the source claims to start at the first sync point.
+	Whole bool `json:"whole,omitempty"`
+	// Through is a sync point that was already published when the source was asked, and so must be listed.
+	Through int64 `json:"through,omitempty"`
+}
+
+// Handoff is a change of primary, as the operator was told of it.
+type Handoff struct {
+	Planned  bool   `json:"planned"` // a switchover, not a failover
+	Primary  string `json:"primary"`
+	Epoch    int64  `json:"epoch"`
+	Point    int64  `json:"point"`    // the number of the sync point that the new primary started from
+	Started  int64  `json:"started"`  // before the first command for it was run
+	Finished int64  `json:"finished"` // after a command reported success
+}
+
+// History is all that was seen of a run.
+type History struct {
+	Layout       payments.Layout `json:"layout"`
+	FirstPrimary string          `json:"first_primary"`
+	Handoffs     []Handoff       `json:"handoffs"`
+	Listings     []Listing       `json:"listings"`
+	// Transfers must be every transfer ever sent to the data.
+	Transfers []payments.Transfer `json:"-"`
+	// Snapshots come in rising order of U, one at a time, because together they may not fit in memory.
+	Snapshots iter.Seq2[*Snapshot, error] `json:"-"`
+}
+
+// Rule names what a violation breaks.
+type Rule string
+
+// The rules, by promise.
+const (
+	// P1: the standby at D is the primary at U.
+	WrongBalance  Rule = "wrong-balance"  // an account is not what its transfers make it
+	WrongTotal    Rule = "wrong-total"    // the balances do not add up to what they started with
+	WrongRow      Rule = "wrong-row"      // a row is altered, doubled, missing, in the wrong shard, or from no transfer
+	WrongShards   Rule = "wrong-shards"   // some account is owned by no shard, or by two
+	MissingWrite  Rule = "missing-write"  // an acknowledged transfer at or below U is absent
+	EarlyWrite    Rule = "early-write"    // a transfer above U is present
+	RefusedWrite  Rule = "refused-write"  // a transfer is present although its client was told that it failed
+	TornWrite     Rule = "torn-write"     // only one leg of a transfer is present
+	UnstableWrite Rule = "unstable-write" // a transfer of unknown outcome came and went, or two reads at one U disagree
+
+	// P2: sync points only move forward.
+	LostPoint     Rule = "lost-point"
+	RepeatedPoint Rule = "repeated-point"
+	BackwardPoint Rule = "backward-point"
+	ChangedPoint  Rule = "changed-point"
+
+	// P3: one writable side.
+	StaleWrite Rule = "stale-write"
+
+	// P4: handoffs.
+	LostWrite     Rule = "lost-write"     // a switchover dropped an acknowledged transfer
+	RevivedWrite  Rule = "revived-write"  // a transfer beyond a handoff's point is present after it
+	WrongHandover Rule = "wrong-handover" // the reported point is not the last one of the old primary
+)
+
+// Violation is one breach of a promise.
+type Violation struct {
+	Rule     Rule   `json:"rule"`
+	Evidence string `json:"evidence"`
+}
+
+func (v Violation) String() string { return string(v.Rule) + ": " + v.Evidence }
+
+// examplesPerRule bounds a verdict. One bug can break millions of rows.
+const examplesPerRule = 5
+
+// Verdict is the result of judging a run.
+type Verdict struct {
+	PointsChecked int // distinct sync points compared row for row
+	RowsChecked   int64
+	Counts        map[Rule]int
+	Examples      []Violation
+}
+
+// Add counts a violation.
+func (v *Verdict) Add(rule Rule, format string, args ...any) {
+	if v.Counts == nil {
+		v.Counts = map[Rule]int{}
+	}
+	if v.Counts[rule]++; v.Counts[rule] <= examplesPerRule {
+		v.Examples = append(v.Examples, Violation{rule, fmt.Sprintf(format, args...)})
+	}
+}
+
+// Violations is how many were found.
+func (v *Verdict) Violations() int {
+	total := 0
+	for _, n := range v.Counts {
+		total += n
+	}
+	return total
+}
+
+// Judge checks a history against every rule. An error means that the record could not be judged.
+func Judge(h History) (Verdict, error) {
+	var v Verdict
+	points := judgeListings(&v, h.Listings)
+	reigns := judgeHandoffs(&v, h, points)
+	book := newBook(&v, h, reigns)
+	if h.Snapshots == nil {
+		return v, nil
+	}
+	checked := map[int64]bool{}
+	for snapshot, err := range h.Snapshots {
+		if err != nil {
+			return v, err
+		}
+		if err := book.judge(snapshot); err != nil {
+			return v, err
+		}
+		if snapshot.Point != 0 {
+			checked[snapshot.Point] = true
+		}
+	}
+	v.PointsChecked = len(checked)
+	return v, nil
+}

@@ -1,0 +1,194 @@
+package oracle
+
+import (
+	"maps"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+)
+
+// The transfers of the story, by id.
+const (
+	local     = iota // east, in sync point 1
+	cross            // east, in sync point 2
+	maybe            // east, outcome unknown, in sync point 2
+	refused          // east
+	lost             // east, acknowledged beyond sync point 2, which the failover went back to
+	maybeLost        // east, outcome unknown, lost too
+	after            // west, in sync point 3
+)
+
+// story is a correct run with a failover, which each test then spoils.
+type story struct {
+	History
+	snapshots []*Snapshot // at sync points 1, 2 and 3, then the primary at the end
+}
+
+func newStory() *story {
+	transfer := func(id, debit, credit, sent int64, outcome payments.Outcome, ts int64, cluster string) payments.Transfer {
+		return payments.Transfer{
+			ID: id, Debit: debit, Credit: credit, Amount: 1 << id, Cross: debit/2 != credit/2,
+			Due: sent, Sent: sent, Ended: sent + 5, Outcome: outcome, Timestamp: ts, Cluster: cluster,
+		}
+	}
+	points := []Point{{1, 1, 100, 110, "a"}, {2, 1, 200, 210, "b"}, {3, 2, 500, 510, "c"}}
+	s := &story{History: History{
+		Layout: payments.Layout{Nodes: 2, Shards: 2, Accounts: 2}, FirstPrimary: "east",
+		Handoffs: []Handoff{{Primary: "west", Epoch: 2, Point: 2, Started: 300, Finished: 450}},
+		Listings: []Listing{{Source: "follower", Points: points}, {Source: "table", Points: slices.Clone(points), Whole: true, Through: 3}},
+		Transfers: []payments.Transfer{
+			transfer(local, 0, 1, 98, payments.Acknowledged, 100, "east"),
+			transfer(cross, 1, 2, 150, payments.Acknowledged, 152, "east"),
+			transfer(maybe, 3, 0, 160, payments.Unknown, 0, "east"),
+			transfer(refused, 2, 3, 170, payments.Refused, 0, "east"),
+			transfer(lost, 2, 3, 250, payments.Acknowledged, 252, "east"),
+			transfer(maybeLost, 0, 1, 260, payments.Unknown, 0, "east"),
+			transfer(after, 0, 3, 400, payments.Acknowledged, 402, "west"),
+		},
+	}}
+	s.snapshots = []*Snapshot{{Point: 1, U: 100, Existed: 120}, {Point: 2, U: 200, Existed: 270}, {Point: 3, U: 500}, {U: Everything}}
+	s.fill(0, local)
+	s.fill(1, local, cross, maybe)
+	s.fill(2, local, cross, maybe, after)
+	s.fill(3, local, cross, maybe, after)
+	return s
+}
+
+// fill makes a snapshot hold exactly these transfers.
+func (s *story) fill(snapshot int, ids ...int) {
+	shards := []Shard{{First: 0, End: 2}, {First: 2, End: 4}}
+	for id := range int64(4) {
+		shards[id/2].Accounts = append(shards[id/2].Accounts, AccountRow{ID: id, Balance: payments.OpeningBalance})
+	}
+	for _, id := range ids {
+		t := s.Transfers[id]
+		shards[t.Debit/2].Accounts[t.Debit%2].Balance -= t.Amount
+		shards[t.Credit/2].Accounts[t.Credit%2].Balance += t.Amount
+		for _, entry := range t.Entries() {
+			shards[entry.Account/2].Ledger = append(shards[entry.Account/2].Ledger, LedgerRow{Entry: entry})
+		}
+	}
+	s.snapshots[snapshot].Shards = shards
+}
+
+func (s *story) shard(snapshot, shard int) *Shard { return &s.snapshots[snapshot].Shards[shard] }
+
+// judge goes through a folder, as a real run does.
+func (s *story) judge(t *testing.T) Verdict {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	folder := Folder(t.TempDir())
+	recorder, err := payments.NewRecorder(folder.TransfersPath("load"))
+	must(err)
+	for _, transfer := range s.Transfers {
+		recorder.Add(transfer)
+	}
+	must(recorder.Close())
+	for _, snapshot := range s.snapshots {
+		must(folder.SaveSnapshot(snapshot))
+	}
+	must(folder.Save(s.History))
+	history, err := folder.Load()
+	must(err)
+	verdict, err := Judge(history)
+	must(err)
+	return verdict
+}
+
+func TestEachRuleCanFail(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		spoil func(*story)
+		want  []Rule // exactly these
+	}{
+		"nothing is wrong": {func(*story) {}, nil},
+		"a slow reply from the old primary is not a stale write": {func(s *story) { s.Transfers[lost].Ended = 600 }, nil},
+		"an unknown transfer may never have happened": {func(s *story) {
+			s.fill(1, local, cross)
+			s.fill(2, local, cross, after)
+			s.fill(3, local, cross, after)
+		}, nil},
+
+		"a balance is off":      {func(s *story) { s.shard(1, 0).Accounts[0].Balance++ }, []Rule{WrongBalance, WrongTotal}},
+		"balances are swapped":  {func(s *story) { a := s.shard(0, 0).Accounts; a[0].Balance, a[1].Balance = a[1].Balance, a[0].Balance }, []Rule{WrongBalance}},
+		"a holder is altered":   {func(s *story) { s.shard(1, 1).Accounts[1].AlteredText = true }, []Rule{WrongRow}},
+		"a memo is altered":     {func(s *story) { s.shard(1, 0).Ledger[0].AlteredText = true }, []Rule{WrongRow}},
+		"an amount is altered":  {func(s *story) { s.shard(1, 0).Ledger[0].Amount++ }, []Rule{WrongRow}},
+		"an account is missing": {func(s *story) { s.shard(0, 1).Accounts = s.shard(0, 1).Accounts[:1] }, []Rule{WrongRow, WrongTotal}},
+		"an account is doubled": {func(s *story) { h := s.shard(0, 1); h.Accounts = append(h.Accounts, h.Accounts[0]) }, []Rule{WrongRow, WrongTotal}},
+		"an entry is doubled":   {func(s *story) { h := s.shard(0, 0); h.Ledger = append(h.Ledger, h.Ledger[0]) }, []Rule{WrongRow}},
+		"an entry is invented": {func(s *story) {
+			s.shard(0, 1).Ledger = []LedgerRow{{Entry: payments.Entry{ID: 99, Account: 2}}}
+		}, []Rule{WrongRow}},
+		"an entry is in the wrong shard": {func(s *story) { s.shard(0, 1).Ledger, s.shard(0, 0).Ledger = s.shard(0, 0).Ledger, nil }, []Rule{WrongRow}},
+		"two shards own an account":      {func(s *story) { s.shard(0, 0).End = 3 }, []Rule{WrongShards}},
+
+		"a transfer at U is missing":      {func(s *story) { s.fill(0) }, []Rule{MissingWrite, WrongBalance}},
+		"a transfer above U is present":   {func(s *story) { s.fill(0, local, cross) }, []Rule{EarlyWrite, WrongBalance}},
+		"a refused transfer is present":   {func(s *story) { s.fill(3, local, cross, maybe, after, refused) }, []Rule{RefusedWrite, WrongBalance}},
+		"an unknown transfer has one leg": {func(s *story) { h := s.shard(1, 1); h.Ledger = h.Ledger[:1] }, []Rule{TornWrite}},
+		"an unknown transfer moved money and left no entry": {func(s *story) {
+			s.fill(1, local, cross, maybe, maybeLost)
+			s.shard(1, 0).Ledger = s.shard(1, 0).Ledger[:3]
+		}, []Rule{WrongBalance}},
+		"an unknown transfer vanishes":                 {func(s *story) { s.fill(2, local, cross, after) }, []Rule{UnstableWrite}},
+		"an unknown transfer is not on the primary":    {func(s *story) { s.fill(3, local, cross, after) }, []Rule{UnstableWrite}},
+		"an unknown transfer shows before it was sent": {func(s *story) { s.fill(0, local, maybe) }, []Rule{EarlyWrite}},
+		"an unknown transfer is only on the primary": {func(s *story) {
+			s.Handoffs, s.Transfers = nil, s.Transfers[:lost]
+			s.snapshots = []*Snapshot{{U: Everything}, {U: Everything}}
+			s.fill(0, local, cross)
+			s.fill(1, local, cross, maybe)
+		}, []Rule{UnstableWrite}},
+
+		"a point is skipped":       {func(s *story) { s.Listings[0].Points = slices.Delete(s.Listings[0].Points, 1, 2) }, []Rule{LostPoint}},
+		"a table lacks its first":  {func(s *story) { s.Listings[1].Points = s.Listings[1].Points[1:] }, []Rule{LostPoint}},
+		"a table lacks its last":   {func(s *story) { s.Listings[1].Points = s.Listings[1].Points[:2] }, []Rule{LostPoint}},
+		"a point is repeated":      {func(s *story) { l := &s.Listings[0]; l.Points = append(l.Points, l.Points[2]) }, []Rule{RepeatedPoint}},
+		"a point comes again late": {func(s *story) { l := &s.Listings[0]; l.Points = append(l.Points, l.Points[0]) }, []Rule{BackwardPoint}},
+		"D goes back":              {func(s *story) { s.Listings[0].Points[2].D, s.Listings[1].Points[2].D = 210, 210 }, []Rule{BackwardPoint}},
+		"a point is changed":       {func(s *story) { s.Listings[1].Points[0].Checksum = "z" }, []Rule{ChangedPoint}},
+
+		"the old side writes after the new one has": {func(s *story) { s.Transfers[lost].Sent, s.Transfers[lost].Ended = 410, 415 }, []Rule{StaleWrite}},
+		"the old side writes after the handoff": {func(s *story) {
+			s.Transfers[after].Ended, s.Transfers[lost].Sent, s.Transfers[lost].Ended = 480, 460, 465
+		}, []Rule{StaleWrite}},
+		"the standby writes before any handoff": {func(s *story) { s.Transfers[lost].Cluster = "west" }, []Rule{StaleWrite}},
+		"a switchover loses a write":            {func(s *story) { s.Handoffs[0].Planned = true }, []Rule{LostWrite}},
+		"a failover keeps too much":             {func(s *story) { s.fill(3, local, cross, maybe, after, lost) }, []Rule{RevivedWrite, WrongBalance}},
+		"a failover keeps an unknown transfer":  {func(s *story) { s.fill(3, local, cross, maybe, after, maybeLost) }, []Rule{RevivedWrite}},
+		"a failover reports an earlier point":   {func(s *story) { s.Handoffs[0].Point = 1 }, []Rule{WrongHandover, RevivedWrite, WrongBalance}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory()
+			test.spoil(s)
+			verdict := s.judge(t)
+			slices.Sort(test.want)
+			if got := slices.Sorted(maps.Keys(verdict.Counts)); !slices.Equal(got, test.want) {
+				t.Errorf("broke %v, want %v: %v", got, test.want, verdict.Examples)
+			}
+		})
+	}
+}
+
+func TestSharesNoCodeWithTheReplicator(t *testing.T) {
+	t.Parallel()
+	out, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dependency := range strings.Lines(string(out)) {
+		if strings.Contains(dependency, "/tidemark/internal/") {
+			t.Errorf("the oracle depends on %s", dependency)
+		}
+	}
+}

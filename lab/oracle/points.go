@@ -1,0 +1,35 @@
+package oracle
+
+// judgeListings checks that every source tells the same unbroken, rising story, and gives that story by number.
+func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
+	known, firstSource := map[int64]Point{}, map[int64]string{}
+	for _, listing := range listings {
+		var last int64
+		for i, p := range listing.Points {
+			switch {
+			case i == 0 && !listing.Whole:
+			case p.Number == last:
+				v.Add(RepeatedPoint, "%s gave sync point %d twice", listing.Source, p.Number)
+			case p.Number < last:
+				v.Add(BackwardPoint, "%s gave sync point %d after %d", listing.Source, p.Number, last)
+			case p.Number > last+1:
+				v.Add(LostPoint, "%s went from sync point %d to %d", listing.Source, last, p.Number)
+			}
+			last = p.Number
+			if earlier, ok := known[p.Number]; !ok {
+				known[p.Number], firstSource[p.Number] = p, listing.Source
+			} else if earlier != p {
+				v.Add(ChangedPoint, "%s gave %+v, but %s gave %+v", firstSource[p.Number], earlier, listing.Source, p)
+			}
+		}
+		if last < listing.Through {
+			v.Add(LostPoint, "%s ends at sync point %d, but %d was published", listing.Source, last, listing.Through)
+		}
+	}
+	for _, p := range known {
+		if before, ok := known[p.Number-1]; ok && (p.U <= before.U || p.D <= before.D || p.Epoch < before.Epoch) {
+			v.Add(BackwardPoint, "%+v does not lie after %+v", p, before)
+		}
+	}
+	return known
+}

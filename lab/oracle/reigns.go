@@ -1,0 +1,84 @@
+package oracle
+
+import (
+	"math"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+)
+
+// reign is the span in which one cluster was the primary.
+type reign struct {
+	cluster string
+	started int64 // nothing could be acknowledged in this reign before then
+	base    int64 // the U that it started from
+	// keptThrough is the U that the next reign started from. Later commits of this reign are gone.
+	keptThrough int64
+	// over is the earliest time at which a later reign was known to be open. Nothing sent after it may succeed here.
+	over          int64
+	endsAsPlanned bool
+}
+
+type reigns []reign
+
+// judgeHandoffs checks what handoffs reported against the ledger, and cuts the run into reigns.
+func judgeHandoffs(v *Verdict, h History, points map[int64]Point) reigns {
+	rs := reigns{{cluster: h.FirstPrimary, keptThrough: math.MaxInt64, over: math.MaxInt64}}
+	for _, handoff := range h.Handoffs {
+		base, ok := points[handoff.Point]
+		next, followed := points[handoff.Point+1]
+		switch {
+		case !ok:
+			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, which nobody lists", handoff.Epoch, handoff.Point)
+		case base.Epoch >= handoff.Epoch:
+			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, of epoch %d", handoff.Epoch, base.Number, base.Epoch)
+		case followed && next.Epoch < handoff.Epoch:
+			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, but epoch %d also published %d",
+				handoff.Epoch, base.Number, next.Epoch, next.Number)
+		}
+		old := &rs[len(rs)-1]
+		old.keptThrough, old.over, old.endsAsPlanned = base.U, handoff.Finished, handoff.Planned
+		rs = append(rs, reign{cluster: handoff.Primary, started: handoff.Started, base: base.U, keptThrough: math.MaxInt64, over: math.MaxInt64})
+	}
+	return rs
+}
+
+// of finds the reign in which a transfer committed, or could have: the last that fits its cluster, time and timestamp.
+// It gives -1 if its cluster had not been the primary yet.
+func (rs reigns) of(t *payments.Transfer) int {
+	for i := len(rs) - 1; i >= 0; i-- {
+		r := rs[i]
+		if (t.Cluster == r.cluster || t.Cluster == "") && r.started <= t.Ended && (t.Outcome != payments.Acknowledged || t.Timestamp > r.base) {
+			return i
+		}
+	}
+	return -1
+}
+
+// judgeWriters checks that the sides never overlapped, and that switchovers kept everything.
+//
+// A reply may be slow, so an old primary's acknowledgement may well arrive after the new one's. But a commit happens
+// after it is sent and before it is acknowledged. So one that was sent after a later reign had acknowledged a write, or
+// had been reported open, proves that both sides were writable.
+func (rs reigns) judgeWriters(v *Verdict, transfers []payments.Transfer) {
+	for i := range transfers {
+		if t := &transfers[i]; t.Outcome == payments.Acknowledged {
+			for earlier := range rs.of(t) {
+				rs[earlier].over = min(rs[earlier].over, t.Ended)
+			}
+		}
+	}
+	for i := range transfers {
+		t := &transfers[i]
+		if t.Outcome != payments.Acknowledged {
+			continue
+		}
+		switch n := rs.of(t); {
+		case n < 0:
+			v.Add(StaleWrite, "%s: %s was not the primary", t, t.Cluster)
+		case t.Sent > rs[n].over:
+			v.Add(StaleWrite, "%s: the other side was open by %d", t, rs[n].over)
+		case rs[n].endsAsPlanned && t.Timestamp > rs[n].keptThrough:
+			v.Add(LostWrite, "%s: the switchover kept only what lay at or below %d", t, rs[n].keptThrough)
+		}
+	}
+}
