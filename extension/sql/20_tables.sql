@@ -1,0 +1,43 @@
+
+-- The identity of each replicated table and sequence. The output plugin reads this table as it was at the time of each
+-- change. The C code knows the order of the columns.
+CREATE TABLE tidemark.tables (
+    id             bigint   PRIMARY KEY CHECK (id > 0),
+    relid          regclass NOT NULL UNIQUE,
+    kind           text     NOT NULL CHECK (kind IN ('table', 'sequence')),
+    column_ids     int[]    NOT NULL, -- by attnum; 0 for a dropped column
+    last_column_id int      NOT NULL,
+    parents        oid[]    NOT NULL,
+    since          bigint   NOT NULL  -- the batch that created it on this standby, or 0
+) WITH (user_catalog_table = true);
+
+-- Out-of-line values cannot be read while decoding.
+ALTER TABLE tidemark.tables ALTER column_ids SET STORAGE MAIN, ALTER parents SET STORAGE MAIN;
+
+-- The last batch in which an existing table joined or left each parent. The parent cannot be read before that.
+CREATE TABLE tidemark.regroupings (
+    parent oid    PRIMARY KEY,
+    u      bigint NOT NULL
+);
+
+CREATE FUNCTION tidemark.untracked() RETURNS SETOF regclass
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_untracked';
+CREATE FUNCTION tidemark.track(regclass) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_track';
+CREATE FUNCTION tidemark.definition(id bigint) RETURNS jsonb
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_definition';
+CREATE FUNCTION tidemark.definitions() RETURNS SETOF jsonb
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_definitions';
+CREATE FUNCTION tidemark.bind(definition jsonb) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_bind';
+CREATE FUNCTION tidemark.sequence_values(OUT id bigint, OUT value bigint) RETURNS SETOF record
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_sequence_values';
+CREATE FUNCTION tidemark.images(id bigint) RETURNS SETOF bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images';
+CREATE FUNCTION tidemark.image(record) RETURNS bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image';
+CREATE FUNCTION tidemark.image_json(id bigint, image bytea) RETURNS jsonb
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image_json';
+
+REVOKE ALL ON FUNCTION tidemark.untracked, tidemark.track, tidemark.definition, tidemark.definitions, tidemark.bind,
+    tidemark.sequence_values, tidemark.images, tidemark.image, tidemark.image_json FROM PUBLIC;

@@ -1,0 +1,54 @@
+
+-- What each batch did, in order of step. It is a queue: rows arrive at the top of u and are pruned from the bottom.
+CREATE TABLE tidemark.history (
+    u        bigint NOT NULL,
+    step     int    NOT NULL,
+    table_id bigint NOT NULL, -- 0 for a schema change
+    delta    bytea  NOT NULL
+) WITH (
+    -- Vacuum after a fixed amount of pruning, however long the window is. Never truncate: that locks out apply.
+    autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 200000, autovacuum_vacuum_cost_delay = 0,
+    vacuum_truncate = false,
+    toast.autovacuum_vacuum_scale_factor = 0, toast.autovacuum_vacuum_threshold = 200000,
+    toast.autovacuum_vacuum_cost_delay = 0, toast.vacuum_truncate = false
+);
+CREATE INDEX history_order ON tidemark.history (u, step, table_id);
+ALTER TABLE tidemark.history ALTER delta SET STATISTICS 0;
+
+-- One row for each sealed batch. The oldest is the limit of reads at D.
+CREATE TABLE tidemark.batches (
+    u          bigint  PRIMARY KEY,
+    resume_lsn pg_lsn  NOT NULL,
+    mark       bigint  NOT NULL,
+    mark_lsn   pg_lsn  NOT NULL,
+    digest     bytea,
+    is_full    boolean NOT NULL DEFAULT false,
+    summary    bytea
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
+
+-- The ledger.
+CREATE TABLE tidemark.markers (
+    number   bigint      PRIMARY KEY,
+    epoch    bigint      NOT NULL,
+    u        bigint      NOT NULL,
+    d        bigint      NOT NULL,
+    time     timestamptz NOT NULL,
+    nodes    int         NOT NULL,
+    checksum bytea       NOT NULL,
+    previous bytea       NOT NULL
+);
+CREATE INDEX markers_d ON tidemark.markers (d);
+
+-- A checkpoint of each table's LtHash.
+CREATE TABLE tidemark.sums (
+    table_id bigint PRIMARY KEY,
+    u        bigint NOT NULL,
+    sum      bytea  NOT NULL
+);
+
+DO $$
+BEGIN
+    ALTER TABLE tidemark.history ALTER delta SET COMPRESSION lz4;
+EXCEPTION WHEN feature_not_supported THEN
+    NULL; -- This server was built without it.
+END $$;

@@ -1,0 +1,161 @@
+/*
+ * decode.c
+ *		Deltas to images, and images to values.
+ *
+ * The bytes come from another machine.  Nothing here trusts a length.
+ */
+#include "postgres.h"
+
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "utils/builtins.h"
+
+#include "rows/image.h"
+
+static void
+malformed(const char *detail)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INVALID_BINARY_REPRESENTATION),
+			 errmsg("malformed delta or row image"),
+			 errdetail_internal("%s", detail)));
+}
+
+static inline int32
+take_uvarint(TmBytes *from)
+{
+	uint64		value = 0;
+
+	for (int shift = 0; shift < 35 && from->length > 0; shift += 7)
+	{
+		uint8		byte = *from->data++;
+
+		from->length--;
+		value |= (uint64) (byte & 0x7f) << shift;
+		if (byte < 0x80)
+		{
+			if (value > PG_INT32_MAX)
+				break;
+			return (int32) value;
+		}
+	}
+	malformed("A number is cut short or too large.");
+	return 0;
+}
+
+static inline TmBytes
+take_bytes(TmBytes *from, int length)
+{
+	TmBytes		taken = {from->data, length};
+
+	if (length > from->length)
+		malformed("A length reaches past the end.");
+	from->data += length;
+	from->length -= length;
+	return taken;
+}
+
+static inline TmBytes
+take_optional(TmBytes *from)
+{
+	int32		length = take_uvarint(from);
+
+	return length == 0 ? (TmBytes) {NULL, 0} : take_bytes(from, length - 1);
+}
+
+/* Takes the first pair off a delta.  False if it is empty. */
+bool
+tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new)
+{
+	if (delta->length == 0)
+		return false;
+	*old = take_optional(delta);
+	*new = take_optional(delta);
+	if (old->data == NULL && new->data == NULL)
+		malformed("A pair has neither an old nor a new row.");
+	return true;
+}
+
+bool
+tm_next_column(TmImageReader *reader)
+{
+	int32		previous = reader->id;
+
+	if (reader->rest.length == 0)
+		return false;
+	reader->id = take_uvarint(&reader->rest);
+	if (reader->id <= previous)
+		malformed("Column ids do not rise.");
+	reader->text = take_bytes(&reader->rest, take_uvarint(&reader->rest));
+	return true;
+}
+
+/*
+ * Finds the text of each of the layout's columns; a null has no data.  False
+ * if the image also has columns that the layout does not.
+ */
+bool
+tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts)
+{
+	TmImageReader reader = {.rest = image};
+	bool		all_known = true;
+	int			i = 0;
+
+	memset(texts, 0, sizeof(TmBytes) * layout->ncolumns);
+	while (tm_next_column(&reader))
+	{
+		while (i < layout->ncolumns && layout->columns[i].id < reader.id)
+			i++;
+		if (i < layout->ncolumns && layout->columns[i].id == reader.id)
+			texts[i] = reader.text;
+		else
+			all_known = false;
+	}
+	return all_known;
+}
+
+/* Checks UTF-8 text, and gives it as a string in the server's encoding. */
+char *
+tm_server_string(TmBytes text)
+{
+	int			encoding = GetDatabaseEncoding() == PG_SQL_ASCII ? PG_SQL_ASCII : PG_UTF8;
+	char	   *string = pg_any_to_server(text.data, text.length, encoding);
+
+	return string == text.data ? pnstrdup(text.data, text.length) : string;
+}
+
+/* Reads up to 18 digits and a sign, which cannot overflow. */
+static inline bool
+parse_short_integer(TmBytes text, int64 *result)
+{
+	bool		negative = text.length > 0 && text.data[0] == '-';
+	int64		value = 0;
+
+	if (text.length == negative || text.length > 18)
+		return false;
+	for (int i = negative; i < text.length; i++)
+	{
+		if (text.data[i] < '0' || text.data[i] > '9')
+			return false;
+		value = value * 10 + (text.data[i] - '0');
+	}
+	*result = negative ? -value : value;
+	return true;
+}
+
+Datum
+tm_parse_value(TmColumn *column, TmBytes text)
+{
+	int64		integer;
+
+	if (column->type == INT8OID && parse_short_integer(text, &integer))
+		return Int64GetDatum(integer);
+	if (column->type == INT4OID && parse_short_integer(text, &integer) && integer == (int32) integer)
+		return Int32GetDatum((int32) integer);
+	if (column->type == TEXTOID && GetDatabaseEncoding() == PG_UTF8)
+	{
+		(void) pg_verify_mbstr(PG_UTF8, text.data, text.length, false);
+		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
+	}
+	return InputFunctionCall(&column->input, tm_server_string(text), column->ioparam, column->typmod);
+}

@@ -1,0 +1,329 @@
+/*
+ * encode.c
+ *		Rows to images.
+ *
+ * An image is defined by the types' output functions under fixed settings.
+ * The commonest types are written here directly, with the same result, since
+ * every change is encoded twice on each side.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "utils/builtins.h"
+#include "utils/datetime.h"
+#include "utils/datum.h"
+#include "utils/guc.h"
+#include "utils/timestamp.h"
+
+#include "rows/image.h"
+#include "tidemark.h"
+
+#define MAX_UVARINT_BYTES 5
+
+/* The last three change how text is quoted or read back. */
+static const char *const fixed_settings[][2] = {
+	{"TimeZone", "UTC"},
+	{"DateStyle", "ISO, MDY"},
+	{"IntervalStyle", "postgres"},
+	{"extra_float_digits", "3"},
+	{"bytea_output", "hex"},
+	{"lc_monetary", "C"},
+	{"search_path", "pg_catalog, pg_temp"},
+	{"quote_all_identifiers", "off"},
+	{"array_nulls", "on"},
+	{"xmloption", "content"},
+};
+
+static void
+set_fixed_settings(GucAction action)
+{
+	for (int i = 0; i < lengthof(fixed_settings); i++)
+		(void) set_config_option(fixed_settings[i][0], fixed_settings[i][1],
+								 PGC_USERSET, PGC_S_SESSION, action, true, 0, false);
+}
+
+int
+tm_fix_settings(void)
+{
+	int			level = NewGUCNestLevel();
+
+	set_fixed_settings(GUC_ACTION_SAVE);
+	return level;
+}
+
+void
+tm_restore_settings(int level)
+{
+	AtEOXact_GUC(false, level);
+}
+
+/* For a WAL sender, which decodes outside any transaction of its own. */
+void
+tm_fix_session_settings(void)
+{
+	set_fixed_settings(GUC_ACTION_SET);
+}
+
+static inline void
+reserve(StringInfo out, int bytes)
+{
+	if (unlikely(bytes >= out->maxlen - out->len))
+		enlargeStringInfo(out, bytes);
+}
+
+static inline int
+write_uvarint(char *to, uint32 value)
+{
+	int			length = 0;
+
+	for (; value >= 0x80; value >>= 7)
+		to[length++] = (char) (value | 0x80);
+	to[length++] = (char) value;
+	return length;
+}
+
+void
+tm_put_uvarint(StringInfo out, uint32 value)
+{
+	reserve(out, MAX_UVARINT_BYTES);
+	out->len += write_uvarint(out->data + out->len, value);
+}
+
+void
+tm_put_optional(StringInfo out, TmBytes image)
+{
+	tm_put_uvarint(out, image.data ? image.length + 1 : 0);
+	if (image.data != NULL)
+		appendBinaryStringInfoNT(out, image.data, image.length);
+}
+
+static inline char *
+write_two_digits(char *to, int value, char after)
+{
+	to[0] = '0' + value / 10;
+	to[1] = '0' + value % 10;
+	to[2] = after;
+	return to + 3;
+}
+
+/* Gives the length, or 0 for a time outside the years 2000 to 9999. */
+static int
+write_timestamp(char *start, Timestamp value, bool with_zone)
+{
+	char	   *to = start;
+	int			year,
+				month,
+				day;
+	int			seconds = (value % USECS_PER_DAY) / USECS_PER_SEC;
+	int			micros = value % USECS_PER_SEC;
+
+	if (value < 0 || TIMESTAMP_NOT_FINITE(value))
+		return 0;
+	j2date(POSTGRES_EPOCH_JDATE + value / USECS_PER_DAY, &year, &month, &day);
+	if (year > 9999)
+		return 0;
+	to = write_two_digits(to, year / 100, 0) - 1;
+	to = write_two_digits(to, year % 100, '-');
+	to = write_two_digits(to, month, '-');
+	to = write_two_digits(to, day, ' ');
+	to = write_two_digits(to, seconds / SECS_PER_HOUR, ':');
+	to = write_two_digits(to, seconds / SECS_PER_MINUTE % MINS_PER_HOUR, ':');
+	to = write_two_digits(to, seconds % SECS_PER_MINUTE, '.');
+	if (micros == 0)
+		to--;
+	for (; micros != 0; micros = micros % 100000 * 10)
+		*to++ = '0' + micros / 100000;
+	if (with_zone)
+	{
+		memcpy(to, "+00", 3);
+		to += 3;
+	}
+	return to - start;
+}
+
+/* The text of a value, in the server's encoding.  It may lie in "small". */
+static inline TmBytes
+value_text(TmColumn *column, Datum value, char *small)
+{
+	char	   *string;
+	int			length;
+
+	switch (column->type)
+	{
+		case INT2OID:
+			return (TmBytes) {small, pg_ltoa(DatumGetInt16(value), small)};
+		case INT4OID:
+			return (TmBytes) {small, pg_ltoa(DatumGetInt32(value), small)};
+		case INT8OID:
+			return (TmBytes) {small, pg_lltoa(DatumGetInt64(value), small)};
+		case BOOLOID:
+			return (TmBytes) {DatumGetBool(value) ? "t" : "f", 1};
+		case TEXTOID:
+		case VARCHAROID:
+		case BPCHAROID:
+		case JSONOID:
+			return tm_bytes_of(DatumGetTextPP(value));
+		case TIMESTAMPOID:
+		case TIMESTAMPTZOID:
+			length = write_timestamp(small, DatumGetTimestamp(value), column->type == TIMESTAMPTZOID);
+			if (length > 0)
+				return (TmBytes) {small, length};
+			break;
+	}
+	string = OutputFunctionCall(&column->output, value);
+	return (TmBytes) {string, strlen(string)};
+}
+
+/* SQL_ASCII declares no encoding, so its bytes pass as they are. */
+static inline bool
+needs_conversion(void)
+{
+	int			encoding = GetDatabaseEncoding();
+
+	return encoding != PG_UTF8 && encoding != PG_SQL_ASCII;
+}
+
+static inline void
+put_column(StringInfo out, TmColumn *column, Datum value, bool convert)
+{
+	char		small[40];
+	TmBytes		text = value_text(column, value, small);
+
+	if (unlikely(convert))
+	{
+		const char *utf8 = pg_server_to_any(text.data, text.length, PG_UTF8);
+
+		if (utf8 != text.data)
+			text = (TmBytes) {utf8, strlen(utf8)};
+	}
+	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
+	out->len += write_uvarint(out->data + out->len, column->id);
+	out->len += write_uvarint(out->data + out->len, text.length);
+	memcpy(out->data + out->len, text.data, text.length);
+	out->len += text.length;
+}
+
+/* A change to a column without an id would be lost in silence. */
+static void
+check_strays(TmLayout *layout, TmRow row)
+{
+	ListCell   *cell;
+
+	foreach(cell, layout->strays)
+		if (!row.nulls[lfirst_int(cell)])
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_BROKEN_STREAM),
+					 errmsg("column %d of replicated table " INT64_FORMAT " has no id",
+							lfirst_int(cell) + 1, layout->id),
+					 errdetail("It was added by a schema change that Tidemark did not see.")));
+}
+
+/* Columns that have no id yet are left out. */
+void
+tm_put_image(StringInfo out, TmLayout *layout, TmRow row)
+{
+	bool		convert = needs_conversion();
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (!row.nulls[column->index])
+			put_column(out, column, row.values[column->index], convert);
+}
+
+bool
+tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch)
+{
+	resetStringInfo(scratch);
+	tm_put_image(scratch, layout, row);
+	return tm_bytes_equal(image, (TmBytes) {scratch->data, scratch->len});
+}
+
+/*
+ * Turns the image that follows the spare byte at "start" into an optional
+ * image.  Gives how far the image had to move.
+ */
+static int
+close_optional(StringInfo out, int start)
+{
+	char		prefix[MAX_UVARINT_BYTES];
+	int			length = out->len - start - 1;
+	int			shift = write_uvarint(prefix, length + 1) - 1;
+
+	if (shift > 0)
+	{
+		reserve(out, shift);
+		memmove(out->data + start + 1 + shift, out->data + start + 1, length);
+		out->len += shift;
+	}
+	memcpy(out->data + start, prefix, shift + 1);
+	return shift;
+}
+
+/* An update does not log an out-of-line value that it left alone. */
+static inline bool
+is_unlogged(TmColumn *column, Datum value)
+{
+	return column->typlen == -1 && VARATT_IS_EXTERNAL_ONDISK(DatumGetPointer(value));
+}
+
+/*
+ * Appends a change from the WAL as a pair of optional images.  A column that
+ * did not change is copied from the old image, and not encoded again.
+ */
+void
+tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new)
+{
+	int			offsets[MaxHeapAttributeNumber + 1];	/* of old columns in out */
+	bool		convert = needs_conversion();
+	int			start = out->len;
+	int			shift = 0;
+
+	tm_put_uvarint(out, 0);
+	if (old != NULL)
+	{
+		check_strays(layout, *old);
+		for (int i = 0; i < layout->ncolumns; i++)
+		{
+			TmColumn   *column = &layout->columns[i];
+
+			offsets[i] = out->len;
+			if (!old->nulls[column->index])
+				put_column(out, column, old->values[column->index], convert);
+		}
+		offsets[layout->ncolumns] = out->len;
+		shift = close_optional(out, start);
+	}
+
+	start = out->len;
+	tm_put_uvarint(out, 0);
+	if (new == NULL)
+		return;
+	check_strays(layout, *new);
+	for (int i = 0; i < layout->ncolumns; i++)
+	{
+		TmColumn   *column = &layout->columns[i];
+		Datum		value = new->values[column->index];
+
+		if (new->nulls[column->index])
+			continue;
+		if (old != NULL && !old->nulls[column->index] &&
+			(is_unlogged(column, value) ||
+			 datumIsEqual(value, old->values[column->index], column->byval, column->typlen)))
+		{
+			int			length = offsets[i + 1] - offsets[i];
+
+			reserve(out, length);
+			memcpy(out->data + out->len, out->data + offsets[i] + shift, length);
+			out->len += length;
+		}
+		else if (is_unlogged(column, value))
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_BROKEN_STREAM),
+					 errmsg("the log lacks a value of column %d of replicated table " INT64_FORMAT,
+							column->id, layout->id)));
+		else
+			put_column(out, column, value, convert);
+	}
+	close_optional(out, start);
+}

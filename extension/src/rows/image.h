@@ -1,0 +1,106 @@
+/*
+ * image.h
+ *		Row images and deltas, for the files of rows/.
+ *
+ * Whoever encodes or decodes must have the fixed settings in force, and
+ * should do so in a short-lived memory context.
+ */
+#ifndef TIDEMARK_IMAGE_H
+#define TIDEMARK_IMAGE_H
+
+#include "executor/tuptable.h"
+#include "fmgr.h"
+#include "lib/stringinfo.h"
+#include "storage/lockdefs.h"
+
+#include "rows/rows.h"
+
+/* Deltas that hold a whole table are cut at this size. */
+#define TM_DELTA_TARGET (1024 * 1024)
+
+/* Bytes that someone else owns.  An absent image has no data. */
+typedef struct TmBytes
+{
+	const char *data;
+	int			length;
+} TmBytes;
+
+typedef struct TmColumn
+{
+	int32		id;
+	int			index;			/* attnum - 1 */
+	Oid			type;			/* with domains stripped */
+	int32		typmod;
+	int16		typlen;
+	bool		byval;
+	bool		not_null;
+	Oid			ioparam;
+	FmgrInfo	input;
+	FmgrInfo	output;
+} TmColumn;
+
+/* How a table's rows map to images.  Valid until the transaction ends. */
+typedef struct TmLayout
+{
+	int64		id;
+	int			ncolumns;
+	TmColumn   *columns;		/* in order of id */
+	List	   *strays;			/* indexes of live columns that have no id */
+} TmLayout;
+
+/* A row by attnum - 1. */
+typedef struct TmRow
+{
+	Datum	   *values;
+	bool	   *nulls;
+} TmRow;
+
+/* Walks the columns of an image. */
+typedef struct TmImageReader
+{
+	TmBytes		rest;
+	int32		id;				/* of the current column */
+	TmBytes		text;
+} TmImageReader;
+
+static inline bool
+tm_bytes_equal(TmBytes a, TmBytes b)
+{
+	return a.length == b.length && memcmp(a.data, b.data, a.length) == 0;
+}
+
+static inline TmBytes
+tm_bytes_of(bytea *value)
+{
+	return (TmBytes) {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
+}
+
+static inline TmRow
+tm_row_of(TupleTableSlot *slot)
+{
+	slot_getallattrs(slot);
+	return (TmRow) {slot->tts_values, slot->tts_isnull};
+}
+
+/* layout.c */
+extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
+extern TmLayout *tm_require_layout(Relation rel);
+extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
+
+/* encode.c */
+extern void tm_fix_session_settings(void);
+extern void tm_put_uvarint(StringInfo out, uint32 value);
+extern void tm_put_optional(StringInfo out, TmBytes image);
+extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
+extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
+							   const TmRow *old, const TmRow *new);
+extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
+
+/* decode.c */
+extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
+extern bool tm_next_column(TmImageReader *reader);
+extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
+extern char *tm_server_string(TmBytes text);
+extern Datum tm_parse_value(TmColumn *column, TmBytes text);
+
+#endif							/* TIDEMARK_IMAGE_H */

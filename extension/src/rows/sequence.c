@@ -1,0 +1,162 @@
+/*
+ * sequence.c
+ *		Sequence positions, read without locking the sequences.
+ *
+ * Every sync point needs them, so a transaction that renames or drops a
+ * sequence and stays open must not hold them up.  Without a lock the file can
+ * vanish at any moment, and the buffer manager must not be asked to load it.
+ * So a page comes from shared buffers if it is there, and otherwise straight
+ * from the file, which is then up to date.
+ */
+#include "postgres.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_sequence.h"
+#include "commands/sequence.h"
+#include "funcapi.h"
+#include "miscadmin.h"
+#include "storage/buf_internals.h"
+#include "storage/fd.h"
+#include "utils/fmgroids.h"
+#include "utils/snapmgr.h"
+#include "utils/syscache.h"
+
+#include "rows/registry.h"
+
+PG_FUNCTION_INFO_V1(tidemark_sequence_values);
+
+/*
+ * The file that the sequence has now, or false if it was dropped.  A cache
+ * would not do: a commit is visible a moment before its invalidations arrive.
+ */
+static bool
+locate(Relation classes, Oid relid, RelFileNode *file)
+{
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+	bool		found = false;
+
+	ScanKeyInit(&key, Anum_pg_class_oid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
+	scan = systable_beginscan(classes, ClassOidIndexId, true, snapshot, 1, &key);
+	if ((tuple = systable_getnext(scan)) != NULL)
+	{
+		Form_pg_class class = (Form_pg_class) GETSTRUCT(tuple);
+
+		file->spcNode = OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace;
+		file->dbNode = MyDatabaseId;
+		file->relNode = class->relfilenode;
+		found = class->relkind == RELKIND_SEQUENCE;
+	}
+	systable_endscan(scan);
+	UnregisterSnapshot(snapshot);
+	return found;
+}
+
+static FormData_pg_sequence_data
+position_on(Page page)
+{
+	HeapTupleHeader tuple = (HeapTupleHeader) PageGetItem(page, PageGetItemId(page, FirstOffsetNumber));
+
+	return *(Form_pg_sequence_data) ((char *) tuple + tuple->t_hoff);
+}
+
+static bool
+read_from_buffers(RelFileNode file, FormData_pg_sequence_data *position)
+{
+	BufferTag	tag;
+	uint32		hash;
+	Buffer		buffer;
+
+	INIT_BUFFERTAG(tag, file, MAIN_FORKNUM, 0);
+	hash = BufTableHashCode(&tag);
+	LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
+	buffer = BufTableLookup(&tag, hash) + 1;
+	LWLockRelease(BufMappingPartitionLock(hash));
+	if (buffer == InvalidBuffer || !ReadRecentBuffer(file, MAIN_FORKNUM, 0, buffer))
+		return false;
+	LockBuffer(buffer, BUFFER_LOCK_SHARE);
+	*position = position_on(BufferGetPage(buffer));
+	UnlockReleaseBuffer(buffer);
+	return true;
+}
+
+static bool
+read_from_file(RelFileNode file, FormData_pg_sequence_data *position)
+{
+	int			fd = OpenTransientFile(relpathperm(file, MAIN_FORKNUM), O_RDONLY | PG_BINARY);
+	PGAlignedBlock page;
+	bool		whole;
+
+	if (fd < 0)
+		return false;
+	whole = read(fd, page.data, BLCKSZ) == BLCKSZ && PageGetMaxOffsetNumber(page.data) == 1;
+	CloseTransientFile(fd);
+	if (whole)
+		*position = position_on(page.data);
+	return whole;
+}
+
+/* False if the sequence was dropped. */
+static bool
+read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position)
+{
+	RelFileNode file;
+	Oid			unreadable = InvalidOid;
+
+	while (locate(classes, relid, &file))
+	{
+		if (read_from_buffers(file, position) || read_from_file(file, position))
+			return true;
+		if (file.relNode == unreadable)
+			ereport(ERROR,
+					(errcode(ERRCODE_IO_ERROR),
+					 errmsg("could not read the sequence in file \"%s\"", relpathperm(file, MAIN_FORKNUM))));
+		unreadable = file.relNode;
+	}
+	return false;
+}
+
+/* After setval(..., false) nothing was given out, yet the position matters. */
+static bool
+has_moved(Oid relid, FormData_pg_sequence_data *position)
+{
+	HeapTuple	tuple;
+
+	if (position->is_called)
+		return true;
+	tuple = SearchSysCacheCopy1(SEQRELID, ObjectIdGetDatum(relid));
+	return tuple != NULL && ((Form_pg_sequence) GETSTRUCT(tuple))->seqstart != position->last_value;
+}
+
+Datum
+tidemark_sequence_values(PG_FUNCTION_ARGS)
+{
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	ListCell   *cell;
+
+	InitMaterializedSRF(fcinfo, 0);
+	foreach(cell, tm_identities(true))
+	{
+		TmIdentity *sequence = lfirst(cell);
+		FormData_pg_sequence_data position;
+
+		if (read_position(classes, sequence->relid, &position) && has_moved(sequence->relid, &position))
+		{
+			Datum		values[] = {Int64GetDatum(sequence->id), Int64GetDatum(position.last_value)};
+			bool		nulls[] = {false, false};
+
+			tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
+		}
+	}
+	table_close(classes, AccessShareLock);
+	return (Datum) 0;
+}
