@@ -1,0 +1,119 @@
+// Package checksum hashes the rows of tables, and rolls tables up to the checksum of a sync point.
+//
+// A table's Sum does not depend on the order of its rows, and follows each change at a fixed cost. That is what lets
+// both sides know the checksum of terabytes fifty times a second.
+package checksum
+
+import (
+	"encoding/binary"
+
+	"lukechampine.com/blake3"
+	"lukechampine.com/blake3/guts"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// lanes is 1,024 little-endian 16-bit integers.
+type lanes [2048]byte
+
+// Sum is the LtHash of a multiset of row images, and their count. The zero Sum is an empty table.
+//
+// Each image is stretched by BLAKE3 to 1,024 lanes of 16 bits, which are added lane by lane. The count is kept because
+// 65,536 copies of one row add up to zero. A Sum may also be a difference between two tables, with a negative count.
+type Sum struct {
+	lanes lanes
+	Rows  int64
+}
+
+// Change takes the old row out and puts the new one in.
+func (s *Sum) Change(p change.Pair) {
+	var stretched lanes
+	if p.Old != nil {
+		stretch(&stretched, p.Old)
+		subtractLanes(&s.lanes, &stretched)
+		s.Rows--
+	}
+	if p.New != nil {
+		stretch(&stretched, p.New)
+		addLanes(&s.lanes, &stretched)
+		s.Rows++
+	}
+}
+
+// Apply makes every change of a delta.
+func (s *Sum) Apply(d change.Delta) error { return d.Each(s.Change) }
+
+// Add makes the changes that other stands for.
+func (s *Sum) Add(other *Sum) {
+	addLanes(&s.lanes, &other.lanes)
+	s.Rows += other.Rows
+}
+
+// Subtract undoes the changes that other stands for.
+func (s *Sum) Subtract(other *Sum) {
+	subtractLanes(&s.lanes, &other.lanes)
+	s.Rows -= other.Rows
+}
+
+// SumSize is the length of an encoded Sum.
+const SumSize = len(lanes{}) + 8
+
+// AppendTo encodes the Sum: the lanes, then the count.
+func (s *Sum) AppendTo(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, s.lanes[:]...), uint64(s.Rows))
+}
+
+// ParseSum is the inverse of AppendTo.
+func ParseSum(b []byte) (*Sum, error) {
+	if len(b) != SumSize {
+		return nil, problem.New(problem.Corrupt, "cannot parse a table's sum of %d bytes", len(b))
+	}
+	return &Sum{lanes: lanes(b), Rows: int64(binary.BigEndian.Uint64(b[len(lanes{}):]))}, nil
+}
+
+// Digest is the BLAKE3 hash of the encoded Sum.
+func (s *Sum) Digest() fleet.Digest {
+	var b [SumSize]byte
+	return blake3.Sum256(s.AppendTo(b[:0]))
+}
+
+// stretch gives the first 2,048 bytes of BLAKE3's output for the image.
+func stretch(out *lanes, image []byte) {
+	if len(image) > guts.ChunkSize {
+		stretchLong(out, image)
+		return
+	}
+	// Nearly every row fits one chunk. Going straight to the compression function saves the hasher's set-up.
+	const half = len(out) / 2
+	root := guts.Node{CV: guts.IV, Flags: guts.FlagChunkStart, BlockLen: guts.BlockSize}
+	for ; len(image) > guts.BlockSize; image = image[guts.BlockSize:] {
+		root.Block = guts.PadBlock(image[:guts.BlockSize])
+		root.CV, root.Flags = guts.ChainingValue(root), 0
+	}
+	root.Block, root.BlockLen = guts.PadBlock(image), uint32(len(image))
+	root.Flags |= guts.FlagChunkEnd | guts.FlagRoot
+	guts.CompressBlocks((*[half]byte)(out[:half]), root)
+	root.Counter = guts.MaxSIMD
+	guts.CompressBlocks((*[half]byte)(out[half:]), root)
+}
+
+func stretchLong(out *lanes, image []byte) {
+	hasher := blake3.New(len(out), nil)
+	hasher.Write(image)
+	*out = lanes(hasher.Sum(nil))
+}
+
+// Sums holds a Sum for each of a node's tables. A table that is absent is empty, or unchanged.
+type Sums map[change.TableID]*Sum
+
+// Of gives a table's Sum, creating it if need be.
+func (m Sums) Of(table change.TableID) *Sum {
+	s := m[table]
+	if s == nil {
+		s = new(Sum)
+		m[table] = s
+	}
+	return s
+}
