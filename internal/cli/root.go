@@ -1,0 +1,109 @@
+// Package cli is the tidemark command: one file for each subcommand.
+//
+// Data goes to standard output, for people or as JSON. Logs and errors go to standard error.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+// options are the flags that every subcommand has.
+type options struct {
+	configPath string
+	json       bool
+	out        io.Writer
+	log        *slog.Logger
+}
+
+// Main runs a command line and gives its exit code.
+func Main(version string, args []string) int {
+	o := &options{out: os.Stdout, log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	root := &cobra.Command{
+		Use:           "tidemark",
+		Short:         "Provable sync points and fenced handoff between two sharded PostgreSQL clusters",
+		Version:       version,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().StringVarP(&o.configPath, "config", "c",
+		cmp.Or(os.Getenv("TIDEMARK_CONFIG"), "/etc/tidemark/tidemark.yaml"), "the deployment's configuration file")
+	root.PersistentFlags().BoolVar(&o.json, "json", false, "print JSON")
+
+	// Setting up.
+
+	// Processes.
+
+	// Looking.
+
+	// Handing over.
+
+	// Proving.
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	root.SetArgs(args)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprint(os.Stderr, problem.Render(err))
+		return 1
+	}
+	return 0
+}
+
+// print writes a result as one line of JSON, or else for people.
+func (o *options) print(result any, forPeople func(w io.Writer)) error {
+	if o.json {
+		return json.NewEncoder(o.out).Encode(result)
+	}
+	forPeople(o.out)
+	return nil
+}
+
+// deployment is a command's way to the deployment's processes.
+type deployment struct {
+	config    *config.Config
+	transport *transport.Transport
+	store     *store.Store
+}
+
+// connect is for commands that people run, from wherever they are.
+func (o *options) connect() (*deployment, error) {
+	cfg, err := config.Load(o.configPath)
+	if err != nil {
+		return nil, err
+	}
+	return connectAs(cfg, "", "")
+}
+
+// connectAs is for the process of this name, in this cluster.
+func connectAs(cfg *config.Config, name string, cluster fleet.ClusterName) (*deployment, error) {
+	t, err := transport.New(cfg.TLS, name)
+	if err != nil {
+		return nil, err
+	}
+	s, err := store.Open(cfg, cluster, t)
+	if err != nil {
+		return nil, err
+	}
+	return &deployment{cfg, t, s}, nil
+}
+
+func (d *deployment) close() {
+	d.store.Close()
+	d.transport.Close()
+}

@@ -1,0 +1,120 @@
+// Package database opens Tidemark's own connections to PostgreSQL, and reads what the extension says of its server.
+package database
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const connectTimeout = 3 * time.Second
+
+// Querier is a connection or a transaction.
+type Querier interface {
+	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+	SendBatch(ctx context.Context, b *pgx.Batch) pgx.BatchResults
+}
+
+// Settings gives the configuration of a connection that passes the fence. purpose shows in pg_stat_activity. It
+// overrides every default that an operator could have changed to our harm.
+func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
+	settings, err := pgx.ParseConfig(server.Conninfo)
+	if err != nil {
+		return nil, problem.New(problem.BadConfig, "cannot parse the conninfo of server %q: %w", server.Name, err).
+			WithHint("Use libpq's form, such as \"host=db1 dbname=payments user=tidemark\".")
+	}
+	if settings.ConnectTimeout == 0 {
+		settings.ConnectTimeout = connectTimeout
+	}
+	maps.Copy(settings.RuntimeParams, map[string]string{
+		"application_name":                    "tidemark " + purpose,
+		"tidemark.internal":                   "on",
+		"client_encoding":                     "UTF8",
+		"search_path":                         "pg_catalog",
+		"synchronous_commit":                  "on",
+		"default_transaction_isolation":       "read committed",
+		"default_transaction_read_only":       "off",
+		"statement_timeout":                   "0",
+		"lock_timeout":                        "0",
+		"idle_in_transaction_session_timeout": "0",
+		"idle_session_timeout":                "0",
+		"jit":                                 "off",
+	})
+	return settings, nil
+}
+
+// Connect opens a connection with Settings.
+func Connect(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	settings, err := Settings(server, purpose)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err != nil {
+		return nil, Unreachable(server, err)
+	}
+	return conn, nil
+}
+
+// Unreachable explains a failure to connect.
+func Unreachable(server config.Server, cause error) error {
+	return problem.New(problem.Unreachable, "could not connect to server %q: %w", server.Name, cause).
+		WithHint("Check that PostgreSQL is running, and that the conninfo names a superuser that may connect from here.")
+}
+
+// Close closes a connection without waiting on a server that does not answer.
+func Close(conn *pgx.Conn) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	conn.Close(ctx)
+}
+
+// ConnectLeader asks all of a node's servers at once, and connects to the first that is not a replica. During a leader
+// move that may be a deposed one, so the caller must not rest a promise on the choice.
+func ConnectLeader(ctx context.Context, node config.Node, purpose string) (*pgx.Conn, config.Server, error) {
+	type attempt struct {
+		conn   *pgx.Conn
+		server config.Server
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts := make(chan attempt)
+	won := make(chan struct{})
+	defer close(won)
+	for _, server := range node.Servers {
+		go func() {
+			conn, err := Connect(ctx, server, purpose)
+			if err == nil && conn.PgConn().ParameterStatus("in_hot_standby") == "on" {
+				Close(conn)
+				conn, err = nil, errors.New(string(server.Name)+" is a replica")
+			}
+			select {
+			case attempts <- attempt{conn, server, err}:
+			case <-won:
+				if conn != nil {
+					Close(conn)
+				}
+			}
+		}()
+	}
+	var failures []error
+	for range node.Servers {
+		a := <-attempts
+		if a.err == nil {
+			return a.conn, a.server, nil
+		}
+		failures = append(failures, a.err)
+	}
+	return nil, config.Server{}, problem.New(problem.Unreachable, "could not find the leader of node %q", node.Name).
+		WithDetail("%v", errors.Join(failures...)).WithHint("Start the node's leader, or promote a replica.")
+}

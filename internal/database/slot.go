@@ -1,0 +1,64 @@
+package database
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// SlotName is the logical replication slot, and its output plugin, on every leader of both clusters.
+const SlotName = "tidemark"
+
+// SlotPosition gives the LSN up to which the slot is confirmed, or 0 if it is missing or has lost its WAL.
+func SlotPosition(ctx context.Context, q Querier) (lsn fleet.LSN, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT (confirmed_flush_lsn - '0/0')::bigint FROM pg_replication_slots
+		WHERE slot_name = $1 AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL`, SlotName).Scan(&lsn)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return 0, nil
+	}
+	return lsn, err
+}
+
+// EnsureSlot makes the slot anew if it is missing or lost, and gives its position. A new slot knows nothing of earlier
+// commits, so on a primary this may be called only on the way to a copy.
+func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
+	if lsn, err := SlotPosition(ctx, q); lsn != 0 || err != nil {
+		return lsn, err
+	}
+	if err := FreeSlot(ctx, q); err != nil {
+		return 0, err
+	}
+	if _, err := q.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, SlotName); err != nil {
+		return 0, err
+	}
+	if _, err := q.Exec(ctx, `SELECT pg_create_logical_replication_slot($1, $1)`, SlotName); err != nil {
+		return 0, err
+	}
+	return SlotPosition(ctx, q)
+}
+
+// FreeSlot ends the backend that holds the slot, which may be serving an agent that is long gone.
+func FreeSlot(ctx context.Context, q Querier) error {
+	_, err := q.Exec(ctx, `
+		SELECT pg_terminate_backend(active_pid, 2000) FROM pg_replication_slots WHERE slot_name = $1 AND active`, SlotName)
+	return err
+}
+
+// SkipSlot moves the slot to the end of the flushed log, and gives its position. Only a standby may: it keeps a slot so
+// as to have one at a handoff, and has no use for what it wrote before.
+func SkipSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
+	if _, err := EnsureSlot(ctx, q); err != nil {
+		return 0, err
+	}
+	// The side is tested in the same statement, so that a deposed agent cannot skip a promoted node's commits.
+	if _, err := q.Exec(ctx, `
+		SELECT pg_replication_slot_advance($1, lsn)
+		FROM (SELECT pg_current_wal_flush_lsn() AS lsn FROM tidemark.node WHERE side = 'standby' FOR SHARE) standby`, SlotName); err != nil {
+		return 0, err
+	}
+	return SlotPosition(ctx, q)
+}

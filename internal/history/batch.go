@@ -1,0 +1,73 @@
+package history
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Batch is the seal on everything up to U: all of it is applied, and its checksums matched the primary's.
+type Batch struct {
+	fleet.Position
+	Digest  fleet.Digest
+	Full    bool // whether Summary stands alone, or only amends the batch before
+	Summary []byte
+}
+
+// Queue adds the statement that stores the batch.
+func (b Batch) Queue(statements *pgx.Batch) {
+	statements.Queue(`
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7)`,
+		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary)
+}
+
+// readBatches gives the batches that a tail of SQL selects.
+func readBatches(ctx context.Context, q database.Querier, tail string, args ...any) ([]Batch, error) {
+	rows, _ := q.Query(ctx, `
+		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary
+		FROM tidemark.batches `+tail, args...)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (b Batch, err error) {
+		var digest []byte
+		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary)
+		b.Digest = fleet.DigestFrom(digest)
+		return b, err
+	})
+}
+
+// Newest finds the newest batch at or below u.
+func Newest(ctx context.Context, q database.Querier, u fleet.Timestamp) (b Batch, found bool, err error) {
+	batches, err := readBatches(ctx, q, `WHERE u <= $1 ORDER BY u DESC LIMIT 1`, int64(u))
+	if len(batches) == 0 {
+		return Batch{}, false, err
+	}
+	return batches[0], true, err
+}
+
+// ContentsAt gives what the node held at the sealed batch u, checked against that batch's digest.
+func ContentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (Contents, error) {
+	batches, err := readBatches(ctx, q, `
+		WHERE u BETWEEN (SELECT u FROM tidemark.batches WHERE u <= $1 AND is_full ORDER BY u DESC LIMIT 1) AND $1
+		ORDER BY u`, int64(u))
+	if err != nil {
+		return Contents{}, err
+	}
+	if len(batches) == 0 || batches[len(batches)-1].U != u {
+		return Contents{}, problem.New(problem.NoSuchPoint, "cannot find U = %v in this node's history", u).
+			WithHint(`It may be past retention.history. "tidemark restore" reaches older sync points.`)
+	}
+	contents := NewContents()
+	for _, b := range batches {
+		if err := contents.Advance(b); err != nil {
+			return Contents{}, err
+		}
+	}
+	if contents.Digest() != batches[len(batches)-1].Digest {
+		return Contents{}, problem.New(problem.Corrupt, "cannot trust batch %v: its summaries do not add up to its digest", u).WithHint(copyAgain)
+	}
+	return contents, nil
+}

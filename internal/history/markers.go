@@ -1,0 +1,42 @@
+package history
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// SaveMarkers copies published markers into the node's table. Markers never change, so it needs no term.
+func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker) error {
+	statements := &pgx.Batch{}
+	for _, m := range markers {
+		statements.Queue(`
+			INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous)
+			VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING`,
+			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:])
+	}
+	return q.SendBatch(ctx, statements).Close()
+}
+
+// Markers reads up to limit of the node's markers, from number from on.
+func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
+	rows, _ := q.Query(ctx, `
+		SELECT number, epoch, u, d, time, nodes, checksum, previous FROM tidemark.markers
+		WHERE number >= $1 ORDER BY number LIMIT $2`, int64(from), limit)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
+		var checksum, previous []byte
+		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous)
+		m.Time, m.Checksum, m.Previous = m.Time.In(time.UTC), fleet.DigestFrom(checksum), fleet.DigestFrom(previous)
+		return m, err
+	})
+}
+
+// LastMarker gives the number of the node's newest marker, or 0.
+func LastMarker(ctx context.Context, q database.Querier) (number uint64, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(max(number), 0) FROM tidemark.markers`).Scan(&number)
+	return number, err
+}

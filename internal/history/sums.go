@@ -1,0 +1,99 @@
+package history
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// A Sum is 2 KiB, too much to write for every table in every batch. The table tidemark.sums holds a checkpoint, and
+// later history is hashed again on top of it. Its row for table 0 has the checkpoint's U and no sum.
+
+// State is all that is needed to apply onward from a sealed batch.
+type State struct {
+	fleet.Position
+	Contents
+	Sums checksum.Sums
+}
+
+// Checkpoint is the Sums at batch U of the tables that changed since the checkpoint before.
+type Checkpoint struct {
+	U    fleet.Timestamp
+	Sums checksum.Sums
+}
+
+// Save stores the checkpoint. Its batch must be one that will never be undone.
+func (c Checkpoint) Save(ctx context.Context, q database.Querier, term Term) error {
+	statements := term.Statements()
+	c.queue(statements)
+	return q.SendBatch(ctx, statements).Close()
+}
+
+func (c Checkpoint) queue(statements *pgx.Batch) {
+	ids, sums, empty := []int64{0}, [][]byte{{}}, []int64{}
+	for id, sum := range c.Sums {
+		if *sum == (checksum.Sum{}) {
+			empty = append(empty, int64(id))
+		} else {
+			ids, sums = append(ids, int64(id)), append(sums, sum.AppendTo(nil))
+		}
+	}
+	statements.Queue(`
+		INSERT INTO tidemark.sums (table_id, u, sum) SELECT unnest($2::bigint[]), $1, unnest($3::bytea[])
+		ON CONFLICT (table_id) DO UPDATE SET u = excluded.u, sum = excluded.sum`, int64(c.U), ids, sums)
+	statements.Queue(`DELETE FROM tidemark.sums WHERE table_id = ANY ($1)`, empty)
+}
+
+// Start opens the books at a state that did not come from applying: the end of a copy, or the base of a reign. It
+// replaces the checkpoint and any batch at the same U. Older batches and history are left to the caller.
+func Start(ctx context.Context, q database.Querier, term Term, s State) error {
+	statements := term.Statements()
+	statements.Queue(`DELETE FROM tidemark.sums`)
+	statements.Queue(`DELETE FROM tidemark.batches WHERE u = $1`, int64(s.U))
+	Checkpoint{s.U, s.Sums}.queue(statements)
+	Batch{Position: s.Position, Digest: s.Digest(), Full: true, Summary: s.FullSummary()}.Queue(statements)
+	return q.SendBatch(ctx, statements).Close()
+}
+
+// Load rebuilds the state at a sealed batch, at or after the checkpoint, and checks it against that batch's digests.
+func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error) {
+	s = State{Position: b.Position, Sums: checksum.Sums{}}
+	if s.Contents, err = ContentsAt(ctx, q, b.U); err != nil {
+		return s, err
+	}
+	var id change.TableID
+	var u, checkpoint fleet.Timestamp
+	var stored []byte
+	rows, _ := q.Query(ctx, `SELECT table_id, u, sum FROM tidemark.sums`)
+	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &u, &stored}, func() (err error) {
+		if id == 0 {
+			checkpoint = u
+		} else {
+			s.Sums[id], err = checksum.ParseSum(stored)
+		}
+		return err
+	}); err != nil {
+		return s, err
+	}
+	rows, _ = q.Query(ctx, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
+	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &stored}, func() error { return s.Sums.Of(id).Apply(stored) }); err != nil {
+		return s, err
+	}
+	for id := range s.Tables {
+		s.Sums.Of(id)
+	}
+	rebuilt := NewContents()
+	for id, sum := range s.Sums {
+		if rebuilt.SetTable(id, sum); rebuilt.Tables[id] != s.Tables[id] {
+			return s, problem.New(problem.Corrupt, "cannot rebuild the checksum of %v at batch %v", s.Definitions[id], b.U).
+				WithDetail("The checkpoint at %v and the history after it give another.", checkpoint).WithHint(copyAgain)
+		}
+	}
+	return s, nil
+}

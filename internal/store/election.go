@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// electionTTL is how long a silent coordinator keeps its seat. No promise rests on it: Append compares the term.
+const electionTTL = 2 * time.Second
+
+// Elected names a cluster's coordinator. It is zero while there is none.
+type Elected struct {
+	Name string `json:"name"`
+	Term int64  `json:"-"` // the key's revision
+}
+
+func (s *Store) coordinatorKey(cluster fleet.ClusterName) string {
+	return s.prefix + "coordinators/" + string(cluster)
+}
+
+// Coordinator reads who coordinates a cluster.
+func (s *Store) Coordinator(ctx context.Context, cluster fleet.ClusterName) (e Elected, err error) {
+	e.Term, err = s.get(ctx, s.coordinatorKey(cluster), &e)
+	return e, err
+}
+
+// WatchCoordinator yields a cluster's coordinator as it changes.
+func (s *Store) WatchCoordinator(ctx context.Context, cluster fleet.ClusterName) <-chan Elected {
+	return watch(ctx, s, s.coordinatorKey(cluster), func(e *Elected, revision int64) { e.Term = revision })
+}
+
+// Campaign waits for the seat, and holds it while lead runs. lead's context ends when the seat is lost. A seat that is
+// held under the same name is taken at once, because its holder was an earlier life of this process.
+func (s *Store) Campaign(ctx context.Context, cluster fleet.ClusterName, name string, lead func(ctx context.Context, term int64) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	holders := s.WatchCoordinator(ctx, cluster)
+	var term int64
+	var lease clientv3.LeaseID
+	for term == 0 {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case holder := <-holders:
+			if holder.Term != 0 && holder.Name != name {
+				continue
+			}
+			var err error
+			if term, lease, err = s.takeSeat(ctx, cluster, name, holder.Term); err != nil {
+				return err
+			}
+		}
+	}
+	go func() {
+		defer cancel()
+		for renew := time.Tick(electionTTL / 5); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case holder := <-holders:
+				if holder.Term > term {
+					return
+				}
+			case <-renew:
+				if _, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.LeaseKeepAliveResponse, error) {
+					return c.KeepAliveOnce(ctx, lease)
+				}); err != nil {
+					return
+				}
+			}
+		}
+	}()
+	return lead(ctx, term)
+}
+
+// takeSeat gives the new term, or 0 if the seat has changed hands since it was seen.
+func (s *Store) takeSeat(ctx context.Context, cluster fleet.ClusterName, name string, seen int64) (int64, clientv3.LeaseID, error) {
+	lease, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
+		return c.Grant(ctx, int64(electionTTL.Seconds()))
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	key := s.coordinatorKey(cluster)
+	reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, seen)}, []clientv3.Op{put(key, Elected{Name: name}, clientv3.WithLease(lease.ID))})
+	if err != nil || !reply.Succeeded {
+		return 0, 0, err
+	}
+	return reply.Header.Revision, lease.ID, nil
+}
+
+// DrawLeadership asks etcd to lead from a site, if it has a member there. A marker then commits in one round trip to
+// the nearest other site. Failure costs only time.
+func (s *Store) DrawLeadership(ctx context.Context, site fleet.ClusterName) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	here := s.members[0]
+	if here.Site != string(site) {
+		return nil
+	}
+	local, err := here.client.Status(ctx, here.Client)
+	if err != nil || local.Leader == local.Header.MemberId {
+		return err
+	}
+	for _, m := range s.members[1:] {
+		probe, cancel := context.WithTimeout(ctx, time.Second)
+		status, err := m.client.Status(probe, m.Client)
+		cancel()
+		if err == nil && status.Header.MemberId == local.Leader && m.Site != here.Site {
+			_, err = m.client.MoveLeader(ctx, local.Header.MemberId)
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+func (s *Store) headKey() string { return s.prefix + "head" }
+
+func (s *Store) markerKey(number uint64) string {
+	return fmt.Sprintf("%smarkers/%020d", s.prefix, number)
+}
+
+// Head reads the newest marker, which is zero if there is none.
+func (s *Store) Head(ctx context.Context) (head fleet.Marker, err error) {
+	_, err = s.get(ctx, s.headKey(), &head)
+	return head, err
+}
+
+// WatchHead yields the newest marker as it changes. A slow reader skips some; Markers fills the gaps.
+func (s *Store) WatchHead(ctx context.Context) <-chan fleet.Marker {
+	return watch(ctx, s, s.headKey(), func(*fleet.Marker, int64) {})
+}
+
+// Authority is what a coordinator acts on. It lapses when the role record changes or another coordinator is elected.
+type Authority struct {
+	Role fleet.Role
+	Term int64
+}
+
+func (s *Store) holds(a Authority) []clientv3.Cmp {
+	return []clientv3.Cmp{unchanged(s.roleKey(), a.Role.Revision), unchanged(s.coordinatorKey(a.Role.Standby), a.Term)}
+}
+
+func lapsed(a Authority) error {
+	return problem.New(problem.Superseded, "cannot go on under the coordinator of term %d in epoch %d", a.Term, a.Role.Epoch).
+		WithDetail("The role record has changed, or another coordinator was elected.").
+		WithHint("Nothing needs doing: the work starts again under the new one.")
+}
+
+// headIs compares by version, which counts the writes to the key, because each marker writes it exactly once.
+func (s *Store) headIs(number uint64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Version(s.headKey()), "=", int64(number))
+}
+
+// Append publishes a marker. This is the commit point of a sync point. It is safe to repeat.
+func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
+	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Number-1)),
+		[]clientv3.Op{put(s.headKey(), m), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
+	if err != nil || reply.Succeeded {
+		return err
+	}
+	var stored fleet.Marker
+	if _, err := decodeReply(reply, 0, &stored); err != nil || stored.Hash() == m.Hash() {
+		return err
+	}
+	return lapsed(a)
+}
+
+// HeadUnder reads the head, and proves in the same step that the authority holds. Callers undo everything beyond the
+// result, so it goes through Raft as a write: a stale read here would lose a published sync point.
+func (s *Store) HeadUnder(ctx context.Context, a Authority) (head fleet.Marker, err error) {
+	reply, err := s.txn(ctx, s.holds(a), []clientv3.Op{clientv3.OpGet(s.headKey()), clientv3.OpPut(s.prefix+"sync", "")})
+	if err != nil {
+		return head, err
+	}
+	if !reply.Succeeded {
+		return head, lapsed(a)
+	}
+	_, err = decodeReply(reply, 0, &head)
+	return head, err
+}
+
+// Markers reads up to limit markers from number from on. Older ones may have been trimmed, so the first may be later.
+func (s *Store) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
+	end := clientv3.GetPrefixRangeEnd(s.prefix + "markers/")
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.markerKey(from), clientv3.WithRange(end), clientv3.WithLimit(int64(limit)))})
+	if err != nil {
+		return nil, err
+	}
+	found := reply.Responses[0].GetResponseRange().GetKvs()
+	markers := make([]fleet.Marker, len(found))
+	for i, kv := range found {
+		if err := decode(kv.Key, kv.Value, &markers[i]); err != nil {
+			return nil, err
+		}
+	}
+	return markers, nil
+}
+
+// TrimMarkers removes the markers below a number. The caller must know that they are kept elsewhere.
+func (s *Store) TrimMarkers(ctx context.Context, below uint64) error {
+	_, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpDelete(s.markerKey(0), clientv3.WithRange(s.markerKey(below)))})
+	return err
+}

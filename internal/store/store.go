@@ -1,0 +1,181 @@
+// Package store keeps in etcd the few things that the whole deployment must agree on: the role record, the head of the
+// ledger, and who leads.
+//
+// Any member may be dead or silently cut off, so a Store talks to each separately and never waits on just one.
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+const (
+	// hedgeAfter is how long a request waits for one member before the next is asked as well.
+	hedgeAfter = 400 * time.Millisecond
+	// requestTimeout outlasts an election.
+	requestTimeout = 5 * time.Second
+	// detourFor is how long a farther member stays first in line after it beat a nearer one.
+	detourFor = 5 * time.Second
+)
+
+// Store is a deployment's keys in etcd. It is safe for concurrent use.
+type Store struct {
+	prefix  string
+	members []member // nearest first
+	detour  atomic.Pointer[detour]
+}
+
+type member struct {
+	config.EtcdMember
+	client *clientv3.Client
+}
+
+type detour struct {
+	member int
+	until  time.Time
+}
+
+// Open connects lazily, so it works while etcd is away. site is where the caller runs, or empty if that is unknown.
+func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
+	s := &Store{prefix: "/tidemark/" + cfg.Deployment + "/"}
+	for _, m := range cfg.Etcd {
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{m.Client}, TLS: t.EtcdTLS(), Logger: zap.NewNop(),
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
+			DialOptions: []grpc.DialOption{transport.Reconnect()},
+		})
+		if err != nil {
+			s.Close()
+			return nil, problem.New(problem.BadConfig, "cannot use etcd member %q: %w", m.Name, err).
+				WithHint("Check its client address in %s.", cfg.Path)
+		}
+		s.members = append(s.members, member{m, client})
+	}
+	distance := func(m member) int {
+		switch name := fleet.ClusterName(m.Site); {
+		case name == site:
+			return 0
+		case cfg.Cluster(name).Name == "": // the witness site lies between the regions
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(s.members, func(a, b member) int { return cmp.Compare(distance(a), distance(b)) })
+	return s, nil
+}
+
+// Close drops the connections.
+func (s *Store) Close() {
+	for _, m := range s.members {
+		m.client.Close()
+	}
+}
+
+// ask sends a request to the first member in line, and to one more each time that it hears nothing for a while. The
+// first answer wins. A request may thus run more than once, even after ask has returned, so it must be a read or a
+// compare-and-swap.
+func ask[T any](ctx context.Context, s *Store, request func(context.Context, *clientv3.Client) (T, error)) (T, error) {
+	type answer struct {
+		member int
+		value  T
+		err    error
+	}
+	caller := ctx
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	first := 0
+	if d := s.detour.Load(); d != nil && time.Now().Before(d.until) {
+		first = d.member
+	}
+	answers := make(chan answer)
+	var lastErr error
+	for turn := first; ; turn++ {
+		go func(i int) {
+			value, err := request(clientv3.WithRequireLeader(ctx), s.members[i].client)
+			select {
+			case answers <- answer{i, value, err}:
+			case <-ctx.Done():
+			}
+		}(turn % len(s.members))
+		for next := time.After(hedgeAfter); next != nil; {
+			select {
+			case a := <-answers:
+				if a.err == nil {
+					if a.member != first {
+						s.detour.Store(&detour{a.member, time.Now().Add(detourFor)})
+					}
+					return a.value, nil
+				}
+				lastErr, next = a.err, time.After(hedgeAfter/8)
+			case <-next:
+				next = nil
+			case <-ctx.Done():
+				var zero T
+				if errors.Is(caller.Err(), context.Canceled) {
+					return zero, context.Cause(caller)
+				}
+				return zero, problem.New(problem.Unreachable, "could not reach a quorum of etcd: %w", cmp.Or(lastErr, ctx.Err())).
+					WithHint("A majority of etcd's %d members must be up and in touch. Check the witness and the links.", len(s.members))
+			}
+		}
+	}
+}
+
+// txn runs one transaction through ask.
+func (s *Store) txn(ctx context.Context, when []clientv3.Cmp, then []clientv3.Op, otherwise ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	return ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return c.Txn(ctx).If(when...).Then(then...).Else(otherwise...).Commit()
+	})
+}
+
+// get reads one key into value, and gives its revision: 0 if it is absent.
+func (s *Store) get(ctx context.Context, key string, value any) (int64, error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(key)})
+	if err != nil {
+		return 0, err
+	}
+	return decodeReply(reply, 0, value)
+}
+
+// decodeReply decodes the i-th read of a transaction, as get does.
+func decodeReply(reply *clientv3.TxnResponse, i int, value any) (int64, error) {
+	found := reply.Responses[i].GetResponseRange().GetKvs()
+	if len(found) == 0 {
+		return 0, nil
+	}
+	return found[0].ModRevision, decode(found[0].Key, found[0].Value, value)
+}
+
+func decode(key, text []byte, value any) error {
+	if err := json.Unmarshal(text, value); err != nil {
+		return problem.New(problem.Corrupt, "cannot parse %s in etcd: %w", key, err).
+			WithHint("Only Tidemark may write these keys. Check that every process runs a compatible release.")
+	}
+	return nil
+}
+
+func put(key string, value any, options ...clientv3.OpOption) clientv3.Op {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // our own types always encode
+	}
+	return clientv3.OpPut(key, string(text), options...)
+}
+
+func unchanged(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// rewatchAfter paces a watch whose member keeps failing.
+const rewatchAfter = 200 * time.Millisecond
+
+// watch yields a key's value and then its later values, until ctx ends. A slow reader sees only the newest. An absent
+// key gives the zero value, with revision 0.
+//
+// It listens to every member and takes whichever speaks first, so that no single member can hide a change. Values only
+// move forward, but may be stale: a decision that needs the present value must compare revisions in a transaction.
+func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T, int64)) <-chan T {
+	values := make(chan T, 1)
+	var mu sync.Mutex
+	var asOf int64
+	delivered := int64(-1)
+	offer := func(storeRevision, keyRevision int64, text []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		if storeRevision < asOf {
+			return
+		}
+		asOf = storeRevision
+		var value T
+		if keyRevision == delivered || keyRevision != 0 && decode([]byte(key), text, &value) != nil {
+			return
+		}
+		delivered = keyRevision
+		setRevision(&value, keyRevision)
+		select {
+		case <-values:
+		default:
+		}
+		values <- value
+	}
+	for _, m := range s.members {
+		go func() {
+			for ctx.Err() == nil {
+				watchMember(ctx, m.client, key, offer)
+				select {
+				case <-ctx.Done():
+				case <-time.After(rewatchAfter):
+				}
+			}
+		}()
+	}
+	return values
+}
+
+func watchMember(ctx context.Context, c *clientv3.Client, key string, offer func(storeRevision, keyRevision int64, text []byte)) {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	getCtx, cancelGet := context.WithTimeout(ctx, requestTimeout)
+	defer cancelGet()
+	now, err := c.Get(getCtx, key)
+	if err != nil {
+		return
+	}
+	if len(now.Kvs) == 0 {
+		offer(now.Header.Revision, 0, nil)
+	} else {
+		offer(now.Header.Revision, now.Kvs[0].ModRevision, now.Kvs[0].Value)
+	}
+	for reply := range c.Watch(ctx, key, clientv3.WithRev(now.Header.Revision+1)) {
+		for _, event := range reply.Events {
+			if event.Type == clientv3.EventTypeDelete {
+				offer(event.Kv.ModRevision, 0, nil)
+			} else {
+				offer(event.Kv.ModRevision, event.Kv.ModRevision, event.Kv.Value)
+			}
+		}
+	}
+}

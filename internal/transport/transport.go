@@ -1,0 +1,115 @@
+// Package transport opens the connections between Tidemark's processes.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// window is the credit that a receiver extends to each stream, and so the most that it buffers. It allows 200 MB/s
+	// at a round trip of 80 ms.
+	window = 16 << 20
+	// maxMessage bounds any one message. Larger things travel in pieces.
+	maxMessage = 64 << 20
+	// A peer that has gone silent is given up after pingEvery + pingTimeout. gRPC allows no shorter pingEvery.
+	pingEvery   = 10 * time.Second
+	pingTimeout = 5 * time.Second
+)
+
+// Transport dials and serves on behalf of one process.
+type Transport struct {
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn
+}
+
+// New prepares a transport for the process of this name. A command run by a person has no name.
+func New(settings config.TLS, name string) (*Transport, error) {
+	if !settings.Disabled {
+		return nil, problem.New(problem.BadConfig, "cannot use TLS yet").WithHint("Set tls.disabled to true.")
+	}
+	return &Transport{conns: map[string]*grpc.ClientConn{}}, nil
+}
+
+// EtcdTLS is the client configuration for etcd, or nil for plain text.
+func (t *Transport) EtcdTLS() *tls.Config { return nil }
+
+// Reconnect makes a connection come back quickly once its peer does.
+func Reconnect() grpc.DialOption {
+	return grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+		MinConnectTimeout: 3 * time.Second,
+	})
+}
+
+// Dial gives a connection of its own, which the caller closes. A long stream should have one: after a silent partition
+// a fresh connection works at once, while an old one sits out TCP's back-off.
+func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		Reconnect(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingTimeout}),
+		grpc.WithInitialWindowSize(window), grpc.WithInitialConnWindowSize(window),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessage)))
+}
+
+// Shared gives a connection that lasts as long as the transport, for short calls.
+func (t *Transport) Shared(address string) (*grpc.ClientConn, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if conn := t.conns[address]; conn != nil {
+		return conn, nil
+	}
+	conn, err := t.Dial(address)
+	if err == nil {
+		t.conns[address] = conn
+	}
+	return conn, err
+}
+
+// Close closes the shared connections.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, conn := range t.conns {
+		conn.Close()
+	}
+}
+
+// NewServer gives a server whose handlers may return a problem.Error. Callers recover it with wire.FromStatus.
+func (t *Transport) NewServer() *grpc.Server {
+	return grpc.NewServer(
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingEvery, Timeout: pingTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.MaxRecvMsgSize(maxMessage),
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			reply, err := handle(ctx, request)
+			return reply, wire.ToStatus(err)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return wire.ToStatus(handle(service, stream))
+		}))
+}
+
+// Serve runs a server until ctx ends.
+func Serve(ctx context.Context, server *grpc.Server, address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return problem.New(problem.BadConfig, "cannot listen on %s: %w", address, err).
+			WithHint("Check that the address is this machine's and that no other process holds it, or set \"listen\".")
+	}
+	defer context.AfterFunc(ctx, server.Stop)()
+	return server.Serve(listener)
+}

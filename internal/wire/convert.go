@@ -1,0 +1,33 @@
+package wire
+
+import "github.com/tidemark-db/tidemark/internal/fleet"
+
+// NewPosition converts to a message.
+func NewPosition(p fleet.Position) *Position {
+	return &Position{U: int64(p.U), Resume: uint64(p.Resume), Mark: int64(p.Anchor.Resolved), MarkLsn: uint64(p.Anchor.LSN)}
+}
+
+// Value converts from a message.
+func (p *Position) Value() fleet.Position {
+	return fleet.Position{
+		U: fleet.Timestamp(p.GetU()), Resume: fleet.LSN(p.GetResume()),
+		Anchor: fleet.Mark{Resolved: fleet.Timestamp(p.GetMark()), LSN: fleet.LSN(p.GetMarkLsn())},
+	}
+}
+
+// NewMarker converts to a message.
+func NewMarker(m fleet.Marker) *Marker {
+	return &Marker{
+		Number: m.Number, Epoch: uint64(m.Epoch), U: int64(m.U), D: int64(m.D), TimeUs: m.Time.UnixMicro(),
+		Nodes: uint32(m.Nodes), Checksum: m.Checksum[:], Previous: m.Previous[:],
+	}
+}
+
+// Value converts from a message.
+func (m *Marker) Value() fleet.Marker {
+	return fleet.Marker{
+		Number: m.GetNumber(), Epoch: fleet.Epoch(m.GetEpoch()), U: fleet.Timestamp(m.GetU()), D: fleet.Timestamp(m.GetD()),
+		Time: fleet.Timestamp(m.GetTimeUs()).Time(), Nodes: int(m.GetNodes()),
+		Checksum: fleet.DigestFrom(m.GetChecksum()), Previous: fleet.DigestFrom(m.GetPrevious()),
+	}
+}
