@@ -50,6 +50,7 @@ func Main(version string, args []string) int {
 	// Processes.
 
 	// Looking.
+	root.AddCommand(pointsCommand(o))
 
 	// Handing over.
 

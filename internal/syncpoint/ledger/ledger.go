@@ -1,0 +1,125 @@
+// Package ledger reads the published sync points in order, wherever they are kept.
+//
+// etcd has the head and the markers just before it. Older ones are in the tables of the nodes that were the standby
+// when they were published. A reader checks each marker against the hash in the next, so a gap, a repeat or a forged
+// marker is an error and never an answer.
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	// page bounds the markers that one read returns.
+	page = 2000
+	// retryAfter paces a follower while no source answers.
+	retryAfter = 50 * time.Millisecond
+)
+
+// Source reads up to limit markers from number from on, in order. If it lacks the first ones it starts later.
+type Source interface {
+	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
+}
+
+// Recent is the source that also knows the head: a store.Store.
+type Recent interface {
+	Source
+	WatchHead(ctx context.Context) <-chan fleet.Marker
+}
+
+// Cursor walks the ledger forwards. It belongs to one goroutine.
+type Cursor struct {
+	recent Recent
+	older  Source
+	next   uint64
+	last   fleet.Marker // zero until one has been given out
+}
+
+// NewCursor starts at the marker numbered from.
+func NewCursor(recent Recent, older Source, from uint64) *Cursor {
+	return &Cursor{recent: recent, older: older, next: max(from, 1)}
+}
+
+// ReadThrough gives each marker up to and including head. After an error it can be called again, and goes on where it
+// stopped.
+func (c *Cursor) ReadThrough(ctx context.Context, head fleet.Marker, each func(fleet.Marker) error) error {
+	for c.next <= head.Number {
+		markers := []fleet.Marker{head}
+		if c.next < head.Number {
+			var err error
+			if markers, err = c.fetch(ctx, int(min(head.Number-c.next, page))); err != nil {
+				return err
+			}
+		}
+		for _, m := range markers {
+			if c.last.Number != 0 && !m.Follows(c.last) {
+				return problem.New(problem.Corrupt, "cannot trust the ledger: sync point %d does not follow %d", m.Number, c.last.Number).
+					WithDetail("It names %s as the hash before it, but that is %s.", m.Previous.Short(), c.last.Hash().Short()).
+					WithHint("Someone other than Tidemark has changed etcd or tidemark.markers. Keep both as evidence.")
+			}
+			if err := each(m); err != nil {
+				return err
+			}
+			c.last, c.next = m, m.Number+1
+		}
+	}
+	return nil
+}
+
+// fetch gives at least the next marker.
+func (c *Cursor) fetch(ctx context.Context, limit int) ([]fleet.Marker, error) {
+	markers, err := c.recent.Markers(ctx, c.next, limit)
+	if err != nil || startsAt(markers, c.next) {
+		return markers, err
+	}
+	if markers, err = c.older.Markers(ctx, c.next, limit); err != nil || startsAt(markers, c.next) {
+		return unbroken(markers), err
+	}
+	return nil, problem.New(problem.NoSuchPoint, "cannot find sync point %d in etcd or on any node", c.next).
+		WithHint("Ask for later ones, with --last or --from.")
+}
+
+func startsAt(markers []fleet.Marker, number uint64) bool {
+	return len(markers) > 0 && markers[0].Number == number
+}
+
+// unbroken cuts a node's markers at the first gap. Its table has one wherever its cluster was the primary.
+func unbroken(markers []fleet.Marker) []fleet.Marker {
+	for i := 1; i < len(markers); i++ {
+		if markers[i].Number != markers[i-1].Number+1 {
+			return markers[:i]
+		}
+	}
+	return markers
+}
+
+// Follow gives each marker as soon as etcd has it, until ctx ends. It waits out any source that is unreachable, and
+// tells delayed why.
+func (c *Cursor) Follow(ctx context.Context, each func(fleet.Marker) error, delayed func(error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heads := c.recent.WatchHead(ctx)
+	var head fleet.Marker
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case head = <-heads:
+		case <-retry:
+		}
+		switch err := c.ReadThrough(ctx, head, each); {
+		case err == nil || ctx.Err() != nil:
+			retry = nil
+		case problem.Has(err, problem.Unreachable):
+			delayed(err)
+			retry = time.After(retryAfter)
+		default:
+			return err
+		}
+	}
+}

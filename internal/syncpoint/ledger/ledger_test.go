@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+func chain(n int) []fleet.Marker {
+	var m fleet.Marker
+	markers := make([]fleet.Marker, n)
+	for i := range markers {
+		m = m.Next(1, fleet.Timestamp(1000*(i+1)), 2, fleet.Digest{byte(i)}, time.UnixMicro(int64(1000*i)))
+		markers[i] = m
+	}
+	return markers
+}
+
+// shelf holds some markers, and fails when told to.
+type shelf struct {
+	markers []fleet.Marker
+	away    func() bool
+	heads   chan fleet.Marker
+}
+
+func (s *shelf) WatchHead(context.Context) <-chan fleet.Marker { return s.heads }
+
+func (s *shelf) Markers(_ context.Context, from uint64, limit int) ([]fleet.Marker, error) {
+	if s.away != nil && s.away() {
+		return nil, problem.New(problem.Unreachable, "away")
+	}
+	found := slices.DeleteFunc(slices.Clone(s.markers), func(m fleet.Marker) bool { return m.Number < from })
+	return found[:min(limit, len(found))], nil
+}
+
+func TestEveryMarkerOnceWhateverIsTrimmedOrAway(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := chain(rapid.IntRange(1, 60).Draw(t, "markers"))
+		trimmed := rapid.IntRange(0, len(all)-1).Draw(t, "trimmed")
+		stored := rapid.IntRange(trimmed, len(all)).Draw(t, "stored")
+		from := rapid.IntRange(1, len(all)).Draw(t, "from")
+		outages := rapid.SliceOfN(rapid.Bool(), 0, 10).Draw(t, "outages")
+		away := func() (is bool) {
+			if len(outages) > 0 {
+				is, outages = outages[0], outages[1:]
+			}
+			return is
+		}
+		cursor := NewCursor(&shelf{markers: all[trimmed:], away: away}, &shelf{markers: all[:stored], away: away}, uint64(from))
+		var got []fleet.Marker
+		for len(got) < len(all)-from+1 {
+			head := all[rapid.IntRange(from+len(got)-1, len(all)-1).Draw(t, "head")]
+			err := cursor.ReadThrough(context.Background(), head, func(m fleet.Marker) error { got = append(got, m); return nil })
+			if err != nil && !problem.Has(err, problem.Unreachable) {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(got, all[from-1:]) {
+			t.Fatalf("got %v", got)
+		}
+	})
+}
+
+func TestAForgedOrMissingMarkerIsAnError(t *testing.T) {
+	all := chain(9)
+	forged := slices.Clone(all[:6])
+	forged[3].Checksum[5]++
+	for code, older := range map[problem.Code][]fleet.Marker{
+		problem.Corrupt:     forged,
+		problem.NoSuchPoint: slices.Delete(slices.Clone(all[:6]), 3, 4),
+	} {
+		err := NewCursor(&shelf{markers: all[6:]}, &shelf{markers: older}, 1).
+			ReadThrough(t.Context(), all[8], func(fleet.Marker) error { return nil })
+		if !problem.Has(err, code) {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+}
+
+func TestFollowFillsAGapWithoutWaitingForAnotherHead(t *testing.T) {
+	all := chain(5)
+	asked := 0
+	recent := &shelf{markers: all, heads: make(chan fleet.Marker, 1), away: func() bool { asked++; return asked < 3 }}
+	recent.heads <- all[4]
+	ctx, cancel := context.WithCancel(t.Context())
+	var got []fleet.Marker
+	err := NewCursor(recent, &shelf{}, 1).Follow(ctx, func(m fleet.Marker) error {
+		if got = append(got, m); m.Number == 5 {
+			cancel()
+		}
+		return nil
+	}, func(error) {})
+	if err != nil || !slices.Equal(got, all) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+}

@@ -1,0 +1,87 @@
+# One file describes a whole deployment. Give the same file to every process and every operator.
+# Keys marked "optional" show their default. An unknown key is an error.
+
+# Names the deployment in etcd, in its certificates and in its databases, so that two deployments cannot be mixed up.
+deployment: payments
+
+# Optional. The schemas that are shards; * matches any text. Other schemas are replicated too, but belong to no shard.
+shards: "shard_*"
+
+# Optional. Schemas that are not replicated. By default there are none.
+exclude_schemas: [scratch]
+
+# Optional. Where each process keeps its spool, its etcd data and its reports.
+state_dir: /var/lib/tidemark
+
+# Optional. The least time between two sync points. Shorter keeps the standby fresher, and costs more work.
+interval: 20ms
+
+# Optional. How long a server may go on committing without hearing from etcd. A failover waits this long, and etcd can
+# be away for about two thirds of it before writes stop.
+lease: 6s
+
+# Optional. What each agent may use.
+agent:
+  memory_mib: 512  # for changes in flight; what does not fit waits in the spool
+  spool_mib: 4096  # on disk; what does not fit waits in the primary's WAL
+  apply_workers: 4 # connections that apply changes on the standby
+  copy_workers: 4  # connections that make the first copy
+
+# Optional. How far back sync points can be read.
+retention:
+  history: 1h   # in SQL on the standby, with tidemark.at
+  archive: 840h # with "tidemark restore"
+
+# Optional. A folder that every standby server shares, or an object store. By default there is no archive.
+archive:
+  url: file:///mnt/tidemark-archive
+
+# Optional. All traffic between Tidemark's processes and to etcd uses mutual TLS.
+tls:
+  dir: /etc/tidemark/tls # "tidemark certs" fills it
+  disabled: false        # true sends plain text and lets anyone who can connect do anything
+
+# etcd decides who may write. It needs a member at a third site: two regions alone cannot tell a loss from a cut link.
+etcd:
+  - name: etcd-east
+    site: east                      # a cluster's name, or any other name for the third site
+    client: etcd.east.example:2379
+    peer: etcd.east.example:2380    # only if "tidemark witness" runs this member
+    listen_client: 0.0.0.0:2379     # optional; by default, client
+    listen_peer: 0.0.0.0:2380       # optional; by default, peer
+  - {name: etcd-west, site: west, client: "etcd.west.example:2379", peer: "etcd.west.example:2380"}
+  - {name: etcd-witness, site: north, client: "etcd.north.example:2379", peer: "etcd.north.example:2380"}
+
+# Exactly two clusters, with the same node names. Which is primary is recorded in etcd by "tidemark init".
+clusters:
+  - name: east
+    # One is elected while this cluster is the standby. List two, so that one may fail.
+    coordinators:
+      - name: east-c0
+        address: control0.east.example:7400 # where others reach it
+        listen: 0.0.0.0:7400                # optional; by default, address
+        http: 0.0.0.0:9400                  # optional; serves /metrics and /healthz in plain text
+      - {name: east-c1, address: "control1.east.example:7400"}
+    nodes:
+      - name: n0
+        # The node's leader and its replicas, in any order. Each has an agent beside it.
+        servers:
+          - name: east-n0-a
+            # A superuser's connection to the replicated database. Keep its password in ~/.pgpass, or name a passfile.
+            conninfo: host=db0a.east.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0a.east.example:7401 # where others reach the agent
+            listen: 0.0.0.0:7401            # optional; by default, address
+            http: 0.0.0.0:9401              # optional
+          - name: east-n0-b
+            conninfo: host=db0b.east.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0b.east.example:7401
+  - name: west
+    coordinators:
+      - {name: west-c0, address: "control0.west.example:7400"}
+      - {name: west-c1, address: "control1.west.example:7400"}
+    nodes:
+      - name: n0
+        servers:
+          - name: west-n0-a
+            conninfo: host=db0a.west.example dbname=payments user=tidemark sslmode=verify-full
+            address: db0a.west.example:7401
