@@ -45,6 +45,7 @@ CREATE TABLE tidemark.sums (
     u        bigint NOT NULL,
     sum      bytea  NOT NULL
 );
+ALTER TABLE tidemark.sums ALTER sum SET STORAGE PLAIN; -- It is random, so compressing it is wasted work.
 
 DO $$
 BEGIN
@@ -52,3 +53,14 @@ BEGIN
 EXCEPTION WHEN feature_not_supported THEN
     NULL; -- This server was built without it.
 END $$;
+
+CREATE FUNCTION tidemark.take_term() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_take_term';
+CREATE FUNCTION tidemark.hold_term(term bigint) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_term';
+CREATE FUNCTION tidemark.apply(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply';
+CREATE FUNCTION tidemark.undo(term bigint, above bigint, max_bytes bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_undo';
+
+REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.undo FROM PUBLIC;

@@ -46,6 +46,7 @@ typedef struct TmLayout
 	int			ncolumns;
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
+	struct TmAccess *access;	/* filled in by apply.c when first needed */
 } TmLayout;
 
 /* A row by attnum - 1. */

@@ -10,6 +10,7 @@
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
  * plugin.c		the output plugin
+ * multiset.c	counting equal images
  * term.c		the apply term
  * apply.c		one delta into one table
  * history.c	apply and undo, with the history that links them

@@ -1,0 +1,546 @@
+/*
+ * apply.c
+ *		One delta into one table.
+ *
+ * The primary has already run the triggers, constraints and defaults, so this
+ * goes below the executor and stores exactly what the delta says.  In return
+ * it checks that every row it replaces, and every row it stores, encodes to
+ * the image in the delta.  That is why a hash of the deltas is a hash of what
+ * the tables held and now hold.
+ *
+ * A delta has no order, and a unique value may pass from one row to another.
+ * So there are three passes, and nothing takes a unique value before the last:
+ *
+ * 1. Find old rows by a unique index.  Update a row in place if that changes
+ *	  no column of a unique or exclusion index, and otherwise delete it.
+ * 2. Delete the old rows that no index could find, in one scan.
+ * 3. Insert.
+ *
+ * Deferrable constraints are not checked, since a delta may end in the middle
+ * of the transaction that deferred them.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/pg_am.h"
+#include "executor/executor.h"
+#include "miscadmin.h"
+#include "optimizer/optimizer.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+
+#include "rows/history.h"
+#include "rows/multiset.h"
+#include "rows/scan.h"
+#include "tidemark.h"
+
+/* Inserts are written together, up to these bounds. */
+#define INSERT_ROWS		256
+#define INSERT_BYTES	(64 * 1024)
+
+/* What a table's indexes mean for apply.  It is cached with the layout. */
+typedef struct TmAccess
+{
+	Oid			index;			/* finds old rows, if valid */
+	int			nkeys;
+	int		   *key_columns;	/* positions in the layout */
+	ScanKey		keys;
+	bool	   *guarded;		/* by position: in a unique or exclusion index */
+} TmAccess;
+
+typedef struct Applier
+{
+	Relation	rel;
+	TmLayout   *layout;
+	TmAccess   *access;
+	Snapshot	snapshot;		/* sees none of this delta's own work */
+	CommandId	command;
+	MemoryContext per_table;
+	MemoryContext per_row;
+	StringInfoData scratch;
+	TmBytes    *old_texts;
+	TmBytes    *new_texts;
+	TmRow		row;			/* the new row, while it is built */
+
+	/* Each of these is set up when first needed, since most deltas are tiny. */
+	IndexScanDesc lookup;
+	TupleTableSlot *found;
+	EState	   *estate;
+	ResultRelInfo *target;
+	TupleTableSlot *slots[INSERT_ROWS];
+	tm_multiset_hash *unfound;	/* old images left for the scan */
+} Applier;
+
+static void
+diverged(Applier *applier, const char *detail)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_TM_DIVERGED),
+			 errmsg("table \"%s.%s\" does not hold what the delta says",
+					get_namespace_name(RelationGetNamespace(applier->rel)),
+					RelationGetRelationName(applier->rel)),
+			 errdetail_internal("%s", detail),
+			 errtable(applier->rel)));
+}
+
+static int
+position_of(TmLayout *layout, AttrNumber attnum)
+{
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].index == attnum - 1)
+			return i;
+	return -1;
+}
+
+/* How good a unique index is at finding old rows.  0 if it cannot. */
+static int
+rank_index(TmLayout *layout, Relation index)
+{
+	Form_pg_index form = index->rd_index;
+	bool		nullable = false;
+
+	if (!form->indisunique || !form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
+		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
+		return 0;
+	for (int i = 0; i < form->indnkeyatts; i++)
+	{
+		int			position = position_of(layout, form->indkey.values[i]);
+
+		if (position < 0)
+			return 0;
+		nullable |= !layout->columns[position].not_null;
+	}
+	return form->indisprimary ? 3 : nullable ? 1 : 2;
+}
+
+static void
+choose_index(TmAccess *access, TmLayout *layout, Relation index)
+{
+	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
+
+	access->index = RelationGetRelid(index);
+	access->nkeys = index->rd_index->indnkeyatts;
+	access->key_columns = palloc(sizeof(int) * access->nkeys);
+	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
+	for (int i = 0; i < access->nkeys; i++)
+	{
+		Oid			type = index->rd_opcintype[i];
+		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
+
+		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
+		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
+							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
+	}
+	MemoryContextSwitchTo(caller);
+}
+
+static void
+guard_columns(TmAccess *access, TmLayout *layout, Relation index)
+{
+	Bitmapset  *used = NULL;
+
+	for (int i = 0; i < index->rd_index->indnkeyatts; i++)
+		if (index->rd_index->indkey.values[i] != 0)
+			used = bms_add_member(used, index->rd_index->indkey.values[i] - FirstLowInvalidHeapAttributeNumber);
+	pull_varattnos((Node *) RelationGetIndexExpressions(index), 1, &used);
+	pull_varattnos((Node *) RelationGetIndexPredicate(index), 1, &used);
+	for (int i = 0; i < layout->ncolumns; i++)
+		access->guarded[i] |= bms_is_member(layout->columns[i].index + 1 - FirstLowInvalidHeapAttributeNumber, used) ||
+			bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, used);
+}
+
+static TmAccess *
+plan_access(Relation rel, TmLayout *layout)
+{
+	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
+	int			best = 0;
+	ListCell   *cell;
+
+	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
+		int			rank = rank_index(layout, index);
+
+		if (rank > best)
+		{
+			choose_index(access, layout, index);
+			best = rank;
+		}
+		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
+			guard_columns(access, layout, index);
+		index_close(index, NoLock);
+	}
+	return access;
+}
+
+static void
+split(Applier *applier, TmBytes image, TmBytes *texts)
+{
+	if (!tm_split_image(applier->layout, image, texts))
+		diverged(applier, "An image has a column that the table lacks.");
+}
+
+static inline bool
+is_unchanged(Applier *applier, int position)
+{
+	TmBytes		old = applier->old_texts[position];
+	TmBytes		new = applier->new_texts[position];
+
+	return old.data == NULL || new.data == NULL ? old.data == new.data : tm_bytes_equal(old, new);
+}
+
+/* Builds the row in new_texts.  Unchanged values come from "old", if given. */
+static TupleTableSlot *
+build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
+{
+	TupleDesc	desc = RelationGetDescr(applier->rel);
+	TupleTableSlot **slot = &applier->slots[slot_number];
+	TmRow		row = applier->row;
+
+	for (int i = 0; i < applier->layout->ncolumns; i++)
+	{
+		TmColumn   *column = &applier->layout->columns[i];
+
+		row.nulls[column->index] = applier->new_texts[i].data == NULL;
+		if (row.nulls[column->index])
+		{
+			/* Compiled code relies on NOT NULL when it takes a row apart. */
+			if (column->not_null)
+				diverged(applier, "A new row lacks a column that is NOT NULL.");
+		}
+		else if (old != NULL && is_unchanged(applier, i))
+			row.values[column->index] = old->values[column->index];
+		else
+			row.values[column->index] = tm_parse_value(column, applier->new_texts[i]);
+	}
+	if (*slot == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		*slot = MakeSingleTupleTableSlot(desc, &TTSOpsHeapTuple);
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	ExecStoreHeapTuple(heap_form_tuple(desc, row.values, row.nulls), *slot, true);
+	if (!tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
+		diverged(applier, "A new row would be stored with other values than it came with.");
+	return *slot;
+}
+
+static void
+index_row(Applier *applier, TupleTableSlot *slot, bool update)
+{
+	if (!applier->rel->rd_rel->relhasindex)
+		return;
+	if (applier->target == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		applier->estate = CreateExecutorState();
+		applier->target = makeNode(ResultRelInfo);
+		InitResultRelInfo(applier->target, applier->rel, 0, NULL, 0);
+		ExecOpenIndices(applier->target, false);
+
+		/* Updates mostly repeat their keys, so B-trees should clean up before they split. */
+		for (int i = 0; i < applier->target->ri_NumIndices; i++)
+		{
+			applier->target->ri_IndexRelationInfo[i]->ii_CheckedUnchanged = true;
+			applier->target->ri_IndexRelationInfo[i]->ii_IndexUnchanged = true;
+		}
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	(void) ExecInsertIndexTuples(applier->target, slot, applier->estate, update, false, NULL, NIL);
+	ResetPerTupleExprContext(applier->estate);
+}
+
+/* False if an earlier pair of this delta has taken the row. */
+static bool
+was_ours(Applier *applier, TM_Result result)
+{
+	if (result != TM_Ok && result != TM_SelfModified)
+		diverged(applier, "Another transaction changed an old row.");
+	return result == TM_Ok;
+}
+
+static bool
+delete_row(Applier *applier, TupleTableSlot *old)
+{
+	TM_FailureData failure;
+
+	return was_ours(applier, table_tuple_delete(applier->rel, &old->tts_tid, applier->command, applier->snapshot,
+												InvalidSnapshot, true, &failure, false));
+}
+
+static bool
+update_row(Applier *applier, TupleTableSlot *old, TmBytes image)
+{
+	TmRow		old_row = tm_row_of(old);
+	TupleTableSlot *new = build_row(applier, image, &old_row, 0);
+	TM_FailureData failure;
+	LockTupleMode lockmode;
+	bool		reindex;
+	bool		done;
+
+	done = was_ours(applier, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
+												InvalidSnapshot, true, &failure, &lockmode, &reindex));
+	if (done && reindex)
+		index_row(applier, new, true);
+	ExecClearTuple(new);
+	return done;
+}
+
+/* Points the index scan at the key in old_texts.  False if it has none. */
+static bool
+seek(Applier *applier)
+{
+	TmAccess   *access = applier->access;
+
+	if (!OidIsValid(access->index))
+		return false;
+	for (int i = 0; i < access->nkeys; i++)
+	{
+		int			position = access->key_columns[i];
+
+		if (applier->old_texts[position].data == NULL)
+			return false;
+		access->keys[i].sk_argument = tm_parse_value(&applier->layout->columns[position], applier->old_texts[position]);
+	}
+	if (applier->lookup == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		applier->found = table_slot_create(applier->rel, NULL);
+		applier->lookup = index_beginscan(applier->rel, index_open(access->index, RowExclusiveLock),
+										  applier->snapshot, access->nkeys, 0);
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	index_rescan(applier->lookup, access->keys, access->nkeys, NULL, 0);
+	return true;
+}
+
+/* The index scan keeps what it allocates, so it must not run in per_row. */
+static bool
+next_candidate(Applier *applier)
+{
+	bool		found;
+
+	MemoryContextSwitchTo(applier->per_table);
+	found = index_getnext_slot(applier->lookup, ForwardScanDirection, applier->found);
+	MemoryContextSwitchTo(applier->per_row);
+	return found;
+}
+
+/* The first pass, for one pair.  True if that stored the new row too. */
+static bool
+replace_row(Applier *applier, TmBytes old, TmBytes new)
+{
+	bool		in_place = new.data != NULL;
+	bool		key_exists = false;
+
+	split(applier, old, applier->old_texts);
+	if (!seek(applier))
+	{
+		if (applier->unfound == NULL)
+			applier->unfound = tm_multiset_create(applier->per_table, 64, NULL);
+		tm_multiset_add(applier->unfound, old, 1);
+		return false;
+	}
+	if (in_place)
+		split(applier, new, applier->new_texts);
+	for (int i = 0; in_place && i < applier->layout->ncolumns; i++)
+		in_place = !applier->access->guarded[i] || is_unchanged(applier, i);
+
+	/* Only a deferred constraint lets a key have several rows. */
+	while (next_candidate(applier))
+	{
+		key_exists = true;
+		if (tm_row_matches(applier->layout, tm_row_of(applier->found), old, &applier->scratch) &&
+			(in_place ? update_row(applier, applier->found, new) : delete_row(applier, applier->found)))
+			return in_place;
+	}
+	diverged(applier, key_exists ? "The row with the key of an old row has other values." : "An old row is missing.");
+	return false;
+}
+
+static void
+delete_by_scan(Applier *applier)
+{
+	TmScan	   *scan;
+
+	MemoryContextSwitchTo(applier->per_table);
+	scan = tm_scan_begin(applier->rel, applier->snapshot);
+	while (applier->unfound->members > 0)
+	{
+		TmBytes		image;
+
+		if (!tm_scan_next(scan))
+			diverged(applier, "An old row is missing.");
+		MemoryContextSwitchTo(applier->per_row);
+		resetStringInfo(&applier->scratch);
+		tm_put_image(&applier->scratch, applier->layout, tm_row_of(scan->slot));
+		image = (TmBytes) {applier->scratch.data, applier->scratch.len};
+		if (tm_multiset_lookup(applier->unfound, image) != NULL && delete_row(applier, scan->slot))
+			tm_multiset_add(applier->unfound, image, -1);
+		MemoryContextSwitchTo(applier->per_table);
+		MemoryContextReset(applier->per_row);
+	}
+	tm_scan_end(scan);
+	MemoryContextSwitchTo(applier->per_row);
+}
+
+static void
+insert_rows(Applier *applier, TmBytes *images, int count)
+{
+	while (count > 0)
+	{
+		int			rows = 0;
+
+		CHECK_FOR_INTERRUPTS();
+		for (int bytes = 0; rows < Min(count, INSERT_ROWS) && bytes < INSERT_BYTES; rows++)
+		{
+			split(applier, images[rows], applier->new_texts);
+			build_row(applier, images[rows], NULL, rows);
+			bytes += images[rows].length;
+		}
+		table_multi_insert(applier->rel, applier->slots, rows, applier->command, 0, NULL);
+		for (int i = 0; i < rows; i++)
+		{
+			index_row(applier, applier->slots[i], false);
+			ExecClearTuple(applier->slots[i]);
+		}
+		MemoryContextReset(applier->per_row);
+		images += rows;
+		count -= rows;
+	}
+}
+
+static void
+run_passes(Applier *applier, TmBytes delta, bool inverse)
+{
+	int			capacity = 16;
+	TmBytes    *inserts = palloc(sizeof(TmBytes) * capacity);
+	int			count = 0;
+	TmBytes		old;
+	TmBytes		new;
+
+	MemoryContextSwitchTo(applier->per_row);
+	while (inverse ? tm_next_pair(&delta, &new, &old) : tm_next_pair(&delta, &old, &new))
+	{
+		bool		stored = old.data != NULL && replace_row(applier, old, new);
+
+		CHECK_FOR_INTERRUPTS();
+		MemoryContextReset(applier->per_row);
+		if (stored || new.data == NULL)
+			continue;
+		if (count == capacity)
+			inserts = repalloc_huge(inserts, sizeof(TmBytes) * (capacity *= 2));
+		inserts[count++] = new;
+	}
+	if (applier->unfound != NULL)
+		delete_by_scan(applier);
+	insert_rows(applier, inserts, count);
+	MemoryContextSwitchTo(applier->per_table);
+}
+
+static void
+prepare(Applier *applier)
+{
+	int			natts = RelationGetNumberOfAttributes(applier->rel);
+	TmLayout   *layout = tm_require_layout(applier->rel);
+
+	if (layout->access == NULL)
+		layout->access = plan_access(applier->rel, layout);
+	applier->layout = layout;
+	applier->access = layout->access;
+	applier->snapshot = GetActiveSnapshot();
+	applier->command = GetCurrentCommandId(true);
+	applier->per_row = AllocSetContextCreate(applier->per_table, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	initStringInfo(&applier->scratch);
+	applier->old_texts = palloc(sizeof(TmBytes) * layout->ncolumns);
+	applier->new_texts = palloc(sizeof(TmBytes) * layout->ncolumns);
+	applier->row.values = palloc0(sizeof(Datum) * natts);
+	applier->row.nulls = memset(palloc(sizeof(bool) * natts), true, sizeof(bool) * natts);
+}
+
+static void
+release(Applier *applier)
+{
+	if (applier->lookup != NULL)
+	{
+		Relation	index = applier->lookup->indexRelation;
+
+		ExecDropSingleTupleTableSlot(applier->found);
+		index_endscan(applier->lookup);
+		index_close(index, NoLock);
+	}
+	if (applier->target != NULL)
+	{
+		ExecCloseIndices(applier->target);
+		FreeExecutorState(applier->estate);
+	}
+	for (int i = 0; i < INSERT_ROWS && applier->slots[i] != NULL; i++)
+		ExecDropSingleTupleTableSlot(applier->slots[i]);
+}
+
+/* A key that is taken means a row that should not be there. */
+static void
+rethrow_conflict_as_divergence(MemoryContext memory)
+{
+	ErrorData  *error;
+
+	if (geterrcode() != ERRCODE_UNIQUE_VIOLATION && geterrcode() != ERRCODE_EXCLUSION_VIOLATION)
+		PG_RE_THROW();
+	MemoryContextSwitchTo(memory);
+	error = CopyErrorData();
+	FlushErrorState();
+	error->sqlerrcode = ERRCODE_TM_DIVERGED;
+	ReThrowError(error);
+}
+
+static void
+name_table(void *rel)
+{
+	errcontext("applying a delta to table \"%s\"", RelationGetRelationName((Relation) rel));
+}
+
+void
+tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
+{
+	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark apply", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(memory);
+	Relation	rel = tm_open_table(table_id, RowExclusiveLock);
+	Applier		applier = {.rel = rel,.per_table = memory};
+	ErrorContextCallback context = {error_context_stack, name_table, rel};
+	Oid			user;
+	int			security;
+	int			level;
+
+	/* Index expressions and nested domains run the owner's code, so with the owner's rights. */
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(rel->rd_rel->relowner, security | SECURITY_RESTRICTED_OPERATION);
+	level = NewGUCNestLevel();
+	PushActiveSnapshot(GetLatestSnapshot());
+
+	PG_TRY();
+	{
+		error_context_stack = &context;
+		prepare(&applier);
+		run_passes(&applier, delta, inverse);
+		release(&applier);
+	}
+	PG_CATCH();
+	{
+		rethrow_conflict_as_divergence(caller);
+	}
+	PG_END_TRY();
+
+	PopActiveSnapshot();
+	AtEOXact_GUC(false, level);
+	SetUserIdAndSecContext(user, security);
+	table_close(rel, NoLock);
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(memory);
+	CommandCounterIncrement();
+}

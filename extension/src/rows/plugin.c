@@ -1,0 +1,361 @@
+/*
+ * plugin.c
+ *		The output plugin.
+ *
+ * Records gather in one buffer across transactions, and leave at a mark or
+ * when it is full.  The reader can use nothing before the next mark anyway,
+ * and a write for each row would cost more than decoding the row does.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "access/xact.h"
+#include "commands/defrem.h"
+#include "libpq/pqformat.h"
+#include "miscadmin.h"
+#include "postmaster/interrupt.h"
+#include "replication/logical.h"
+#include "replication/origin.h"
+#include "storage/fd.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/memutils.h"
+#include "utils/pg_lsn.h"
+#include "utils/pidfile.h"
+#include "utils/rel.h"
+#include "utils/wait_event.h"
+
+#include "rows/image.h"
+#include "tidemark.h"
+
+#define FORMAT_VERSION			"1"
+#define MESSAGE_TARGET			(256 * 1024)
+#define CHANGES_PER_KEEPALIVE	1024
+#define DURABLE_POLL_MS			1
+#define POLLS_PER_SHUTDOWN_CHECK 1000
+
+#define RECORD_BEGIN	'B'
+#define RECORD_ROW		'R'
+#define RECORD_SCHEMA	'S'
+#define RECORD_MARK		'M'
+
+extern PGDLLEXPORT void _PG_output_plugin_init(OutputPluginCallbacks *callbacks);
+
+typedef struct Decoder
+{
+	char	   *prefix;			/* of our own logical messages */
+	bool		eager;			/* send at each commit too */
+	int			settings_level; /* to restore at the end, or 0 */
+	StringInfoData records;		/* not sent yet */
+	bool		began;			/* records has this transaction's B */
+	uint32		changes;
+	MemoryContext per_change;
+	Datum		values[2][MaxTupleAttributeNumber];
+	bool		nulls[2][MaxTupleAttributeNumber];
+} Decoder;
+
+/* Gives back the memory that one huge row took. */
+static void
+empty_buffer(StringInfo buffer)
+{
+	if (buffer->maxlen > 16 * MESSAGE_TARGET)
+	{
+		buffer->maxlen = 2 * MESSAGE_TARGET;
+		buffer->data = repalloc(buffer->data, buffer->maxlen);
+	}
+	resetStringInfo(buffer);
+}
+
+static void
+send_records(LogicalDecodingContext *ctx)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+
+	OutputPluginPrepareWrite(ctx, true);
+	appendBinaryStringInfo(ctx->out, decoder->records.data, decoder->records.len);
+	empty_buffer(&decoder->records);
+	OutputPluginWrite(ctx, true);
+	empty_buffer(ctx->out);
+	decoder->began = false;
+}
+
+/* Starts a record of a transaction, in a new message if this one is full. */
+static StringInfo
+start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+	StringInfo	out = &decoder->records;
+
+	if (out->len >= MESSAGE_TARGET)
+		send_records(ctx);
+	if (!decoder->began)
+	{
+		if (txn->origin_id == InvalidRepOriginId)
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_BROKEN_STREAM),
+					 errmsg("transaction %u changed replicated data and has no timestamp", txn->xid),
+					 errdetail("It committed at %X/%X.", LSN_FORMAT_ARGS(txn->final_lsn)),
+					 errhint("The server may have run without Tidemark loaded. The node must be copied again.")));
+		pq_sendbyte(out, RECORD_BEGIN);
+		pq_sendint64(out, txn->xact_time.commit_time + TM_EPOCH_OFFSET);
+		pq_sendint64(out, txn->final_lsn);
+		pq_sendint32(out, txn->xid);
+		decoder->began = true;
+	}
+	pq_sendbyte(out, type);
+	return out;
+}
+
+static void
+read_options(LogicalDecodingContext *ctx, Decoder *decoder)
+{
+	ListCell   *cell;
+
+	foreach(cell, ctx->output_plugin_options)
+	{
+		DefElem    *option = lfirst(cell);
+
+		if (strcmp(option->defname, "format") == 0)
+		{
+			if (strcmp(defGetString(option), FORMAT_VERSION) != 0)
+				ereport(ERROR,
+						(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+						 errmsg("cannot write records in format %s", defGetString(option)),
+						 errhint("Upgrade the extension to the version of the agent.")));
+		}
+		else if (strcmp(option->defname, "from") == 0)
+		{
+			XLogRecPtr	from = DatumGetLSN(DirectFunctionCall1(pg_lsn_in, CStringGetDatum(defGetString(option))));
+			XLogRecPtr	confirmed = ctx->slot->data.confirmed_flush;
+
+			/* PostgreSQL would start from the later position and say nothing. */
+			if (confirmed > from)
+				ereport(ERROR,
+						(errcode(ERRCODE_TM_STREAM_GAP),
+						 errmsg("cannot decode from %X/%X", LSN_FORMAT_ARGS(from)),
+						 errdetail("The slot has been confirmed up to %X/%X.", LSN_FORMAT_ARGS(confirmed))));
+		}
+		else if (strcmp(option->defname, "eager") == 0)
+			decoder->eager = defGetBoolean(option);
+		else
+			ereport(ERROR,
+					(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+					 errmsg("unknown option \"%s\"", option->defname)));
+	}
+}
+
+static void
+on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creating_slot)
+{
+	Decoder    *decoder = palloc0(sizeof(Decoder));
+	bool		from_sql = IsTransactionState();
+	const char *prefix;
+
+	ctx->output_plugin_private = decoder;
+	options->output_type = OUTPUT_PLUGIN_BINARY_OUTPUT;
+	initStringInfo(&decoder->records);
+	decoder->per_change = AllocSetContextCreate(ctx->context, "tidemark change", ALLOCSET_DEFAULT_SIZES);
+	if (creating_slot)
+		return;
+
+	/* A SQL call can end at any record, with no chance for a last write. */
+	decoder->eager = from_sql;
+	read_options(ctx, decoder);
+
+	if (from_sql)
+		decoder->settings_level = tm_fix_settings();
+	else
+	{
+		StartTransactionCommand();
+		tm_fix_session_settings();
+	}
+	if ((prefix = tm_message_prefix()) == NULL)
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("cannot decode a database that is not enrolled"),
+				 errhint("Run \"tidemark init\".")));
+	decoder->prefix = MemoryContextStrdup(ctx->context, prefix);
+	if (!from_sql)
+		CommitTransactionCommand();
+	MemoryContextSwitchTo(ctx->context);
+}
+
+static void
+on_shutdown(LogicalDecodingContext *ctx)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+
+	if (decoder->settings_level != 0)
+		tm_restore_settings(decoder->settings_level);
+}
+
+static void
+on_begin(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
+{
+	((Decoder *) ctx->output_plugin_private)->began = false;
+}
+
+static void
+on_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+
+	if (decoder->records.len >= (decoder->eager ? 1 : MESSAGE_TARGET))
+		send_records(ctx);
+}
+
+static TmRow *
+deform(ReorderBufferTupleBuf *logged, Relation rel, TmRow *row)
+{
+	if (logged == NULL)
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_BROKEN_STREAM),
+				 errmsg("the log lacks a whole row of replicated table \"%s\"", RelationGetRelationName(rel)),
+				 errdetail("The table must keep REPLICA IDENTITY FULL."),
+				 errtable(rel)));
+	heap_deform_tuple(&logged->tuple, RelationGetDescr(rel), row->values, row->nulls);
+	return row;
+}
+
+static void
+on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, ReorderBufferChange *change)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+	MemoryContext caller = MemoryContextSwitchTo(decoder->per_change);
+	TmLayout   *layout = tm_layout(rel);
+
+	if (layout != NULL)
+	{
+		TmRow		rows[] = {{decoder->values[0], decoder->nulls[0]}, {decoder->values[1], decoder->nulls[1]}};
+		bool		whole = rel->rd_rel->relreplident == REPLICA_IDENTITY_FULL;
+		TmRow	   *old = NULL;
+		TmRow	   *new = NULL;
+		StringInfo	out = start_record(ctx, txn, RECORD_ROW);
+
+		if (change->action != REORDER_BUFFER_CHANGE_INSERT)
+			old = deform(whole ? change->data.tp.oldtuple : NULL, rel, &rows[0]);
+		if (change->action != REORDER_BUFFER_CHANGE_DELETE)
+			new = deform(change->data.tp.newtuple, rel, &rows[1]);
+		pq_sendint64(out, layout->id);
+		tm_put_logged_pair(out, layout, old, new);
+	}
+	MemoryContextSwitchTo(caller);
+	MemoryContextReset(decoder->per_change);
+
+	if (++decoder->changes % CHANGES_PER_KEEPALIVE == 0)
+		OutputPluginUpdateProgress(ctx, false);
+}
+
+/* The flag that tells a WAL sender so is private, but the lock file says it too. */
+static bool
+server_is_stopping(void)
+{
+	FILE	   *file = AllocateFile("postmaster.pid", "r");
+	char		line[MAXPGPATH];
+	bool		stopping = false;
+
+	if (file == NULL)
+		return false;
+	for (int number = 1; fgets(line, sizeof(line), file) != NULL; number++)
+		if (number == LOCK_FILE_LINE_PM_STATUS)
+			stopping = strncmp(line, PM_STATUS_STOPPING, strlen(PM_STATUS_STOPPING)) == 0;
+	FreeFile(file);
+	return stopping;
+}
+
+/*
+ * Decoding runs ahead of the synchronous replica, and a promotion would take
+ * back what the replica lacks.  A shutdown waits for WAL senders, so it must
+ * end this wait if the replica is gone.
+ */
+static void
+wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
+{
+	for (uint64 polls = 1; !tm_is_durable(lsn); polls++)
+	{
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
+						 DURABLE_POLL_MS, PG_WAIT_EXTENSION);
+		ResetLatch(MyLatch);
+		CHECK_FOR_INTERRUPTS();
+		if (ConfigReloadPending)
+		{
+			ConfigReloadPending = false;
+			ProcessConfigFile(PGC_SIGHUP);
+		}
+		OutputPluginUpdateProgress(ctx, false);
+		if (polls % POLLS_PER_SHUTDOWN_CHECK == 0 && server_is_stopping())
+			ereport(FATAL,
+					(errcode(ERRCODE_ADMIN_SHUTDOWN),
+					 errmsg("the server is stopping, and its synchronous replica lacks the last mark")));
+	}
+}
+
+static void
+put_mark(LogicalDecodingContext *ctx, TmBytes resolved, XLogRecPtr end)
+{
+	StringInfo	out = &((Decoder *) ctx->output_plugin_private)->records;
+
+	wait_until_durable(ctx, end);
+	pq_sendbyte(out, RECORD_MARK);
+	pq_sendbytes(out, resolved.data, resolved.length);
+	pq_sendint64(out, ctx->reader->ReadRecPtr);
+	send_records(ctx);
+}
+
+static void
+put_delta(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, TmBytes body)
+{
+	TmBytes		delta = {body.data + sizeof(int64), body.length - sizeof(int64)};
+	TmBytes		old;
+	TmBytes		new;
+
+	while (tm_next_pair(&delta, &old, &new))
+	{
+		StringInfo	out = start_record(ctx, txn, RECORD_ROW);
+
+		pq_sendbytes(out, body.data, sizeof(int64));
+		tm_put_optional(out, old);
+		tm_put_optional(out, new);
+	}
+}
+
+static void
+on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, bool transactional,
+		   const char *prefix, Size size, const char *content)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+	char		type = size > 0 ? content[0] : '\0';
+	TmBytes		body = {content + 1, size - 1};
+
+	/* Any role can log a message, but only we know the prefix. */
+	if (decoder->prefix == NULL || strcmp(prefix, decoder->prefix) != 0)
+		return;
+
+	if (type == TM_MESSAGE_MARK && !transactional && body.length == sizeof(int64))
+		put_mark(ctx, body, end);
+	else if (type == TM_MESSAGE_DELTA && transactional && body.length >= sizeof(int64))
+		put_delta(ctx, txn, body);
+	else if (type == TM_MESSAGE_SCHEMA && transactional)
+	{
+		StringInfo	out = start_record(ctx, txn, RECORD_SCHEMA);
+
+		tm_put_uvarint(out, body.length);
+		pq_sendbytes(out, body.data, body.length);
+	}
+	else
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_BROKEN_STREAM),
+				 errmsg("the Tidemark message that ends at %X/%X is malformed", LSN_FORMAT_ARGS(end))));
+}
+
+/* There is no callback for TRUNCATE, since its rows are logged as deltas. */
+void
+_PG_output_plugin_init(OutputPluginCallbacks *callbacks)
+{
+	callbacks->startup_cb = on_startup;
+	callbacks->shutdown_cb = on_shutdown;
+	callbacks->begin_cb = on_begin;
+	callbacks->change_cb = on_change;
+	callbacks->message_cb = on_message;
+	callbacks->commit_cb = on_commit;
+}
