@@ -3,12 +3,17 @@ package store
 import (
 	"context"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 // Leader names the server that has been admitted as a node's leader. It is zero until one has been.
 type Leader struct {
-	Server fleet.ServerName `json:"server"`
+	Server      fleet.ServerName `json:"server"`
+	System      string           `json:"system"` // PostgreSQL's system identifier, which a node's servers share
+	Timeline    uint32           `json:"timeline"`
+	Incarnation string           `json:"incarnation"`
 
 	Term int64 `json:"-"` // the key's revision
 }
@@ -26,4 +31,52 @@ func (s *Store) Leader(ctx context.Context, cluster fleet.ClusterName, node flee
 // WatchLeader yields a node's leader as it changes.
 func (s *Store) WatchLeader(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName) <-chan Leader {
 	return watch(ctx, s, s.leaderKey(cluster, node), func(l *Leader, revision int64) { l.Term = revision })
+}
+
+// Is reports whether two records name the same life of the same server, whatever their terms.
+func (l Leader) Is(other Leader) bool {
+	l.Term = other.Term
+	return l == other
+}
+
+// Incumbent is what a server that wants to lead a node is judged against.
+type Incumbent struct {
+	Leader
+	// Ceiling is the highest clock ceiling that the node showed at a renewal in this reign, or 0.
+	Ceiling fleet.Timestamp
+
+	ceilingRevision int64
+}
+
+// Incumbent reads a node's leader and its ceiling in one step.
+func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName) (in Incumbent, err error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, node)), clientv3.OpGet(s.ceilingKey(role.Reign, cluster, node))})
+	if err != nil {
+		return in, err
+	}
+	if in.Term, err = decodeReply(reply, 0, &in.Leader); err != nil {
+		return in, err
+	}
+	in.ceilingRevision, err = decodeReply(reply, 1, &in.Ceiling)
+	return in, err
+}
+
+// Replace makes next the node's leader if the incumbent is still as it was read, and has renewed no lease since. It
+// gives the leader as it then stands, whoever that is.
+func (s *Store) Replace(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, in Incumbent, next Leader) (l Leader, err error) {
+	key := s.leaderKey(cluster, node)
+	reply, err := s.txn(ctx,
+		[]clientv3.Cmp{unchanged(key, in.Term), unchanged(s.ceilingKey(role.Reign, cluster, node), in.ceilingRevision)},
+		[]clientv3.Op{put(key, next), clientv3.OpGet(key)}, clientv3.OpGet(key))
+	if err != nil {
+		return l, err
+	}
+	l.Term, err = decodeReply(reply, len(reply.Responses)-1, &l)
+	return l, err
+}
+
+// leads compares by value, so that a caller who can see the server needs no read first.
+func (s *Store) leads(cluster fleet.ClusterName, node fleet.NodeName, l Leader) clientv3.Cmp {
+	key := s.leaderKey(cluster, node)
+	return clientv3.Compare(clientv3.Value(key), "=", string(put(key, l).ValueBytes()))
 }

@@ -37,6 +37,7 @@ type Store struct {
 	prefix  string
 	members []member // nearest first
 	detour  atomic.Pointer[detour]
+	counted atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
 }
 
 type member struct {

@@ -1,0 +1,122 @@
+// Package lease decides which server leads each node, and keeps the primary's leaders writable.
+//
+// A lease runs from a moment that the server itself noted before etcd was asked. So if etcd refuses all renewals from
+// some instant on, every lease has ended one lease's length later, however long any process or message was held up.
+// Nothing here needs to be the only one of its kind: any number of processes may renew the same server.
+package lease
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+// Env is what the work for one server needs.
+type Env struct {
+	Config    *config.Config
+	Server    config.Server
+	Store     *store.Store
+	Transport *transport.Transport
+	Log       *slog.Logger
+}
+
+// Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.
+// It changes nothing in etcd if this life of the server leads already.
+func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store.Leader, error) {
+	server := env.Server
+	if err := database.CheckIdentity(ctx, conn, env.Config.Deployment, server); err != nil {
+		return store.Leader{}, err
+	}
+	for {
+		// The server is looked at after the record is read, so a claim for a life that has ended cannot replace a later one.
+		incumbent, err := env.Store.Incumbent(ctx, role, server.Cluster, server.Node)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		candidate, err := Observe(ctx, conn, server.Name)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		if err := PinEpoch(ctx, conn, candidate, role); err != nil {
+			return store.Leader{}, err
+		}
+		if incumbent.Is(candidate.Leader) {
+			return incumbent.Leader, nil
+		}
+		_, unlisted := env.Config.Server(incumbent.Server)
+		if err := judge(candidate, incumbent, unlisted == nil); err != nil {
+			return store.Leader{}, err
+		}
+		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		if leader.Is(candidate.Leader) {
+			env.Log.Info("admitted as the node's leader", "server", server.Name, "timeline", leader.Timeline, "term", leader.Term)
+			return leader, nil
+		}
+	}
+}
+
+// Observe asks a server that is out of recovery who it is and what it holds.
+func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o Observation, err error) {
+	if o.State, err = database.ReadState(ctx, q); err != nil {
+		return o, err
+	}
+	o.Leader = store.Leader{Server: name, Incarnation: o.Incarnation}
+	err = q.QueryRow(ctx, `
+		SELECT system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+		       coalesce(etcd_cluster, ''), highest_epoch
+		FROM pg_control_system(), tidemark.pins`).Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch)
+	return o, err
+}
+
+// PinEpoch makes the server remember the highest epoch that it has heard of, and refuses a record that is older.
+func PinEpoch(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
+	if role.Epoch <= o.HighestEpoch {
+		return checkEpoch(o, role)
+	}
+	_, err := q.Exec(ctx, `UPDATE tidemark.pins SET highest_epoch = $1 WHERE highest_epoch < $1`, int64(role.Epoch))
+	return err
+}
+
+// The reasons for which a server may not lead.
+const (
+	// Deposed: another server of the node was promoted after this one.
+	Deposed problem.Code = "deposed"
+	// OldDisk: a primary's server lacks commits that it acknowledged.
+	OldDisk problem.Code = "old_disk"
+)
+
+// judge says whether a candidate may replace a different incumbent. listed is whether the configuration still has the
+// incumbent's server.
+func judge(candidate Observation, incumbent store.Incumbent, listed bool) error {
+	me := candidate.Leader
+	if listed && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline >= me.Timeline {
+		return problem.New(Deposed, "cannot admit server %q: %q leads its node", me.Server, incumbent.Server).
+			WithDetail("This server is on timeline %d, and the leader is on timeline %d.", me.Timeline, incumbent.Timeline).
+			WithHint("Make it a replica of the leader, with pg_rewind or a new base backup.")
+	}
+	if incumbent.Ceiling == 0 {
+		return nil // the node has acknowledged nothing in this reign
+	}
+	refusal := problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", me.Server).
+		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+	switch {
+	case incumbent.System != me.System:
+		return refusal.WithDetail("Its system identifier is %s, and the node's is %s.", me.System, incumbent.System)
+	case incumbent.Timeline > me.Timeline:
+		return refusal.WithDetail("It is on timeline %d, and the node had reached timeline %d.", me.Timeline, incumbent.Timeline)
+	case incumbent.Ceiling > candidate.BootCeiling:
+		return refusal.WithDetail("Its disk is %v older than the one that the node last showed.", incumbent.Ceiling.Sub(candidate.BootCeiling))
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	// renewalsPerLease leaves five sixths of a lease for an election in etcd, or for a backup to step in.
+	renewalsPerLease = 6
+	// retryAfter paces rounds that gave no lease.
+	retryAfter = 100 * time.Millisecond
+)
+
+// Keep renews the lease of env.Server until ctx ends, whenever the role record allows one. role need not be fresh.
+func Keep(ctx context.Context, env Env, role fleet.Role) error {
+	k := newKeeper(env, role)
+	defer k.disconnect()
+	for {
+		pause := k.role.Lease / renewalsPerLease
+		if !k.renew(ctx) {
+			pause = retryAfter
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pause):
+		}
+	}
+}
+
+// keeper drives a renewer.
+type keeper struct {
+	renewer
+	env      Env
+	conn     *pgx.Conn
+	lastNews string
+}
+
+func newKeeper(env Env, role fleet.Role) *keeper {
+	return &keeper{renewer: renewer{cluster: env.Server.Cluster, node: env.Server.Node, role: role}, env: env}
+}
+
+func (k *keeper) connect(ctx context.Context) (err error) {
+	if k.conn == nil || k.conn.IsClosed() {
+		k.conn, err = database.Connect(ctx, k.env.Server, "lease")
+	}
+	return err
+}
+
+func (k *keeper) disconnect() {
+	if k.conn != nil {
+		database.Close(k.conn)
+		k.conn = nil
+	}
+}
+
+// renew tries once, and logs the result if it differs from the last.
+func (k *keeper) renew(parent context.Context) (granted bool) {
+	ctx, cancel := context.WithTimeout(parent, k.role.Lease)
+	defer cancel()
+	result, err := k.round(ctx)
+	for err == nil && result == askAnew {
+		result, err = k.round(ctx)
+	}
+	news := string(result)
+	if err != nil {
+		news = err.Error()
+	}
+	if news != k.lastNews && parent.Err() == nil {
+		k.lastNews = news
+		switch log := k.env.Log.With("for", k.env.Server.Name, "epoch", k.role.Epoch); {
+		case err == nil:
+			log.Info("lease", "outcome", result)
+		case problem.Has(err, Withheld):
+			log.Info(news)
+		default:
+			log.Warn("could not renew the lease", "error", problem.Render(err))
+		}
+	}
+	return err == nil && result == grant
+}
+
+func (k *keeper) round(ctx context.Context) (outcome, error) {
+	if err := k.connect(ctx); err != nil {
+		return refused, err
+	}
+	var token int64
+	if err := k.conn.QueryRow(ctx, `SELECT tidemark.begin_lease()`).Scan(&token); err != nil {
+		return refused, err
+	}
+	o, err := Observe(ctx, k.conn, k.env.Server.Name)
+	if err != nil {
+		return refused, err
+	}
+	renewal, err := k.ask(time.Now(), o)
+	if err != nil {
+		return refused, err
+	}
+	verdict, err := k.env.Store.Renew(ctx, renewal)
+	if err != nil {
+		return refused, err
+	}
+	result, err := k.hear(time.Now(), o, renewal, verdict)
+	switch result {
+	case claim:
+		_, err = Admit(ctx, k.env, k.conn, k.role)
+		return askAnew, err
+	case grant:
+		return k.redeem(ctx, token, o, verdict.Etcd, verdict.Head)
+	}
+	return result, err
+}
+
+func (k *keeper) redeem(ctx context.Context, token int64, o Observation, etcd string, head fleet.Marker) (outcome, error) {
+	if o.Etcd == "" {
+		if _, err := k.conn.Exec(ctx, `UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL`, etcd); err != nil {
+			return refused, err
+		}
+	}
+	// A node that joins, or whose clock is slow, must not commit at or below a sync point that is already published.
+	if o.Clock <= head.U {
+		if _, err := k.conn.Exec(ctx, `SELECT tidemark.advance_clock($1)`, int64(head.U+1)); err != nil {
+			return refused, err
+		}
+	}
+	var granted bool
+	err := k.conn.QueryRow(ctx, `SELECT tidemark.grant_lease($1, $2, $3, $4)`,
+		token, int64(k.role.Epoch), k.role.Lease.Milliseconds(), time.Duration(k.role.Grid).Microseconds()).Scan(&granted)
+	if !granted {
+		return refused, err
+	}
+	return grant, nil
+}

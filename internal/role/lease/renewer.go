@@ -1,0 +1,123 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// Outlast is how long to wait, on any clock, to be sure that a lease has ended. It allows the two monotonic clocks to
+// differ in rate by 5%, which is a hundred times what NTP may slew.
+func Outlast(lease time.Duration) time.Duration { return lease + lease/20 }
+
+// Withheld is the code for a lease that the rules do not allow just now. It is no fault.
+const Withheld problem.Code = "lease_withheld"
+
+// Observation is what a server says of itself.
+type Observation struct {
+	database.State
+	Leader       store.Leader
+	Etcd         string // the etcd cluster that first allowed it a lease, if any has
+	HighestEpoch fleet.Epoch
+}
+
+// renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:
+//
+//  1. The server notes the time and gives a token.
+//  2. ask turns an observation of the server into a request for etcd.
+//  3. hear turns etcd's verdict into an outcome.
+//  4. If that is a grant, the token is redeemed.
+type renewer struct {
+	cluster fleet.ClusterName
+	node    fleet.NodeName
+	// role and holder are the last that were seen. Either may be stale, since etcd compares both.
+	role   fleet.Role
+	holder store.Holder
+	// rival is another server that may still hold the lease, until rivalEnds.
+	rival     store.Holder
+	rivalEnds time.Time
+}
+
+type outcome string
+
+const (
+	grant   outcome = "grant"
+	askAnew outcome = "ask anew"       // the request rested on stale records
+	claim   outcome = "seek admission" // etcd does not have this life of the server as the leader
+	refused outcome = "refused"
+)
+
+// learn takes a role record, unless a later one is known.
+func (r *renewer) learn(role fleet.Role) (news bool) {
+	if role.Revision <= r.role.Revision {
+		return false
+	}
+	if role.Reign != r.role.Reign {
+		r.holder, r.rival = store.Holder{}, store.Holder{}
+	}
+	r.role = role
+	return true
+}
+
+func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
+	withhold := func(format string, args ...any) (store.Renewal, error) {
+		return store.Renewal{}, problem.New(Withheld, "no lease for server %q in epoch %d: "+format, append([]any{o.Leader.Server, r.role.Epoch}, args...)...)
+	}
+	switch {
+	case r.role.Primary != r.cluster:
+		return withhold("cluster %q is the primary", r.role.Primary)
+	case r.role.Phase != fleet.Open && r.role.Phase != fleet.Draining:
+		return withhold("the epoch is %s", r.role.Phase)
+	case !slices.Contains(r.role.Nodes, r.node):
+		return withhold("node %q is not a member", r.node)
+	case o.Side != fleet.Primary || o.Reign != r.role.Reign:
+		return withhold("it is still the %s of reign %d", o.Side, o.Reign)
+	case r.rival.Revision != 0 && now.Before(r.rivalEnds):
+		return withhold("the lease of %q may not have ended", r.rival.Server)
+	}
+	if err := checkEpoch(o, r.role); err != nil {
+		return store.Renewal{}, err
+	}
+	holder := r.holder
+	if !holder.Is(o.Leader) && holder != r.rival {
+		holder = store.Holder{} // nobody has waited for this one, so etcd must find none
+	}
+	return store.Renewal{Role: r.role, Node: r.node, Leader: o.Leader, Holder: holder, Ceiling: o.Ceiling, Sealed: o.SealedEpoch >= r.role.Epoch}, nil
+}
+
+func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v store.Verdict) (outcome, error) {
+	if o.Etcd != "" && o.Etcd != v.Etcd {
+		return refused, problem.New(store.ForeignEtcd, "cannot renew the lease of server %q: etcd is not the one that it knows", o.Leader.Server).
+			WithDetail("It knows etcd cluster %s, and %s answered. The other region may have taken over through the first.", o.Etcd, v.Etcd).
+			WithHint("If etcd was rebuilt and the other cluster is surely not writable, run: UPDATE tidemark.pins SET etcd_cluster = NULL")
+	}
+	if r.learn(v.Role) {
+		return askAnew, nil
+	}
+	r.holder, r.rival = v.Holder, store.Holder{}
+	switch {
+	case v.Allowed:
+		return grant, nil
+	case !v.Leader.Is(o.Leader):
+		return claim, nil
+	case v.Holder.Revision != 0 && !v.Holder.Is(o.Leader) && v.Holder != asked.Holder:
+		// This server leads now, so the holder's last renewal came before this verdict.
+		r.rival, r.rivalEnds = v.Holder, now.Add(Outlast(r.role.Lease))
+		return askAnew, nil
+	case v.Holder != asked.Holder:
+		return askAnew, nil
+	}
+	return refused, nil
+}
+
+func checkEpoch(o Observation, role fleet.Role) error {
+	if role.Epoch >= o.HighestEpoch {
+		return nil
+	}
+	return problem.New(store.ForeignEtcd, "could not use the role record of epoch %d: server %q has seen epoch %d", role.Epoch, o.Leader.Server, o.HighestEpoch).
+		WithHint("If this lasts, etcd has been restored from an old snapshot. Bring back its present data.")
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// ForeignEtcd is the code for an etcd that may not be the one that the other region uses.
+const ForeignEtcd problem.Code = "foreign_etcd"
+
+func (s *Store) reignPrefix(reign fleet.Epoch) string {
+	return fmt.Sprintf("%sreigns/%020d/", s.prefix, reign)
+}
+
+func (s *Store) epochPrefix(epoch fleet.Epoch) string {
+	return fmt.Sprintf("%sepochs/%020d/", s.prefix, epoch)
+}
+
+func (s *Store) ceilingKey(reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) string {
+	return s.reignPrefix(reign) + "ceilings/" + string(cluster) + "/" + string(node)
+}
+
+func (s *Store) holderKey(reign fleet.Epoch, node fleet.NodeName) string {
+	return s.reignPrefix(reign) + "holders/" + string(node)
+}
+
+func (s *Store) sealKey(epoch fleet.Epoch, node fleet.NodeName) string {
+	return s.epochPrefix(epoch) + "sealed/" + string(node)
+}
+
+// Holder is the last server that was allowed a node's lease in a reign. It is zero if none was.
+type Holder struct {
+	Server   fleet.ServerName `json:"server"`
+	Timeline uint32           `json:"timeline"`
+
+	Revision int64 `json:"-"`
+}
+
+// Is reports whether the holder is this leader or an earlier life of it. A server's lease ends with its life.
+func (h Holder) Is(l Leader) bool { return h.Server == l.Server && h.Timeline == l.Timeline }
+
+// Renewal asks whether a server may have a lease now.
+type Renewal struct {
+	Role   fleet.Role
+	Node   fleet.NodeName
+	Leader Leader
+	// Holder is the one that the caller knows of. If it is another server, the caller has waited out its lease.
+	Holder  Holder
+	Ceiling fleet.Timestamp
+	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
+	Sealed bool
+}
+
+// Verdict answers a Renewal, with the records as they stand after it.
+type Verdict struct {
+	Allowed bool
+	Etcd    string // the id of the etcd cluster that answered
+	Role    fleet.Role
+	Leader  Leader
+	Holder  Holder
+	Head    fleet.Marker
+}
+
+// Renew allows a lease if the role record, the node's leader and the holder are all as the caller thinks. It is a write,
+// because a paused member of etcd can answer a read with a stale value.
+//
+// A hedged copy that lands late may lower the recorded ceiling until the next renewal. That refuses nobody wrongly.
+func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
+	cluster, holderKey := r.Role.Primary, s.holderKey(r.Role.Reign, r.Node)
+	when := []clientv3.Cmp{unchanged(s.roleKey(), r.Role.Revision), s.leads(cluster, r.Node, r.Leader), unchanged(holderKey, r.Holder.Revision)}
+	if !r.Sealed {
+		when = append(when, unchanged(s.sealKey(r.Role.Epoch, r.Node), 0))
+	}
+	writes := []clientv3.Op{put(s.ceilingKey(r.Role.Reign, cluster, r.Node), r.Ceiling)}
+	if !r.Holder.Is(r.Leader) {
+		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
+	}
+	reads := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
+	reply, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
+		reply, err := c.Txn(ctx).If(when...).Then(append(writes[:len(writes):len(writes)], reads...)...).Else(reads...).Commit()
+		if err != nil {
+			return nil, err
+		}
+		return reply, s.countMembers(ctx, c, raftTerm{reply.Header.ClusterId, reply.Header.RaftTerm})
+	})
+	if err != nil {
+		return v, err
+	}
+	v = Verdict{Allowed: reply.Succeeded, Etcd: strconv.FormatUint(reply.Header.ClusterId, 16)}
+	first := len(reply.Responses) - len(reads)
+	if v.Role.Revision, err = decodeReply(reply, first, &v.Role); err != nil {
+		return v, err
+	}
+	if v.Leader.Term, err = decodeReply(reply, first+1, &v.Leader); err != nil {
+		return v, err
+	}
+	if v.Holder.Revision, err = decodeReply(reply, first+2, &v.Holder); err != nil {
+		return v, err
+	}
+	_, err = decodeReply(reply, first+3, &v.Head)
+	return v, err
+}
+
+type raftTerm struct{ cluster, term uint64 }
+
+// countMembers refuses a minority that was forced to form a cluster of its own. Such a cluster keeps the old id, and
+// would renew the old epoch for ever. Forcing takes an election, so once in each Raft term is enough.
+func (s *Store) countMembers(ctx context.Context, c *clientv3.Client, term raftTerm) error {
+	if counted := s.counted.Load(); counted != nil && *counted == term {
+		return nil
+	}
+	list, err := c.MemberList(ctx, clientv3.WithSerializable())
+	if err != nil {
+		return err
+	}
+	if 2*len(list.Members) <= len(s.members) {
+		return problem.New(ForeignEtcd, "it has only %d of the %d configured members", len(list.Members), len(s.members))
+	}
+	s.counted.Store(&term)
+	return nil
+}
