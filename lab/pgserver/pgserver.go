@@ -26,11 +26,12 @@ type Install struct {
 	BinDir string
 	// Settings are the lines of postgresql.conf that load the extension and let it decode.
 	Settings []string
+	shareDir string
 	owner    *syscall.Credential
 }
 
-// NewInstall copies the built extension from extensionDir to below dir, where the servers' user can read it.
-func NewInstall(extensionDir, dir string) (*Install, error) {
+// Find locates PostgreSQL's programs. The result has no extension.
+func Find() (*Install, error) {
 	pgConfig := os.Getenv("PG_CONFIG")
 	if pgConfig == "" {
 		pgConfig = "/usr/lib/postgresql/15/bin/pg_config"
@@ -39,12 +40,25 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot run %s (install PostgreSQL 15, or set PG_CONFIG): %w", pgConfig, err)
 	}
-	binDir, shareDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
-	in := &Install{BinDir: binDir}
-	if in.owner, err = unprivileged(); err != nil {
+	in := &Install{}
+	in.BinDir, in.shareDir, _ = strings.Cut(strings.TrimSpace(string(out)), "\n")
+	in.owner, err = unprivileged()
+	return in, err
+}
+
+// At is the install whose programs are in binDir, for a caller that has found them before.
+func At(binDir string) (*Install, error) {
+	owner, err := unprivileged()
+	return &Install{BinDir: binDir, owner: owner}, err
+}
+
+// NewInstall copies the built extension from extensionDir to below dir, where the servers' user can read it.
+func NewInstall(extensionDir, dir string) (*Install, error) {
+	in, err := Find()
+	if err != nil {
 		return nil, err
 	}
-	scripts := filepath.Join(dir, shareDir, "extension")
+	scripts := filepath.Join(dir, in.shareDir, "extension")
 	if err := os.CopyFS(scripts, os.DirFS(extensionDir)); err != nil && !os.IsExist(err) {
 		return nil, fmt.Errorf("cannot copy the extension (run \"make build\"): %w", err)
 	}
@@ -116,12 +130,12 @@ type Server struct {
 	Port    int
 }
 
-// Init runs initdb.
-func (s Server) Init() error {
+// Init runs initdb, with any further arguments.
+func (s Server) Init(more ...string) error {
 	if err := s.Install.MakeDir(s.Dir); err != nil {
 		return err
 	}
-	return s.Install.Run("initdb", "-D", s.Dir, "-U", Superuser, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+	return s.Install.Run("initdb", append([]string{"-D", s.Dir, "-U", Superuser, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync"}, more...)...)
 }
 
 // Configure appends lines to postgresql.conf, where later lines win.
