@@ -37,7 +37,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages spin
+	@scripts/install-packages spin libfaketime
 
 clean:
 	$(MAKE) -s -C extension clean

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+// faultAction does one action of "fault". The parameters are in the order of a method expression of rig.Lab.
+type faultAction func(lab *rig.Lab, ctx context.Context, args ...string) error
+
+// faults builds the actions of "fault".
+type faults struct {
+	parent  *cobra.Command
+	dir     string
+	timeout time.Duration
+}
+
+func (f *faults) add(use, short string, args cobra.PositionalArgs, action faultAction) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
+		lab, err := rig.Open(f.dir)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
+		defer cancel()
+		return action(lab, ctx, args...)
+	}}
+	f.parent.AddCommand(cmd)
+	return cmd
+}
+
+func (f *faults) addForTargets(name, short string, action faultAction) *cobra.Command {
+	cmd := f.add(name+" TARGET...", short, cobra.MinimumNArgs(1), action)
+	cmd.Long = short + ".\n\n" + rig.TargetHelp
+	return cmd
+}
+
+func faultCommand() *cobra.Command {
+	f := &faults{parent: &cobra.Command{
+		Use:   "fault",
+		Short: "Break or mend a running lab",
+		Long:  "Break or mend a running lab.\n\n" + rig.TargetHelp,
+		// With no action, or an unknown one, fail: a script must not take a misspelt fault for one that happened.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return errors.Join(cmd.Usage(), errors.New("name an action"))
+		},
+	}}
+	dirFlag(f.parent, &f.dir)
+	f.parent.PersistentFlags().DurationVar(&f.timeout, "timeout", 10*time.Minute, "give up after this long")
+
+	f.addForTargets("kill", "End processes with SIGKILL, a server with all its backends", (*rig.Lab).Kill)
+	f.addForTargets("pause", "Freeze processes", (*rig.Lab).Pause)
+	f.addForTargets("resume", "Wake frozen processes", (*rig.Lab).Resume)
+	f.addForTargets("start", "Start the processes that are down", (*rig.Lab).Start)
+	f.addForTargets("restart", "Kill processes, if they are there, and start them again", (*rig.Lab).Restart)
+	f.addForTargets("snapshot-disk", "Save the folders of processes, for old-disk", (*rig.Lab).SnapshotDisk)
+	f.addForTargets("old-disk", "Restart processes from their saved folders", (*rig.Lab).RollBackDisk)
+	f.addForTargets("empty-disk", "Restart processes with nothing stored", (*rig.Lab).EmptyDisk)
+	f.addForTargets("drop-slot", "Drop Tidemark's replication slot on servers", (*rig.Lab).DropSlot)
+	f.add("heal", "End every partition", cobra.NoArgs, func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Heal(ctx) })
+	f.add("mend", "Heal, wake what is paused, and start what is down", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Mend(ctx) })
+	f.addPartition()
+	f.addSlowLink()
+	f.addClock()
+	f.addMoveLeader()
+	return f.parent
+}
+
+func (f *faults) addPartition() {
+	var oneWay bool
+	cmd := f.add("partition PLACE [OTHER...]", "Silently cut a site or node off from the others named, or from all other sites",
+		cobra.MinimumNArgs(1), func(lab *rig.Lab, ctx context.Context, places ...string) error {
+			if oneWay {
+				return lab.PartitionOneWay(ctx, places[0], places[1:]...)
+			}
+			return lab.Partition(ctx, places[0], places[1:]...)
+		})
+	cmd.Flags().BoolVar(&oneWay, "one-way", false, "stop only what PLACE sends")
+	cmd.Example = `  partition east                  the region is lost
+  partition east west             only the link between the regions; both still reach the witness
+  partition witness               only the witness
+  partition west-n1               one node loses the other sites
+  partition --one-way west east   east hears nothing from west`
+}
+
+func (f *faults) addSlowLink() {
+	var rtt time.Duration
+	var bandwidth byteRate
+	var cmd *cobra.Command
+	cmd = f.add("slow-link", "Set the link's round trip and bandwidth; with no flags, the first round trip and no cap", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error {
+			if !cmd.Flags().Changed("rtt") {
+				rtt = lab.RTT()
+			}
+			return lab.SetLink(ctx, rtt, int64(bandwidth))
+		})
+	cmd.Flags().DurationVar(&rtt, "rtt", 0, "round trip between east and west")
+	cmd.Flags().Var(&bandwidth, "bandwidth", "cap on each direction, such as 1MB (a second)")
+}
+
+func (f *faults) addClock() {
+	var offset time.Duration
+	cmd := f.addForTargets("clock", "Set the wall clock of servers ahead or back", func(lab *rig.Lab, ctx context.Context, targets ...string) error {
+		return lab.SetClock(ctx, offset, targets...)
+	})
+	cmd.Flags().DurationVar(&offset, "offset", 0, "from the true time, such as -30s; a server's first offset restarts it, unless up had --fake-clocks")
+}
+
+func (f *faults) addMoveLeader() {
+	var move rig.Move
+	cmd := f.add("move-leader NODE", "Promote a replica of a node such as east-n0, and rejoin the old leader as a replica", cobra.ExactArgs(1),
+		func(lab *rig.Lab, ctx context.Context, nodes ...string) error {
+			return lab.MoveLeader(ctx, nodes[0], move)
+		})
+	cmd.Flags().StringVar((*string)(&move.How), "how", string(rig.Planned), "how the old leader leaves: planned, kill or pause")
+	cmd.Flags().DurationVar(&move.Away, "away", 0, "how long it stays away after the promotion")
+	cmd.Flags().DurationVar(&move.Deluded, "deluded", 2*time.Second, "with --how pause: how long it runs as a leader after it wakes")
+}

@@ -1,0 +1,83 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/tidemark-db/tidemark/lab/topology"
+)
+
+// reserveSlot makes the slot on upstream from which a replica will stream, so that its WAL is kept from now on.
+func (l *Lab) reserveSlot(ctx context.Context, upstream, replica topology.Process) error {
+	return l.exec(ctx, upstream, `SELECT pg_create_physical_replication_slot($1, true)
+		WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)`, physicalSlot(replica))
+}
+
+// makeReplica fills an absent data folder from the node's leader, which may still be starting on another host.
+func (l *Lab) makeReplica(ctx context.Context, replica topology.Process) error {
+	leader := l.leader(replica.Place())
+	if err := until(ctx, leader.Name+" takes connections", func() error { return l.reserveSlot(ctx, leader, replica) }); err != nil {
+		return err
+	}
+	if err := l.postgres.MakeDir(l.dataDir(replica)); err != nil {
+		return err
+	}
+	err := l.postgres.Run("pg_basebackup", "-d", l.admin(leader), "-D", l.dataDir(replica), "--checkpoint=fast", "--no-sync", "--no-manifest")
+	if err != nil {
+		return err
+	}
+	return l.follow(ctx, replica)
+}
+
+// follow starts a stopped server as a replica of its node's leader, and waits until commits count on it.
+func (l *Lab) follow(ctx context.Context, replica topology.Process) error {
+	// Slots from another life would look healthy, and hold the wrong WAL. The keeper brings a fresh copy.
+	slots := filepath.Join(l.dataDir(replica), "pg_replslot")
+	err := errors.Join(os.RemoveAll(slots), l.postgres.MakeDir(slots), l.postgres.WriteFile(filepath.Join(l.dataDir(replica), "standby.signal"), nil))
+	if err != nil {
+		return err
+	}
+	if err := l.startServer(ctx, replica); err != nil {
+		return err
+	}
+	return l.awaitStreaming(ctx, replica)
+}
+
+func (l *Lab) awaitStreaming(ctx context.Context, replica topology.Process) error {
+	return until(ctx, replica.Name+" is a synchronous replica", func() error {
+		if pid, _ := l.look(replica.ID()); pid == 0 && l.runs(replica) {
+			return hopeless{l.crash(replica.ID())}
+		}
+		return l.expect(ctx, l.leader(replica.Place()), `SELECT EXISTS (SELECT FROM pg_stat_replication
+			WHERE application_name = $1 AND state = 'streaming' AND sync_state = 'quorum')`, replica.Name)
+	})
+}
+
+// rewind makes a stopped former leader a replica. What it wrote that the new leader never had is discarded.
+func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
+	leader := l.leader(server.Place())
+	// pg_rewind takes the leader's timeline from its last checkpoint.
+	if err := l.exec(ctx, leader, "CHECKPOINT"); err != nil {
+		return err
+	}
+	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
+	if failure == nil {
+		return l.follow(ctx, server)
+	}
+	// It needs WAL that may be gone. Then only a new copy will do.
+	l.note(server, "taking a new base backup, because "+failure.Error())
+	if err := l.removeData(server); err != nil {
+		return err
+	}
+	return l.makeReplica(ctx, server)
+}
+
+// note adds a line of the lab's to a process's log.
+func (l *Lab) note(p topology.Process, line string) {
+	if log, err := os.OpenFile(l.LogPath(p.ID()), os.O_APPEND|os.O_WRONLY, 0); err == nil {
+		_, _ = log.WriteString("tidemark-lab: " + line + "\n")
+		log.Close()
+	}
+}

@@ -1,0 +1,107 @@
+package rig
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/process"
+	"github.com/tidemark-db/tidemark/lab/topology"
+)
+
+// start starts those of the processes that are not there. It waits for servers to take connections, but not for the others.
+func (l *Lab) start(ctx context.Context, processes []topology.Process) error {
+	return inParallel(ctx, processes, func(ctx context.Context, p topology.Process) error {
+		if p.Kind == topology.Server {
+			return l.startServer(ctx, p)
+		}
+		command := map[topology.Kind][]string{
+			topology.Agent:       {"agent", "--server", p.Name},
+			topology.Coordinator: {"coordinator", "--name", p.Name},
+			topology.Etcd:        {"witness", "--name", p.Name},
+		}[p.Kind]
+		_, err := l.table.Start(ctx, process.Spec{
+			Name: p.ID(), Args: append([]string{l.program("tidemark"), "-c", l.SiteConfigPath(p.Site)}, command...),
+			Dir: l.Dir, Log: l.LogPath(p.ID()),
+		})
+		return err
+	})
+}
+
+// startDaemon starts one of the lab's own background processes.
+func (l *Lab) startDaemon(ctx context.Context, name string) (process.Identity, error) {
+	return l.table.Start(ctx, process.Spec{
+		Name: name, Args: []string{l.program("tidemark-lab"), "daemon", name, "--dir", l.Dir}, Dir: l.Dir, Log: l.LogPath(name),
+	})
+}
+
+// startServer starts a server in the role that the lab has given it.
+func (l *Lab) startServer(ctx context.Context, server topology.Process) error {
+	var upstream *topology.Process
+	if leader := l.leader(server.Place()); leader.Name != server.Name {
+		upstream = &leader
+	}
+	return l.boot(ctx, server, upstream)
+}
+
+// lingerPatience is how long the backends of a postmaster that someone else killed may keep its successor from starting.
+const lingerPatience = 10 * time.Second
+
+func (l *Lab) boot(ctx context.Context, server topology.Process, upstream *topology.Process) error {
+	if err := l.configure(server, upstream); err != nil {
+		return err
+	}
+	env, err := l.clockEnvironment(server)
+	if err != nil {
+		return err
+	}
+	spec := process.Spec{
+		Name: server.ID(), Args: []string{filepath.Join(l.postgres.BinDir, "postgres"), "-D", l.dataDir(server)},
+		Env: env, Dir: "/", Log: l.LogPath(server.ID()), User: l.postgres.User(),
+	}
+	var postmaster process.Identity
+	began := time.Now()
+	return until(ctx, server.ID()+" takes connections", func() (err error) {
+		if postmaster.State() == process.Gone {
+			if postmaster.Pid != 0 && time.Since(began) > lingerPatience {
+				return hopeless{l.crash(server.ID())}
+			}
+			if postmaster, err = l.table.Start(ctx, spec); err != nil {
+				return hopeless{err}
+			}
+		}
+		return l.exec(ctx, server, "SELECT")
+	})
+}
+
+// crash reports a process that has ended, with its last words.
+func (l *Lab) crash(id string) error {
+	return problem.New(problem.Unreachable, "%s has ended unexpectedly", id).
+		WithDetail("its log ends:\n%s", l.LogTail(id, 1500)).WithHint("The whole log is %s.", l.LogPath(id))
+}
+
+// LogTail gives up to the last n bytes of a process's output.
+func (l *Lab) LogTail(id string, n int64) string {
+	file, err := os.Open(l.LogPath(id))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	if size, err := file.Seek(0, io.SeekEnd); err == nil {
+		_, _ = file.Seek(max(0, size-n), io.SeekStart)
+	}
+	tail, _ := io.ReadAll(io.LimitReader(file, n))
+	return string(tail)
+}
+
+func listening(ctx context.Context, p topology.Process) error {
+	conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, "tcp", p.AddressFrom(""))
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}

@@ -1,0 +1,194 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/process"
+	"github.com/tidemark-db/tidemark/lab/topology"
+)
+
+// Options describe a lab.
+type Options struct {
+	Dir string
+	// BinDir holds tidemark, tidemark-lab and extension/. The default is the folder of the running program.
+	BinDir string
+	Mode   Mode
+
+	Nodes    int
+	Shards   int
+	Replicas int
+
+	// RTT is the round trip between east and west. The witness site is half of it from each.
+	RTT time.Duration
+	// Bandwidth caps each direction between east and west, in bytes a second. Zero is no cap.
+	Bandwidth int64
+
+	// Populate, if set, makes schemas and data on east's leaders before Tidemark first sees them.
+	Populate func(context.Context, *Lab) error
+	// Settings are further lines for every postgresql.conf.
+	Settings []string
+	// Tune, if set, adjusts each configuration file before it is written.
+	Tune func(*config.Config)
+	// FakeClocks starts every server so that SetClock needs no restart. It slows each reading of the clock.
+	FakeClocks bool
+
+	// Tethered ends the lab when the calling process ends, however that happens.
+	Tethered bool
+	// Progress, if set, is told each step as it begins.
+	Progress func(step string)
+
+	onlyEast bool
+}
+
+func (o Options) say(step string) {
+	if o.Progress != nil {
+		o.Progress(step)
+	}
+}
+
+// Up starts a lab on this machine. In the mode Replicated it returns once a sync point is published. If it fails,
+// nothing is left running, and the logs stay in the folder.
+func Up(ctx context.Context, o Options) (*Lab, error) {
+	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes, Shards: o.Shards, Replicas: o.Replicas})
+	if err != nil {
+		return nil, err
+	}
+	return upOnLoopback(ctx, o, t)
+}
+
+func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, error) {
+	ports, err := process.ReservePorts(t.PortCount(), math.MaxUint16)
+	if err != nil {
+		return nil, err
+	}
+	defer ports.Close()
+	t.AssignPorts(ports.First)
+	l, err := create(o, t, topology.Loopback)
+	if err != nil {
+		return nil, err
+	}
+	return l.orDown(ctx, func() error {
+		if err := l.supervise(o.Tethered, ports.Claims...); err != nil {
+			return err
+		}
+		if err := l.startLink(ctx, o.RTT, o.Bandwidth); err != nil {
+			return err
+		}
+		// etcd holds its election while the servers start.
+		if err := l.start(ctx, l.local(topology.Etcd)); err != nil {
+			return err
+		}
+		if err := l.provision(ctx, o); err != nil {
+			return err
+		}
+		if err := l.enrol(ctx, o); err != nil || o.Mode != Replicated {
+			return err
+		}
+		if err := l.startKeeper(ctx); err != nil {
+			return err
+		}
+		if err := l.awaitSlotCopies(ctx); err != nil {
+			return err
+		}
+		if err := l.start(ctx, l.local(topology.Agent, topology.Coordinator)); err != nil {
+			return err
+		}
+		return l.awaitService(ctx, o)
+	})
+}
+
+func (l *Lab) orDown(ctx context.Context, bringUp func() error) (*Lab, error) {
+	err := bringUp()
+	if err == nil {
+		err = l.describe(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.Down())
+	}
+	return l, nil
+}
+
+func (l *Lab) supervise(tethered bool, held ...*os.File) error {
+	log, err := os.Create(l.LogPath("supervisor"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(l.program("tidemark-lab"), "daemon", "supervisor", "--dir", l.Dir)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
+	return l.table.Launch(cmd, tethered, held...)
+}
+
+// Supervise is the body of the lab's supervisor process.
+func (l *Lab) Supervise(ctx context.Context, log *slog.Logger) error {
+	return process.Supervise(ctx, l.table, log)
+}
+
+// enrol fills the primary, and hands the servers to Tidemark.
+func (l *Lab) enrol(ctx context.Context, o Options) error {
+	if err := l.describe(ctx); err != nil {
+		return err
+	}
+	if o.Populate != nil {
+		o.say("creating schemas and data")
+		if err := o.Populate(ctx, l); err != nil {
+			return fmt.Errorf("could not fill the primary: %w", err)
+		}
+	}
+	if o.Mode != Replicated {
+		return nil
+	}
+	o.say("enrolling the servers")
+	for _, member := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Etcd }) {
+		if err := l.whileNoneCrashed(ctx, member.ID()+" listens", func() error { return listening(ctx, member) }); err != nil {
+			return err
+		}
+	}
+	_, err := l.Output(ctx, "init", "--primary", topology.East)
+	return err
+}
+
+// awaitService waits for the first sync point, and for the primary's leases.
+func (l *Lab) awaitService(ctx context.Context, o Options) error {
+	o.say("waiting for the first sync point")
+	if err := l.describe(ctx); err != nil {
+		return err
+	}
+	err := l.whileNoneCrashed(ctx, "a sync point is published", func() error {
+		out, err := l.Output(ctx, "points", "--last", "1", "--json")
+		if err == nil && len(bytes.TrimSpace(out)) == 0 {
+			return errNotYet
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, l.Leaders(topology.East), func(ctx context.Context, s Server) error {
+		server, _ := l.Topology.Find(topology.Server, s.Name)
+		return until(ctx, s.Name+" has a lease", func() error {
+			return l.expect(ctx, server, "SELECT writable AND lease_ms > 0 FROM tidemark.state()")
+		})
+	})
+}
+
+// whileNoneCrashed is until for a lab that should be whole: it gives up as soon as a process has died.
+func (l *Lab) whileNoneCrashed(ctx context.Context, what string, try func() error) error {
+	return until(ctx, what, func() error {
+		for _, p := range l.Processes() {
+			if p.State == Crashed {
+				return hopeless{l.crash(p.ID)}
+			}
+		}
+		return try()
+	})
+}
