@@ -54,10 +54,21 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 
 // Connect opens a connection with Settings.
 func Connect(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	return connect(ctx, server, purpose, "on")
+}
+
+// ConnectUnsynced opens a connection whose commits return before they are durable. Any later synchronous commit on the
+// server makes them so.
+func ConnectUnsynced(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	return connect(ctx, server, purpose, "off")
+}
+
+func connect(ctx context.Context, server config.Server, purpose, synchronousCommit string) (*pgx.Conn, error) {
 	settings, err := Settings(server, purpose)
 	if err != nil {
 		return nil, err
 	}
+	settings.RuntimeParams["synchronous_commit"] = synchronousCommit
 	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
 		return nil, Unreachable(server, err)

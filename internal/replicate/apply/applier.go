@@ -1,0 +1,133 @@
+// Package apply brings a standby node's tables from one sealed batch to the next.
+//
+// A batch is folded in chunks of bounded size, and a large chunk is spread over several connections, its lanes. None of
+// that is atomic or synced. The seal is: one synchronous commit, written only if the checksums equal the primary's.
+// After any error the Applier is useless, and the node must be settled.
+package apply
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Source gives the frames from the end of the last batch through a timestamp. A spool is one.
+type Source interface {
+	Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error
+}
+
+// Limits bound what an Applier uses.
+type Limits struct {
+	Lanes      int
+	ChunkBytes int // a chunk is folded while the one before is applied, so memory is a small multiple of this
+}
+
+// Applier belongs to one goroutine and one stream.
+type Applier struct {
+	server       config.Server
+	limits       Limits
+	conn         *pgx.Conn   // for seals, small batches and schema changes
+	lanes        []*pgx.Conn // opened when first needed
+	term         history.Term
+	decompressor *zstd.Decoder
+
+	state       history.State
+	totals      checksum.Sums           // all changes since the stream opened, as the primary counts them
+	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
+	summaryDebt int                     // bytes of partial summaries since the last full one
+	fullSummary int                     // the size of that one
+}
+
+// New gives an Applier for a node that is settled at state. The stream must start there too.
+func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits) (*Applier, error) {
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+	a := &Applier{
+		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
+		state: state, totals: checksum.Sums{}, unsaved: map[change.TableID]bool{},
+	}
+	for id := range state.Sums { // we do not know how old the stored checkpoint is
+		a.unsaved[id] = true
+	}
+	return a, err
+}
+
+// Close closes the lanes.
+func (a *Applier) Close() {
+	a.decompressor.Close()
+	for _, lane := range a.lanes {
+		if lane != nil {
+			database.Close(lane)
+		}
+	}
+}
+
+// Position is that of the last sealed batch.
+func (a *Applier) Position() fleet.Position { return a.state.Position }
+
+// Sealed describes a batch that is durable.
+type Sealed struct {
+	fleet.Position
+	Digest  fleet.Digest
+	Changes int // rows, before folding
+	// Held says that the batch changed the schema and is only prepared. Release must come before the next batch.
+	Held bool
+}
+
+// Through applies and seals everything up to u.
+func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp) (Sealed, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	b := &batch{Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}}
+	b.end.U = u
+	defer func() {
+		cancel()
+		_ = b.join()
+	}()
+	if err := source.Read(ctx, u, func(f *wire.Frame) error { return b.addFrame(ctx, f) }); err != nil {
+		return Sealed{}, b.explain(err)
+	}
+	sealed, err := b.seal(ctx)
+	return sealed, b.explain(err)
+}
+
+// Release commits the batch that is held. It must be one that will never be undone.
+func (a *Applier) Release(ctx context.Context) error {
+	if _, err := a.conn.Exec(ctx, "COMMIT PREPARED '"+history.HeldName(a.state.U)+"'"); err != nil {
+		return fmt.Errorf("could not commit the schema change at %v: %w", a.state.U, err)
+	}
+	return nil
+}
+
+// Checkpoint copies the Sums that have changed since the last call. Each must be saved before the next is.
+func (a *Applier) Checkpoint() history.Checkpoint {
+	c := history.Checkpoint{U: a.state.U, Sums: checksum.Sums{}}
+	for id := range a.unsaved {
+		*c.Sums.Of(id) = *a.state.Sums.Of(id)
+		if _, exists := a.state.Definitions[id]; !exists {
+			delete(a.state.Sums, id)
+		}
+	}
+	clear(a.unsaved)
+	return c
+}
+
+// lane gives the i-th lane. Its commits are not synced: they come before the seal in the same log.
+func (a *Applier) lane(ctx context.Context, i int) (*pgx.Conn, error) {
+	if a.lanes[i] == nil {
+		conn, err := database.ConnectUnsynced(ctx, a.server, "apply")
+		if err != nil {
+			return nil, err
+		}
+		a.lanes[i] = conn
+	}
+	return a.lanes[i], nil
+}

@@ -1,0 +1,189 @@
+package apply
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// maxMessage is the most that PostgreSQL can put in one message.
+const maxMessage = 1 << 30
+
+// batch is one call of Through.
+type batch struct {
+	*Applier
+	end       fleet.Position
+	expected  map[change.TableID]checksum.Tag // the primary's, as of end
+	sequences []change.TableID                // those that moved
+	changes   int
+
+	message []byte // being put together from frames
+	chunk   chunk
+	step    int32
+	flight  *flight       // the chunk before, while its lanes work
+	changed checksum.Sums // by the chunks that are done
+	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
+	inTransaction bool
+}
+
+type flight struct {
+	lanes *errgroup.Group
+	sums  []checksum.Sums // one for each lane
+}
+
+func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
+	if fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
+		if err := b.decompress(f); err != nil {
+			return err
+		}
+		if f.Remaining == 0 {
+			if err := b.addMessage(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	for _, cut := range f.Cuts {
+		if at := cut.GetPosition().Value(); at.U > b.state.U && at.U <= b.end.U {
+			// If no cut falls exactly on the batch's end, nothing was committed between the last one and the end.
+			b.end.Resume, b.end.Anchor = at.Resume, at.Anchor
+			for table, tag := range cut.TableTags() {
+				b.expected[table] = tag
+			}
+		}
+		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
+		for id, value := range cut.Sequences {
+			b.state.SeeSequence(change.TableID(id), value)
+			b.sequences = append(b.sequences, change.TableID(id))
+		}
+	}
+	return nil
+}
+
+func (b *batch) decompress(f *wire.Frame) error {
+	var err error
+	if f.RecordsSize <= wire.MaxFrameRecords && f.Remaining <= maxMessage {
+		b.message = slices.Grow(b.message, int(f.RecordsSize)+int(f.Remaining))
+		want := len(b.message) + int(f.RecordsSize)
+		if b.message, err = b.decompressor.DecodeAll(f.Records, b.message); err == nil && len(b.message) == want {
+			return nil
+		}
+	}
+	return problem.New(problem.Corrupt, "could not read frame %d from the twin: it is damaged", f.Number).
+		WithDetail("%v", err).WithHint("Nothing is lost: the primary sends it again. If this repeats, check the link and both machines' memory.")
+}
+
+func (b *batch) addMessage(ctx context.Context) error {
+	message := b.message
+	b.message = nil
+	err := change.EachRecord(message, func(r *change.Record) error {
+		switch at := r.Commit.Timestamp; {
+		case at <= b.state.U || at > b.end.U:
+		case r.Kind == change.KindRow:
+			b.chunk.add(r.Table, r.Row)
+			b.changes++
+		case r.Kind == change.KindSchema:
+			return b.changeSchema(ctx, r.Schema)
+		}
+		return nil
+	})
+	if b.chunk.memory += cap(message); err != nil || b.chunk.memory < b.limits.ChunkBytes {
+		return err
+	}
+	return b.flush(ctx)
+}
+
+// take empties the chunk into shares, and waits until they may be applied.
+func (b *batch) take(lanes int) ([]share, error) {
+	shares := b.chunk.divide(lanes, b.state.Definitions)
+	b.chunk = chunk{}
+	b.step++
+	return shares, b.join()
+}
+
+// flush starts applying the chunk.
+func (b *batch) flush(ctx context.Context) error {
+	lanes := b.limits.Lanes
+	if b.inTransaction {
+		lanes = 1
+	}
+	shares, err := b.take(lanes)
+	if err != nil {
+		return err
+	}
+	f := &flight{sums: make([]checksum.Sums, len(shares))}
+	f.lanes, ctx = errgroup.WithContext(ctx)
+	b.flight = f
+	for i, s := range shares {
+		var statements pgx.Batch
+		s.queue(&statements, b.term, b.end.U, b.step)
+		conn := b.conn
+		if !b.inTransaction {
+			if conn, err = b.lane(ctx, i); err != nil {
+				return err
+			}
+		}
+		f.lanes.Go(func() error {
+			results := conn.SendBatch(ctx, &statements)
+			f.sums[i] = s.hash() // while the server works
+			return results.Close()
+		})
+	}
+	return nil
+}
+
+// join waits for the chunk in flight.
+func (b *batch) join() error {
+	f := b.flight
+	if f == nil {
+		return nil
+	}
+	b.flight = nil
+	err := f.lanes.Wait()
+	for _, sums := range f.sums {
+		b.count(sums)
+	}
+	return err
+}
+
+func (b *batch) count(sums checksum.Sums) {
+	for id, sum := range sums {
+		if earlier := b.changed[id]; earlier != nil {
+			sum.Add(earlier)
+		}
+		b.changed[id] = sum
+	}
+}
+
+func (b *batch) changeSchema(ctx context.Context, text []byte) error {
+	s, err := change.ParseSchemaChange(text)
+	if err != nil {
+		return err
+	}
+	if err := b.flush(ctx); err != nil {
+		return err
+	}
+	if err := b.join(); err != nil {
+		return err
+	}
+	if !b.inTransaction {
+		if _, err := b.conn.Exec(ctx, "BEGIN"); err != nil {
+			return err
+		}
+		b.inTransaction = true
+	}
+	b.step++
+	if _, err := b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text); err != nil {
+		return problem.New(SchemaChangeFailed, "could not replay a schema change: %w", err).WithDetail("The statement was: %s", s.SQL).
+			WithHint(`Give the standby what it lacks, such as an extension or a tablespace, or run "tidemark recopy" for this node.`)
+	}
+	b.state.Redefine(s)
+	return nil
+}

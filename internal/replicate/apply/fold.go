@@ -1,0 +1,106 @@
+package apply
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"unsafe"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+)
+
+// fold joins a run of changes to one table into a delta, in which each row appears once.
+//
+// It needs no keys. A change whose old image is the new image of an earlier one continues that row's story. In a table
+// with no key several rows may have that image, and then any of them will do.
+type fold struct {
+	rows []foldedRow
+	// byImage gives, for each image that some row now has, that row's index.
+	byImage map[string]int32
+}
+
+type foldedRow struct {
+	change.Pair
+	twin int32 // another row with the same new image, or -1
+}
+
+// rowOverhead is roughly the memory that a fold uses for each change, besides its images.
+const rowOverhead = 128
+
+// add keeps pointers into the pair's images, which must not change afterwards.
+func (f *fold) add(p change.Pair) {
+	i, continues := int32(0), false
+	if p.Old != nil {
+		i, continues = f.byImage[string(p.Old)]
+	}
+	if !continues {
+		i = int32(len(f.rows))
+		f.rows = append(f.rows, foldedRow{Pair: change.Pair{Old: p.Old}})
+	} else if twin := f.rows[i].twin; twin >= 0 {
+		f.byImage[view(p.Old)] = twin
+	} else {
+		delete(f.byImage, view(p.Old))
+	}
+	row := &f.rows[i]
+	row.New, row.twin = p.New, -1
+	if p.New != nil {
+		if twin, ok := f.byImage[string(p.New)]; ok {
+			row.twin = twin
+		}
+		f.byImage[view(p.New)] = i
+	}
+}
+
+// view is the image as a map key, without a copy.
+func view(im change.Image) string { return unsafe.String(unsafe.SliceData(im), len(im)) }
+
+func (r foldedRow) unchanged() bool {
+	return (r.Old == nil) == (r.New == nil) && bytes.Equal(r.Old, r.New)
+}
+
+// size is about the length of the delta.
+func (f *fold) size() (n int) {
+	for _, r := range f.rows {
+		n += len(r.Old) + len(r.New) + 4
+	}
+	return n
+}
+
+func (f *fold) delta() change.Delta {
+	d := make(change.Delta, 0, f.size()+8)
+	for _, r := range f.rows {
+		if !r.unchanged() {
+			d = d.Append(r.Pair)
+		}
+	}
+	return d
+}
+
+// split gives n deltas that share no key, so that they can be applied at the same time. A row whose key changes leaves
+// one delta and enters another.
+func (f *fold) split(n int, key []change.ColumnID) []change.Delta {
+	seed := maphash.MakeSeed()
+	partOf := func(im change.Image) uint64 {
+		var h uint64
+		for id, value := range im.Columns() {
+			if slices.Contains(key, id) {
+				h = 31*h + maphash.Bytes(seed, value)
+			}
+		}
+		return h % uint64(n)
+	}
+	parts := make([]change.Delta, n)
+	for _, r := range f.rows {
+		switch from, to := partOf(r.Old), partOf(r.New); {
+		case r.unchanged():
+		case r.New == nil:
+			parts[from] = parts[from].Append(r.Pair)
+		case r.Old == nil || from == to:
+			parts[to] = parts[to].Append(r.Pair)
+		default:
+			parts[from] = parts[from].Append(change.Pair{Old: r.Old})
+			parts[to] = parts[to].Append(change.Pair{New: r.New})
+		}
+	}
+	return parts
+}

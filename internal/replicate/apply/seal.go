@@ -1,0 +1,126 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// SchemaChangeFailed is the code for a statement that ran on the primary and fails on the standby.
+const SchemaChangeFailed problem.Code = "schema_change_failed"
+
+// A full summary is written once the partial ones since the last weigh summaryRatio times as much. That bounds both the
+// room that full ones take and the work of reading the contents at any batch.
+const (
+	summaryRatio   = 16
+	batchRowWeight = 256
+)
+
+func (b *batch) seal(ctx context.Context) (Sealed, error) {
+	statements := b.term.Statements()
+	if b.chunk.bytes >= 2*laneBytes {
+		if err := b.flush(ctx); err != nil {
+			return Sealed{}, err
+		}
+	}
+	// What is left is small. A node that keeps up thus applies and seals a batch in one round trip and one commit.
+	rest, err := b.take(1)
+	if err != nil {
+		return Sealed{}, err
+	}
+	for _, s := range rest {
+		s.queue(statements, b.term, b.end.U, b.step)
+		b.count(s.hash())
+	}
+	if err := b.reconcile(); err != nil {
+		return Sealed{}, err
+	}
+	row := b.summarise()
+	row.Queue(statements)
+	if err := b.conn.SendBatch(ctx, statements).Close(); err != nil {
+		return Sealed{}, err
+	}
+	if b.inTransaction {
+		if _, err := b.conn.Exec(ctx, "PREPARE TRANSACTION '"+history.HeldName(b.end.U)+"'"); err != nil {
+			return Sealed{}, err
+		}
+	}
+	b.state.Position = b.end
+	return Sealed{Position: b.end, Digest: row.Digest, Changes: b.changes, Held: b.inTransaction}, nil
+}
+
+// reconcile moves the node's checksums on by what the batch changed, and compares them with the primary's.
+func (b *batch) reconcile() error {
+	for id, sum := range b.changed {
+		if _, ok := b.expected[id]; !ok {
+			return b.diverged(id, "The standby changed this table, and the primary's log did not.")
+		}
+		b.totals.Of(id).Add(sum)
+		whole := b.state.Sums.Of(id)
+		whole.Add(sum)
+		b.state.SetTable(id, whole)
+		b.unsaved[id] = true
+	}
+	for id, tag := range b.expected {
+		if b.totals.Of(id).Tag() != tag {
+			return b.diverged(id, "The checksum of what the standby stored is not that of the primary's log.")
+		}
+	}
+	if b.inTransaction {
+		for id := range b.state.Tables {
+			if _, exists := b.state.Definitions[id]; !exists {
+				return b.diverged(id, "The table was dropped, but its rows were not all accounted for.")
+			}
+		}
+	}
+	return nil
+}
+
+func (b *batch) summarise() history.Batch {
+	row := history.Batch{Position: b.end, Digest: b.state.Digest()}
+	if row.Full = b.inTransaction || b.summaryDebt >= summaryRatio*b.fullSummary; row.Full {
+		row.Summary = b.state.FullSummary()
+		b.summaryDebt, b.fullSummary = 0, len(row.Summary)+batchRowWeight
+	} else {
+		slices.Sort(b.sequences)
+		row.Summary = b.state.PartialSummary(slices.Collect(maps.Keys(b.changed)), slices.Compact(b.sequences))
+		b.summaryDebt += len(row.Summary) + batchRowWeight
+	}
+	return row
+}
+
+// Divergence names a table whose rows on the standby are not the primary's. It is in the chain of the problem.Error.
+type Divergence struct{ Shard, Table string }
+
+func (d *Divergence) Error() string {
+	return "table " + d.Table + " of shard " + d.Shard + " differs from the primary"
+}
+
+func (b *batch) diverged(id change.TableID, detail string) error {
+	d := b.state.Definitions[id]
+	return b.stopAt(&Divergence{d.Schema, d.Name}, detail)
+}
+
+func (b *batch) stopAt(d *Divergence, detail string) error {
+	return problem.New(problem.Diverged, "cannot seal %v: %w", b.end.U, d).WithDetail("%s", detail).
+		WithHint(`No sync point is published until this is mended. Run "tidemark verify --deep", then "tidemark repair".`)
+}
+
+// explain turns the extension's errors into ours.
+func (b *batch) explain(err error) error {
+	switch e := database.ServerError(err); {
+	case err == nil || errors.As(err, new(*Divergence)):
+	case e.Code == database.RowDiverged:
+		return b.stopAt(&Divergence{e.SchemaName, e.TableName}, e.Message)
+	case e.Code == database.StaleTerm:
+		return problem.New(problem.Superseded, "cannot apply under term %d: a newer one has been taken", b.term).
+			WithHint("This is expected during a handoff. Otherwise check that only one agent runs for this server.")
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+// Package decode reads a node's log through the replication protocol and the extension's output plugin.
+package decode
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Stream is an open slot. One goroutine may call Next while another calls Confirm.
+type Stream struct {
+	server   config.Server
+	conn     net.Conn
+	frontend *pgproto3.Frontend
+	writing  sync.Mutex
+	detach   func() bool
+}
+
+// Open starts decoding with the commits at or after from. The stream is closed when ctx ends.
+func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, error) {
+	settings, err := database.Settings(server, "decode")
+	if err != nil {
+		return nil, err
+	}
+	settings.RuntimeParams["replication"] = "database"
+	// We stop reading for as long as the twin gives no credit.
+	settings.RuntimeParams["wal_sender_timeout"] = "0"
+	conn, err := pgconn.ConnectConfig(ctx, &settings.Config)
+	if err != nil {
+		return nil, database.Unreachable(server, err)
+	}
+	// A PgConn cannot be read and written at once.
+	raw, err := conn.Hijack()
+	if err != nil {
+		conn.Close(ctx)
+		return nil, err
+	}
+	s := &Stream{server: server, conn: raw.Conn, frontend: pgproto3.NewFrontend(raw.Conn, nil)}
+	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
+	start := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, database.SlotName, from, from)
+	if err := s.send(&pgproto3.Query{String: start}); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close ends the stream.
+func (s *Stream) Close() {
+	s.detach()
+	s.conn.Close()
+}
+
+// The replication protocol's messages inside CopyData.
+const (
+	xLogData      = 'w'
+	xLogDataHead  = 1 + 3*8
+	keepalive     = 'k'
+	keepaliveSize = 1 + 2*8 + 1
+	statusUpdate  = 'r'
+)
+
+// Next waits for the plugin's next message. The caller may overwrite it, and must be done with it before the next call.
+func (s *Stream) Next() ([]byte, error) {
+	for {
+		received, err := s.frontend.Receive()
+		if err != nil {
+			return nil, s.explain(err)
+		}
+		switch m := received.(type) {
+		case *pgproto3.ErrorResponse:
+			return nil, s.explain(pgconn.ErrorResponseToPgError(m))
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			return nil, s.explain(net.ErrClosed)
+		case *pgproto3.CopyData:
+			switch data := m.Data; {
+			case len(data) >= xLogDataHead && data[0] == xLogData:
+				return data[xLogDataHead:], nil
+			case len(data) == keepaliveSize && data[0] == keepalive && data[keepaliveSize-1] != 0:
+				// A server that is shutting down waits until we have seen all of its log. Saying that we have
+				// written it, with no flush position, lets it go and confirms nothing.
+				if err := s.report(fleet.LSN(binary.BigEndian.Uint64(data[1:])), 0); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+}
+
+// Confirm lets the server forget the commits before lsn.
+func (s *Stream) Confirm(lsn fleet.LSN) error { return s.report(lsn, lsn) }
+
+func (s *Stream) report(written, flushed fleet.LSN) error {
+	data := make([]byte, 1+4*8+1)
+	data[0] = statusUpdate
+	binary.BigEndian.PutUint64(data[1:], uint64(written))
+	binary.BigEndian.PutUint64(data[9:], uint64(flushed))
+	return s.send(&pgproto3.CopyData{Data: data})
+}
+
+func (s *Stream) send(m pgproto3.FrontendMessage) error {
+	encoded, err := m.Encode(nil)
+	if err != nil {
+		return err
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if _, err := s.conn.Write(encoded); err != nil {
+		return s.explain(err)
+	}
+	return nil
+}
+
+func (s *Stream) explain(err error) error {
+	switch e := database.ServerError(err); e.Code {
+	case database.SlotAhead:
+		return problem.New(problem.StreamGap, "cannot continue the log of %q: %s", s.server.Name, e.Message).
+			WithDetail("%s", e.Detail).WithHint("The slot was moved or made anew. The twin will be copied again.")
+	case database.BrokenStream:
+		return problem.New(problem.Diverged, "cannot replicate a change on %q: %s", s.server.Name, e.Message).
+			WithDetail("%s", e.Detail).
+			WithHint(`The server took writes without the extension. Run "tidemark recopy" for this node.`)
+	}
+	return problem.New(problem.Unreachable, "could not read the log of %q: %w", s.server.Name, err).
+		WithHint("Look at that server's log. Reading starts again by itself.")
+}

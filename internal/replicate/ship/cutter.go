@@ -1,0 +1,168 @@
+package ship
+
+import (
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Forked is the code for a primary whose log is not the one that the standby has followed.
+const Forked problem.Code = "forked"
+
+// cutter files commits into intervals by timestamp, and closes intervals into cuts as marks arrive.
+//
+// Nothing is sorted and no row is held: a row is hashed into its interval and passed on. Log order is already right for
+// any one row, because a commit that overwrote another also has the later timestamp.
+type cutter struct {
+	grid    fleet.Grid
+	from    fleet.Position
+	overlap *overlap
+	spill   *spill
+
+	anchored bool            // the log has shown from.Anchor
+	resolved fleet.Timestamp // the newest mark
+	closed   fleet.Timestamp // the newest cut
+	open     []*interval     // by rising line
+	resident int             // how many Sums the open intervals hold in memory
+	totals   checksum.Sums   // of every cut so far
+}
+
+type interval struct {
+	line     fleet.Timestamp
+	firstLSN fleet.LSN // of its earliest commit in the log
+	sums     checksum.Sums
+	spilled  []extent
+}
+
+// parcel is what one message from the plugin comes to.
+type parcel struct {
+	records   []byte
+	low, high fleet.Timestamp // the range of their timestamps
+	cuts      []*wire.Cut
+}
+
+func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
+	return &cutter{
+		grid: grid, from: from, overlap: o, spill: s,
+		anchored: from.Anchor == fleet.Mark{}, closed: from.U, totals: checksum.Sums{},
+	}
+}
+
+// feed takes the next message. It drops what the twin already has by moving the rest down within the message.
+func (c *cutter) feed(message []byte) (parcel, error) {
+	p := parcel{records: message[:0]}
+	var current *interval // nil while a commit is being dropped
+	err := change.EachRecord(message, func(r *change.Record) (err error) {
+		keep := current != nil
+		switch r.Kind {
+		case change.KindMark:
+			return c.mark(r.Mark, &p)
+		case change.KindBegin:
+			if current, err = c.begin(r.Commit); current != nil {
+				if p.low == 0 || r.Commit.Timestamp < p.low {
+					p.low = r.Commit.Timestamp
+				}
+				p.high = max(p.high, r.Commit.Timestamp)
+			}
+			keep = current != nil
+		case change.KindSchema:
+			if keep {
+				keep, err = c.overlap.lacksSchemaChange(r.Commit)
+			}
+		case change.KindRow:
+			if keep = keep && c.overlap.lacksRow(r.Commit, r.Table); keep {
+				if current.sums[r.Table] == nil {
+					c.resident++
+				}
+				current.sums.Of(r.Table).Change(r.Row)
+			}
+		}
+		if keep {
+			p.records = append(p.records, r.Raw...)
+		}
+		return err
+	})
+	if err == nil && c.resident > c.spill.after {
+		c.resident = 0
+		err = c.spill.evict(c.open)
+	}
+	return p, err
+}
+
+// begin gives a commit's interval, or nil if the twin has it already.
+func (c *cutter) begin(commit change.Commit) (*interval, error) {
+	if commit.Timestamp <= c.resolved {
+		return nil, problem.New(problem.Diverged, "cannot ship the commit at %v: it lies below a mark", commit.LSN).
+			WithDetail("Its timestamp is %v, but the node had promised nothing more at or below %v.", commit.Timestamp, c.resolved).
+			WithHint(`Keep the server's WAL and report this as a bug. "tidemark recopy" for this node gets past it.`)
+	}
+	if commit.Timestamp <= c.from.U {
+		return nil, nil
+	}
+	line := c.grid.Ceil(commit.Timestamp)
+	i := len(c.open)
+	for i > 0 && c.open[i-1].line >= line {
+		i--
+	}
+	if i == len(c.open) || c.open[i].line != line {
+		c.open = slices.Insert(c.open, i, &interval{line: line, firstLSN: commit.LSN, sums: checksum.Sums{}})
+	}
+	return c.open[i], nil
+}
+
+// mark closes every interval that the mark resolves, and one more cut at the mark itself if the last were empty.
+func (c *cutter) mark(m fleet.Mark, p *parcel) error {
+	if !c.anchored && m.LSN >= c.from.Anchor.LSN {
+		if m != c.from.Anchor {
+			return forked(c.from.Anchor)
+		}
+		c.anchored = true
+	}
+	c.resolved = max(c.resolved, m.Resolved)
+	line := c.grid.Floor(m.Resolved)
+	if !c.anchored || line <= c.closed {
+		return nil
+	}
+	// resume[i] is where the log must be read from to see open[i:] and all that follows the mark.
+	resume := make([]fleet.LSN, len(c.open)+1)
+	resume[len(c.open)] = m.LSN
+	for i, in := range slices.Backward(c.open) {
+		resume[i] = min(resume[i+1], in.firstLSN)
+	}
+	cutAt := func(u fleet.Timestamp, next int) *wire.Cut {
+		c.closed = u
+		cut := &wire.Cut{Position: wire.NewPosition(fleet.Position{U: u, Resume: resume[next], Anchor: m})}
+		p.cuts = append(p.cuts, cut)
+		return cut
+	}
+	n := 0
+	for ; n < len(c.open) && c.open[n].line <= line; n++ {
+		in := c.open[n]
+		c.resident -= len(in.sums)
+		if err := c.spill.restore(in); err != nil {
+			return err
+		}
+		cut := cutAt(in.line, n+1)
+		for table, sum := range in.sums {
+			total := c.totals.Of(table)
+			total.Add(sum)
+			cut.AddTag(table, total.Tag())
+		}
+		in.sums = nil
+	}
+	if c.closed < line {
+		cutAt(line, n)
+	}
+	c.open = slices.Delete(c.open, 0, n)
+	return nil
+}
+
+func forked(anchor fleet.Mark) error {
+	return problem.New(Forked, "cannot continue the stream: the primary's log is not the one that the standby followed").
+		WithDetail("The log should hold the mark for %v at %v, and does not. The server may have come back with an old disk.", anchor.Resolved, anchor.LSN).
+		WithHint(`The standby may hold the only good copy, so it is left alone. Restore the primary's disk, or run "tidemark failover".`)
+}

@@ -1,0 +1,79 @@
+package ship
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// heartbeatEvery lets the twin tell a quiet node from a dead link.
+	heartbeatEvery = 250 * time.Millisecond
+	// cutsPerFrame bounds a frame after a long wait for a mark.
+	cutsPerFrame = 64
+)
+
+// sender turns parcels into frames. Sending blocks while the twin gives no credit, which in turn stops decoding, so the
+// backlog stays in the primary's WAL and not in memory.
+type sender struct {
+	stream     wire.Feed_ShipServer
+	compressor *zstd.Encoder
+	counters   *counters
+
+	mu     sync.Mutex
+	number uint64
+}
+
+func newSender(stream wire.Feed_ShipServer, c *counters) (*sender, error) {
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(512<<10))
+	return &sender{stream: stream, compressor: compressor, counters: c}, err
+}
+
+func (s *sender) send(p parcel) error {
+	for len(p.records) > 0 || len(p.cuts) > 0 {
+		frame := &wire.Frame{}
+		if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {
+			frame.Records, frame.RecordsSize = s.compressor.EncodeAll(p.records[:size], make([]byte, 0, size/3)), uint32(size)
+			p.records = p.records[size:]
+			frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
+		}
+		if len(p.records) == 0 {
+			n := min(len(p.cuts), cutsPerFrame)
+			frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
+		}
+		if err := s.sendFrame(frame); err != nil {
+			return err
+		}
+		s.counters.decodedBytes.Add(int64(frame.RecordsSize))
+		s.counters.sentBytes.Add(int64(len(frame.Records)))
+		if u := frame.LastCut(); u != 0 {
+			s.counters.shipped.Store(int64(u))
+		}
+	}
+	return nil
+}
+
+func (s *sender) sendFrame(frame *wire.Frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.number++
+	frame.Number = s.number
+	return s.stream.Send(frame)
+}
+
+func (s *sender) heartbeats(ctx context.Context) error {
+	for tick := time.Tick(heartbeatEvery); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-tick:
+			if err := s.sendFrame(&wire.Frame{}); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package ship
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// sampler reads the node's sequences, which the log does not show.
+type sampler struct {
+	conn *pgx.Conn
+	asOf fleet.Timestamp // every commit at or below this had drawn its values before the last sample
+	sent map[int64]int64
+}
+
+// attach adds the sequences that have moved to the first of some cuts, unless the last sample covers them all, as it
+// does while a backlog drains.
+func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
+	if len(cuts) == 0 || cuts[len(cuts)-1].Position.Value().U <= s.asOf {
+		return nil
+	}
+	moved := map[int64]int64{}
+	var statements pgx.Batch
+	statements.Queue(`SELECT resolved FROM tidemark.state() WHERE resolved IS NOT NULL`).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&s.asOf}, func() error { return nil })
+		return err
+	})
+	statements.Queue(`SELECT id, value FROM tidemark.sequence_values()`).Query(func(rows pgx.Rows) error {
+		var id, value int64
+		_, err := pgx.ForEachRow(rows, []any{&id, &value}, func() error {
+			if sent, ok := s.sent[id]; !ok || sent != value {
+				s.sent[id], moved[id] = value, value
+			}
+			return nil
+		})
+		return err
+	})
+	if err := s.conn.SendBatch(ctx, &statements).Close(); err != nil {
+		return fmt.Errorf("could not read the sequences: %w", err)
+	}
+	cuts[0].Sequences = moved
+	return nil
+}

@@ -1,0 +1,205 @@
+// Package ship sends a primary node's changes to its twin, with the checksums that the twin must arrive at.
+//
+// It keeps nothing between streams. The twin says where to start, and the checksums count from there.
+package ship
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/decode"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Service is an agent's Feed. It refuses every caller except while Serve runs.
+type Service struct {
+	wire.UnimplementedFeedServer
+	config   *config.Config
+	server   config.Server
+	counters counters
+
+	mu      sync.Mutex
+	duty    context.Context // nil unless serving
+	role    fleet.Role
+	stop    context.CancelCauseFunc // ends the newest stream
+	lastErr error
+}
+
+type counters struct{ streams, shipped, decodedBytes, sentBytes atomic.Int64 }
+
+// Progress is how far shipping has come.
+type Progress struct {
+	Connected               bool
+	Shipped                 fleet.Timestamp // the newest cut
+	DecodedBytes, SentBytes int64
+	Err                     error // what ended the last stream
+}
+
+// NewService gives the service for one server.
+func NewService(cfg *config.Config, server config.Server) *Service {
+	return &Service{config: cfg, server: server}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterFeedServer(server, s) }
+
+// Progress is safe to call at any time.
+func (s *Service) Progress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.counters
+	return Progress{c.streams.Load() > 0, fleet.Timestamp(c.shipped.Load()), c.decodedBytes.Load(), c.sentBytes.Load(), s.lastErr}
+}
+
+// Serve accepts the twin until ctx ends. The server must be the admitted leader of a primary node in role's reign.
+func (s *Service) Serve(ctx context.Context, role fleet.Role) error {
+	s.mu.Lock()
+	s.duty, s.role = ctx, role
+	s.mu.Unlock()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// Admit fails unless this server is serving, and is the one that the caller means.
+func (s *Service) Admit(twin *wire.Twin) error {
+	_, _, err := s.admit(twin)
+	return err
+}
+
+func (s *Service) admit(twin *wire.Twin) (context.Context, fleet.Role, error) {
+	if twin.GetDeployment() != s.config.Deployment || twin.GetCluster() != string(s.server.Cluster) || twin.GetNode() != string(s.server.Node) {
+		return nil, fleet.Role{}, problem.New(problem.WrongPeer, "cannot stream from %q: it is the wrong twin", s.server.Name).
+			WithDetail("The caller wants %s/%s/%s, but this is %s/%s/%s.",
+				twin.GetDeployment(), twin.GetCluster(), twin.GetNode(), s.config.Deployment, s.server.Cluster, s.server.Node).
+			WithHint("Correct the twin's address in the caller's configuration.")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.duty == nil || s.duty.Err() != nil || s.role.Reign != fleet.Epoch(twin.Reign) {
+		return nil, fleet.Role{}, problem.New(problem.Unreachable, "could not stream from %q: it is not a primary's leader in reign %d", s.server.Name, twin.Reign).
+			WithHint("This passes by itself after a restart, a leader move or a handoff. If not, look at that agent's log.")
+	}
+	return s.duty, s.role, nil
+}
+
+// Ship implements wire.FeedServer. A new stream replaces the one before, whose caller may have vanished in silence.
+func (s *Service) Ship(stream wire.Feed_ShipServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	duty, role, err := s.admit(request.GetOpen().GetTwin())
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer context.AfterFunc(duty, func() { stop(errors.New("the primary's agent has changed its duty")) })()
+	s.mu.Lock()
+	if s.stop != nil {
+		s.stop(errors.New("a newer stream has replaced this one"))
+	}
+	s.stop = stop
+	s.mu.Unlock()
+
+	s.counters.streams.Add(1)
+	defer s.counters.streams.Add(-1)
+	// A send that waits for credit ends only when this handler returns, so the work cannot be on its goroutine.
+	go func() { stop(s.ship(ctx, stop, stream, request.GetOpen(), role.Grid)) }()
+	<-ctx.Done()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastErr = context.Cause(ctx)
+	return s.lastErr
+}
+
+func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, grid fleet.Grid) error {
+	from := open.GetFrom().Value()
+	copied, err := parseOverlap(open.GetOverlap())
+	if err != nil {
+		return err
+	}
+	out, err := newSender(stream, &s.counters)
+	if err != nil {
+		return err
+	}
+	go func() { stop(out.heartbeats(ctx)) }()
+
+	conn, err := database.Connect(ctx, s.server, "ship")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := s.claimSlot(ctx, conn, from); err != nil {
+		return err
+	}
+	log, err := decode.Open(ctx, s.server, from.Resume)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	go func() { stop(relayConfirms(stream, log)) }()
+
+	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
+	defer overflow.close()
+	intervals := newCutter(grid, from, copied, overflow)
+	sequences := sampler{conn: conn, sent: map[int64]int64{}}
+	for {
+		message, err := log.Next()
+		if err != nil {
+			return err
+		}
+		p, err := intervals.feed(message)
+		if err != nil {
+			return err
+		}
+		if err := sequences.attach(ctx, p.cuts); err != nil {
+			return err
+		}
+		if err := out.send(p); err != nil {
+			return err
+		}
+	}
+}
+
+// claimSlot checks that the log can be read from a position, and frees the slot.
+func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.Position) error {
+	// This comes first. A server that is behind its standby must not be mistaken for one that merely lost its slot.
+	var end fleet.LSN
+	if err := q.QueryRow(ctx, `SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&end); err != nil {
+		return err
+	}
+	if end < from.Anchor.LSN {
+		return forked(from.Anchor)
+	}
+	slot, err := database.SlotPosition(ctx, q)
+	if err != nil {
+		return err
+	}
+	if slot == 0 {
+		return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
+			WithHint("The twin will be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
+	}
+	return database.FreeSlot(ctx, q)
+}
+
+func relayConfirms(stream wire.Feed_ShipServer, log *decode.Stream) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := log.Confirm(fleet.LSN(request.GetConfirm())); err != nil {
+			return err
+		}
+	}
+}

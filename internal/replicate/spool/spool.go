@@ -1,0 +1,178 @@
+// Package spool holds received frames on disk until they have been applied.
+//
+// It is a buffer, not a record: the primary keeps its log until a sync point is published, so a spool is thrown away
+// with its session and is never synced. One goroutine appends and another reads.
+package spool
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// maxFrames bounds the index, which is in memory, to about 16 MiB. That is over an hour of an idle node.
+const maxFrames = 250_000
+
+// Spool is a queue of frames.
+//
+// Its limit is soft. Appending waits while the spool is full, unless the reader cannot move without more: one interval
+// can be larger than any limit, and holding it back would stop the barrier for good.
+type Spool struct {
+	limit int64
+	files segments
+
+	mu       sync.Mutex
+	changed  chan struct{} // closed and replaced on every change
+	index    []entry
+	dropped  int // how many entries have left the front of index
+	bytes    int64
+	received fleet.Timestamp // the newest cut
+	read     fleet.Timestamp // the end of the last finished Read
+	starved  bool            // a Read is waiting for a frame
+}
+
+type entry struct {
+	location
+	recordsSize uint32
+	low, high   fleet.Timestamp // of its commits
+	lastCut     fleet.Timestamp
+}
+
+// spent reports whether the frame has nothing for any batch above u.
+func (e entry) spent(u fleet.Timestamp) bool { return e.high <= u && e.lastCut <= u }
+
+// Create makes an empty spool in dir, for a stream that starts after from. It removes what an earlier one left.
+func Create(dir string, limit int64, from fleet.Timestamp) (*Spool, error) {
+	s := &Spool{
+		limit: limit, files: segments{dir: dir, size: min(limit/4, maxSegment)},
+		changed: make(chan struct{}), received: from, read: from,
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+		return nil, s.files.explain(err)
+	}
+	return s, nil
+}
+
+// Close removes the files. Append and Read must have returned.
+func (s *Spool) Close() { s.files.close() }
+
+// Size is the bytes that wait to be applied.
+func (s *Spool) Size() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.bytes
+}
+
+// Append adds a frame. It waits for room, also when the disk is full and the reader can free some.
+func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	needed := func() bool { return s.starved || s.received <= s.read }
+	if err := s.waitUntil(ctx, func() bool { return s.bytes < s.limit && len(s.index) < maxFrames || needed() }); err != nil {
+		return err
+	}
+	at, err := s.files.write(frame)
+	for errors.Is(err, syscall.ENOSPC) && !needed() {
+		before := s.dropped
+		if err := s.waitUntil(ctx, func() bool { return s.dropped > before || needed() }); err != nil {
+			return err
+		}
+		at, err = s.files.write(frame)
+	}
+	if err != nil {
+		return err
+	}
+	s.index = append(s.index, entry{at, frame.RecordsSize, fleet.Timestamp(frame.Low), fleet.Timestamp(frame.High), frame.LastCut()})
+	s.bytes += int64(at.size)
+	s.received = max(s.received, frame.LastCut())
+	s.starved = false
+	s.announce()
+	return nil
+}
+
+// Read visits, in order, the frames that hold commits or cuts between the last Read and through. It waits for those
+// that have not arrived, and frees those that no later Read needs.
+func (s *Spool) Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for next, done := s.dropped, false; !done; next++ {
+		if next == s.dropped+len(s.index) {
+			s.starved = true
+			s.announce()
+			if err := s.waitUntil(ctx, func() bool { return next < s.dropped+len(s.index) }); err != nil {
+				return err
+			}
+		}
+		e := s.index[next-s.dropped]
+		if e.high > s.read && e.low <= through || e.lastCut > s.read {
+			s.mu.Unlock()
+			frame, err := s.files.read(e.location)
+			if err == nil {
+				err = visit(frame)
+			}
+			s.mu.Lock()
+			if err != nil {
+				return err
+			}
+		}
+		if next == s.dropped && e.spent(through) {
+			s.index, s.dropped, s.bytes = s.index[1:], s.dropped+1, s.bytes-int64(e.size)
+			s.files.release(e.location)
+			s.announce()
+		}
+		done = e.lastCut >= through
+	}
+	s.read = through
+	s.announce()
+	return nil
+}
+
+// Offer says how far the stream has been received, and how far a batch that starts after u can go within about budget
+// bytes of records. If anything above u has been received, so is the offer above u.
+func (s *Spool) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.Timestamp) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.index {
+		if e.spent(u) {
+			continue
+		}
+		if budget -= int64(e.recordsSize); budget < 0 && e.lastCut > u {
+			return e.lastCut, s.received
+		}
+	}
+	return s.received, s.received
+}
+
+// WaitBeyond returns once a cut above u has been received.
+func (s *Spool) WaitBeyond(ctx context.Context, u fleet.Timestamp) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.waitUntil(ctx, func() bool { return s.received > u })
+}
+
+func (s *Spool) announce() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// waitUntil is called with the lock held, and tests the condition with it held.
+func (s *Spool) waitUntil(ctx context.Context, condition func() bool) error {
+	for !condition() {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		changed := s.changed
+		s.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		s.mu.Lock()
+	}
+	return nil
+}

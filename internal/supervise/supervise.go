@@ -1,0 +1,93 @@
+// Package supervise keeps long-running work going: again after a failure, afresh when its input changes, or on a timer.
+package supervise
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	// The pause after a failure doubles from firstPause to lastPause. It stays short, because it adds to the age of the
+	// next sync point.
+	firstPause = 10 * time.Millisecond
+	lastPause  = 500 * time.Millisecond
+	// Work that lasted this long starts again from firstPause.
+	healthyAfter = time.Second
+	// A failure that repeats is logged this often.
+	remindEvery = 30 * time.Second
+)
+
+// Retry runs work again and again until ctx ends, and logs its failures.
+func Retry(ctx context.Context, log *slog.Logger, what string, work func(context.Context) error) error {
+	var logged string
+	var loggedAt time.Time
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		start := time.Now()
+		err := work(ctx)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if err != nil && (err.Error() != logged || time.Since(loggedAt) > remindEvery) {
+			logged, loggedAt = err.Error(), time.Now()
+			attributes := []any{"error", logged}
+			if p := problem.From(err); p != nil {
+				attributes = append(attributes, "code", p.Code, "detail", p.Detail, "hint", p.Hint)
+			}
+			log.Warn(what+" stopped, and will start again", attributes...)
+		}
+		if time.Since(start) > healthyAfter {
+			pause = firstPause
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Follow runs work for the newest value. When another arrives, it cancels that work and waits for it before starting
+// anew. It returns when ctx ends or when work fails by itself.
+func Follow[T any](ctx context.Context, values <-chan T, work func(context.Context, T) error) error {
+	var done chan error // nil while no work runs
+	cancel := func() {}
+	stop := func() {
+		if cancel(); done != nil {
+			<-done
+		}
+	}
+	defer stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case err := <-done:
+			if done = nil; err != nil {
+				return err
+			}
+		case value := <-values:
+			stop()
+			workCtx, cancelWork := context.WithCancel(ctx)
+			result := make(chan error, 1)
+			cancel, done = cancelWork, result
+			go func() { result <- work(workCtx, value) }()
+		}
+	}
+}
+
+// Every runs work at once and then at each tick, until it fails or ctx ends.
+func Every(ctx context.Context, period time.Duration, work func(context.Context) error) error {
+	for tick := time.Tick(period); ; {
+		if err := work(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-tick:
+		}
+	}
+}

@@ -1,0 +1,152 @@
+// Package coordinator drives the barrier: it carries the agents' reports in, and orders and markers out.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Coordinator stands for election in its cluster. While it is elected and its cluster is the standby, it publishes.
+type Coordinator struct {
+	wire.UnimplementedBarrierServer
+	self  config.Coordinator
+	store *store.Store
+	log   *slog.Logger
+	round atomic.Pointer[round] // nil unless publishing
+}
+
+// New gives a coordinator that does nothing until Run.
+func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
+	return &Coordinator{self: self, store: s, log: log}
+}
+
+// Register adds the Barrier service to a gRPC server.
+func (c *Coordinator) Register(server *grpc.Server) { wire.RegisterBarrierServer(server, c) }
+
+// Run returns when ctx ends.
+func (c *Coordinator) Run(ctx context.Context) error {
+	return supervise.Retry(ctx, c.log, "coordinating", func(ctx context.Context) error {
+		return c.store.Campaign(ctx, c.self.Cluster, c.self.Name, func(ctx context.Context, term int64) error {
+			c.log.Info("elected", "term", term)
+			return supervise.Follow(ctx, c.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+				if role.Standby != c.self.Cluster || role.Phase == fleet.Revoked {
+					return nil
+				}
+				return c.publish(ctx, store.Authority{Role: role, Term: term})
+			})
+		})
+	})
+}
+
+// publish runs a barrier for as long as the authority holds.
+func (c *Coordinator) publish(ctx context.Context, authority store.Authority) error {
+	head, err := c.store.HeadUnder(ctx, authority)
+	if err == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r := newRound(ctx, c.store, c.log, authority, head)
+		c.round.Store(r)
+		defer c.round.Store(nil)
+		go c.keepEtcdNear(ctx)
+		err = r.run()
+	}
+	if problem.Has(err, problem.Superseded) {
+		// A watch is about to say what changed. Giving up the seat now would only add an election to a handoff.
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+	return err
+}
+
+func (c *Coordinator) keepEtcdNear(ctx context.Context) {
+	const every = 5 * time.Second
+	_ = supervise.Every(ctx, every, func(ctx context.Context) error {
+		if err := c.store.DrawLeadership(ctx, c.self.Cluster); err != nil {
+			c.log.Debug("could not move etcd's leader to this site", "error", err)
+		}
+		return nil
+	})
+}
+
+// Progress is what the barrier knows.
+type Progress struct {
+	Head    fleet.Marker
+	Targets []fleet.Timestamp
+	Members []barrier.Member
+}
+
+// Progress fails unless this coordinator is publishing.
+func (c *Coordinator) Progress(ctx context.Context) (Progress, error) {
+	r := c.round.Load()
+	if r == nil {
+		return Progress{}, c.idle()
+	}
+	reply := make(chan Progress, 1)
+	r.post(func() { reply <- Progress{r.head, r.barrier.Standing().Targets, r.barrier.Members()} })
+	select {
+	case p := <-reply:
+		return p, nil
+	case <-r.ctx.Done():
+		return Progress{}, c.idle()
+	case <-ctx.Done():
+		return Progress{}, ctx.Err()
+	}
+}
+
+func (c *Coordinator) idle() error {
+	return problem.New(problem.Unreachable, "could not use coordinator %q: it is not running the barrier", c.self.Name).
+		WithHint("This passes by itself after an election or a handoff.")
+}
+
+// Attend implements wire.BarrierServer.
+func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
+	hello, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	r := c.round.Load()
+	if r == nil || r.authority.Term != hello.Term || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
+		return c.idle()
+	}
+	ctx, end := context.WithCancelCause(r.ctx)
+	defer end(nil)
+	a := &attendee{node: fleet.NodeName(hello.Node), outbox: make(chan *wire.Directive, outboxSize), end: end}
+	r.post(func() { r.join(a) })
+	defer r.post(func() { r.leave(a) })
+	go func() {
+		for {
+			report, err := stream.Recv()
+			if err != nil {
+				end(err)
+				return
+			}
+			r.post(func() { r.report(a, report) })
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return errors.Join(errors.New("the coordinator ended the session"), context.Cause(ctx))
+		case directive := <-a.outbox:
+			if err := stream.Send(directive); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// depth makes the barrier strict.
+	depth = 1
+	// An agent that lets outboxSize directives pile up loses its session.
+	outboxSize = 64
+	// Reports wait in their streams once inboxSize of them are queued.
+	inboxSize = 1024
+	// etcd keeps keptMarkers beyond those that every node has stored, for readers who follow the ledger and for nodes
+	// that lose their last commits in a crash. They are trimmed every trimEvery markers.
+	keptMarkers = 2000
+	trimEvery   = 250
+)
+
+// round is one barrier under one authority. All its state belongs to the goroutine in run; others post to it.
+type round struct {
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	store     *store.Store
+	log       *slog.Logger
+	authority store.Authority
+	inbox     chan func()
+
+	barrier   *barrier.Barrier
+	head      fleet.Marker
+	attendees map[fleet.NodeName]*attendee
+	stored    map[fleet.NodeName]uint64
+}
+
+// attendee is one session of one node.
+type attendee struct {
+	node     fleet.NodeName
+	outbox   chan *wire.Directive
+	end      context.CancelCauseFunc
+	welcomed bool
+}
+
+func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority store.Authority, head fleet.Marker) *round {
+	r := &round{
+		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize),
+		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head,
+		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
+	}
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	return r
+}
+
+func (r *round) run() error {
+	for {
+		select {
+		case <-r.ctx.Done():
+			return context.Cause(r.ctx)
+		case work := <-r.inbox:
+			work()
+		}
+	}
+}
+
+func (r *round) post(work func()) {
+	select {
+	case r.inbox <- work:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *round) join(a *attendee) {
+	if earlier := r.attendees[a.node]; earlier != nil {
+		earlier.end(errors.New("the node has begun a newer session"))
+	}
+	r.attendees[a.node] = a
+	r.step(barrier.Joined{Node: a.node})
+}
+
+func (r *round) leave(a *attendee) {
+	if r.attendees[a.node] == a {
+		delete(r.attendees, a.node)
+		r.step(barrier.Left{Node: a.node})
+	}
+}
+
+func (r *round) report(a *attendee, m *wire.Report) {
+	if r.attendees[a.node] != a || !a.welcomed {
+		return
+	}
+	r.stored[a.node] = m.StoredMarker
+	event := barrier.Reported{Node: a.node, Report: barrier.Report{
+		Copied: m.Copied, Earliest: fleet.Timestamp(m.Earliest), Received: fleet.Timestamp(m.Received), Offer: fleet.Timestamp(m.Offer),
+	}}
+	for _, seal := range m.Seals {
+		event.Seals = append(event.Seals, barrier.Seal{U: fleet.Timestamp(seal.U), Digest: fleet.DigestFrom(seal.Digest)})
+	}
+	r.step(event)
+}
+
+func (r *round) step(event barrier.Event) {
+	out := r.barrier.Step(event)
+	if out.Dismiss {
+		for _, a := range r.attendees {
+			a.end(errors.New("a node cannot reach the targets that were set"))
+		}
+		clear(r.attendees)
+	}
+	if out.Orders.Gather || len(out.Orders.Targets) > 0 {
+		r.broadcast(directive(out.Orders))
+	}
+	for _, node := range out.Welcome {
+		r.attendees[node].welcomed = true
+		r.attendees[node].send(directive(r.barrier.Standing()))
+	}
+	if p := out.Publish; p != nil {
+		role := r.authority.Role
+		go r.append(r.head.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, time.Now()))
+	}
+}
+
+// append keeps trying until it knows the outcome, because no node can be welcomed before then.
+func (r *round) append(m fleet.Marker) {
+	err := r.store.Append(r.ctx, r.authority, m)
+	for r.ctx.Err() == nil && problem.Has(err, problem.Unreachable) {
+		r.log.Warn("could not publish yet", "point", m.Number, "error", err)
+		err = r.store.Append(r.ctx, r.authority, m)
+	}
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	r.post(func() {
+		r.head = m
+		r.broadcast(&wire.Directive{Published: []*wire.Marker{wire.NewMarker(m)}})
+		r.step(barrier.Published{})
+		if m.Number%trimEvery == 0 {
+			r.trim()
+		}
+	})
+}
+
+func (r *round) trim() {
+	everywhere := r.head.Number
+	for _, node := range r.authority.Role.Nodes {
+		everywhere = min(everywhere, r.stored[node])
+	}
+	if everywhere > keptMarkers {
+		go r.store.TrimMarkers(r.ctx, everywhere-keptMarkers) // a failure is made good by the next trim
+	}
+}
+
+func (r *round) broadcast(d *wire.Directive) {
+	for _, a := range r.attendees {
+		if a.welcomed {
+			a.send(d)
+		}
+	}
+}
+
+func (a *attendee) send(d *wire.Directive) {
+	select {
+	case a.outbox <- d:
+	default:
+		a.welcomed = false // it must not see later directives after missing one
+		a.end(errors.New("the agent is not reading its directives"))
+	}
+}
+
+func directive(o barrier.Orders) *wire.Directive {
+	d := &wire.Directive{Gather: o.Gather}
+	for _, u := range o.Targets {
+		d.Targets = append(d.Targets, int64(u))
+	}
+	return d
+}
