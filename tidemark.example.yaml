@@ -38,7 +38,7 @@ archive:
 
 # Optional. All traffic between Tidemark's processes and to etcd uses mutual TLS.
 tls:
-  dir: /etc/tidemark/tls # "tidemark certs" fills it
+  dir: /etc/tidemark/tls # "tidemark certs" fills it; a relative path starts at this file
   disabled: false        # true sends plain text and lets anyone who can connect do anything
 
 # etcd decides who may write. It needs a member at a third site: two regions alone cannot tell a loss from a cut link.

@@ -26,6 +26,7 @@ import (
 // options are the flags that every subcommand has.
 type options struct {
 	configPath string
+	person     string
 	json       bool
 	out        io.Writer
 	log        *slog.Logger
@@ -43,9 +44,12 @@ func Main(version string, args []string) int {
 	}
 	root.PersistentFlags().StringVarP(&o.configPath, "config", "c",
 		cmp.Or(os.Getenv("TIDEMARK_CONFIG"), "/etc/tidemark/tidemark.yaml"), "the deployment's configuration file")
+	root.PersistentFlags().StringVar(&o.person, "as", os.Getenv("TIDEMARK_USER"),
+		"use the certificate `NAME`.pem (default: operator if it can be read, else viewer)")
 	root.PersistentFlags().BoolVar(&o.json, "json", false, "print JSON")
 
 	// Setting up.
+	root.AddCommand(certsCommand(o))
 
 	// Processes.
 
@@ -88,12 +92,12 @@ func (o *options) connect() (*deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return connectAs(cfg, "", "")
+	return connectAs(cfg, o.person, "")
 }
 
 // connectAs is for the process of this name, in this cluster.
 func connectAs(cfg *config.Config, name string, cluster fleet.ClusterName) (*deployment, error) {
-	t, err := transport.New(cfg.TLS, name)
+	t, err := transport.New(cfg, name)
 	if err != nil {
 		return nil, err
 	}

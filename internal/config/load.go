@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"time"
 
@@ -29,6 +30,9 @@ func Load(path string) (*Config, error) {
 			WithDetail("%v", err).WithHint("Compare it with tidemark.example.yaml.")
 	}
 	c.Path = path
+	if !filepath.IsAbs(c.TLS.Dir) {
+		c.TLS.Dir = filepath.Join(filepath.Dir(path), c.TLS.Dir)
+	}
 	return c, nil
 }
 
@@ -79,6 +83,9 @@ func (c *Config) derive() {
 // Names become parts of etcd keys, paths and transaction identifiers.
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
+// ValidName reports whether a process or a person may have this name.
+func ValidName(name string) bool { return validName.MatchString(name) }
+
 // checker keeps the first thing that is wrong.
 type checker struct {
 	seen map[string]bool
@@ -95,6 +102,14 @@ func (k *checker) name(kind, name string) {
 	k.require(validName.MatchString(name), "%s %q needs a name of up to 63 letters, digits, '_', '.' and '-'", kind, name)
 	k.require(!k.seen[kind+" "+name], "%s %q appears twice", kind, name)
 	k.seen[kind+" "+name] = true
+}
+
+// process also keeps the kinds apart, because a name finds a certificate.
+func (k *checker) process(kind, name string) {
+	k.name(kind, name)
+	k.require(!k.seen["process "+name], "%s %q has the name of another process", kind, name)
+	k.require(name != "operator" && name != "viewer", "%s %q has a name that is kept for people", kind, name)
+	k.seen["process "+name] = true
 }
 
 func (k *checker) address(owner, address string) {
@@ -114,7 +129,7 @@ func (c *Config) check() error {
 	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
-		k.name("etcd member", member.Name)
+		k.process("etcd member", member.Name)
 		k.address(member.Name, member.Client)
 	}
 	k.require(len(c.Clusters) == 2, "clusters must list two clusters, not %d", len(c.Clusters))
@@ -122,7 +137,7 @@ func (c *Config) check() error {
 		k.name("cluster", string(cluster.Name))
 		k.require(len(cluster.Coordinators) > 0, "cluster %q has no coordinator", cluster.Name)
 		for _, coordinator := range cluster.Coordinators {
-			k.name("coordinator", coordinator.Name)
+			k.process("coordinator", coordinator.Name)
 			k.address(coordinator.Name, coordinator.Address)
 		}
 		k.require(len(cluster.Nodes) > 0, "cluster %q has no nodes", cluster.Name)
@@ -132,7 +147,7 @@ func (c *Config) check() error {
 			k.require(len(node.Servers) > 0, "node %q of %q has no servers", node.Name, cluster.Name)
 			k.require(other.Node(node.Name).Name != "", "node %q has no twin in %q", node.Name, other.Name)
 			for _, server := range node.Servers {
-				k.name("server", string(server.Name))
+				k.process("server", string(server.Name))
 				k.address(string(server.Name), server.Address)
 				k.require(server.Conninfo != "", "server %q has no conninfo", server.Name)
 			}

@@ -8,6 +8,10 @@ const (
 	Unreachable Code = "unreachable"
 	// Refused: the request is unsafe in the present state, and nothing was changed.
 	Refused Code = "refused"
+	// Forbidden: the caller's certificate is not accepted, or its role may not do this.
+	Forbidden Code = "forbidden"
+	// Incompatible: the other end runs a release that this one cannot work with.
+	Incompatible Code = "incompatible"
 	// Superseded: another process has taken over this work.
 	Superseded Code = "superseded"
 	// WrongPeer: the other end is not the server or twin that the configuration names.

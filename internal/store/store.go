@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
@@ -54,8 +56,13 @@ type detour struct {
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
 	s := &Store{prefix: "/tidemark/" + cfg.Deployment + "/"}
 	for _, m := range cfg.Etcd {
+		security, err := t.EtcdTLS(m)
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
 		client, err := clientv3.New(clientv3.Config{
-			Endpoints: []string{m.Client}, TLS: t.EtcdTLS(), Logger: zap.NewNop(),
+			Endpoints: []string{m.Client}, TLS: security, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 			DialOptions: []grpc.DialOption{transport.Reconnect()},
 		})
@@ -121,6 +128,9 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 					}
 					return a.value, nil
 				}
+				if refusal := refused(a.err); refusal != nil {
+					return a.value, refusal
+				}
 				lastErr, next = a.err, time.After(hedgeAfter/8)
 			case <-next:
 				next = nil
@@ -134,6 +144,17 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 			}
 		}
 	}
+}
+
+// refused recognises a member's verdict on the caller's role, which asking again cannot change.
+func refused(err error) error {
+	if errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return problem.New(problem.Forbidden, "cannot do this in etcd: %w", err).WithHint("Use an operator's certificate, with --as.")
+	}
+	if err := wire.FromStatus(err); problem.Has(err, problem.Forbidden) {
+		return err
+	}
+	return nil
 }
 
 // txn runs one transaction through ask.

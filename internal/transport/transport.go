@@ -1,19 +1,24 @@
 // Package transport opens the connections between Tidemark's processes.
+//
+// Unless TLS is disabled, both ends prove who they are, and every call is checked against the caller's role and its
+// version of the protocol before a handler sees it.
 package transport
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -29,22 +34,38 @@ const (
 	pingTimeout = 5 * time.Second
 )
 
-// Transport dials and serves on behalf of one process.
+// Transport dials and serves on behalf of one process or person.
 type Transport struct {
+	who     identity.Identity
+	keyring *identity.Keyring // nil for plain text
+	tlsDir  string
+	peers   map[string]identity.Applicant // by address
+
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
 }
 
-// New prepares a transport for the process of this name. A command run by a person has no name.
-func New(settings config.TLS, name string) (*Transport, error) {
-	if !settings.Disabled {
-		return nil, problem.New(problem.BadConfig, "cannot use TLS yet").WithHint("Set tls.disabled to true.")
+// New prepares a transport for the holder of this name. A person who gives no name is "operator" if that certificate
+// can be read, and otherwise "viewer".
+func New(cfg *config.Config, name string) (*Transport, error) {
+	t := &Transport{tlsDir: cfg.TLS.Dir, peers: map[string]identity.Applicant{}, conns: map[string]*grpc.ClientConn{}}
+	if cfg.TLS.Disabled {
+		t.who = identity.Identity{Deployment: cfg.Deployment, Role: identity.Operator, Name: cmp.Or(name, localUser())}
+		return t, nil
 	}
-	return &Transport{conns: map[string]*grpc.ClientConn{}}, nil
+	for _, p := range identity.Processes(cfg) {
+		t.peers[p.Address] = p
+	}
+	var err error
+	if t.keyring, err = identity.Open(cfg.TLS.Dir, cmp.Or(name, defaultPerson(cfg.TLS.Dir))); err != nil {
+		return nil, err
+	}
+	if t.who = t.keyring.Identity(); t.who.Deployment != cfg.Deployment {
+		return nil, problem.New(problem.BadConfig, "cannot use a certificate of deployment %q for %q", t.who.Deployment, cfg.Deployment).
+			WithHint("Check tls.dir in %s.", cfg.Path)
+	}
+	return t, nil
 }
-
-// EtcdTLS is the client configuration for etcd, or nil for plain text.
-func (t *Transport) EtcdTLS() *tls.Config { return nil }
 
 // Reconnect makes a connection come back quickly once its peer does.
 func Reconnect() grpc.DialOption {
@@ -57,8 +78,14 @@ func Reconnect() grpc.DialOption {
 // Dial gives a connection of its own, which the caller closes. A long stream should have one: after a silent partition
 // a fresh connection works at once, while an old one sits out TCP's back-off.
 func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if t.keyring != nil {
+		peer := t.peers[address] // an address that the configuration lacks matches no certificate
+		security = credentials.NewTLS(t.keyring.ClientTLS(peer.Role, peer.Name))
+	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(security),
+		grpc.WithPerRPCCredentials(spoken),
 		Reconnect(),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingTimeout}),
 		grpc.WithInitialWindowSize(window), grpc.WithInitialConnWindowSize(window),
@@ -91,14 +118,21 @@ func (t *Transport) Close() {
 // NewServer gives a server whose handlers may return a problem.Error. Callers recover it with wire.FromStatus.
 func (t *Transport) NewServer() *grpc.Server {
 	return grpc.NewServer(
+		grpc.Creds(t.ServerCredentials()),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingEvery, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.MaxRecvMsgSize(maxMessage),
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if err := t.admit(ctx, call.FullMethod); err != nil {
+				return nil, wire.ToStatus(err)
+			}
 			reply, err := handle(ctx, request)
 			return reply, wire.ToStatus(err)
 		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			if err := t.admit(stream.Context(), call.FullMethod); err != nil {
+				return wire.ToStatus(err)
+			}
 			return wire.ToStatus(handle(service, stream))
 		}))
 }

@@ -1,0 +1,211 @@
+package identity
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"math/big"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// backdate lets a new certificate work on a machine whose clock is behind.
+	backdate = 24 * time.Hour
+	// issuedDir keeps every certificate that was issued, without its key, so that a name can be revoked after its file
+	// has been handed out or replaced.
+	issuedDir = "issued"
+)
+
+// Authority issues a deployment's certificates into a folder.
+type Authority struct {
+	dir, deployment string
+	certificate     *x509.Certificate
+	key             crypto.Signer
+}
+
+// OpenAuthority reads the folder's authority, or makes one if the folder trusts none yet.
+func OpenAuthority(dir, deployment string) (*Authority, error) {
+	a := &Authority{dir: dir, deployment: deployment}
+	path := filepath.Join(dir, AuthorityFile)
+	pair, err := tls.LoadX509KeyPair(path, path)
+	if _, trustErr := os.Stat(filepath.Join(dir, TrustFile)); errors.Is(err, fs.ErrNotExist) && trustErr != nil {
+		return a, a.Replace()
+	}
+	if err != nil {
+		return nil, problem.New(problem.BadConfig, "cannot use the deployment's authority: %w", err).
+			WithHint("Issue certificates on the machine that has %s.", AuthorityFile)
+	}
+	a.certificate, a.key = pair.Leaf, pair.PrivateKey.(crypto.Signer)
+	if !slices.Equal(a.certificate.Subject.Organization, []string{deployment}) {
+		return nil, problem.New(problem.BadConfig, "cannot use the authority in %s: it belongs to deployment %q", dir, a.certificate.Subject.Organization).
+			WithHint("Give each deployment a tls.dir of its own.")
+	}
+	return a, nil
+}
+
+// Replace makes a new authority, and trusts it beside the old ones.
+func (a *Authority) Replace() error {
+	now := time.Now()
+	certificate, key, text, err := sign(&x509.Certificate{
+		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: "Tidemark authority " + now.UTC().Format(time.RFC3339)},
+		NotBefore: now.Add(-backdate), NotAfter: now.Add(authorityLifetime),
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}, nil, nil)
+	if err != nil {
+		return err
+	}
+	trusted, err := os.ReadFile(filepath.Join(a.dir, TrustFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := writeFile(filepath.Join(a.dir, TrustFile), append(trusted, encode(certificate)...), 0o644); err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(a.dir, AuthorityFile), text, 0o600); err != nil {
+		return err
+	}
+	a.certificate, a.key = certificate, key
+	return a.revoke(nil)
+}
+
+// Retire stops trusting every authority but this one. It refuses while a certificate in the folder still needs one.
+func (a *Authority) Retire() error {
+	holders, err := List(a.dir)
+	if err != nil {
+		return err
+	}
+	for _, holder := range holders {
+		if !holder.Revoked && !bytes.Equal(holder.certificate.AuthorityKeyId, a.certificate.SubjectKeyId) {
+			return problem.New(problem.Refused, "cannot retire the old authority: it issued the certificate of %v", holder.Identity).
+				WithHint(`Run "tidemark certs renew", and hand out the new files first.`)
+		}
+	}
+	return writeFile(filepath.Join(a.dir, TrustFile), encode(a.certificate), 0o644)
+}
+
+// Issue writes NAME.pem, in place of any earlier one.
+func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
+	role, name := to.Role, to.Name
+	now := time.Now()
+	template := &x509.Certificate{
+		Subject:   pkix.Name{Organization: []string{a.deployment}, CommonName: role.CommonName()},
+		NotBefore: now.Add(-backdate), NotAfter: now.Add(lifetime),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	template.URIs = append(template.URIs, Identity{a.deployment, role, name}.uri())
+	if !role.IsPerson() {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	if role == Etcd {
+		template.DNSNames = []string{EtcdHost}
+		// etcdctl checks the host that it dialled.
+		host, _, _ := net.SplitHostPort(to.Address)
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, _, text, err := sign(template, a.certificate, a.key)
+	if err != nil {
+		return err
+	}
+	if err := writeFile(filepath.Join(a.dir, issuedDir, certificate.SerialNumber.Text(16)+".crt"), encode(certificate), 0o644); err != nil {
+		return err
+	}
+	return writeFile(File(a.dir, name), text, 0o600)
+}
+
+// Revoke adds every certificate that was issued to this name to the list of revoked ones.
+func (a *Authority) Revoke(name string) error {
+	issued, err := readHolders(filepath.Join(a.dir, issuedDir), ".crt")
+	if err != nil {
+		return err
+	}
+	issued = slices.DeleteFunc(issued, func(h Holder) bool { return h.Name != name })
+	if len(issued) == 0 {
+		return problem.New(problem.BadConfig, "cannot find a certificate that was issued to %q", name).
+			WithHint(`"tidemark certs list" shows the names.`)
+	}
+	return a.revoke(issued)
+}
+
+func (a *Authority) revoke(holders []Holder) error {
+	entries, err := readRevoked(a.dir)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	for _, holder := range holders {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: holder.certificate.SerialNumber, RevocationTime: now})
+	}
+	der, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		RevokedCertificateEntries: entries, Number: big.NewInt(now.UnixMicro()), ThisUpdate: now, NextUpdate: now.Add(authorityLifetime),
+	}, a.certificate, a.key)
+	if err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(a.dir, RevokedFile), der, 0o644)
+}
+
+// sign makes a key and its certificate, and gives both as PEM too. With no parent the certificate signs itself.
+func sign(template, parent *x509.Certificate, parentKey crypto.Signer) (*x509.Certificate, crypto.Signer, []byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if parent == nil {
+		parent, parentKey = template, key
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), parentKey)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	return certificate, key, append(encode(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})...), err
+}
+
+func encode(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+}
+
+// writeFile replaces a file in one step, because running processes read it.
+func writeFile(path string, content []byte, mode fs.FileMode) (err error) {
+	defer func() {
+		if err != nil {
+			err = problem.New(problem.BadConfig, "cannot write %s: %w", path, err).WithHint("Run this as the owner of tls.dir.")
+		}
+	}()
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

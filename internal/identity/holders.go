@@ -1,0 +1,134 @@
+package identity
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// DefaultLifetime is how long a certificate lasts unless another time is asked for.
+const DefaultLifetime = 2 * 365 * 24 * time.Hour
+
+// Holder describes a certificate in a folder.
+type Holder struct {
+	Identity
+	Expires time.Time `json:"expires"`
+	Revoked bool      `json:"revoked"`
+
+	certificate *x509.Certificate
+}
+
+// List describes the certificates in a folder, by name.
+func List(dir string) ([]Holder, error) {
+	holders, err := readHolders(dir, ".pem")
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := readRevoked(dir)
+	for i, holder := range holders {
+		holders[i].Revoked = slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool {
+			return e.SerialNumber.Cmp(holder.certificate.SerialNumber) == 0
+		})
+	}
+	return holders, err
+}
+
+func readHolders(dir, suffix string) ([]Holder, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, problem.New(problem.BadConfig, "cannot list the certificates: %w", err).WithHint(`Run "tidemark certs" first.`)
+	}
+	var holders []Holder
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), suffix) {
+			continue
+		}
+		holder, err := readHolder(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return nil, problem.New(problem.BadConfig, "cannot read the certificate %s: %w", entry.Name(), err).
+				WithHint("Keep only Tidemark's own files in %s, and run this as their owner.", dir)
+		}
+		holders = append(holders, holder)
+	}
+	return holders, nil
+}
+
+func readHolder(path string) (h Holder, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return h, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return h, fmt.Errorf("it is not in PEM form")
+	}
+	if h.certificate, err = x509.ParseCertificate(block.Bytes); err != nil {
+		return h, err
+	}
+	h.Expires = h.certificate.NotAfter
+	h.Identity, err = Of(h.certificate)
+	return h, err
+}
+
+// Applicant is a process or a person to whom a certificate is due.
+type Applicant struct {
+	Role    Role
+	Name    string
+	Address string
+}
+
+// Processes lists every process of a deployment.
+func Processes(cfg *config.Config) []Applicant {
+	var all []Applicant
+	for _, member := range cfg.Etcd {
+		all = append(all, Applicant{Etcd, member.Name, member.Client})
+	}
+	for _, cluster := range cfg.Clusters {
+		for _, coordinator := range cluster.Coordinators {
+			all = append(all, Applicant{Coordinator, coordinator.Name, coordinator.Address})
+		}
+		for _, server := range cluster.Servers() {
+			all = append(all, Applicant{Agent, string(server.Name), server.Address})
+		}
+	}
+	return all
+}
+
+// Provide issues what a deployment still lacks: a certificate for each process, and one each for an operator and a
+// viewer of those names. With renew it also replaces every certificate in the folder that is not revoked. It gives the
+// identities whose files it wrote.
+func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity, error) {
+	a, err := OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
+	if err != nil {
+		return nil, err
+	}
+	holders, err := List(cfg.TLS.Dir)
+	if err != nil {
+		return nil, err
+	}
+	wanted := append(Processes(cfg), Applicant{Role: Operator, Name: string(Operator)}, Applicant{Role: Viewer, Name: string(Viewer)})
+	for _, holder := range holders {
+		if !slices.ContainsFunc(wanted, func(p Applicant) bool { return p.Name == holder.Name }) {
+			wanted = append(wanted, Applicant{Role: holder.Role, Name: holder.Name})
+		}
+	}
+	var written []Identity
+	for _, p := range wanted {
+		if i := slices.IndexFunc(holders, func(h Holder) bool { return h.Name == p.Name }); i >= 0 && (!renew || holders[i].Revoked) {
+			continue
+		}
+		if err := a.Issue(p, lifetime); err != nil {
+			return written, err
+		}
+		written = append(written, Identity{cfg.Deployment, p.Role, p.Name})
+	}
+	return written, nil
+}

@@ -1,0 +1,73 @@
+// Package identity says who is at each end of a connection, and issues the certificates that prove it.
+//
+// A certificate names a deployment, a role and a name in one URI, such as tidemark://payments/operator/alice. Peers
+// are checked against that and never against an address, because they are often reached through proxies and address
+// translation.
+//
+// A folder of credentials holds:
+//
+//	ca.crt       the authorities that are trusted; more than one during a change of authority
+//	ca.key       the newest authority's certificate and key; only where certificates are issued
+//	revoked.crl  the certificates that are no longer accepted
+//	NAME.pem     one holder's certificate and key, in one file so that one rename replaces both
+package identity
+
+import (
+	"crypto/x509"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Role is what a holder may do.
+type Role string
+
+// The roles. The first three are held by processes, the others by people.
+const (
+	Agent       Role = "agent"
+	Coordinator Role = "coordinator"
+	Etcd        Role = "etcd"
+	Operator    Role = "operator"
+	Viewer      Role = "viewer"
+)
+
+// CommonName is the subject of every certificate of the role. An external etcd takes it for the user's name.
+func (r Role) CommonName() string { return "tidemark-" + string(r) }
+
+// IsPerson reports whether people hold the role.
+func (r Role) IsPerson() bool { return r == Operator || r == Viewer }
+
+// EtcdHost is a name in every etcd member's certificate. etcd's own code can check only host names, so members
+// expect this one of each other.
+const EtcdHost = "etcd.tidemark.internal"
+
+const uriScheme = "tidemark"
+
+// Identity is who holds a certificate.
+type Identity struct {
+	Deployment string `json:"deployment"`
+	Role       Role   `json:"role"`
+	Name       string `json:"name"`
+}
+
+func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
+
+func (i Identity) uri() *url.URL {
+	return &url.URL{Scheme: uriScheme, Host: i.Deployment, Path: "/" + string(i.Role) + "/" + i.Name}
+}
+
+// Of reads the identity in a certificate. It does not check who signed it.
+func Of(certificate *x509.Certificate) (Identity, error) {
+	if len(certificate.URIs) == 1 && certificate.URIs[0].Scheme == uriScheme {
+		uri := certificate.URIs[0]
+		role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
+		if name != "" && slices.Contains([]Role{Agent, Coordinator, Etcd, Operator, Viewer}, Role(role)) {
+			return Identity{uri.Host, Role(role), name}, nil
+		}
+	}
+	return Identity{}, problem.New(problem.Forbidden, "cannot find a Tidemark role in the certificate of %q", certificate.Subject.CommonName).
+		WithHint(`Use a certificate from "tidemark certs".`)
+}

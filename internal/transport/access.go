@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// externalEtcdTrust is the file in tls.dir that names the authority of an etcd that has one of its own.
+const externalEtcdTrust = "etcd-ca.crt"
+
+// mayCall lists the roles that may call a service. A service that is not named here is closed to viewers.
+func mayCall(service string) []identity.Role {
+	switch service {
+	case "tidemark.v1.Status":
+		return []identity.Role{identity.Viewer, identity.Operator, identity.Coordinator, identity.Agent}
+	case "tidemark.v1.Feed", "tidemark.v1.Barrier":
+		return []identity.Role{identity.Agent}
+	}
+	return []identity.Role{identity.Operator, identity.Coordinator, identity.Agent}
+}
+
+// admit decides whether a call may reach its handler.
+func (t *Transport) admit(ctx context.Context, method string) error {
+	if t.keyring != nil {
+		caller, err := t.Caller(ctx)
+		if err != nil {
+			return err
+		}
+		if service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/"); !slices.Contains(mayCall(service), caller.Role) {
+			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).
+				WithHint("It takes a certificate with one of the roles %v.", mayCall(service))
+		}
+	}
+	return spoken.accept(ctx)
+}
+
+// Caller says who made a call over TLS to a server that has ServerCredentials.
+func (t *Transport) Caller(ctx context.Context) (identity.Identity, error) {
+	return t.keyring.Recheck(callerChain(ctx))
+}
+
+func callerChain(ctx context.Context) []*x509.Certificate {
+	if p, ok := peer.FromContext(ctx); ok {
+		if info, ok := p.AuthInfo.(credentials.TLSInfo); ok {
+			return info.State.PeerCertificates
+		}
+	}
+	return nil
+}
+
+// RequireAgentOf fails if the caller is an agent, but not of this node. It keeps the key of one machine from reading
+// another node's rows or reporting in its name. It is for the handlers of NewServer, whose callers are already verified.
+func RequireAgentOf(ctx context.Context, node config.Node) error {
+	chain := callerChain(ctx)
+	if chain == nil {
+		return nil // plain text
+	}
+	caller, err := identity.Of(chain[0])
+	if err != nil || caller.Role == identity.Operator ||
+		slices.ContainsFunc(node.Servers, func(s config.Server) bool { return string(s.Name) == caller.Name }) {
+		return err
+	}
+	return problem.New(problem.Forbidden, "cannot let %v act for node %q", caller, node.Name).
+		WithHint("Give every process the same configuration.")
+}
+
+// Who is the holder of this transport. In plain text it is an operator, named after the local user and unproven.
+func (t *Transport) Who() identity.Identity { return t.who }
+
+// Expires is when the holder's certificate does. It is zero in plain text.
+func (t *Transport) Expires() time.Time {
+	if t.keyring == nil {
+		return time.Time{}
+	}
+	return t.keyring.Expires()
+}
+
+// RequireOperator lets a command refuse a viewer before it does anything. etcd and the agents would refuse it too.
+func (t *Transport) RequireOperator(act string) error {
+	if t.who.Role != identity.Operator {
+		return problem.New(problem.Forbidden, "cannot %s as %v", act, t.who).WithHint("Use an operator's certificate, with --as.")
+	}
+	return nil
+}
+
+// ServerCredentials admit any holder in the deployment.
+func (t *Transport) ServerCredentials() credentials.TransportCredentials {
+	if t.keyring == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(t.keyring.ServerTLS())
+}
+
+// EtcdTLS is the client configuration for a member of etcd, or nil for plain text.
+func (t *Transport) EtcdTLS(member config.EtcdMember) (*tls.Config, error) {
+	if t.keyring == nil {
+		return nil, nil
+	}
+	settings := t.keyring.ClientTLS(identity.Etcd, member.Name)
+	text, err := os.ReadFile(filepath.Join(t.tlsDir, externalEtcdTrust))
+	if errors.Is(err, fs.ErrNotExist) {
+		return settings, nil
+	}
+	// That authority knows nothing of our roles, so the check is the standard one, by host name.
+	settings.InsecureSkipVerify, settings.VerifyConnection, settings.RootCAs = false, nil, x509.NewCertPool()
+	if !settings.RootCAs.AppendCertsFromPEM(text) {
+		return nil, problem.New(problem.BadConfig, "cannot read a certificate from %s in %s", externalEtcdTrust, t.tlsDir).
+			WithHint("Put the certificate of your etcd's authority there, in PEM form, or remove the file.")
+	}
+	return settings, nil
+}
+
+func defaultPerson(dir string) string {
+	if f, err := os.Open(identity.File(dir, string(identity.Operator))); err == nil {
+		f.Close()
+		return string(identity.Operator)
+	}
+	return string(identity.Viewer)
+}
+
+func localUser() string {
+	name := "unknown"
+	if u, err := user.Current(); err == nil {
+		name = u.Username
+	}
+	host, _ := os.Hostname()
+	return name + "@" + host
+}
