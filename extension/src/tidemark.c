@@ -31,6 +31,8 @@ _PG_init(void)
 							 &tm_internal, false, PGC_SUSET,
 							 GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
 
+	tm_copy_init();
+
 	/* Hooks installed last run first: the fence must see a statement before its capture does. */
 
 	MarkGUCPrefixReserved("tidemark");

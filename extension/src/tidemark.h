@@ -1,12 +1,13 @@
 /*
  * tidemark.h
- *		What the extension's three parts offer each other.
+ *		What the extension's parts offer each other.
  *
  * commit/	the clock, the fence, resolved marks and cross-node commits
  * rows/	table identities, row images, the output plugin, apply and history
  * schema/	capturing and replaying schema changes
+ * copy/	reading pages and running pg_dump's statements, for the first copy
  *
- * schema/ uses rows/, and both use commit/.
+ * schema/ and copy/ use rows/, and all use commit/.
  */
 #ifndef TIDEMARK_H
 #define TIDEMARK_H
@@ -37,6 +38,7 @@ extern bool tm_internal;
 extern void tm_commit_init(void);
 extern void tm_rows_init(void);
 extern void tm_schema_init(void);
+extern void tm_copy_init(void);
 
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);

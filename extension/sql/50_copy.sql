@@ -1,0 +1,48 @@
+
+-- The state of the first copy. It has no row before the first, and is kept afterwards.
+CREATE TABLE tidemark.copy (
+    singleton   boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    stage       text    NOT NULL CHECK (stage IN ('clear', 'schema', 'rows', 'done')),
+    reign       bigint  NOT NULL DEFAULT 0,
+    slot_lsn    pg_lsn,
+    fingerprint bytea,  -- of the schema that is being copied
+    summary     bytea   -- its definitions and sequences
+);
+
+-- The snapshots that the copy has read under. The first is the schema's.
+CREATE TABLE tidemark.copy_snapshots (
+    number   int    PRIMARY KEY,
+    handle   text   NOT NULL,
+    snapshot text   NOT NULL,
+    clock    bigint NOT NULL
+);
+
+-- The statements that have yet to run.
+CREATE TABLE tidemark.copy_steps (
+    number      int     PRIMARY KEY,
+    before_rows boolean NOT NULL,
+    kind        text    NOT NULL,
+    name        text    NOT NULL,
+    owner       text    NOT NULL,
+    sql         text    NOT NULL
+);
+
+-- Ranges of the primary's pages. All of a table's pieces come from one snapshot.
+CREATE TABLE tidemark.copy_pieces (
+    table_id   bigint NOT NULL,
+    first_page bigint NOT NULL,
+    pages      bigint NOT NULL,
+    snapshot   int    NOT NULL,
+    sum        bytea, -- NULL until its rows are stored
+    PRIMARY KEY (table_id, first_page)
+);
+
+CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint) RETURNS SETOF bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
+CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
+
+CREATE FUNCTION tidemark.hold_schema() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
+
+REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.hold_schema FROM PUBLIC;

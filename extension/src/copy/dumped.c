@@ -1,0 +1,138 @@
+/*
+ * dumped.c
+ *		Runs statements from pg_dump without lending the superuser's rights.
+ *
+ * Creating an object can evaluate expressions that an application wrote: a
+ * constant call is folded, a literal is checked against its domain.  Yet an
+ * object's owner may lack the rights to create it again.  So a statement runs
+ * in one of two ways.  With no owner given it runs as the caller, and fails
+ * before it would call anything but a built-in immutable function.  With an
+ * owner it runs as that role, with no way back.
+ */
+#include "postgres.h"
+
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_extension.h"
+#include "catalog/pg_proc.h"
+#include "commands/extension.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "storage/lmgr.h"
+#include "tcop/tcopprot.h"
+#include "tcop/utility.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/regproc.h"
+#include "utils/snapmgr.h"
+
+#include "tidemark.h"
+
+PG_FUNCTION_INFO_V1(tidemark_hold_schema);
+PG_FUNCTION_INFO_V1(tidemark_run_dumped);
+
+static object_access_hook_type next_object_access = NULL;
+static bool guarding = false;
+
+/* Keeps schema changes out while the primary is dumped. */
+Datum
+tidemark_hold_schema(PG_FUNCTION_ARGS)
+{
+	LockDatabaseObject(ExtensionRelationId, get_extension_oid("tidemark", false), 1, ExclusiveLock);
+	PG_RETURN_VOID();
+}
+
+static void
+guard_call(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
+{
+	/* PostgreSQL itself becomes the table's owner to build an index. */
+	if (guarding && access == OAT_FUNCTION_EXECUTE && superuser() &&
+		(object >= FirstNormalObjectId || func_volatile(object) != PROVOLATILE_IMMUTABLE))
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("a copied statement may not call %s as a superuser", format_procedure(object))));
+	if (next_object_access)
+		next_object_access(access, class, object, column, arg);
+}
+
+void
+tm_copy_init(void)
+{
+	next_object_access = object_access_hook;
+	object_access_hook = guard_call;
+}
+
+/*
+ * A foreign key is taken on trust.  The primary enforces it, and two tables
+ * that were copied under different snapshots need not satisfy it yet.
+ */
+static void
+trust_foreign_keys(Node *tree)
+{
+	ListCell   *cell;
+
+	if (!IsA(tree, AlterTableStmt))
+		return;
+	foreach(cell, ((AlterTableStmt *) tree)->cmds)
+	{
+		Node	   *def = lfirst_node(AlterTableCmd, cell)->def;
+
+		if (def != NULL && IsA(def, Constraint) && ((Constraint *) def)->contype == CONSTR_FOREIGN)
+			((Constraint *) def)->skip_validation = true;
+	}
+}
+
+static void
+run_statements(const char *sql)
+{
+	ListCell   *cell;
+
+	foreach(cell, pg_parse_query(sql))
+	{
+		RawStmt    *raw = lfirst_node(RawStmt, cell);
+		PlannedStmt *statement = makeNode(PlannedStmt);
+
+		trust_foreign_keys(raw->stmt);
+		statement->commandType = CMD_UTILITY;
+		statement->utilityStmt = raw->stmt;
+		statement->stmt_location = raw->stmt_location;
+		statement->stmt_len = raw->stmt_len;
+		PushActiveSnapshot(GetTransactionSnapshot());
+		ProcessUtility(statement, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+		PopActiveSnapshot();
+		CommandCounterIncrement();
+	}
+}
+
+Datum
+tidemark_run_dumped(PG_FUNCTION_ARGS)
+{
+	int			level = NewGUCNestLevel();
+	Oid			caller;
+	int			context;
+
+	if (PG_ARGISNULL(0))
+		PG_RETURN_VOID();
+	GetUserIdAndSecContext(&caller, &context);
+	if (!PG_ARGISNULL(1))
+		SetUserIdAndSecContext(get_role_oid(NameStr(*PG_GETARG_NAME(1)), false),
+							   context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
+	guarding = PG_ARGISNULL(1);
+	PG_TRY();
+	{
+		run_statements(text_to_cstring(PG_GETARG_TEXT_PP(0)));
+	}
+	PG_FINALLY();
+	{
+		guarding = false;
+	}
+	PG_END_TRY();
+
+	/* After an error, the abort does both. */
+	AtEOXact_GUC(false, level);
+	SetUserIdAndSecContext(caller, context);
+	PG_RETURN_VOID();
+}

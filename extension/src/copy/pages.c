@@ -1,0 +1,62 @@
+/*
+ * pages.c
+ *		A range of a table's pages as deltas.
+ *
+ * Rows that a snapshot sees do not move unless the table is rewritten, so
+ * ranges of pages divide a table among workers, with or without a key.
+ */
+#include "postgres.h"
+
+#include "access/heapam.h"
+#include "fmgr.h"
+
+#include "rows/scan.h"
+
+PG_FUNCTION_INFO_V1(tidemark_page_images);
+
+static bool
+next_image(void *arg, StringInfo image)
+{
+	TmScan	   *scan = arg;
+
+	if (!tm_scan_next(scan))
+		return false;
+	tm_put_image(image, scan->layout, tm_row_of(scan->slot));
+	return true;
+}
+
+static void
+open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
+{
+	TableScanDesc desc = stream->scan->desc;
+	int64		first = PG_GETARG_INT64(1);
+	int64		count = PG_GETARG_INT64(2);
+	int64		length;
+
+	if (first < 0 || count < 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("a range of pages cannot be negative")));
+	if (stream->rel->rd_tableam != GetHeapamTableAmRoutine())
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("\"%s\" is not a heap", RelationGetRelationName(stream->rel))));
+
+	/* A synchronized scan would start wherever another one has got to. */
+	table_rescan_set_params(desc, NULL, true, false, true);
+
+	/* Vacuum may have cut off empty pages, and a scan wraps round at the end. */
+	length = ((HeapScanDesc) desc)->rs_nblocks;
+	if (first >= length)
+		heap_setscanlimits(desc, 0, 0);
+	else
+		heap_setscanlimits(desc, first, Min(count, length - first));
+	stream->next = next_image;
+	stream->arg = stream->scan;
+}
+
+Datum
+tidemark_page_images(PG_FUNCTION_ARGS)
+{
+	return tm_return_deltas(fcinfo, open_pages);
+}

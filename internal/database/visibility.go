@@ -1,0 +1,40 @@
+package database
+
+import (
+	"context"
+	"time"
+)
+
+// AwaitRunning returns once every transaction that has written in this database so far has ended. A snapshot taken
+// afterwards sees every commit that was in the log at the call.
+func AwaitRunning(ctx context.Context, q Querier) error {
+	var running []string // nil at first, which stands for all
+	for pause := time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
+		if err := q.QueryRow(ctx, `
+			SELECT ARRAY(
+				SELECT x::text FROM (
+					SELECT backend_xid FROM pg_stat_activity WHERE datname = current_database() AND backend_type <> 'autovacuum worker'
+					UNION ALL SELECT transaction FROM pg_prepared_xacts WHERE database = current_database()) writers (x)
+				WHERE x IS NOT NULL AND ($1::text[] IS NULL OR x::text = ANY ($1)))`, running).Scan(&running); err != nil || len(running) == 0 {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pause):
+		}
+	}
+}
+
+// MakeDurable commits a write of its own, so that the node can no longer lose anything that came before it in the log.
+func MakeDurable(ctx context.Context, q Querier) error {
+	_, err := q.Exec(ctx, `SELECT pg_logical_emit_message(true, 'tidemark-flush', '')`)
+	return err
+}
+
+// HoldSchema keeps schema changes out until the transaction ends. If the caller then waits for a table on another
+// connection, it must do so with a time limit: the server cannot see that deadlock.
+func HoldSchema(ctx context.Context, tx Querier) error {
+	_, err := tx.Exec(ctx, `SELECT tidemark.hold_schema()`)
+	return err
+}

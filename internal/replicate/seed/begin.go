@@ -1,0 +1,116 @@
+package seed
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// mayCopy refuses if a copy would destroy rows that nobody asked to give up.
+func (c *copier) mayCopy(ctx context.Context, s state) error {
+	if s.stage == stageSchema || s.stage == stageRows {
+		return nil // it was checked when this copy began
+	}
+	var tracked bool
+	var foreign []string
+	// A replica has unlogged tables and materialized views with no identity, so those count only on a new node.
+	if err := c.Conn.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.tables), ARRAY(
+			SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+			WHERE `+replicatedSchema+` AND (c.relkind = 'r' AND c.relpersistence = 'p' OR $1 AND c.relkind IN ('r', 'm'))
+			  AND c.oid NOT IN (SELECT relid FROM tidemark.tables)
+			  AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')
+			ORDER BY 1 LIMIT 5)`, s.stage == stageNone).Scan(&tracked, &foreign); err != nil {
+		return err
+	}
+	if tracked && s.stage != stageClear {
+		return problem.New(problem.Refused, "cannot copy into server %q: it holds rows of an earlier reign, and no record of them", c.Server.Name).
+			WithHint(`If it was the primary, run "tidemark rejoin". To give its rows up, run "tidemark recopy --node %s".`, c.Server.Node)
+	}
+	if len(foreign) > 0 {
+		return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", c.Server.Name).
+			WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
+			WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
+	}
+	return nil
+}
+
+// begin drops the replicated schemas, and stores the plan of a new copy.
+func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
+	// Until the plan is stored, this attempt's reign of zero makes the next attempt start here again.
+	statements := c.Term.Statements()
+	for _, table := range []string{"copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
+		statements.Queue(`DELETE FROM tidemark.` + table)
+	}
+	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stageSchema)
+	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
+		return err
+	}
+	if err := c.dropSchemas(ctx, plan.Schema.HasPublic); err != nil {
+		return err
+	}
+
+	contents := history.NewContents()
+	for _, text := range plan.Schema.Definitions {
+		d, err := change.ParseDefinition(text)
+		if err != nil {
+			return err
+		}
+		contents.Definitions[d.ID] = d
+	}
+	for id, value := range plan.Sequences {
+		contents.SeeSequence(change.TableID(id), value)
+	}
+	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		if err := createRoles(ctx, tx, plan.Schema.Roles); err != nil {
+			return err
+		}
+		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, `UPDATE tidemark.copy SET reign = $1, slot_lsn = pg_lsn($2::bigint), fingerprint = $3, summary = $4`,
+			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan.Schema), contents.FullSummary()); err != nil {
+			return err
+		}
+		var tables []int64
+		for id, d := range contents.Definitions {
+			if d.IsTable() {
+				tables = append(tables, int64(id))
+			}
+		}
+		return storePieces(ctx, tx, plan, tables)
+	})
+}
+
+// dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, because one
+// transaction can hold only so many locks.
+func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
+	rows, _ := c.Conn.Query(ctx, `SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace n WHERE `+replicatedSchema)
+	script, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	script = append(script, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
+	if wantPublic {
+		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
+			CREATE SCHEMA public AUTHORIZATION pg_database_owner;
+			GRANT USAGE ON SCHEMA public TO PUBLIC;
+			COMMENT ON SCHEMA public IS 'standard public schema';
+		END IF; END $$`)
+	}
+	for _, sql := range script {
+		if err := holding(ctx, c.workers[0], c.Term, func(tx pgx.Tx) error {
+			_, err := tx.Exec(ctx, sql)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package seed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Env is what the standby's side works with.
+type Env struct {
+	Config *config.Config
+	Server config.Server
+	Conn   *pgx.Conn // the connection that took Term
+	Term   history.Term
+	Twin   *grpc.ClientConn
+	TwinID *wire.Twin
+	// Progress, if set, is called often, by one goroutine at a time. It must not block.
+	Progress func(Progress)
+	Log      *slog.Logger
+}
+
+// Progress says how far a copy has come, earlier attempts included.
+type Progress struct {
+	Stage string `json:"stage"` // snapshot, schema, rows, indexes or done
+	// Done and Total count the primary's pages in the stage "rows", and statements in "schema" and "indexes".
+	Done  int64 `json:"done"`
+	Total int64 `json:"total"`
+	// Rows and Bytes count what this attempt has stored.
+	Rows  int64 `json:"rows"`
+	Bytes int64 `json:"bytes"`
+}
+
+// copier is one attempt at a copy.
+type copier struct {
+	Env
+	client  wire.SeedClient
+	workers []*pgx.Conn
+
+	mu       sync.Mutex
+	progress Progress
+}
+
+// Run starts or resumes the copy. It ends by opening the node's books at U = 0 and the slot's position. After an error
+// it can be called again.
+func Run(ctx context.Context, env Env) error {
+	c := &copier{Env: env, client: wire.NewSeedClient(env.Twin)}
+	defer func() {
+		for _, conn := range c.workers {
+			database.Close(conn)
+		}
+	}()
+	for range max(1, env.Config.Agent.CopyWorkers) {
+		conn, err := connectWorker(ctx, env.Server)
+		if err != nil {
+			return err
+		}
+		c.workers = append(c.workers, conn)
+	}
+	started := time.Now()
+	err := c.copyTables(ctx)
+	for problem.Has(err, SnapshotLost) {
+		c.Log.Warn("the copy needs a new snapshot", "reason", err)
+		for i, conn := range c.workers {
+			// A cancelled query closes its connection.
+			database.Close(conn)
+			if conn, err = connectWorker(ctx, env.Server); err != nil {
+				return err
+			}
+			c.workers[i] = conn
+		}
+		err = c.copyTables(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.runSteps(ctx, "indexes", false); err != nil {
+		return err
+	}
+	if err := c.openBooks(ctx); err != nil {
+		return err
+	}
+	c.startStage("done", 0, 0)
+	c.Log.Info("the copy is complete", "rows", c.progress.Rows, "bytes", c.progress.Bytes, "took", time.Since(started).Round(time.Millisecond))
+	return nil
+}
+
+// copyTables takes the copy to where every table has its rows.
+func (c *copier) copyTables(ctx context.Context) error {
+	state, err := readState(ctx, c.Conn)
+	if err != nil {
+		return err
+	}
+	if err := c.mayCopy(ctx, state); err != nil {
+		return err
+	}
+	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 {
+		return nil
+	}
+	c.startStage("snapshot", 0, 0)
+	plan, err := c.open(ctx, state.handle)
+	if err != nil {
+		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
+	}
+	if why := state.obstacle(plan, c.TwinID.Reign); why != "" {
+		c.Log.Info("the copy starts from nothing", "reason", why)
+		if err := c.begin(ctx, plan); err != nil {
+			return err
+		}
+		state.stage, state.handle = stageSchema, plan.Handle
+	}
+	if state.stage == stageSchema {
+		if err := c.runSteps(ctx, "schema", true); err != nil {
+			return err
+		}
+		if err := c.bind(ctx, plan); err != nil {
+			return err
+		}
+	}
+	if state.handle != plan.Handle {
+		if err := c.changeSnapshot(ctx, plan); err != nil {
+			return err
+		}
+	}
+	err = c.copyPieces(ctx, plan.Handle)
+	// Rows that this node rejects may come from a change of type that the reader could not see. A new snapshot shows it.
+	if code := database.ServerError(err).Code; err == nil || code == database.RowDiverged || len(code) == 5 && code[:2] == "22" {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle}) // else it expires
+	}
+	return err
+}
+
+func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.client.Open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: handle})
+	if err != nil {
+		return nil, wire.FromStatus(err)
+	}
+	b, _, err := newUnpacker(stream.Recv).unpack()
+	if err != nil {
+		return nil, err
+	}
+	plan := &wire.CopyPlan{}
+	if err := proto.Unmarshal(b, plan); err != nil || plan.Schema == nil {
+		return nil, problem.New(problem.Corrupt, "could not parse the plan of the copy")
+	}
+	return plan, nil
+}
+
+// obstacle says why the copy so far cannot go on under this plan, or is empty if it can.
+func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
+	switch {
+	case s.stage != stageSchema && s.stage != stageRows:
+		return "there is none yet"
+	case s.reign != reign:
+		return "it was made in an earlier reign"
+	case plan.Slot > s.slot:
+		return "the primary's slot was lost"
+	case !bytes.Equal(s.fingerprint, fingerprint(plan.Schema)):
+		return "the primary's schema has changed"
+	}
+	return ""
+}
+
+func fingerprint(schema *wire.CopySchema) []byte {
+	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schema)
+	digest := blake3.Sum256(b)
+	return digest[:]
+}
+
+// inParallel does every job, each on one of the workers' connections, and stops at the first error.
+func inParallel[Job any](ctx context.Context, workers []*pgx.Conn, jobs []Job, do func(context.Context, *pgx.Conn, Job) error) error {
+	idle := make(chan *pgx.Conn, len(workers))
+	for _, conn := range workers {
+		idle <- conn
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, job := range jobs {
+		select {
+		case conn := <-idle:
+			group.Go(func() error {
+				err := do(groupCtx, conn, job)
+				if err == nil {
+					idle <- conn
+				}
+				return err
+			})
+		case <-groupCtx.Done():
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (c *copier) startStage(stage string, done, total int64) {
+	c.report(func(p *Progress) { p.Stage, p.Done, p.Total = stage, done, total })
+}
+
+func (c *copier) report(update func(*Progress)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if update(&c.progress); c.Progress != nil {
+		c.Progress(c.progress)
+	}
+}

@@ -1,0 +1,130 @@
+package seed
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// perTransaction bounds the objects that one transaction creates or binds, and so the locks that it holds.
+const perTransaction = 50
+
+// step is an entry of pg_dump's script that has yet to run.
+type step struct {
+	Number                 int
+	Kind, Name, Owner, SQL string
+}
+
+// connectWorker opens a connection with the settings that pg_dump's statements were written for.
+func connectWorker(ctx context.Context, server config.Server) (*pgx.Conn, error) {
+	settings, err := database.Settings(server, "copy")
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(settings.RuntimeParams, map[string]string{
+		"search_path": "", "standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
+		"array_nulls": "on", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "lc_monetary": "C",
+		"default_table_access_method": "heap", "session_replication_role": "replica", "client_min_messages": "error",
+		// The transaction that ends the copy waits for all of these to be durable.
+		"synchronous_commit": "off",
+	})
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err != nil {
+		return nil, database.Unreachable(server, err)
+	}
+	return conn, nil
+}
+
+// storeSteps keeps the script. What follows the last table can wait until the rows are in, and an index is built far
+// faster than it is filled.
+func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
+	last := -1
+	for i, s := range steps {
+		if slices.Contains([]string{"EXTENSION", "TABLE", "TABLE ATTACH", "SEQUENCE"}, s.Kind) {
+			last = i
+		}
+	}
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql"},
+		pgx.CopyFromSlice(len(steps), func(i int) ([]any, error) {
+			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql}, nil
+		}))
+	return err
+}
+
+// runSteps runs the stored steps that come before the rows, or after. Adjacent indexes are built side by side.
+func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) error {
+	rows, _ := c.Conn.Query(ctx, `SELECT number, kind, name, owner, sql FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	steps, err := pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+	if err != nil {
+		return err
+	}
+	c.startStage(stage, 0, int64(len(steps)))
+	for len(steps) > 0 {
+		n, workers := 1, c.workers[:1]
+		if kind := steps[0].Kind; kind == "INDEX" || kind == "CONSTRAINT" {
+			for workers = c.workers; n < len(steps) && steps[n].Kind == kind; {
+				n++
+			}
+		}
+		if err := inParallel(ctx, workers, steps[:n], c.runStep); err != nil {
+			return err
+		}
+		steps = steps[n:]
+	}
+	return nil
+}
+
+// runStep runs a step as the superuser if that evaluates nothing of an application's, and else as the object's owner.
+func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
+	attempt := func(sql string, args ...any) error {
+		statements := c.Term.Statements()
+		statements.Queue(sql, args...)
+		statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+		return conn.SendBatch(ctx, statements).Close()
+	}
+	var err error
+	if s.Kind == "EXTENSION" {
+		// Its script is the operator's, and PostgreSQL would run it as a superuser for anyone.
+		err = attempt(`SELECT tidemark.run_dumped($1, current_user)`, s.SQL)
+	} else {
+		err = attempt(`SELECT tidemark.run_dumped($1, NULL)`, s.SQL)
+		if database.ServerError(err).Code == "42501" && s.Owner != "" {
+			err = attempt(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, s.Owner)
+		}
+	}
+	if e := database.ServerError(err); e.Severity == "ERROR" && e.Code != database.StaleTerm {
+		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
+			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", c.Server.Name)
+	}
+	if err == nil {
+		c.report(func(p *Progress) { p.Done++ })
+	}
+	return err
+}
+
+// bind gives the new tables and sequences the primary's identities, and ends the stage.
+func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
+	for some := range slices.Chunk(plan.Schema.Definitions, perTransaction) {
+		statements := c.Term.Statements()
+		for _, definition := range some {
+			statements.Queue(`SELECT tidemark.bind($1::text::jsonb)`, string(definition))
+		}
+		if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	// An extension's script may have filled its own tables.
+	if err := c.emptyUnfinished(ctx); err != nil {
+		return err
+	}
+	statements := c.Term.Statements()
+	statements.Queue(`UPDATE tidemark.copy SET stage = $1`, stageRows)
+	return c.Conn.SendBatch(ctx, statements).Close()
+}

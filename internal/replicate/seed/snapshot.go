@@ -1,0 +1,229 @@
+package seed
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// snapshot is an exported snapshot of the primary, and what it saw. Nothing in it changes once it is taken.
+//
+// It holds no lock on a table. A migration that waited hours for such a lock would make every later query of that table
+// wait behind it. A reader locks its table for one piece, and checks that the table is still as the snapshot saw it.
+type snapshot struct {
+	holder *pgx.Conn // the snapshot lives as long as this connection's transaction
+	export string
+	plan   *wire.CopyPlan
+	tables map[change.TableID]storedTable
+}
+
+type storedTable struct {
+	change.Definition
+	file uint32
+}
+
+func takeSnapshot(ctx context.Context, server config.Server) (_ *snapshot, err error) {
+	guard, err := database.Connect(ctx, server, "copy guard")
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close(guard)
+	s := &snapshot{plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}}}
+	slot, err := database.EnsureSlot(ctx, guard)
+	if err != nil {
+		return nil, fmt.Errorf("could not create the replication slot: %w", err)
+	}
+	s.plan.Slot = uint64(slot)
+	// A commit is in the log before it is visible, for as long as the synchronous replica takes to answer.
+	if err := database.AwaitRunning(ctx, guard); err != nil {
+		return nil, err
+	}
+	if s.holder, err = database.Connect(ctx, server, "copy snapshot"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			database.Close(s.holder)
+		}
+	}()
+
+	// pg_dump and the definitions read parts of the catalog as they are now, not as the snapshot saw them.
+	if err := pgx.BeginFunc(ctx, guard, func(tx pgx.Tx) error {
+		if err := database.HoldSchema(ctx, tx); err != nil {
+			return err
+		}
+		return s.describe(ctx, server)
+	}); err != nil {
+		return nil, err
+	}
+	if s.plan.Sequences, err = collectPairs(ctx, guard, `SELECT id, value FROM tidemark.sequence_values()`); err != nil {
+		return nil, err
+	}
+	// Not on the holder, which would keep the locks. If a table has gone or shrunk since, its reader finds out.
+	if s.plan.Pages, err = collectPairs(ctx, guard, `
+		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int
+		FROM tidemark.tables WHERE kind = 'table'`); err != nil {
+		return nil, err
+	}
+	if err := guard.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&s.plan.Clock); err != nil {
+		return nil, err
+	}
+	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.
+	return s, database.MakeDurable(ctx, guard)
+}
+
+// describe exports the snapshot and reads the schema under it.
+func (s *snapshot) describe(ctx context.Context, server config.Server) error {
+	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
+		return err
+	}
+	var untracked []string
+	schema := s.plan.Schema
+	if err := s.holder.QueryRow(ctx, `
+		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
+		       ARRAY(SELECT r::text FROM tidemark.untracked() r LIMIT 5), (`+readRoles+`)`).
+		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &untracked, &schema.Roles); err != nil {
+		return err
+	}
+	if len(untracked) > 0 {
+		return problem.New(problem.Refused, "cannot copy server %q: it has tables with no identity", server.Name).
+			WithDetail("Among them are %q.", untracked).WithHint(`Run "tidemark init" again.`)
+	}
+	if _, err := s.holder.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
+		return err
+	}
+	s.tables = map[change.TableID]storedTable{}
+	var text []byte
+	var file uint32
+	rows, _ := s.holder.Query(ctx, `
+		SELECT tidemark.definition(t.id)::text, c.relfilenode FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid ORDER BY t.id`)
+	if _, err := pgx.ForEachRow(rows, []any{&text, &file}, func() error {
+		d, err := change.ParseDefinition(slices.Clone(text))
+		s.tables[d.ID], schema.Definitions = storedTable{d, file}, append(schema.Definitions, d.JSON)
+		return err
+	}); err != nil {
+		return err
+	}
+	_, err := s.holder.Exec(ctx, `ROLLBACK TO unlocked`)
+	if err != nil {
+		return err
+	}
+	schema.Steps, err = DumpSchema(ctx, server, s.holder, s.export)
+	return err
+}
+
+func collectPairs(ctx context.Context, q database.Querier, sql string) (map[int64]int64, error) {
+	pairs := map[int64]int64{}
+	var key, value int64
+	rows, _ := q.Query(ctx, sql)
+	_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
+		pairs[key] = value
+		return nil
+	})
+	return pairs, err
+}
+
+// join opens a connection that reads under the snapshot.
+func (s *snapshot) join(ctx context.Context, server config.Server) (*pgx.Conn, error) {
+	conn, err := database.Connect(ctx, server, "copy reader")
+	if err != nil {
+		return nil, err
+	}
+	if _, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '`+s.export+`'`); err != nil {
+		database.Close(conn)
+		if database.ServerError(err).Code == "" {
+			return nil, err
+		}
+		return nil, problem.New(SnapshotLost, "could not go on with the copy under its snapshot: %w", err)
+	}
+	// A server that has restarted may give the same name to another snapshot.
+	var seen string
+	if err = conn.QueryRow(ctx, `SELECT pg_current_snapshot()::text`).Scan(&seen); err == nil && seen != s.plan.Snapshot {
+		err = problem.New(SnapshotLost, "could not go on with the copy: server %q has restarted", server.Name)
+	}
+	if err != nil {
+		database.Close(conn)
+		return nil, err
+	}
+	return conn, nil
+}
+
+// usable reports whether the snapshot still exists, and the slot can still continue from it.
+func (s *snapshot) usable(ctx context.Context, server config.Server) bool {
+	conn, err := s.join(ctx, server)
+	if err != nil {
+		return ctx.Err() != nil // a caller that went away is no reason to drop it
+	}
+	defer database.Close(conn)
+	slot, err := database.SlotPosition(ctx, conn)
+	return ctx.Err() != nil || err == nil && slot != 0 && uint64(slot) <= s.plan.Slot
+}
+
+// read sends each piece's rows, and then their digest.
+func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wire.CopyPiece, out packer) error {
+	conn, err := s.join(ctx, server)
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	for _, piece := range pieces {
+		if err := s.lockUnchanged(ctx, conn, change.TableID(piece.Table)); err != nil {
+			return err
+		}
+		var sum checksum.Sum
+		var delta pgtype.DriverBytes
+		rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, piece.Table, piece.FirstPage, piece.Pages)
+		if _, err := pgx.ForEachRow(rows, []any{&delta}, func() error {
+			if err := sum.Apply(change.Delta(delta)); err != nil {
+				return err
+			}
+			return out.pack(delta)
+		}); err != nil {
+			return err
+		}
+		digest := sum.Digest()
+		if err := out.send(&wire.Parcel{Digest: digest[:]}); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockUnchanged locks a table inside a savepoint, and fails unless the snapshot can still read it as it was.
+func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.TableID) error {
+	was := s.tables[id]
+	var file uint32
+	var text []byte
+	statements := &pgx.Batch{}
+	statements.Queue(`SAVEPOINT piece`)
+	// A scan of no pages takes the lock, and keeps it.
+	statements.Queue(`SELECT tidemark.page_images($1, 0, 0)`, int64(id))
+	statements.Queue(`SELECT pg_relation_filenode(relid), tidemark.definition(id)::text FROM tidemark.tables WHERE id = $1`, int64(id)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&file, &text) })
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		if database.ServerError(err).Severity != "ERROR" {
+			return err
+		}
+		return problem.New(SnapshotLost, "could not copy %v: %w", was, err)
+	}
+	is, err := change.ParseDefinition(text)
+	if err == nil && (file != was.file || !slices.Equal(is.Columns, was.Columns)) {
+		return problem.New(SnapshotLost, "could not copy %v: it was altered or rewritten meanwhile", was).
+			WithHint("The copy goes on by itself. It ends sooner if migrations wait for it.")
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package seed
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// The stages, as tidemark.copy stores them.
+const (
+	stageNone   = ""
+	stageClear  = "clear"
+	stageSchema = "schema"
+	stageRows   = "rows"
+	stageDone   = "done"
+)
+
+// state is what earlier attempts have left.
+type state struct {
+	stage       string
+	reign       uint64
+	slot        uint64
+	fingerprint []byte
+	handle      string // of the newest snapshot
+	unfinished  int    // pieces
+}
+
+func readState(ctx context.Context, q database.Querier) (s state, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT stage, reign, coalesce(slot_lsn - '0/0', 0)::bigint, fingerprint,
+		       coalesce((SELECT handle FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''),
+		       (SELECT count(*) FROM tidemark.copy_pieces WHERE sum IS NULL)
+		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.unfinished)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return state{}, nil
+	}
+	return s, err
+}
+
+// holding runs a transaction that holds the term.
+func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(pgx.Tx) error) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := tx.SendBatch(ctx, term.Statements()).Close(); err != nil {
+			return err
+		}
+		return work(tx)
+	})
+}
+
+// Reset forgets the copy and the node's books, and allows the next Run to replace the replicated schemas. conn is the
+// connection that took the term.
+func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
+	// A prepared batch would keep its locks for ever. With no batch below, Settle rolls it back and undoes nothing.
+	if _, _, err := history.Settle(ctx, conn, term, math.MinInt64); err != nil {
+		return err
+	}
+	statements := term.Statements()
+	// A read at D that is under way has seen its batch in an older snapshot, and needs the history in that snapshot too.
+	for _, table := range []string{"batches", "history", "sums", "markers", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
+		statements.Queue(`DELETE FROM tidemark.` + table)
+	}
+	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stageClear)
+	return conn.SendBatch(ctx, statements).Close()
+}
+
+// openBooks ends the copy. The pieces' sums add up to the tables'.
+func (c *copier) openBooks(ctx context.Context) error {
+	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		books := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
+		var stored []byte
+		if err := tx.QueryRow(ctx, `UPDATE tidemark.copy SET stage = $1 RETURNING (slot_lsn - '0/0')::bigint, summary`, stageDone).
+			Scan(&books.Resume, &stored); err != nil {
+			return err
+		}
+		if err := books.Advance(history.Batch{Full: true, Summary: stored}); err != nil {
+			return err
+		}
+		var id int64
+		rows, _ := tx.Query(ctx, `SELECT table_id, sum FROM tidemark.copy_pieces`)
+		if _, err := pgx.ForEachRow(rows, []any{&id, &stored}, func() error {
+			sum, err := checksum.ParseSum(stored)
+			if err == nil {
+				books.Sums.Of(change.TableID(id)).Add(sum)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		for id, sum := range books.Sums {
+			books.SetTable(id, sum)
+		}
+		return history.Start(ctx, tx, c.Term, books)
+	})
+}
+
+// Overlap says which transactions the node's copy already holds. It is nil if the node has had no copy in this reign:
+// transaction ids mean nothing on another primary.
+func Overlap(ctx context.Context, q database.Querier) (*wire.Overlap, error) {
+	var overlap wire.Overlap
+	var snapshot string
+	var clock fleet.Timestamp
+	var tables []int64
+	rows, _ := q.Query(ctx, `
+		SELECT s.snapshot, s.clock, ARRAY(SELECT DISTINCT table_id FROM tidemark.copy_pieces WHERE snapshot = s.number)
+		FROM tidemark.copy_snapshots s, tidemark.copy c, tidemark.node n
+		WHERE c.stage = $1 AND c.reign = n.reign ORDER BY s.number`, stageDone)
+	_, err := pgx.ForEachRow(rows, []any{&snapshot, &clock, &tables}, func() error {
+		if len(overlap.Snapshots) == 0 || len(tables) > 0 {
+			overlap.ReadyAt = max(overlap.ReadyAt, int64(clock))
+			overlap.Snapshots = append(overlap.Snapshots, &wire.CopySnapshot{Snapshot: snapshot, Tables: tables})
+		}
+		tables = nil
+		return nil
+	})
+	if err != nil || len(overlap.Snapshots) == 0 {
+		return nil, err
+	}
+	return &overlap, nil
+}
