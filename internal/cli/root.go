@@ -1,4 +1,4 @@
-// Package cli is the tidemark command: one file for each subcommand.
+// Package cli is the tidemark command: a file for each family of subcommands.
 //
 // Data goes to standard output, for people or as JSON. Logs and errors go to standard error.
 package cli
@@ -49,9 +49,11 @@ func Main(version string, args []string) int {
 	root.PersistentFlags().BoolVar(&o.json, "json", false, "print JSON")
 
 	// Setting up.
+	root.AddCommand(initCommand(o))
 	root.AddCommand(certsCommand(o))
 
 	// Processes.
+	root.AddCommand(agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 
 	// Looking.
 	root.AddCommand(pointsCommand(o))

@@ -1,0 +1,59 @@
+// Package agent is the process beside each PostgreSQL server. It watches the role record and its server, and runs the
+// duty that they call for. A change to either ends the duty and starts the right one afresh.
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/replicate/ship"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+// Agent looks after one server.
+type Agent struct {
+	config    *config.Config // as it was at the start; each duty reads the file again
+	server    config.Server
+	store     *store.Store
+	transport *transport.Transport
+	log       *slog.Logger
+
+	feed     *ship.Service
+	seeds    *seed.Service
+	sessions session.Monitor
+}
+
+// New gives an agent that does nothing until Run.
+func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.Transport, log *slog.Logger) *Agent {
+	a := &Agent{config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
+	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
+	return a
+}
+
+// Run returns when ctx ends, or if the agent cannot listen. It waits out everything else.
+func (a *Agent) Run(ctx context.Context) error {
+	// The rest of the budget is for what the collector does not count, and for its overshoot.
+	debug.SetMemoryLimit(int64(a.config.Agent.MemoryMiB) << 20 * 3 / 4)
+
+	server := a.transport.NewServer()
+	a.feed.Register(server)
+	a.seeds.Register(server)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
+	group.Go(func() error {
+		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error { return a.serve(ctx, role) })
+		})
+	})
+	return group.Wait()
+}

@@ -1,0 +1,148 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/role/enrol"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// pollEvery is how soon an agent notices that its server has been promoted, or has gone.
+const pollEvery = 100 * time.Millisecond
+
+// duty is the work for one revision of the role record and one life of the server.
+type duty struct {
+	*Agent
+	config *config.Config // with the nodes that were added since the agent started
+	role   fleet.Role
+}
+
+func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
+	if !slices.Contains(role.Nodes, a.server.Node) {
+		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
+		<-ctx.Done()
+		return nil
+	}
+	d := duty{Agent: a, config: a.config, role: role}
+	if fresh, err := config.Load(a.config.Path); err == nil {
+		d.config = fresh
+	} else {
+		a.log.Warn("could not read the configuration again, so the old one stays in use", "error", err)
+	}
+	conn, err := database.Connect(ctx, a.server, "agent")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := waitUntil(ctx, conn, `SELECT NOT pg_is_in_recovery()`); err != nil {
+		return err
+	}
+	leader, err := d.admit(ctx, conn)
+	if err != nil {
+		return err
+	}
+
+	side := role.SideOf(a.server.Cluster)
+	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.whileLeading(ctx, leader) })
+	group.Go(func() error { return waitUntil(ctx, conn, `SELECT false`) }) // fails when the server goes
+	if side == fleet.Primary {
+		d.startPrimary(ctx, group)
+	} else {
+		d.startStandby(ctx, group)
+	}
+	return group.Wait()
+}
+
+// admit makes sure that the server is the one that should lead this node.
+func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
+	err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server)
+	// A standby that has lost its disk can be filled again. A primary that has must not be given an empty life.
+	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && d.role.Phase == fleet.Open {
+		d.log.Warn("the server is not enrolled, so it will be, and then copied from its twin")
+		err = enrol.Server(ctx, conn, d.config, d.server, d.role)
+	}
+	if err != nil {
+		return store.Leader{}, err
+	}
+	return lease.Admit(ctx, d.leaseEnv(), conn, d.role)
+}
+
+func (d duty) leaseEnv() lease.Env {
+	return lease.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log}
+}
+
+func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error { return lease.Keep(ctx, d.leaseEnv(), d.role) })
+	group.Go(func() error { return d.feedTwin(ctx) })
+}
+
+// feedTwin waits for the first lease, which arms the fence. So no sync point exists, and no failover is possible, while
+// any primary server could still write without one.
+func (d duty) feedTwin(ctx context.Context) error {
+	conn, err := database.Connect(ctx, d.server, "agent")
+	if err != nil {
+		return err
+	}
+	err = waitUntil(ctx, conn, `SELECT armed AND side = 'primary' AND reign = $1 FROM tidemark.node`, int64(d.role.Reign))
+	database.Close(conn)
+	if err != nil {
+		return err
+	}
+	defer d.seeds.Close()
+	return d.feed.Serve(ctx, d.role)
+}
+
+func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
+	env := session.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions}
+	group.Go(func() error {
+		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.Run(ctx, env, d.role) })
+	})
+}
+
+// whileLeading fails once a later leader of this node has been admitted.
+func (d duty) whileLeading(ctx context.Context, self store.Leader) error {
+	for leaders := d.store.WatchLeader(ctx, d.server.Cluster, d.server.Node); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case leader := <-leaders:
+			if leader.Term > self.Term {
+				return fmt.Errorf("%s has been admitted as this node's leader", leader.Server)
+			}
+		}
+	}
+}
+
+// waitUntil polls a condition in SQL.
+func waitUntil(ctx context.Context, conn *pgx.Conn, condition string, args ...any) error {
+	met := errors.New("met")
+	err := supervise.Every(ctx, pollEvery, func(ctx context.Context) error {
+		var holds bool
+		if err := conn.QueryRow(ctx, condition, args...).Scan(&holds); err != nil {
+			return fmt.Errorf("lost the server: %w", err)
+		} else if holds {
+			return met
+		}
+		return nil
+	})
+	if err == met {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/agent"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/witness"
+)
+
+// process completes a command that runs under a name from the configuration until it is told to stop.
+func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.Context, cfg *config.Config, name string) error) *cobra.Command {
+	name := cmd.Flags().String(flag, "", "its name in the configuration")
+	_ = cmd.MarkFlagRequired(flag)
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := config.Load(o.configPath)
+		if err != nil {
+			return err
+		}
+		if err := run(cmd.Context(), cfg, *name); cmd.Context().Err() == nil {
+			return err
+		}
+		return nil
+	}
+	return cmd
+}
+
+func agentCommand(o *options) *cobra.Command {
+	return o.process(&cobra.Command{
+		Use:     "agent",
+		Short:   "Run the agent of one PostgreSQL server",
+		Long:    "Run one beside every server, replicas included. It ships or applies, as its cluster's role requires.",
+		Example: "  tidemark agent --server east-n0-a",
+	}, "server", func(ctx context.Context, cfg *config.Config, name string) error {
+		server, err := cfg.Server(fleet.ServerName(name))
+		if err != nil {
+			return err
+		}
+		d, err := connectAs(cfg, name, server.Cluster)
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		return agent.New(cfg, server, d.store, d.transport, o.log).Run(ctx)
+	})
+}
+
+func coordinatorCommand(o *options) *cobra.Command {
+	return o.process(&cobra.Command{
+		Use:     "coordinator",
+		Short:   "Run a coordinator",
+		Long:    "Run two in each cluster. One is elected, and publishes sync points while its cluster is the standby.",
+		Example: "  tidemark coordinator --name west-c0",
+	}, "name", func(ctx context.Context, cfg *config.Config, name string) error {
+		self, err := cfg.Coordinator(name)
+		if err != nil {
+			return err
+		}
+		d, err := connectAs(cfg, name, self.Cluster)
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		c := coordinator.New(self, d.store, o.log)
+		server := d.transport.NewServer()
+		c.Register(server)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
+		group.Go(func() error { return c.Run(ctx) })
+		return group.Wait()
+	})
+}
+
+func witnessCommand(o *options) *cobra.Command {
+	return o.process(&cobra.Command{
+		Use:     "witness",
+		Short:   "Run a member of etcd",
+		Long:    "Run one in each region and one at a third site, unless you have such an etcd already.",
+		Example: "  tidemark witness --name witness",
+	}, "name", func(ctx context.Context, cfg *config.Config, name string) error {
+		member, err := cfg.EtcdMember(name)
+		if err != nil {
+			return err
+		}
+		return witness.Run(ctx, cfg, member)
+	})
+}

@@ -1,0 +1,90 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/replicate/spool"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets.
+func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Spool, seat *seat, books *books) error {
+	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
+		return err
+	}
+	earliest := s.role.Grid.Ceil(max(applier.Position().U, s.head.U) + 1)
+	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest = true, int64(earliest) })
+	for {
+		var target fleet.Timestamp
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case target = <-seat.targets:
+		}
+		if target < earliest {
+			continue // the coordinator will start everyone again when it hears of this
+		}
+		sealed, err := s.seal(ctx, applier, frames, target)
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		seat.tell(func(r *wire.Report) {
+			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:]})
+		})
+		if sealed.Held {
+			if err := books.waitPublished(ctx, target); err != nil {
+				return err
+			}
+			if err := applier.Release(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// advanceAlone takes a fresh copy up to the point from which it is a true cut by timestamp. Before the first sync point
+// it goes on until every node has come that far, so that the primary need not keep its log for the slowest copy.
+//
+// These batches are in no sync point, and settling never goes back past them, so they are final as soon as sealed.
+func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, frames *spool.Spool, seat *seat, books *books) error {
+	for u := applier.Position().U; u < s.readyAt || !seat.gathered.Load(); {
+		if err := frames.WaitBeyond(ctx, u); err != nil {
+			return err
+		}
+		var received fleet.Timestamp
+		u, received = frames.Offer(u, batchBytes)
+		sealed, err := s.seal(ctx, applier, frames, u)
+		if err == nil && sealed.Held {
+			err = applier.Release(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		// A node that is copied again runs past the ledger's head. If there is a failover meanwhile, the old primary needs
+		// its log from the head on, to list what was lost.
+		books.final(u, s.head.Number == 0)
+		seat.moveOn(u)
+		seat.tell(func(r *wire.Report) { r.Copied = u >= s.readyAt && u == received })
+	}
+	return nil
+}
+
+func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Spool, u fleet.Timestamp) (apply.Sealed, error) {
+	start := time.Now()
+	s.Monitor.update(func(m *Progress) { m.Target = u })
+	sealed, err := applier.Through(ctx, frames, u)
+	if err == nil {
+		s.Monitor.update(func(m *Progress) {
+			m.Applied, m.Err = u, nil
+			m.Batches++
+			m.Changes += int64(sealed.Changes)
+			m.ApplyTime += time.Since(start)
+		})
+	}
+	return sealed, err
+}

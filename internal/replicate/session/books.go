@@ -1,0 +1,160 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// tidyEvery also paces checkpoints, and so bounds the history that the next session hashes again.
+	tidyEvery   = time.Second
+	markersPage = 1000
+)
+
+// books does what may be done only once a batch is final, which means that no later session will undo it: confirming it
+// to the primary, and checkpointing it. It also keeps the node's tables of markers and history.
+type books struct {
+	*session
+	seat      *seat
+	published chan struct{} // holds a token after each marker
+
+	mu         sync.Mutex
+	sealed     []fleet.Position // not yet final; the barrier bounds how many
+	finalU     fleet.Timestamp
+	confirm    fleet.LSN
+	checkpoint *history.Checkpoint // taken, and not yet saved
+}
+
+func newBooks(s *session, seat *seat) *books {
+	return &books{session: s, seat: seat, published: make(chan struct{}, 1)}
+}
+
+// note records a seal. It runs on the applier's goroutine.
+func (b *books) note(position fleet.Position, applier *apply.Applier) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sealed = append(b.sealed, position)
+	if b.checkpoint == nil {
+		checkpoint := applier.Checkpoint()
+		b.checkpoint = &checkpoint
+	}
+}
+
+// final says that every batch through u is final. With release, the primary may forget the commits in them.
+func (b *books) final(u fleet.Timestamp, release bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.finalU = max(b.finalU, u)
+	for ; len(b.sealed) > 0 && b.sealed[0].U <= u; b.sealed = b.sealed[1:] {
+		if release {
+			b.confirm = b.sealed[0].Resume
+		}
+	}
+}
+
+// confirmable is the LSN before which the primary may forget its commits.
+func (b *books) confirmable() fleet.LSN {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.confirm
+}
+
+func (b *books) waitPublished(ctx context.Context, u fleet.Timestamp) error {
+	for {
+		b.mu.Lock()
+		done := b.finalU >= u
+		b.mu.Unlock()
+		if done {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-b.published:
+		}
+	}
+}
+
+// storeMarkers copies the ledger into the node's table: first what it missed, then each marker as it is announced.
+func (b *books) storeMarkers(ctx context.Context) error {
+	conn, err := database.ConnectUnsynced(ctx, b.Server, "markers")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	save := func(markers ...fleet.Marker) error {
+		last := markers[len(markers)-1]
+		// This copy had no part in a marker from before it was ready, and cannot be read there.
+		markers = slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U < b.readyAt })
+		if err := history.SaveMarkers(ctx, conn, markers); err != nil {
+			return fmt.Errorf("could not store marker %d: %w", last.Number, err)
+		}
+		b.seat.amend(func(r *wire.Report) { r.StoredMarker = last.Number })
+		b.Monitor.update(func(m *Progress) { m.Point = last })
+		return nil
+	}
+	stored, err := history.LastMarker(ctx, conn)
+	for err == nil && stored < b.head.Number {
+		var missed []fleet.Marker
+		if missed, err = b.Store.Markers(ctx, stored+1, markersPage); len(missed) == 0 {
+			break
+		}
+		stored = missed[len(missed)-1].Number
+		err = save(missed...)
+	}
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case m := <-b.seat.markers:
+			b.final(m.U, true)
+			select {
+			case b.published <- struct{}{}:
+			default:
+			}
+			err = save(m)
+		}
+	}
+	return err
+}
+
+// tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.
+func (b *books) tidy(ctx context.Context) error {
+	conn, err := database.ConnectUnsynced(ctx, b.Server, "tidy")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, tidyEvery, func(ctx context.Context) error {
+		b.mu.Lock()
+		checkpoint, finalU := b.checkpoint, b.finalU
+		b.mu.Unlock()
+		if checkpoint != nil && checkpoint.U <= finalU {
+			if err := checkpoint.Save(ctx, conn, b.term); err != nil {
+				return fmt.Errorf("could not save the checksums: %w", err)
+			}
+			b.mu.Lock()
+			b.checkpoint = nil
+			b.mu.Unlock()
+		}
+		// Either clock may have jumped ahead, so both must agree that the history is old.
+		limit := min(finalU, fleet.TimestampAt(time.Now())) - fleet.Timestamp(b.Config.Retention.History.Microseconds())
+		if err := history.Prune(ctx, conn, b.term, limit); err != nil {
+			return fmt.Errorf("could not prune history: %w", err)
+		}
+		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {
+			b.Log.Debug("could not advance the standby's slot", "error", err) // it can be busy; WAL waits a second longer
+		}
+		return nil
+	})
+}

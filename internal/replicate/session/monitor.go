@@ -1,0 +1,75 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+)
+
+// Stage is how far a session has come.
+type Stage string
+
+// The stages, in order.
+const (
+	Starting           Stage = "starting"
+	FindingTwin        Stage = "finding twin"
+	Copying            Stage = "copying"
+	FindingCoordinator Stage = "finding coordinator"
+	Settling           Stage = "settling"
+	Connecting         Stage = "connecting"
+	Streaming          Stage = "streaming"
+)
+
+// Progress is where a standby node stands. The counters run on across sessions.
+type Progress struct {
+	Stage      Stage
+	Copy       seed.Progress
+	Heard      time.Time       // when the twin's last frame came
+	Received   fleet.Timestamp // the newest cut in the spool
+	Target     fleet.Timestamp // being applied, if above Applied
+	Applied    fleet.Timestamp // the newest seal
+	Point      fleet.Marker    // the newest marker in the node's table
+	SpoolBytes int64
+	// Err ended the last session. It is cleared by the next seal.
+	Err error
+
+	Sessions, Batches, Changes int64
+	ApplyTime                  time.Duration
+}
+
+// Monitor lets others watch an agent's sessions. The zero Monitor is ready.
+type Monitor struct {
+	mu       sync.Mutex
+	progress Progress
+}
+
+// Progress is safe to call at any time.
+func (m *Monitor) Progress() Progress {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.progress
+}
+
+func (m *Monitor) update(change func(*Progress)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.progress)
+}
+
+func (m *Monitor) enter(stage Stage) { m.update(func(p *Progress) { p.Stage = stage }) }
+
+func (m *Monitor) ended(err error) {
+	m.update(func(p *Progress) {
+		p.Sessions++
+		p.Stage, p.SpoolBytes = Starting, 0
+		// A divergence is what an operator must hear of, whatever else goes wrong while it lasts.
+		if !errors.Is(err, context.Canceled) && (problem.Has(err, problem.Diverged) || !problem.Has(p.Err, problem.Diverged)) {
+			p.Err = err
+		}
+	})
+}

@@ -1,0 +1,106 @@
+// Package enrol makes a PostgreSQL server part of a deployment. Every step is safe to repeat, and none stops writes on
+// a primary: its fence is armed only by its first lease.
+package enrol
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Tracking a table needs its exclusive lock for an instant. Applications queue behind a request for that lock, so we ask
+// only briefly, and often.
+const (
+	lockPatience = 100 * time.Millisecond
+	lockPause    = 400 * time.Millisecond
+	lockAttempts = 120
+)
+
+// Server enrols the leader that conn is connected to, on the side that the role gives its cluster.
+func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	err := database.CheckIdentity(ctx, conn, cfg.Deployment, server)
+	if problem.Has(err, database.NotEnrolled) {
+		err = introduce(ctx, conn, cfg, server, role)
+	}
+	if err != nil {
+		return err
+	}
+	state, err := database.ReadState(ctx, conn)
+	if err == nil && state.Side == fleet.Primary {
+		err = trackAll(ctx, conn)
+	}
+	if err == nil {
+		// A slot that is made anew here lies beyond the twin's position, so the gap is still found.
+		_, err = database.EnsureSlot(ctx, conn)
+	}
+	return err
+}
+
+func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	side := role.SideOf(server.Cluster)
+	if side == fleet.Standby {
+		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
+			return err
+		}
+	}
+	if _, err := conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
+		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
+			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
+	}
+	if _, err := conn.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7)`,
+		cfg.Deployment, server.Cluster, server.Node, side, int64(role.Reign), cfg.Shards, append([]string{}, cfg.ExcludeSchemas...)); err != nil {
+		return fmt.Errorf("could not enrol %q: %w", server.Name, err)
+	}
+	return nil
+}
+
+// checkEmpty guards against a conninfo that names the wrong database, which enrolling as a standby would fence.
+func checkEmpty(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server) error {
+	var table *string
+	err := conn.QueryRow(ctx, `
+		SELECT min(c.oid::regclass::text) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+		WHERE c.relkind IN ('r', 'p') AND n.nspname !~ '^pg_' AND n.nspname <> ALL ($1)`,
+		append([]string{"information_schema", "tidemark"}, cfg.ExcludeSchemas...)).Scan(&table)
+	if err == nil && table != nil {
+		return problem.New(problem.Refused, "cannot make %q a standby: it already has tables, such as %s", server.Name, *table).
+			WithHint("Check which cluster is meant to be the primary. A standby starts from an empty database.")
+	}
+	return err
+}
+
+func trackAll(ctx context.Context, conn *pgx.Conn) error {
+	for attempt := 1; ; attempt++ {
+		rows, _ := conn.Query(ctx, `SELECT t::text FROM tidemark.untracked() t`)
+		tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if err != nil || len(tables) == 0 {
+			return err
+		}
+		if attempt > lockAttempts {
+			return problem.New(problem.Refused, "could not lock %s to start replicating it", tables[0]).
+				WithHint(`A long transaction is using it. Run "tidemark init" again when that has ended.`)
+		}
+		busy := false
+		for _, table := range tables {
+			var statements pgx.Batch
+			statements.Queue(`SELECT set_config('lock_timeout', $1, true)`, fmt.Sprint(lockPatience.Milliseconds()))
+			statements.Queue(`SELECT tidemark.track(t) FROM to_regclass($1) t WHERE t IS NOT NULL`, table)
+			if err := conn.SendBatch(ctx, &statements).Close(); database.ServerError(err).Code == lockNotAvailable {
+				busy = true
+			} else if err != nil {
+				return fmt.Errorf("could not track %s: %w", table, err)
+			}
+		}
+		if busy {
+			time.Sleep(lockPause)
+		}
+	}
+}
+
+const lockNotAvailable = "55P03"
