@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	supervisorName = "supervisor"
-	socketName     = "supervisor.sock"
-	recordSuffix   = ".pid"
+	supervisorName  = "supervisor"
+	socketName      = "supervisor.sock"
+	recordSuffix    = ".pid"
+	dismissalSuffix = ".dismissed"
 )
 
 // Table is a folder with one record for each process that was started, and the socket of their supervisor.
@@ -37,7 +38,7 @@ type Spec struct {
 	User *syscall.Credential
 }
 
-// Lookup gives the process that was last started under a name, unless it was forgotten. It may have ended since.
+// Lookup gives the process that was last started under a name. It may have ended since.
 func (t Table) Lookup(name string) (Identity, bool) {
 	var id Identity
 	text, err := os.ReadFile(filepath.Join(t.Dir, name+recordSuffix))
@@ -45,9 +46,17 @@ func (t Table) Lookup(name string) (Identity, bool) {
 	return id, ok
 }
 
-// Forget removes a record. A record of a process that is gone therefore means an end that nobody asked for.
-func (t Table) Forget(name string) {
-	_ = os.Remove(filepath.Join(t.Dir, name+recordSuffix))
+// Dismiss notes that a process is about to be ended on purpose.
+func (t Table) Dismiss(name string) {
+	if id, ok := t.Lookup(name); ok {
+		_ = os.WriteFile(filepath.Join(t.Dir, name+dismissalSuffix), fmt.Append(nil, id), 0o644)
+	}
+}
+
+// Dismissed tells a process that was ended on purpose from one that crashed.
+func (t Table) Dismissed(name string, id Identity) bool {
+	text, _ := os.ReadFile(filepath.Join(t.Dir, name+dismissalSuffix))
+	return string(text) == fmt.Sprint(id)
 }
 
 func (t Table) record(name string, pid int) (Identity, error) {
@@ -160,15 +169,12 @@ func (t Table) Start(ctx context.Context, spec Spec) (Identity, error) {
 	return answer.Identity, nil
 }
 
-// Kill ends the named processes with all below them, and forgets them.
+// Kill ends the named processes with all below them.
 func (t Table) Kill(ctx context.Context, names ...string) error {
-	if err := Kill(ctx, t.Identities(names...)...); err != nil {
-		return err
-	}
 	for _, name := range names {
-		t.Forget(name)
+		t.Dismiss(name)
 	}
-	return nil
+	return Kill(ctx, t.Identities(names...)...)
 }
 
 // Identities looks up several names, and leaves out those with no record.
@@ -184,6 +190,9 @@ func (t Table) Identities(names ...string) []Identity {
 
 // Close ends the supervisor and every recorded process. It works even if the supervisor is dead or stuck.
 func (t Table) Close(ctx context.Context) error {
+	for _, name := range t.names() {
+		t.Dismiss(name)
+	}
 	if supervisor, ok := t.Lookup(supervisorName); ok {
 		// Left to itself it ends its children first, and so can reap them.
 		supervisor.Signal(syscall.SIGTERM)

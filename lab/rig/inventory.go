@@ -92,13 +92,14 @@ func metricsURL(p topology.Process) string {
 
 func (l *Lab) look(id string) (pid int, state process.State) {
 	identity, recorded := l.table.Lookup(id)
-	if !recorded {
+	switch state = identity.State(); {
+	case state != process.Gone:
+		return identity.Pid, state
+	case !recorded || l.table.Dismissed(id, identity):
 		return 0, Stopped
-	}
-	if state = identity.State(); state == process.Gone {
+	default:
 		return 0, Crashed
 	}
-	return identity.Pid, state
 }
 
 // leader is the server that the lab has made a node's leader.

@@ -127,6 +127,7 @@ func (l *Lab) depart(ctx context.Context, old topology.Process, machine []topolo
 			return nil, err
 		}
 		postmaster, _ := l.table.Lookup(old.ID())
+		l.table.Dismiss(old.ID())
 		postmaster.Signal(syscall.SIGINT)
 		patience, cancel := context.WithTimeout(ctx, shutdownPatience)
 		defer cancel()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -126,5 +125,3 @@ func (l *Lab) expect(ctx context.Context, server topology.Process, sql string, a
 		return errNotYet
 	})
 }
-
-func (l *Lab) removeData(server topology.Process) error { return os.RemoveAll(l.dataDir(server)) }

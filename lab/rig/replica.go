@@ -68,7 +68,7 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 	}
 	// It needs WAL that may be gone. Then only a new copy will do.
 	l.note(server, "taking a new base backup, because "+failure.Error())
-	if err := l.removeData(server); err != nil {
+	if err := os.RemoveAll(l.dataDir(server)); err != nil {
 		return err
 	}
 	return l.makeReplica(ctx, server)
