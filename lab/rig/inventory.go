@@ -47,10 +47,15 @@ type Process struct {
 // Servers lists every server as it is now: east before west, and in the order of their nodes.
 func (l *Lab) Servers() []Server {
 	var servers []Server
+	leaders := map[string]string{} // read once, so that a node has exactly one even in the midst of a move
 	for _, p := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server }) {
+		if leaders[p.Place()] == "" {
+			leaders[p.Place()] = l.leader(p.Place()).Name
+		}
 		agent, _ := l.Topology.Find(topology.Agent, p.Name)
 		server := Server{
-			Name: p.Name, Cluster: p.Site, Node: p.Node, Leader: l.leads(p), MetricsURL: metricsURL(agent), DataDir: l.dataDir(p),
+			Name: p.Name, Cluster: p.Site, Node: p.Node, Leader: leaders[p.Place()] == p.Name,
+			MetricsURL: metricsURL(agent), DataDir: l.dataDir(p),
 			Conninfo: l.Topology.Conninfo(p, AppRole, ""), AdminConninfo: l.Topology.Conninfo(p, pgserver.Superuser, ""),
 		}
 		server.Pid, _ = l.look(p.ID())
