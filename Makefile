@@ -34,7 +34,7 @@ generate:
 		--go_out=paths=source_relative:. --go-grpc_out=paths=source_relative:. internal/wire/*.proto
 
 deps-build:
-	@scripts/install-packages gcc libc6-dev postgresql-15 postgresql-server-dev-15
+	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
 	@scripts/install-packages spin libfaketime

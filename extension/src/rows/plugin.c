@@ -28,8 +28,6 @@
 #include "rows/image.h"
 #include "tidemark.h"
 
-#pragma weak tm_is_durable
-#pragma weak tm_message_prefix
 #define FORMAT_VERSION			"1"
 #define MESSAGE_TARGET			(256 * 1024)
 #define CHANGES_PER_KEEPALIVE	1024

@@ -32,7 +32,6 @@
 #include "rows/registry.h"
 #include "tidemark.h"
 
-#pragma weak tm_clock_tick
 PG_FUNCTION_INFO_V1(tidemark_untracked);
 PG_FUNCTION_INFO_V1(tidemark_track);
 

@@ -1,0 +1,30 @@
+
+-- The clock: see src/commit/clock.c.
+
+CREATE FUNCTION tidemark.clock() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_clock';
+CREATE FUNCTION tidemark.observe(ts bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_observe';
+CREATE FUNCTION tidemark.last_commit_ts() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_last_commit_ts';
+CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_advance_clock';
+
+-- No reading above this has left the node while it was a primary. It is not a column of tidemark.node, because it is
+-- written four times a second.
+CREATE TABLE tidemark.clock_ceiling (ceiling bigint NOT NULL);
+INSERT INTO tidemark.clock_ceiling VALUES (0);
+
+CREATE FUNCTION tidemark.next_ceiling() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_next_ceiling';
+
+CREATE FUNCTION tidemark.raise_ceiling() RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    raised bigint;
+BEGIN
+    UPDATE tidemark.clock_ceiling SET ceiling = greatest(ceiling, tidemark.next_ceiling()) RETURNING ceiling INTO STRICT raised;
+    RETURN raised;
+END $$;
+
+REVOKE ALL ON FUNCTION tidemark.advance_clock, tidemark.next_ceiling, tidemark.raise_ceiling FROM PUBLIC;

@@ -1,0 +1,175 @@
+
+-- Enrolment, leases and seals: see src/commit/node.c and lease.c.
+
+-- The secret lets its reader forge marks. With no policy, not even pg_read_all_data sees the row.
+ALTER TABLE tidemark.node ENABLE ROW LEVEL SECURITY;
+
+CREATE VIEW tidemark.shards AS
+    SELECT s.nspname::text AS name
+      FROM pg_catalog.pg_namespace s LEFT JOIN tidemark.node n ON true
+     WHERE s.nspname LIKE translate(regexp_replace(coalesce(n.shard_pattern, 'shard_*'), '[\\%_]', '\\\&', 'g'), '*?', '%_')
+       AND s.nspname <> ALL (coalesce(n.excluded_schemas, '{}') || '{tidemark,information_schema}'::text[])
+       AND NOT starts_with(s.nspname, 'pg_');
+GRANT SELECT ON tidemark.shards TO PUBLIC;
+
+CREATE FUNCTION tidemark.state(
+    OUT enrolled boolean, OUT side text, OUT reign bigint, OUT incarnation bigint, OUT epoch bigint, OUT lease_ms bigint,
+    OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,
+    OUT boot_ceiling bigint)
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_state';
+CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_begin_lease';
+
+-- The steps of the functions below.
+CREATE FUNCTION tidemark.lock_node() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lock_node';
+CREATE FUNCTION tidemark.publish_node() RETURNS trigger
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lock_node';
+CREATE FUNCTION tidemark.redeem_token(token bigint, epoch bigint, duration_ms bigint, interval_us bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_redeem_token';
+CREATE FUNCTION tidemark.void_lease(arm boolean) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_void_lease';
+CREATE FUNCTION tidemark.seal_epoch(epoch bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_seal';
+CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
+CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
+
+CREATE TRIGGER publish
+    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch, secret ON tidemark.node
+    FOR EACH STATEMENT EXECUTE FUNCTION tidemark.publish_node();
+ALTER TABLE tidemark.node ENABLE ALWAYS TRIGGER publish;
+
+CREATE FUNCTION tidemark.require_named_replicas() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('synchronous_standby_names') LIKE '%*%' THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = 'synchronous_standby_names must not contain "*"',
+            DETAIL = 'It would match Tidemark''s own stream, which keeps no copy of the WAL.',
+            HINT = 'List the node''s replicas by name.';
+    END IF;
+END $$;
+
+CREATE FUNCTION tidemark.enrolled_node() RETURNS tidemark.node
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    n tidemark.node;
+BEGIN
+    PERFORM tidemark.lock_node();
+    SELECT * INTO n FROM tidemark.node;
+    IF NOT FOUND THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server is not enrolled', HINT = 'Run "tidemark init".';
+    END IF;
+    RETURN n;
+END $$;
+
+-- A repeat leaves the side and the reign alone: a handoff may have changed them since.
+CREATE FUNCTION tidemark.enrol(
+    deployment text, cluster text, name text, side text, reign bigint, shard_pattern text, excluded_schemas text[])
+RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+DECLARE
+    n tidemark.node;
+BEGIN
+    PERFORM tidemark.require_named_replicas(), tidemark.lock_node();
+    excluded_schemas := coalesce(excluded_schemas, '{}');
+    SELECT * INTO n FROM tidemark.node;
+    IF NOT FOUND THEN
+        INSERT INTO tidemark.node (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, armed)
+        VALUES (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, side = 'standby');
+        IF side = 'primary' THEN
+            PERFORM tidemark.raise_ceiling();
+        END IF;
+    ELSIF (n.deployment, n.cluster, n.name) IS DISTINCT FROM (deployment, cluster, name) THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('cannot enrol this server as node "%s" of cluster "%s" in deployment "%s"', name, cluster, deployment),
+            DETAIL = format('It is already node "%s" of cluster "%s" in deployment "%s".', n.name, n.cluster, n.deployment),
+            HINT = 'Check the server''s address in the configuration.';
+    ELSIF (n.shard_pattern, n.excluded_schemas) IS DISTINCT FROM (shard_pattern, excluded_schemas) THEN
+        UPDATE tidemark.node SET shard_pattern = enrol.shard_pattern, excluded_schemas = enrol.excluded_schemas;
+    END IF;
+END $$;
+
+CREATE FUNCTION tidemark.take_side(side text, reign bigint) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+DECLARE
+    n tidemark.node := tidemark.enrolled_node();
+    changes boolean := (side, reign) IS DISTINCT FROM (n.side, n.reign);
+BEGIN
+    IF changes AND reign <= n.reign THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('cannot take the %s side in reign %s', side, reign),
+            DETAIL = format('This node is on the %s side in reign %s.', n.side, n.reign),
+            HINT = 'Read the role record again.';
+    END IF;
+    UPDATE tidemark.node SET side = take_side.side, reign = take_side.reign, armed = armed OR changes;
+    PERFORM tidemark.void_lease(changes);
+
+    IF changes AND n.side = 'primary' THEN
+        -- Open writers can never commit, and their locks would hold up the applier. A commit that is already past the
+        -- fence must be in the log before anyone reads what this reign wrote.
+        PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
+          WHERE datname = current_database() AND backend_type = 'client backend'
+            AND backend_xid IS NOT NULL AND pid <> pg_backend_pid();
+        WHILE tidemark.commits_in_flight() > 0 LOOP
+            PERFORM pg_sleep(0.002);
+        END LOOP;
+    END IF;
+    IF side = 'primary' THEN
+        -- In the same commit, so that a crash cannot leave a primary whose clock is below what it was advanced to.
+        PERFORM tidemark.raise_ceiling();
+    END IF;
+END $$;
+
+-- Only the first grant of an epoch writes anything.
+CREATE FUNCTION tidemark.grant_lease(token bigint, epoch bigint, duration_ms bigint, interval_us bigint) RETURNS boolean
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+DECLARE
+    n tidemark.node := tidemark.enrolled_node();
+BEGIN
+    PERFORM tidemark.require_named_replicas();
+    IF n.side <> 'primary' OR epoch < greatest(n.epoch, n.sealed_epoch, n.reign, 1) THEN
+        RETURN false;
+    END IF;
+    IF NOT tidemark.redeem_token(token, epoch, duration_ms, interval_us) THEN
+        RETURN false;
+    END IF;
+    IF NOT n.armed OR epoch > n.epoch THEN
+        UPDATE tidemark.node SET armed = true, epoch = grant_lease.epoch;
+    END IF;
+    RETURN true;
+END $$;
+
+-- Every call writes, because a seal that is visible after a crash may not have reached the replica.
+CREATE FUNCTION tidemark.drain(epoch bigint) RETURNS bigint
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+DECLARE
+    n tidemark.node := tidemark.enrolled_node();
+BEGIN
+    IF epoch < greatest(n.epoch, n.reign, 1) THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('cannot drain epoch %s', epoch),
+            DETAIL = format('This node has moved on to epoch %s.', greatest(n.epoch, n.reign)),
+            HINT = 'Read the role record again.';
+    END IF;
+    PERFORM tidemark.require_durable(false), tidemark.seal_epoch(epoch);
+    UPDATE tidemark.node SET sealed_epoch = greatest(sealed_epoch, drain.epoch);
+
+    -- In this order: a PREPARE is in flight until it is listed.
+    IF tidemark.commits_in_flight() > 0 THEN
+        RETURN NULL;
+    END IF;
+    IF EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
+        RETURN NULL;
+    END IF;
+    RETURN tidemark.advance_clock(0);
+END $$;
+
+REVOKE ALL ON FUNCTION
+    tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
+    tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
+    tidemark.require_named_replicas, tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
+    tidemark.drain
+FROM PUBLIC;

@@ -1,0 +1,240 @@
+/*
+ * commit.h
+ *		What the files of the commit path share.
+ *
+ * shared.c		shared memory, settings, start-up
+ * clock.c		the hybrid clock and its durable ceiling
+ * node.c		the copy of tidemark.node in shared memory
+ * lease.c		leases and seals: may this server write now?
+ * statement.c	the fence at the start of a statement
+ * stamp.c		the timestamp, and the fence before and after a commit
+ * durable.c	has the synchronous replica got it?
+ * prepared.c	the participants of a cross-node transaction
+ * decision.c	its home
+ * marker.c		the worker that logs resolved marks
+ * keeper.c		the worker that loads the node and renews the ceiling
+ */
+#ifndef TIDEMARK_COMMIT_H
+#define TIDEMARK_COMMIT_H
+
+#include "access/xact.h"
+#include "nodes/plannodes.h"
+#include "port/atomics.h"
+#include "storage/condition_variable.h"
+#include "storage/latch.h"
+#include "storage/lwlock.h"
+
+#include "tidemark.h"
+
+#define TM_DEFAULT_GRID_US	20000
+#define TM_CEILING_LEAD_US	1000000
+/* Leases that can be in the making at once.  One more voids the oldest token. */
+#define TM_MAX_TOKENS		32
+#define TM_NAME_SIZE		128
+
+typedef enum TmMode
+{
+	TM_UNENROLLED,
+	TM_UNARMED,					/* a primary that has never had a lease */
+	TM_ARMED,					/* a primary that needs one */
+	TM_STANDBY
+} TmMode;
+
+/* What we use of the row in tidemark.node. */
+typedef struct TmNode
+{
+	TmMode		mode;
+	int64		reign;
+	int64		epoch;
+	int64		sealed_epoch;
+	char		name[TM_NAME_SIZE];
+	char		prefix[TM_NAME_SIZE];
+} TmNode;
+
+typedef struct TmToken
+{
+	int64		value;			/* 0 if void */
+	int64		noted_at;		/* on the monotonic clock */
+} TmToken;
+
+/* A backend's commit in flight.  Only that backend writes it. */
+typedef union TmFlight
+{
+	struct
+	{
+		pg_atomic_uint64 floor; /* its timestamp is above this; 0 if idle */
+		TransactionId xid;
+		bool		guarded;	/* subject to the fence */
+	};
+	char		pad[PG_CACHE_LINE_SIZE];
+} TmFlight;
+
+/*
+ * A commit reads only the atomics, and writes only "last" and its own flight.
+ * "lock" guards the plain fields, and serialises the writers of the fence.
+ */
+typedef struct TmShared
+{
+	union
+	{
+		pg_atomic_uint64 last;	/* the highest reading so far */
+		char		pad[PG_CACHE_LINE_SIZE];
+	};
+	pg_atomic_uint64 run_on;	/* see clock.c */
+	pg_atomic_uint64 ceiling;	/* known to be durable; 0 at first */
+	pg_atomic_uint64 unbounded_until;	/* the clock when the ceiling began to
+										 * bind */
+	pg_atomic_uint64 grid;
+	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
+
+	pg_atomic_uint32 mode;
+	pg_atomic_uint64 reign;
+	pg_atomic_uint64 epoch;
+	pg_atomic_uint64 sealed_epoch;
+	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
+
+	/* These three never change once "database" is set. */
+	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
+	int64		incarnation;
+	int64		boot_ceiling;
+
+	LWLock	   *lock;
+	LWLock	   *prepared_lock;
+	ConditionVariable progress; /* the node or the ceiling has changed */
+	Latch	   *keeper;
+	Latch	   *marker;
+	char		name[TM_NAME_SIZE];
+	char		prefix[TM_NAME_SIZE];
+	TmToken		tokens[TM_MAX_TOKENS];
+	int			next_token;
+} TmShared;
+
+static inline int64
+tm_get(pg_atomic_uint64 *value)
+{
+	return (int64) pg_atomic_read_u64(value);
+}
+
+/* Raises a value to at least "to". */
+static inline void
+tm_raise(pg_atomic_uint64 *value, int64 to)
+{
+	uint64		seen = pg_atomic_read_u64(value);
+
+	while ((int64) seen < to && !pg_atomic_compare_exchange_u64(value, &seen, to))
+		;
+}
+
+static inline bool
+tm_mode_is_primary(TmMode mode)
+{
+	return mode == TM_UNARMED || mode == TM_ARMED;
+}
+
+/* shared.c */
+extern TmShared *tm_shared;
+extern TmFlight *tm_flights;
+extern char *tm_database;
+extern int	tm_stated_epoch;
+extern int	tm_max_clock_skew_ms;
+extern int64 tm_random_id(void);
+extern void tm_wake(Latch *worker);
+extern void tm_worker_start(void);
+
+static inline TmMode
+tm_mode(void)
+{
+	return (TmMode) pg_atomic_read_u32(&tm_shared->mode);
+}
+
+/* clock.c */
+extern int64 tm_monotonic(void);
+extern int64 tm_clock_peek(void);
+extern int64 tm_clock_next(void);
+extern int64 tm_clock_shown(void);
+extern void tm_clock_raise(int64 ts);
+extern void tm_clock_observe(int64 ts);
+extern bool tm_await_ceiling(int64 ts, int timeout_ms);
+
+/* node.c */
+extern bool tm_node_here(void);
+extern void tm_node_require(void);
+extern bool tm_node_is_named(const char *name, int length);
+extern Oid	tm_own_table(const char *name);
+extern void tm_node_load(void);
+extern void tm_node_touch(void);
+extern bool tm_node_before_commit(void);
+extern void tm_node_after_commit(bool committed, bool durable);
+
+/* lease.c */
+typedef enum TmNeed
+{
+	TM_NEED_NOTHING,
+	TM_NEED_LEASE,				/* to finish what was begun; passes a seal */
+	TM_NEED_OPEN				/* to write something new */
+} TmNeed;
+
+typedef enum TmVerdict
+{
+	TM_ALLOWED,
+	TM_ON_STANDBY,
+	TM_NO_LEASE,
+	TM_SEALED,
+	TM_WRONG_EPOCH
+} TmVerdict;
+
+extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
+extern void tm_fence_check(TmNeed need);
+extern void tm_lease_void(void);
+extern void tm_lease_after_commit(bool granted);
+
+/* statement.c */
+typedef struct TmWrites
+{
+	bool		fenced;			/* something that the fence must cover */
+	bool		local;			/* temporary tables or maintenance */
+	bool		own;			/* something, with tidemark.internal on */
+} TmWrites;
+
+extern void tm_statement_init(void);
+extern void tm_note_write(void);
+extern TmWrites tm_writes(void);
+extern void tm_forget_writes(void);
+
+/* stamp.c */
+extern void tm_stamp_init(void);
+extern void tm_finish_begin(bool commit, int64 ts);
+extern void tm_finish_end(void);
+extern int64 tm_flights_floor(int64 limit);
+extern bool tm_is_logged(TransactionId xid);
+
+/* durable.c */
+extern bool tm_has_replica(void);
+extern XLogRecPtr tm_replicated_lsn(void);
+extern void tm_cut_off_client(const char *why);
+
+/* prepared.c */
+extern Size tm_prepared_size(void);
+extern void tm_prepared_attach(void *memory, bool found);
+extern int	tm_gid_home_length(const char *gid);
+extern void tm_check_own_gid(const char *gid);
+extern void tm_prepared_load(void);
+extern void tm_prepared_name(const char *gid);
+extern void tm_prepared_before_prepare(int64 floor);
+extern void tm_prepared_after_transaction(bool prepared);
+extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
+extern void tm_prepared_end_finish(void);
+extern int64 tm_prepared_floor(int64 limit);
+
+#define TM_GID_PREFIX "tidemark:"
+
+/* decision.c */
+extern void tm_decision_init(void);
+extern bool tm_decision_pending(void);
+extern void tm_decision_write(int64 ts);
+extern void tm_decision_forget(void);
+
+extern PGDLLEXPORT void tm_marker_main(Datum arg);
+extern PGDLLEXPORT void tm_keeper_main(Datum arg);
+
+#endif							/* TIDEMARK_COMMIT_H */

@@ -1,0 +1,140 @@
+/*
+ * decision.c
+ *		The home of a transaction across nodes.
+ *
+ * The home's commit and a resolver's refusal each insert the gid into
+ * tidemark.decisions.  It is the primary key, so only one of them can.  The
+ * commit's row holds its timestamp, and so is written at the last moment.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/indexing.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/builtins.h"
+#include "utils/rel.h"
+
+#include "commit/commit.h"
+
+static struct
+{
+	char		gid[GIDSIZE];	/* empty if there is none */
+	Oid			table;
+	SubTransactionId made_in;
+}			decision;
+
+void
+tm_check_own_gid(const char *gid)
+{
+	int			length = tm_gid_home_length(gid);
+
+	if (length == 0 || !tm_node_is_named(gid + strlen(TM_GID_PREFIX), length))
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("this node is not the home of \"%s\"", gid),
+				 errhint("The identifier is \"tidemark:<home node>:<anything unique, without @>\".")));
+}
+
+PG_FUNCTION_INFO_V1(tm_require_home);
+Datum
+tm_require_home(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	tm_check_own_gid(text_to_cstring(PG_GETARG_TEXT_PP(0)));
+	PG_RETURN_VOID();
+}
+
+/* Not strict: a NULL that did nothing would let the home commit alone. */
+PG_FUNCTION_INFO_V1(tm_decide);
+Datum
+tm_decide(PG_FUNCTION_ARGS)
+{
+	char	   *gid;
+
+	tm_node_require();
+	if (PG_ARGISNULL(0) || PG_ARGISNULL(1))
+		ereport(ERROR,
+				(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
+				 errmsg("tidemark.decide() needs an identifier and a timestamp")));
+	gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
+	tm_check_own_gid(gid);
+	if (tm_decision_pending() && strcmp(decision.gid, gid) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("this transaction already decides \"%s\"", decision.gid),
+				 errhint("Use one identifier on all the nodes of a transaction.")));
+	tm_note_write();
+	PreventCommandIfReadOnly("tidemark.decide()");
+	tm_clock_observe(PG_GETARG_INT64(1));
+	(void) GetTopTransactionId();
+
+	if (!tm_decision_pending())
+	{
+		decision.table = tm_own_table("decisions");
+		decision.made_in = GetCurrentSubTransactionId();
+		strlcpy(decision.gid, gid, GIDSIZE);
+	}
+	PG_RETURN_VOID();
+}
+
+bool
+tm_decision_pending(void)
+{
+	return decision.gid[0] != '\0';
+}
+
+/* Inserts directly: the application has no rights to the table, and a plan would cost more. */
+void
+tm_decision_write(int64 ts)
+{
+	MemoryContext context = CurrentMemoryContext;
+	Datum		values[2];
+	bool		nulls[2] = {false, false};
+	Relation	table;
+
+	if (!tm_decision_pending())
+		return;
+	values[0] = CStringGetTextDatum(decision.gid);
+	values[1] = Int64GetDatum(ts);
+	table = table_open(decision.table, RowExclusiveLock);
+	PG_TRY();
+	{
+		CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
+	}
+	PG_CATCH();
+	{
+		if (geterrcode() != ERRCODE_UNIQUE_VIOLATION)
+			PG_RE_THROW();
+		MemoryContextSwitchTo(context);
+		FlushErrorState();
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("transaction \"%s\" has already been decided", decision.gid),
+				 errdetail("It stayed prepared for so long that an agent rolled it back, or its identifier was used before."),
+				 errhint("Run the transaction again, with a new identifier.")));
+	}
+	PG_END_TRY();
+	table_close(table, NoLock);
+}
+
+void
+tm_decision_forget(void)
+{
+	decision.gid[0] = '\0';
+}
+
+/* Subtransaction ids only rise, so those from the aborted one on are it and its children. */
+static void
+on_subtransaction_event(SubXactEvent event, SubTransactionId id, SubTransactionId parent, void *arg)
+{
+	if (event == SUBXACT_EVENT_ABORT_SUB && decision.made_in >= id)
+		tm_decision_forget();
+}
+
+void
+tm_decision_init(void)
+{
+	RegisterSubXactCallback(on_subtransaction_event, NULL);
+}

@@ -1,0 +1,201 @@
+/*
+ * lease.c
+ *		May this server write now?
+ *
+ * A lease is renewed in three steps:
+ *
+ *	1. begin_lease() notes the monotonic time and gives out a token.
+ *	2. The agent checks the role record in etcd.
+ *	3. grant_lease() redeems the token.  The lease runs from the noted time.
+ *
+ * So however long step 3 is delayed, the lease ends within its duration of a
+ * moment at which the epoch was still current.  Leases and tokens live only in
+ * shared memory, so a restart or a promotion voids them.
+ */
+#include "postgres.h"
+
+#include "fmgr.h"
+#include "miscadmin.h"
+
+#include "commit/commit.h"
+
+/* Redeemed by this transaction.  It starts at commit, when its epoch is durable. */
+static struct
+{
+	int64		epoch;
+	int64		until;
+	int64		grid;
+}			redeemed;
+
+TmVerdict
+tm_fence_verdict(TmNeed need, int stated_epoch)
+{
+	TmMode		mode = tm_mode();
+	int64		epoch;
+	int64		sealed_epoch;
+
+	if (need == TM_NEED_NOTHING)
+		return TM_ALLOWED;
+	if (mode == TM_STANDBY)
+		return TM_ON_STANDBY;
+
+	pg_read_barrier();
+	epoch = tm_get(&tm_shared->epoch);
+	sealed_epoch = tm_get(&tm_shared->sealed_epoch);
+	if (need == TM_NEED_OPEN && sealed_epoch != 0 && sealed_epoch >= epoch)
+		return TM_SEALED;
+	if (mode == TM_ARMED && tm_monotonic() >= tm_get(&tm_shared->lease_until))
+		return TM_NO_LEASE;
+	if (stated_epoch != 0 && stated_epoch != epoch)
+		return TM_WRONG_EPOCH;
+	return TM_ALLOWED;
+}
+
+static void
+refuse(const char *detail, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+			 errmsg("cannot write: this server is fenced"),
+			 errdetail_internal("%s", detail),
+			 errhint("%s", hint)));
+}
+
+void
+tm_fence_check(TmNeed need)
+{
+	const char *find_primary = "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is.";
+
+	switch (tm_fence_verdict(need, tm_stated_epoch))
+	{
+		case TM_ALLOWED:
+			break;
+		case TM_ON_STANDBY:
+			refuse("It belongs to the standby cluster.", find_primary);
+			break;
+		case TM_NO_LEASE:
+			refuse("It holds no lease.", find_primary);
+			break;
+		case TM_SEALED:
+			refuse(psprintf("Epoch " INT64_FORMAT " is sealed for a handoff.", tm_get(&tm_shared->sealed_epoch)),
+				   find_primary);
+			break;
+		case TM_WRONG_EPOCH:
+			refuse(psprintf("The session states epoch %d, but the server is in epoch " INT64_FORMAT ".",
+							tm_stated_epoch, tm_get(&tm_shared->epoch)),
+				   "Nothing was written. Check what the handoff changed, then set tidemark.epoch to the current epoch.");
+			break;
+	}
+}
+
+/* The caller holds the lock. */
+static void
+void_tokens(void)
+{
+	memset(tm_shared->tokens, 0, sizeof(tm_shared->tokens));
+}
+
+/* The caller holds the lock. */
+void
+tm_lease_void(void)
+{
+	void_tokens();
+	pg_atomic_exchange_u64(&tm_shared->lease_until, 0);
+}
+
+/* Starts or drops the redeemed lease.  To start it, the caller holds the lock. */
+void
+tm_lease_after_commit(bool granted)
+{
+	if (granted && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
+	{
+		/* Grants from two agents can overtake each other. */
+		tm_raise(&tm_shared->lease_until, redeemed.until);
+		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
+	}
+	redeemed.until = 0;
+}
+
+PG_FUNCTION_INFO_V1(tm_begin_lease);
+Datum
+tm_begin_lease(PG_FUNCTION_ARGS)
+{
+	TmToken		token;
+
+	tm_node_require();
+	token.value = tm_random_id();
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	token.noted_at = tm_monotonic();
+	tm_shared->tokens[tm_shared->next_token] = token;
+	tm_shared->next_token = (tm_shared->next_token + 1) % TM_MAX_TOKENS;
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_INT64(token.value);
+}
+
+PG_FUNCTION_INFO_V1(tm_redeem_token);
+Datum
+tm_redeem_token(PG_FUNCTION_ARGS)
+{
+	int64		value = PG_GETARG_INT64(0);
+	int64		duration_ms = PG_GETARG_INT64(2);
+	int64		grid = PG_GETARG_INT64(3);
+	bool		found = false;
+
+	tm_node_require();
+	if (duration_ms <= 0 || duration_ms > INT_MAX || grid < 1000 || grid > INT_MAX)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("the lease's duration or interval is out of range"),
+				 errhint("Give a duration in milliseconds, and an interval of at least 1000 microseconds.")));
+	tm_node_touch();
+
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	for (int i = 0; i < TM_MAX_TOKENS && value != 0 && !found; i++)
+	{
+		TmToken    *token = &tm_shared->tokens[i];
+
+		if (token->value != value)
+			continue;
+		token->value = 0;
+		redeemed.epoch = PG_GETARG_INT64(1);
+		redeemed.until = token->noted_at + duration_ms * 1000;
+		redeemed.grid = grid;
+		found = true;
+	}
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_BOOL(found);
+}
+
+/* Ends the lease at once.  With "arm", a primary that never had one stops too. */
+PG_FUNCTION_INFO_V1(tm_void_lease);
+Datum
+tm_void_lease(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	tm_node_touch();
+	redeemed.until = 0;
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	tm_lease_void();
+	if (PG_GETARG_BOOL(0) && tm_mode() == TM_UNARMED)
+		pg_atomic_exchange_u32(&tm_shared->mode, TM_ARMED);
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_VOID();
+}
+
+/* Refuses new writes in this epoch at once.  The caller makes that durable. */
+PG_FUNCTION_INFO_V1(tm_seal);
+Datum
+tm_seal(PG_FUNCTION_ARGS)
+{
+	int64		epoch = PG_GETARG_INT64(0);
+
+	tm_node_require();
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	if (epoch > tm_get(&tm_shared->sealed_epoch))
+	{
+		pg_atomic_exchange_u64(&tm_shared->sealed_epoch, epoch);
+		void_tokens();
+	}
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_VOID();
+}

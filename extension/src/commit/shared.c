@@ -1,0 +1,173 @@
+/*
+ * shared.c
+ *		Shared memory, settings and workers of the commit path.
+ */
+#include "postgres.h"
+
+#include "miscadmin.h"
+#include "postmaster/bgworker.h"
+#include "postmaster/interrupt.h"
+#include "storage/ipc.h"
+#include "storage/shmem.h"
+#include "tcop/tcopprot.h"
+#include "utils/guc.h"
+
+#include "commit/commit.h"
+
+TmShared   *tm_shared;
+TmFlight   *tm_flights;
+
+char	   *tm_database;
+int			tm_stated_epoch;
+int			tm_max_clock_skew_ms = 10000;
+
+static shmem_request_hook_type next_shmem_request;
+static shmem_startup_hook_type next_shmem_startup;
+
+/* A positive number that nobody can guess. */
+int64
+tm_random_id(void)
+{
+	uint64		bits;
+
+	if (!pg_strong_random(&bits, sizeof(bits)))
+		elog(ERROR, "could not generate a random number");
+	return (int64) (bits >> 1 | 1);
+}
+
+void
+tm_wake(Latch *worker)
+{
+	if (worker != NULL)
+		SetLatch(worker);
+}
+
+static Size
+flights_size(void)
+{
+	return mul_size(MaxBackends, sizeof(TmFlight));
+}
+
+static void
+request_memory(void)
+{
+	if (next_shmem_request)
+		next_shmem_request();
+	RequestAddinShmemSpace(CACHELINEALIGN(sizeof(TmShared)) + flights_size() +
+						   CACHELINEALIGN(tm_prepared_size()));
+	RequestNamedLWLockTranche("tidemark", 2);
+}
+
+static void
+init_shared(TmShared *s)
+{
+	LWLockPadded *locks = GetNamedLWLockTranche("tidemark");
+
+	memset(s, 0, sizeof(*s));
+	pg_atomic_init_u64(&s->last, 1);
+	pg_atomic_init_u64(&s->run_on, 0);
+	pg_atomic_init_u64(&s->ceiling, 0);
+	pg_atomic_init_u64(&s->unbounded_until, 0);
+	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
+	pg_atomic_init_u64(&s->resolved, 0);
+	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
+	pg_atomic_init_u64(&s->reign, 0);
+	pg_atomic_init_u64(&s->epoch, 0);
+	pg_atomic_init_u64(&s->sealed_epoch, 0);
+	pg_atomic_init_u64(&s->lease_until, 0);
+	pg_atomic_init_u32(&s->database, InvalidOid);
+	s->incarnation = tm_random_id();
+	s->lock = &locks[0].lock;
+	s->prepared_lock = &locks[1].lock;
+	ConditionVariableInit(&s->progress);
+}
+
+static void
+attach_memory(void)
+{
+	bool		found;
+	void	   *prepared;
+
+	if (next_shmem_startup)
+		next_shmem_startup();
+
+	LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
+	tm_shared = ShmemInitStruct("tidemark", sizeof(TmShared), &found);
+	tm_flights = ShmemInitStruct("tidemark flights", flights_size(), &found);
+	prepared = ShmemInitStruct("tidemark prepared", tm_prepared_size(), &found);
+	tm_prepared_attach(prepared, found);
+	if (!found)
+	{
+		init_shared(tm_shared);
+		for (int i = 0; i < MaxBackends; i++)
+			pg_atomic_init_u64(&tm_flights[i].floor, 0);
+	}
+	LWLockRelease(AddinShmemInitLock);
+}
+
+/* Workers start when recovery ends, so a promotion starts them as a restart does. */
+static void
+register_worker(const char *name, const char *function)
+{
+	BackgroundWorker worker = {
+		.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+		.bgw_start_time = BgWorkerStart_RecoveryFinished,
+		.bgw_restart_time = 1,
+		.bgw_library_name = "tidemark",
+	};
+
+	strlcpy(worker.bgw_name, name, BGW_MAXLEN);
+	strlcpy(worker.bgw_type, name, BGW_MAXLEN);
+	strlcpy(worker.bgw_function_name, function, BGW_MAXLEN);
+	RegisterBackgroundWorker(&worker);
+}
+
+/* Connects a worker, with settings that the database's owner cannot change under it. */
+void
+tm_worker_start(void)
+{
+	static const char *const settings[][2] = {
+		{"tidemark.internal", "on"},
+		{"search_path", "pg_catalog"},
+		{"synchronous_commit", "on"},
+		{"default_transaction_read_only", "off"},
+		{"default_transaction_isolation", "read committed"},
+		{"lock_timeout", "0"},
+	};
+
+	pqsignal(SIGHUP, SignalHandlerForConfigReload);
+	pqsignal(SIGTERM, die);
+	BackgroundWorkerUnblockSignals();
+	BackgroundWorkerInitializeConnection(tm_database, NULL, 0);
+	for (int i = 0; i < lengthof(settings); i++)
+		SetConfigOption(settings[i][0], settings[i][1], PGC_SUSET, PGC_S_OVERRIDE);
+}
+
+void
+tm_commit_init(void)
+{
+	DefineCustomStringVariable("tidemark.database",
+							   "The database that is replicated.",
+							   NULL, &tm_database, "postgres",
+							   PGC_POSTMASTER, 0, NULL, NULL, NULL);
+	DefineCustomIntVariable("tidemark.epoch",
+							"The epoch that this session's writes carry.",
+							"They are refused unless it is current. 0 states none.",
+							&tm_stated_epoch, 0, 0, INT_MAX,
+							PGC_USERSET, 0, NULL, NULL, NULL);
+	DefineCustomIntVariable("tidemark.max_clock_skew",
+							"How far beyond the wall clock a client may push the node's clock.",
+							NULL, &tm_max_clock_skew_ms, 10000, 0, INT_MAX,
+							PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
+
+	next_shmem_request = shmem_request_hook;
+	shmem_request_hook = request_memory;
+	next_shmem_startup = shmem_startup_hook;
+	shmem_startup_hook = attach_memory;
+
+	tm_statement_init();
+	tm_stamp_init();
+	tm_decision_init();
+	register_worker("tidemark keeper", "tm_keeper_main");
+	register_worker("tidemark marker", "tm_marker_main");
+}

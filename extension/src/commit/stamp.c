@@ -1,0 +1,399 @@
+/*
+ * stamp.c
+ *		Gives each commit its timestamp, and checks the fence on both sides of it.
+ *
+ * After deferred triggers have run, a writing transaction:
+ *
+ *	1. announces a flight, with a floor that its timestamp will be above;
+ *	2. reads the clock, which is a full barrier;
+ *	3. checks the fence;
+ *	4. commits, with the timestamp in the commit record's origin timestamp;
+ *	5. checks that the record is on the replica and that the lease still holds,
+ *	   and cuts the client off if not;
+ *	6. ends its flight.
+ *
+ * The marker reads the clock and then the flights.  Either it sees the flight,
+ * or step 2 comes after its reading.  A drain seals and then reads the flights.
+ * Either it sees the flight, or step 3 sees the seal.
+ *
+ * PREPARE and the statements that finish a prepared transaction take the same
+ * steps.  The latter fire no callback, so prepared.c calls us.
+ */
+#include "postgres.h"
+
+#include "access/clog.h"
+#include "access/xlog.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "postmaster/autovacuum.h"
+#include "replication/origin.h"
+#include "replication/syncrep.h"
+#include "storage/ipc.h"
+#include "storage/proc.h"
+
+#include "commit/commit.h"
+
+#if PG_VERSION_NUM < 170000
+#define MyProcNumber (MyProc->pgprocno)
+#define AmAutoVacuumWorkerProcess() IsAutoVacuumWorkerProcess()
+#endif
+
+/* This backend's commit, from step 1 to step 6. */
+static struct
+{
+	TmFlight   *flight;
+	TmNeed		need;
+	int64		reign;			/* in which step 3 passed; 0 if not enrolled */
+	int64		ts;				/* for last_commit_ts(), or 0 */
+
+	bool		synchronous;	/* step 5 covers the replica */
+	bool		had_replica;
+	int			saved_synchronous_commit;
+
+	bool		stamped;
+	RepOriginId saved_origin;
+	TimestampTz saved_origin_timestamp;
+}			commit;
+
+/* What require_durable() asked of this transaction. */
+static bool durable_required;
+static TmNeed need_required;
+
+static int64 last_commit_ts;
+
+/* Steps 1 to 3.  A "bounded" reading may be shown to someone. */
+static int64
+take_off(TransactionId xid, TmNeed need, bool bounded)
+{
+	TmFlight   *flight = &tm_flights[MyProcNumber];
+	int64		ts;
+
+	commit.flight = flight;
+	commit.need = need;
+	flight->xid = xid;
+	flight->guarded = need != TM_NEED_NOTHING;
+	pg_write_barrier();
+	pg_atomic_write_u64(&flight->floor, tm_get(&tm_shared->last));
+	ts = tm_clock_next();
+	pg_atomic_write_u64(&flight->floor, ts - 1);
+
+	commit.reign = tm_get(&tm_shared->reign);
+	tm_fence_check(need);
+	if (bounded && tm_await_ceiling(ts, -1))
+		tm_fence_check(need);
+	return ts;
+}
+
+/*
+ * A commit record holds an origin timestamp only if it has an origin.
+ * DoNotReplicateId is the one that PostgreSQL keeps no progress for.  A
+ * subscription's worker keeps its own origin and position.
+ */
+static void
+stamp(int64 ts)
+{
+	commit.stamped = true;
+	commit.saved_origin = replorigin_session_origin;
+	commit.saved_origin_timestamp = replorigin_session_origin_timestamp;
+	if (replorigin_session_origin == InvalidRepOriginId)
+		replorigin_session_origin = DoNotReplicateId;
+	replorigin_session_origin_timestamp = ts - TM_EPOCH_OFFSET;
+}
+
+static void
+set_synchronous_commit(int level)
+{
+	synchronous_commit = level;
+	assign_synchronous_commit(level, NULL);
+}
+
+static void
+make_synchronous(void)
+{
+	commit.synchronous = true;
+	commit.had_replica = tm_has_replica();
+	commit.saved_synchronous_commit = synchronous_commit;
+	set_synchronous_commit(Max(synchronous_commit, SYNCHRONOUS_COMMIT_REMOTE_FLUSH));
+}
+
+/*
+ * Must the replica have this commit before we acknowledge it?  Only our own
+ * sessions may choose.  Loading the extension changes nothing; enrolling does.
+ */
+static bool
+must_be_durable(void)
+{
+	if (commit.need == TM_NEED_NOTHING)
+		return tm_internal && synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH;
+	return tm_mode() != TM_UNENROLLED;
+}
+
+/*
+ * Step 5, for a flushed record that ends at or before "end".  "may_wait" says
+ * that PostgreSQL's own wait may have ended before that for an innocent reason.
+ */
+static bool
+confirm(XLogRecPtr end, bool may_wait)
+{
+	if (commit.synchronous && end > tm_replicated_lsn())
+	{
+		if (may_wait || !commit.had_replica)
+		{
+			HOLD_INTERRUPTS();
+			SyncRepWaitForLSN(end, false);
+			RESUME_INTERRUPTS();
+		}
+		if (end > tm_replicated_lsn())
+		{
+			tm_cut_off_client("The wait for the synchronous replica was cancelled.");
+			return false;
+		}
+	}
+	if (commit.need != TM_NEED_NOTHING &&
+		(tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED ||
+		 (commit.reign != 0 && commit.reign != tm_get(&tm_shared->reign))))
+	{
+		tm_cut_off_client("The lease ran out before the commit was durable.");
+		return false;
+	}
+	if (commit.ts != 0)
+		last_commit_ts = commit.ts;
+	return true;
+}
+
+/*
+ * PostgreSQL has forgotten where the PREPARE record ends, but not where it
+ * starts.  WAL is sent up to the end of a record or of a page, so a replica
+ * that is past the start, and not at the end of a page, has all of it.
+ */
+static void
+confirm_prepare(void)
+{
+	XLogRecPtr	replicated = tm_replicated_lsn();
+
+	if (replicated <= ProcLastRecPtr)
+		confirm(GetFlushRecPtr(NULL), false);
+	else if (replicated % XLOG_BLCKSZ == 0)
+		confirm(GetFlushRecPtr(NULL), true);
+	else
+		confirm(InvalidXLogRecPtr, false);
+}
+
+/* Step 6. */
+static void
+land(void)
+{
+	if (commit.flight == NULL)
+		return;
+	if (commit.stamped)
+	{
+		replorigin_session_origin = commit.saved_origin;
+		replorigin_session_origin_timestamp = commit.saved_origin_timestamp;
+	}
+	if (commit.synchronous)
+		set_synchronous_commit(commit.saved_synchronous_commit);
+	pg_atomic_exchange_u64(&commit.flight->floor, 0);
+	memset(&commit, 0, sizeof(commit));
+}
+
+/*
+ * A transaction with an xid is fenced unless we know what it was for, because
+ * workers and other extensions write without running a statement.
+ */
+static void
+before_commit(void)
+{
+	TransactionId xid = GetTopTransactionIdIfAny();
+	bool		has_xid = TransactionIdIsValid(xid);
+	bool		changes_node = tm_node_before_commit();
+	TmWrites	writes = tm_writes();
+	bool		local;
+	TmNeed		need = need_required;
+	int64		ts;
+
+	if ((!has_xid && !writes.fenced) || !tm_node_here())
+		return;
+
+	/* These touch no replicated row.  An exiting backend drops its temporary tables. */
+	local = !writes.fenced &&
+		((writes.local && !writes.own) || AmAutoVacuumWorkerProcess() || proc_exit_inprogress ||
+		 MyLatch == tm_shared->keeper);
+	if (writes.fenced || !(local || writes.own || tm_internal))
+		need = TM_NEED_OPEN;
+
+	ts = take_off(xid, need, has_xid && !local);
+	if (!has_xid)
+		return;
+	tm_decision_write(ts);
+	stamp(ts);
+	if (!local)
+		commit.ts = ts;
+	/* PostgreSQL does not wait for a transaction that logged nothing. */
+	if (XactLastRecEnd != InvalidXLogRecPtr && (must_be_durable() || changes_node || durable_required))
+		make_synchronous();
+}
+
+static void
+before_prepare(void)
+{
+	bool		fenced = tm_writes().fenced || !tm_internal;
+
+	if (!tm_node_here())
+		return;
+	if (tm_node_before_commit() || tm_decision_pending() || durable_required)
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot PREPARE a transaction that makes a decision or changes the node"),
+				 errhint("The home of a cross-node transaction uses a plain COMMIT.")));
+	tm_prepared_before_prepare(take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true));
+	if (must_be_durable())
+		make_synchronous();
+}
+
+static void
+on_transaction_event(XactEvent event, void *arg)
+{
+	switch (event)
+	{
+		case XACT_EVENT_PRE_COMMIT:
+			before_commit();
+			return;
+		case XACT_EVENT_PRE_PREPARE:
+			before_prepare();
+			return;
+		case XACT_EVENT_COMMIT:
+			tm_node_after_commit(true, commit.flight == NULL || confirm(XactLastCommitEnd, false));
+			break;
+		case XACT_EVENT_PREPARE:
+			if (commit.flight != NULL)
+				confirm_prepare();
+			break;
+		case XACT_EVENT_ABORT:
+			tm_node_after_commit(false, false);
+			break;
+		default:
+			return;
+	}
+	tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
+	land();
+	tm_decision_forget();
+	tm_forget_writes();
+	durable_required = false;
+	need_required = TM_NEED_NOTHING;
+}
+
+/*
+ * Before COMMIT PREPARED or ROLLBACK PREPARED.  "ts" is what the home decided,
+ * or 0 for a fresh timestamp.  The clock is raised before the locks are freed,
+ * so whoever writes these rows next is ordered after us.
+ */
+void
+tm_finish_begin(bool committing, int64 ts)
+{
+	TmNeed		need = tm_internal ? TM_NEED_NOTHING : TM_NEED_LEASE;
+	int64		fresh;
+
+	tm_fence_check(need);
+	tm_clock_observe(ts);
+	fresh = take_off(InvalidTransactionId, need, committing && ts == 0);
+	if (committing)
+	{
+		commit.ts = ts != 0 ? ts : fresh;
+		stamp(commit.ts);
+	}
+	if (must_be_durable())
+		make_synchronous();
+}
+
+void
+tm_finish_end(void)
+{
+	confirm(XactLastRecEnd, false);
+	land();
+}
+
+/*
+ * Is this transaction's commit record in the WAL?  Its flight lasts until the
+ * replica answers, but a mark logged now would follow the record anyway.
+ */
+bool
+tm_is_logged(TransactionId xid)
+{
+	XLogRecPtr	ignored;
+
+	return TransactionIdIsNormal(xid) && TransactionIdGetStatus(xid, &ignored) == TRANSACTION_STATUS_COMMITTED;
+}
+
+/* The highest timestamp, up to "limit", that is below every commit not yet in the WAL. */
+int64
+tm_flights_floor(int64 limit)
+{
+	for (int i = 0; i < MaxBackends; i++)
+	{
+		volatile TmFlight *flight = &tm_flights[i];
+		int64		floor = (int64) pg_atomic_read_u64(&flight->floor);
+
+		if (floor == 0 || floor >= limit)
+			continue;
+		/* The xid is this flight's or a later one's, and then this one has landed. */
+		pg_read_barrier();
+		if (!tm_is_logged(flight->xid))
+			limit = floor;
+	}
+	return limit;
+}
+
+PG_FUNCTION_INFO_V1(tm_commits_in_flight);
+Datum
+tm_commits_in_flight(PG_FUNCTION_ARGS)
+{
+	int			count = 0;
+
+	pg_memory_barrier();
+	for (int i = 0; i < MaxBackends; i++)
+	{
+		volatile TmFlight *flight = &tm_flights[i];
+
+		if (pg_atomic_read_u64(&flight->floor) == 0)
+			continue;
+		pg_read_barrier();
+		count += flight->guarded;
+	}
+	PG_RETURN_INT32(count);
+}
+
+/* Ties the caller's answer to its commit: the client gets both, or neither. */
+PG_FUNCTION_INFO_V1(tm_require_durable);
+Datum
+tm_require_durable(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	if (IsTransactionBlock())
+		ereport(ERROR,
+				(errcode(ERRCODE_ACTIVE_SQL_TRANSACTION),
+				 errmsg("this function cannot run inside a transaction block"),
+				 errdetail("Its answer holds only once its own write is durable."),
+				 errhint("Send it as a statement of its own.")));
+	durable_required = true;
+	if (PG_GETARG_BOOL(0))
+	{
+		need_required = TM_NEED_LEASE;
+		tm_fence_check(need_required);
+	}
+	PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(tm_last_commit_ts);
+Datum
+tm_last_commit_ts(PG_FUNCTION_ARGS)
+{
+	if (last_commit_ts == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(last_commit_ts);
+}
+
+void
+tm_stamp_init(void)
+{
+	RegisterXactCallback(on_transaction_event, NULL);
+}

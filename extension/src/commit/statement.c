@@ -1,0 +1,393 @@
+/*
+ * statement.c
+ *		The fence at the start of a statement.
+ *
+ * The check at commit is what keeps the promise, but alone it is both too weak
+ * and too strong.  nextval() and setval() take effect without a commit, and
+ * NOTIFY has no xid yet when we look.  Temporary tables and maintenance have an
+ * xid, yet do no harm.  So each statement is sorted here into one of those
+ * kinds, and a transaction on a fenced server is also made read-only, which is
+ * what drivers ask about.
+ */
+#include "postgres.h"
+
+#include "access/parallel.h"
+#include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_extension.h"
+#include "executor/executor.h"
+#include "libpq/pqformat.h"
+#include "miscadmin.h"
+#include "tcop/tcopprot.h"
+#include "tcop/utility.h"
+#include "utils/fmgroids.h"
+#include "utils/guc_tables.h"
+#include "utils/lsyscache.h"
+
+#include "commit/commit.h"
+
+#define READ_ONLY_SETTING "default_transaction_read_only"
+
+typedef enum Kind
+{
+	READS,						/* or writes only through statements of its own */
+	MAINTAINS,
+	WRITES_TEMPORARY,
+	WRITES
+} Kind;
+
+static ExecutorStart_hook_type next_executor_start;
+static ProcessUtility_hook_type next_process_utility;
+static object_access_hook_type next_object_access;
+
+static TmWrites writes;			/* of this transaction */
+static bool forced_read_only;	/* by us, and not by the client */
+static Kind running = READS;	/* the innermost utility statement */
+static bool reported_fenced;
+
+TmWrites
+tm_writes(void)
+{
+	/* VACUUM and the like commit several times in one statement. */
+	writes.local |= running == MAINTAINS;
+	return writes;
+}
+
+void
+tm_forget_writes(void)
+{
+	memset(&writes, 0, sizeof(writes));
+	forced_read_only = false;
+}
+
+static bool
+applies(void)
+{
+	return !IsParallelWorker() && tm_node_here();
+}
+
+static bool
+is_fenced(void)
+{
+	return !tm_internal && tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch) != TM_ALLOWED;
+}
+
+void
+tm_note_write(void)
+{
+	if (tm_internal)
+		writes.own = true;
+	else
+	{
+		tm_fence_check(TM_NEED_OPEN);
+		writes.fenced = true;
+	}
+}
+
+static void
+lift_read_only(void)
+{
+	if (forced_read_only)
+		XactReadOnly = forced_read_only = false;
+}
+
+/*
+ * libpq's target_session_attrs goes by what the server reports for this
+ * setting.  Only what is shown changes, so there is nothing to undo when the
+ * lease returns.
+ */
+static const char *
+show_default_read_only(void)
+{
+	reported_fenced = tm_shared != NULL && applies() && is_fenced();
+	return DefaultXactReadOnly || reported_fenced ? "on" : "off";
+}
+
+static void
+report_read_only(void)
+{
+	StringInfoData message;
+
+	pq_beginmessage(&message, 'S');
+	pq_sendstring(&message, READ_ONLY_SETTING);
+	pq_sendstring(&message, show_default_read_only());
+	pq_endmessage(&message);
+}
+
+/* The transaction stays read-only to its end: a serializable one may have relied on it. */
+static void
+begin_statement(void)
+{
+	bool		fenced = is_fenced();
+
+	if (fenced && !XactReadOnly)
+		XactReadOnly = forced_read_only = true;
+	else if (tm_internal)
+		lift_read_only();
+	if (fenced != reported_fenced && whereToSendOutput == DestRemote && !tm_internal)
+		report_read_only();
+}
+
+static bool
+is_temporary(Oid relid)
+{
+	return isTempOrTempToastNamespace(get_rel_namespace(relid));
+}
+
+static void
+note_relation(Oid relid, AclMode wanted)
+{
+	if ((wanted & ~ACL_SELECT) == 0)
+		return;
+	if (is_temporary(relid))
+		writes.local = true;
+	else
+		tm_note_write();
+}
+
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	if (applies())
+	{
+		ListCell   *cell;
+
+		begin_statement();
+		/* Once it has written and is not fenced, there is nothing more to learn. */
+		if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && (!writes.fenced || XactReadOnly))
+		{
+#if PG_VERSION_NUM >= 160000
+			foreach(cell, query->plannedstmt->permInfos)
+				note_relation(lfirst_node(RTEPermissionInfo, cell)->relid,
+							  lfirst_node(RTEPermissionInfo, cell)->requiredPerms);
+#else
+			foreach(cell, query->plannedstmt->rtable)
+				note_relation(lfirst_node(RangeTblEntry, cell)->relid,
+							  lfirst_node(RangeTblEntry, cell)->requiredPerms);
+#endif
+			/* EXPLAIN ANALYZE CREATE TABLE AS passes PostgreSQL's read-only check. */
+			if (query->dest->mydest == DestIntoRel && running != WRITES_TEMPORARY)
+				tm_note_write();
+		}
+	}
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+}
+
+static Kind
+creating(const RangeVar *name)
+{
+	bool		temporary = name->relpersistence == RELPERSISTENCE_TEMP ||
+		(name->schemaname != NULL && strcmp(name->schemaname, "pg_temp") == 0);
+
+	return temporary ? WRITES_TEMPORARY : WRITES;
+}
+
+static Kind
+changing(const RangeVar *name, bool missing_ok)
+{
+	Oid			relid = RangeVarGetRelid(name, NoLock, true);
+
+	return (OidIsValid(relid) ? is_temporary(relid) : missing_ok) ? WRITES_TEMPORARY : WRITES;
+}
+
+static Kind
+dropping(const DropStmt *drop)
+{
+	ListCell   *cell;
+
+	if (drop->removeType != OBJECT_TABLE && drop->removeType != OBJECT_VIEW &&
+		drop->removeType != OBJECT_INDEX && drop->removeType != OBJECT_SEQUENCE)
+		return WRITES;
+	foreach(cell, drop->objects)
+		if (changing(makeRangeVarFromNameList(lfirst(cell)), drop->missing_ok) == WRITES)
+			return WRITES;
+	return drop->behavior == DROP_RESTRICT ? WRITES_TEMPORARY : WRITES;
+}
+
+static Kind
+truncating(const TruncateStmt *truncate)
+{
+	ListCell   *cell;
+
+	foreach(cell, truncate->relations)
+		if (changing(lfirst(cell), false) == WRITES)
+			return WRITES;
+	return WRITES_TEMPORARY;
+}
+
+/* A statement that is not listed counts as a write. */
+static Kind
+kind_of(Node *node)
+{
+	switch (nodeTag(node))
+	{
+		case T_AlterSystemStmt:
+		case T_CallStmt:
+		case T_CheckPointStmt:
+		case T_ClosePortalStmt:
+		case T_ConstraintsSetStmt:
+		case T_DeallocateStmt:
+		case T_DeclareCursorStmt:
+		case T_DoStmt:
+		case T_ExecuteStmt:
+		case T_ExplainStmt:
+		case T_FetchStmt:
+		case T_ListenStmt:
+		case T_LoadStmt:
+		case T_PrepareStmt:
+		case T_UnlistenStmt:
+		case T_VariableShowStmt:
+			return READS;
+		case T_LockStmt:
+			/* A stronger lock would hold up the standby's applier. */
+			return ((LockStmt *) node)->mode <= RowExclusiveLock ? READS : WRITES;
+		case T_CopyStmt:
+			return ((CopyStmt *) node)->is_from ? changing(((CopyStmt *) node)->relation, false) : READS;
+		case T_ClusterStmt:
+		case T_DiscardStmt:
+		case T_ReindexStmt:
+		case T_VacuumStmt:
+			return MAINTAINS;
+		case T_CreateStmt:
+			return ((CreateStmt *) node)->inhRelations ? WRITES : creating(((CreateStmt *) node)->relation);
+		case T_CreateTableAsStmt:
+			return creating(((CreateTableAsStmt *) node)->into->rel);
+		case T_CreateSeqStmt:
+			return creating(((CreateSeqStmt *) node)->sequence);
+		case T_ViewStmt:
+			return creating(((ViewStmt *) node)->view);
+		case T_AlterTableStmt:
+			return changing(((AlterTableStmt *) node)->relation, false);
+		case T_IndexStmt:
+			return changing(((IndexStmt *) node)->relation, false);
+		case T_DropStmt:
+			return dropping((DropStmt *) node);
+		case T_TruncateStmt:
+			return truncating((TruncateStmt *) node);
+		default:
+			return WRITES;
+	}
+}
+
+static void
+on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, ProcessUtilityContext context,
+				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
+{
+	Node	   *node = planned->utilityStmt;
+	Kind		outer = running;
+	Kind		kind = READS;
+	bool		finishing = false;
+
+	if (IsA(node, TransactionStmt))
+	{
+		TransactionStmt *statement = (TransactionStmt *) node;
+
+		if (statement->chain)
+			lift_read_only();
+		if (statement->kind == TRANS_STMT_PREPARE)
+			tm_prepared_name(statement->gid);
+		finishing = (statement->kind == TRANS_STMT_COMMIT_PREPARED ||
+					 statement->kind == TRANS_STMT_ROLLBACK_PREPARED) && applies();
+		if (finishing)
+			planned = tm_prepared_begin_finish(planned);
+	}
+	else if (!IsA(node, VariableSetStmt) && applies())
+	{
+		begin_statement();
+		kind = context == PROCESS_UTILITY_SUBCOMMAND && outer == WRITES_TEMPORARY ? outer : kind_of(node);
+		if (kind == WRITES)
+			tm_note_write();
+		else if (kind == WRITES_TEMPORARY)
+			lift_read_only();
+	}
+
+	running = kind;
+	PG_TRY();
+	{
+		(next_process_utility ? next_process_utility : standard_ProcessUtility)
+			(planned, text, read_only_tree, context, params, environment, dest, completion);
+	}
+	PG_FINALLY();
+	{
+		running = outer;
+	}
+	PG_END_TRY();
+
+	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
+	if (finishing)
+		tm_prepared_end_finish();
+}
+
+static void
+before_function(Oid function)
+{
+	switch (function)
+	{
+		case F_NEXTVAL:
+		case F_SETVAL_REGCLASS_INT8:
+		case F_SETVAL_REGCLASS_INT8_BOOL:
+			/* PL/pgSQL can call these in a new transaction without running a statement. */
+			if (applies())
+				begin_statement();
+			break;
+		case F_PG_NOTIFY:
+		case F_LO_CREAT:
+		case F_LO_CREATE:
+		case F_LO_FROM_BYTEA:
+		case F_LO_IMPORT_TEXT:
+		case F_LO_IMPORT_TEXT_OID:
+		case F_LO_PUT:
+		case F_LO_TRUNCATE:
+		case F_LO_TRUNCATE64:
+		case F_LO_UNLINK:
+		case F_LOWRITE:
+			/* PostgreSQL allows these in a read-only transaction. */
+			if (applies())
+				tm_note_write();
+			break;
+	}
+}
+
+static void
+on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, void *arg)
+{
+	if (access == OAT_FUNCTION_EXECUTE)
+		before_function(object);
+	else if (access == OAT_DROP && class == ExtensionRelationId && applies())
+		tm_node_touch();
+	else if ((access == OAT_DROP || access == OAT_TRUNCATE) && class == RelationRelationId &&
+			 running == WRITES_TEMPORARY && !isAnyTempNamespace(get_rel_namespace(object)))
+		tm_note_write();		/* the name was looked up without a lock */
+
+	if (next_object_access)
+		next_object_access(access, class, object, sub_id, arg);
+}
+
+static struct config_generic *
+find_setting(const char *name)
+{
+#if PG_VERSION_NUM >= 160000
+	return find_option(name, false, false, ERROR);
+#else
+	struct config_generic **settings = get_guc_variables();
+
+	for (int i = 0; i < GetNumConfigOptions(); i++)
+		if (strcmp(settings[i]->name, name) == 0)
+			return settings[i];
+	elog(ERROR, "there is no setting \"%s\"", name);
+#endif
+}
+
+void
+tm_statement_init(void)
+{
+	((struct config_bool *) find_setting(READ_ONLY_SETTING))->show_hook = show_default_read_only;
+
+	next_executor_start = ExecutorStart_hook;
+	ExecutorStart_hook = on_executor_start;
+	next_process_utility = ProcessUtility_hook;
+	ProcessUtility_hook = on_process_utility;
+	next_object_access = object_access_hook;
+	object_access_hook = on_object_access;
+}
