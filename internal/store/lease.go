@@ -14,24 +14,21 @@ import (
 // ForeignEtcd is the code for an etcd that may not be the one that the other region uses.
 const ForeignEtcd problem.Code = "foreign_etcd"
 
-func (s *Store) reignPrefix(reign fleet.Epoch) string {
-	return fmt.Sprintf("%sreigns/%020d/", s.prefix, reign)
-}
-
+// epochPrefix holds what belongs to an epoch, or to the reign that began with it.
 func (s *Store) epochPrefix(epoch fleet.Epoch) string {
 	return fmt.Sprintf("%sepochs/%020d/", s.prefix, epoch)
 }
 
 func (s *Store) ceilingKey(reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) string {
-	return s.reignPrefix(reign) + "ceilings/" + string(cluster) + "/" + string(node)
+	return s.epochPrefix(reign) + "ceilings/" + string(cluster) + "/" + string(node)
 }
 
 func (s *Store) holderKey(reign fleet.Epoch, node fleet.NodeName) string {
-	return s.reignPrefix(reign) + "holders/" + string(node)
+	return s.epochPrefix(reign) + "holders/" + string(node)
 }
 
 func (s *Store) sealKey(epoch fleet.Epoch, node fleet.NodeName) string {
-	return s.epochPrefix(epoch) + "sealed/" + string(node)
+	return s.reportPrefix(epoch, Sealed) + string(node)
 }
 
 // Holder is the last server that was allowed a node's lease in a reign. It is zero if none was.

@@ -1,0 +1,67 @@
+package fleet
+
+import "time"
+
+// HandoffKind tells a planned handoff from a forced one.
+type HandoffKind string
+
+// The two kinds.
+const (
+	Switchover HandoffKind = "switchover"
+	Failover   HandoffKind = "failover"
+)
+
+// Step is how far a handoff has come. It is finer than the role's Phase, because every change of the role record
+// restarts replication.
+type Step string
+
+// The steps. internal/role/handoff has the table of moves between them.
+const (
+	Unbegun   Step = ""
+	Announced Step = "announced" // the primary still takes writes
+	Sealing   Step = "sealing"   // its nodes refuse new writes and finish the rest
+	Closed    Step = "closed"    // the epoch gets no more leases and no more sync points
+	Swapped   Step = "swapped"   // the new primary's nodes are opening
+	Done      Step = "done"
+	Aborting  Step = "aborting" // the old primary's nodes are opening again
+	Aborted   Step = "aborted"
+)
+
+// Handoff is the durable record of one attempt to end an epoch. It stays in etcd as the audit trail.
+type Handoff struct {
+	Epoch Epoch       `json:"epoch"` // the one that it ends; the next is always one higher
+	Kind  HandoffKind `json:"kind"`
+	From  ClusterName `json:"from"`
+	To    ClusterName `json:"to"`
+	// Deadline is how long a switchover may take.
+	Deadline time.Duration `json:"deadline_ns,omitempty"`
+	// Point is the sync point from which the new reign started.
+	Point Marker `json:"point,omitzero"`
+	// Reason says why a switchover was aborted.
+	Reason   string  `json:"reason,omitempty"`
+	Timeline []Entry `json:"timeline"`
+
+	// Revision is etcd's revision of this value. It is not stored.
+	Revision int64 `json:"-"`
+}
+
+// Entry says when a handoff took a step, by the wall clock of the process that took it.
+type Entry struct {
+	Step Step      `json:"step"`
+	At   time.Time `json:"at"`
+	By   string    `json:"by"`
+}
+
+// Step is the last one taken.
+func (h Handoff) Step() Step {
+	if len(h.Timeline) == 0 {
+		return Unbegun
+	}
+	return h.Timeline[len(h.Timeline)-1].Step
+}
+
+// Over reports whether nothing is left to do.
+func (h Handoff) Over() bool { return h.Step() == Done || h.Step() == Aborted }
+
+// AwaitsRejoin reports whether the standby is a deposed primary that has not followed the new one yet.
+func (r Role) AwaitsRejoin(head Marker) bool { return r.Diverged && head.Epoch < r.Reign }

@@ -1,0 +1,137 @@
+package handoff
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// tick is how finely a driver notices that a lease or a deadline has run out.
+const tick = 20 * time.Millisecond
+
+// Drive makes a machine's moves until its handoff is over or ctx ends, and gives the last view. progress is called with
+// each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun.
+func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	roles, handoffs, heads := s.WatchRole(ctx), s.WatchHandoff(ctx, m.Epoch), s.WatchTip(ctx)
+	sealed, opened := s.WatchReports(ctx, m.Epoch, store.Sealed), s.WatchReports(ctx, m.Epoch+1, store.Opened)
+	if v.Standing, err = s.Standing(ctx, m.Epoch); err != nil {
+		return v, err
+	}
+	for ticks := time.Tick(tick); ; {
+		d := m.Step(time.Now(), v)
+		progress(v, d.WaitingFor)
+		if v.Handoff.Over() {
+			return v, nil
+		}
+		if d.Name != "" {
+			now, err := s.Advance(ctx, d.Move)
+			if err == nil {
+				v.hear(now)
+				continue
+			}
+			if v.Handoff.Step() == fleet.Unbegun || !problem.Has(err, problem.Unreachable) {
+				return v, err
+			}
+			progress(v, "a quorum of etcd")
+		}
+		select {
+		case <-ctx.Done():
+			return v, context.Cause(ctx)
+		case role := <-roles:
+			v.hear(store.Standing{Role: role})
+		case handoff := <-handoffs:
+			v.hear(store.Standing{Handoff: handoff})
+		case head := <-heads:
+			v.hear(store.Standing{Head: head})
+		case v.Sealed = <-sealed:
+		case v.Opened = <-opened:
+		case <-ticks:
+		}
+	}
+}
+
+// hear keeps the later of each record.
+func (v *View) hear(news store.Standing) {
+	if news.Role.Revision > v.Role.Revision {
+		v.Role = news.Role
+	}
+	if news.Handoff.Revision > v.Handoff.Revision {
+		v.Handoff = news.Handoff
+	}
+	if news.Head.Revision > v.Head.Revision {
+		v.Head = news.Head
+	}
+}
+
+// Assist drives every handoff that anyone begins, until ctx ends. Every coordinator runs it, elected or not, so that a
+// handoff neither depends on its command staying alive nor waits on that command's distance from etcd.
+func Assist(ctx context.Context, s *store.Store, name string, log *slog.Logger) error {
+	for {
+		err := assistNext(ctx, s, name, log)
+		if err == nil {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// assistNext drives the newest handoff if it is not over, and else waits for the next.
+func assistNext(ctx context.Context, s *store.Store, name string, log *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	role, err := s.Role(ctx)
+	if err != nil {
+		return err
+	}
+	newest, err := s.Handoffs(ctx, 1)
+	if err != nil {
+		return err
+	}
+	if len(newest) == 0 || newest[0].Over() {
+		if !awaitHandoff(ctx, s, role.Epoch) {
+			return context.Cause(ctx)
+		}
+		newest = []fleet.Handoff{{Epoch: role.Epoch}}
+	}
+	epoch := newest[0].Epoch
+	// A node that never opens must not keep this process from the failover that follows.
+	go func() {
+		if awaitHandoff(ctx, s, epoch+1) {
+			cancel()
+		}
+	}()
+	var logged fleet.Step
+	_, err = Drive(ctx, s, &Machine{Epoch: epoch, By: name}, func(v View, _ string) {
+		if step := v.Handoff.Step(); step != logged {
+			logged = step
+			log.Info("handoff", "kind", v.Handoff.Kind, "epoch", epoch, "step", step)
+		}
+	})
+	return err
+}
+
+// awaitHandoff waits until the handoff that ends an epoch has begun. It is false if ctx ends first.
+func awaitHandoff(ctx context.Context, s *store.Store, epoch fleet.Epoch) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for handoffs := s.WatchHandoff(ctx, epoch); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case h := <-handoffs:
+			if h.Revision != 0 {
+				return true
+			}
+		}
+	}
+}

@@ -1,0 +1,217 @@
+// Package handoff moves the primary role from one cluster to the other.
+//
+// A handoff is a record in etcd and a table of moves. Each move is one compare-and-swap, so any number of processes may
+// drive the same handoff at once, and any of them may die at any point. None of them touches a database: agents watch
+// the records, do their node's part (package reign), and report it.
+//
+// The invariant: a reign starts only when the one before it can commit nothing more, either because every node has
+// sealed, or because every lease has run out. model/handoff.pml checks the same moves under the same names.
+package handoff
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// View is what a driver has heard. Its parts may be stale, each by its own amount. That can delay a move or make etcd
+// refuse it, but no guard turns false again once it has been true.
+type View struct {
+	store.Standing
+	Sealed store.Reports // in the epoch that ends
+	Opened store.Reports // in the next
+}
+
+// Request is what an operator asked for. A process that only finishes the handoffs of others has none.
+type Request struct {
+	Kind     fleet.HandoffKind
+	Deadline time.Duration
+}
+
+// Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
+type Machine struct {
+	Epoch   fleet.Epoch
+	Request Request
+	By      string // who this process is, for the timeline
+
+	// When this process first saw that the handoff had begun, and that it was closed.
+	sawBegun, sawClosed time.Time
+}
+
+// situation is what guards and effects look at.
+type situation struct {
+	View
+	*Machine
+	now time.Time
+}
+
+// move is one row of the table.
+type move struct {
+	name string
+	from []fleet.Step
+	to   fleet.Step
+	// when says whether the move may be made. If not, it may say what it is waiting for.
+	when func(situation) (ok bool, waitingFor string)
+	// effect changes the records beyond the step itself.
+	effect func(situation, *store.Move)
+}
+
+type steps = []fleet.Step
+
+// moves is the whole protocol. The first row that fits is taken.
+var moves = []move{
+	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.Closed, requested(fleet.Failover), revoke},
+	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
+	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
+	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, overdue, reopen},
+	{"seal", steps{fleet.Announced}, fleet.Sealing, flowing, nil},
+	{"swap", steps{fleet.Closed}, fleet.Swapped, silenced, swap},
+	{"finish", steps{fleet.Swapped}, fleet.Done, allOpen, nil},
+	{"finish", steps{fleet.Aborting}, fleet.Aborted, allOpen, nil},
+}
+
+// Decision is a move to make, or else what the handoff is waiting for.
+type Decision struct {
+	Name       string
+	Move       store.Move
+	WaitingFor string
+}
+
+// Step decides what to do now. Call it whenever the view changes, and as time passes.
+func (m *Machine) Step(now time.Time, v View) (d Decision) {
+	step := v.Handoff.Step()
+	if step != fleet.Unbegun && m.sawBegun.IsZero() {
+		m.sawBegun = now
+	}
+	if step == fleet.Closed && m.sawClosed.IsZero() {
+		m.sawClosed = now
+	}
+	s := situation{v, m, now}
+	if !s.consistent() {
+		return Decision{WaitingFor: "etcd"}
+	}
+	for _, row := range moves {
+		if !slices.Contains(row.from, step) {
+			continue
+		}
+		ok, waitingFor := row.when(s)
+		if !ok {
+			d.WaitingFor += waitingFor
+			continue
+		}
+		next := store.Move{Handoff: v.Handoff, Role: v.Role}
+		next.Handoff.Epoch = m.Epoch
+		next.Handoff.Timeline = append(slices.Clone(v.Handoff.Timeline), fleet.Entry{Step: row.to, At: now.Round(0).UTC(), By: m.By})
+		if row.effect != nil {
+			next.ChangesRole = true
+			row.effect(s, &next)
+		}
+		return Decision{Name: row.name, Move: next}
+	}
+	return d
+}
+
+// consistent reports whether the role record is the one that goes with the handoff's step.
+func (s situation) consistent() bool {
+	switch s.Handoff.Step() {
+	case fleet.Unbegun:
+		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Open
+	case fleet.Announced, fleet.Sealing:
+		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Draining
+	case fleet.Closed:
+		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Revoked
+	}
+	return s.Role.Epoch > s.Epoch
+}
+
+func requested(kind fleet.HandoffKind) func(situation) (bool, string) {
+	return func(s situation) (bool, string) { return s.Request.Kind == kind, "" }
+}
+
+// flowing: the announcement restarted every stream. Writes stop only once a sync point has been published since, which
+// keeps that restart out of the gap, and leaves writes alone if the standby is stuck.
+func flowing(s situation) (bool, string) {
+	return s.Head.Revision > s.Role.Revision, "a new sync point"
+}
+
+// caughtUp: no node will commit again, and the head holds all that they did commit.
+func caughtUp(s situation) (bool, string) {
+	if missing := s.Sealed.Missing(s.Role.Nodes); len(missing) > 0 {
+		return false, NameNodes(missing) + " to finish the commits in flight"
+	}
+	var last fleet.Timestamp
+	for _, report := range s.Sealed {
+		last = max(last, report.Clock)
+	}
+	return s.Head.U >= last, "the standby to reach the last commit"
+}
+
+// overdue leaves some of the deadline for what follows. The wall clock counts the time that earlier drivers spent, and
+// this process's own clock ends the wait if the wall clock is wrong. An abort is always safe.
+func overdue(s situation) (bool, string) {
+	allowed := s.Handoff.Deadline - min(s.Handoff.Deadline/10, 3*time.Second)
+	return max(s.now.Sub(s.Handoff.Timeline[0].At), s.now.Sub(s.sawBegun)) >= allowed, ""
+}
+
+// silenced: the old primary can acknowledge nothing more. A switchover is closed only when every node has sealed. A
+// failover waits on this process's own clock, because no other process's word about the time can be trusted.
+func silenced(s situation) (bool, string) {
+	return s.Handoff.Kind == fleet.Switchover || s.now.Sub(s.sawClosed) >= lease.Outlast(s.Role.Lease), "the last lease to run out"
+}
+
+// allOpen also holds once a later handoff has begun, since no node will report for this one after that.
+func allOpen(s situation) (bool, string) {
+	missing := s.Opened.Missing(s.Role.Nodes)
+	return len(missing) == 0 || s.Role.Epoch > s.Epoch+1, NameNodes(missing) + " to open"
+}
+
+func begin(s situation, m *store.Move, phase fleet.Phase) {
+	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
+	m.Role.Phase = phase
+}
+
+func announce(s situation, m *store.Move) {
+	begin(s, m, fleet.Draining)
+	m.Handoff.Deadline = s.Request.Deadline
+}
+
+func revoke(s situation, m *store.Move) { begin(s, m, fleet.Revoked) }
+
+func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }
+
+// reopen starts a new epoch, because a seal is for good and some are already made or on their way.
+func reopen(s situation, m *store.Move) {
+	_, waitingFor := caughtUp(s)
+	if s.Handoff.Step() == fleet.Announced {
+		_, waitingFor = flowing(s)
+	}
+	m.Handoff.Reason = "it was still waiting for " + waitingFor
+	m.Role.Epoch, m.Role.Phase = s.Epoch+1, fleet.Open
+}
+
+// swap takes the head that it has heard of as the base. etcd refuses the move if that is not the last.
+func swap(s situation, m *store.Move) {
+	m.Handoff.Point, m.Forget = s.Head.Marker, s.Role.Reign
+	r := &m.Role
+	r.Epoch, r.Reign, r.Phase = s.Epoch+1, s.Epoch+1, fleet.Open
+	r.Primary, r.Standby = r.Standby, r.Primary
+	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
+}
+
+// NameNodes names a few nodes, and counts the rest.
+func NameNodes(nodes []fleet.NodeName) string {
+	const most = 3
+	var names []string
+	for _, node := range nodes[:min(len(nodes), most)] {
+		names = append(names, string(node))
+	}
+	if len(nodes) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(nodes)-most)
+	}
+	return strings.Join(names, ", ")
+}
