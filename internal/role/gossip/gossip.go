@@ -1,0 +1,156 @@
+// Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
+//
+// No promise depends on it. But a commit is in a sync point only once every node's clock has passed it, so one clock
+// that is 5 s off would add 5 s to the age of every commit that is ahead of it.
+//
+// Agents do not pass readings on, which would be stale by the length of the path. Each keeps an estimate of the fastest
+// clock that runs on by itself, and tells that to one peer at a time. Peers lie at distances 1, 2, 4 and so on, so news
+// reaches N nodes in log N rounds.
+package gossip
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	round = 100 * time.Millisecond
+	// pushEvery is how often a clock that lags is raised. Between pushes it may stand still.
+	pushEvery = 10 * time.Millisecond
+	// An estimate loses one part in drag against real time. So estimates cannot drive each other ever further ahead, and
+	// once a wrong clock has been put right, the cluster drifts back to the true time while still moving forward.
+	drag = 32
+)
+
+// estimate is a lower bound on the fastest clock.
+type estimate struct {
+	value fleet.Timestamp
+	at    time.Time
+}
+
+func (e estimate) read(now time.Time) fleet.Timestamp {
+	if e.value == 0 {
+		return 0
+	}
+	elapsed := now.Sub(e.at)
+	return e.value + fleet.Timestamp((elapsed - elapsed/drag).Microseconds())
+}
+
+// hear takes a reading that was made at or before now.
+func (e *estimate) hear(now time.Time, reading fleet.Timestamp) {
+	if reading > e.read(now) {
+		*e = estimate{reading, now}
+	}
+}
+
+// peer is the node to talk to in a round. There must be at least two nodes.
+func peer(self, nodes, turn int) int {
+	return (self + 1<<(turn%bits.Len(uint(nodes-1)))) % nodes
+}
+
+// Service is one agent's part. It answers at all times, and speaks while Run runs.
+type Service struct {
+	wire.UnimplementedGossipServer
+	config    *config.Config
+	server    config.Server
+	transport *transport.Transport
+
+	mu      sync.Mutex
+	fastest estimate
+}
+
+// NewService gives the service for one server.
+func NewService(cfg *config.Config, server config.Server, t *transport.Transport) *Service {
+	return &Service{config: cfg, server: server, transport: t}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterGossipServer(server, s) }
+
+// Exchange implements wire.GossipServer.
+func (s *Service) Exchange(_ context.Context, r *wire.ClockReading) (*wire.ClockReading, error) {
+	return &wire.ClockReading{Fastest: int64(s.hear(fleet.Timestamp(r.Fastest)))}, nil
+}
+
+// hear takes a reading, and gives the estimate.
+func (s *Service) hear(reading fleet.Timestamp) fleet.Timestamp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	s.fastest.hear(now, reading)
+	return s.fastest.read(now)
+}
+
+// Run gossips for the leader of a primary node until ctx ends or its server fails.
+func (s *Service) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.steer(ctx) })
+	nodes := s.config.Cluster(s.server.Cluster).Nodes
+	if self := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == s.server.Node }); len(nodes) > 1 {
+		turn := 0
+		group.Go(func() error {
+			return supervise.Every(ctx, round, func(ctx context.Context) error {
+				turn++
+				// Which server leads is not worth a watch: the agent of a replica just answers with what it has heard.
+				for _, server := range nodes[peer(self, len(nodes), turn)].Servers {
+					group.Go(func() error { return s.tell(ctx, server) })
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Service) tell(ctx context.Context, server config.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*round)
+	defer cancel()
+	conn, err := s.transport.Shared(server.Address)
+	if err != nil {
+		return err
+	}
+	// A peer that is away misses a round.
+	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, &wire.ClockReading{Fastest: int64(s.hear(0))}); err == nil {
+		s.hear(fleet.Timestamp(reply.Fastest))
+	}
+	return nil
+}
+
+// steer raises the server's clock to the estimate, and the estimate to the server's clock.
+func (s *Service) steer(ctx context.Context) error {
+	conn, err := database.Connect(ctx, s.server, "gossip")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	for {
+		var before, after fleet.Timestamp
+		target := s.hear(0)
+		if err := conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.advance_clock($1)`, int64(target)).Scan(&before, &after); err != nil {
+			return err
+		}
+		s.hear(after)
+		pause := round
+		if before < target {
+			pause = pushEvery
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pause):
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// Wards are the servers that an agent backs up: those of the next node, in a ring. With the cluster's coordinators,
+// which back up every server, each has a few watchers however large the cluster is.
+func Wards(cfg *config.Config, self config.Server) []config.Server {
+	nodes := cfg.Cluster(self.Cluster).Nodes
+	i := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == self.Node })
+	return slices.DeleteFunc(slices.Clone(nodes[(i+1)%len(nodes)].Servers), func(s config.Server) bool { return s.Name == self.Name })
+}
+
+// BackUp renews the lease of any ward whose own agent has missed a renewal, until ctx ends. While the agents are well it
+// asks nothing of etcd. env.Server is not used.
+func BackUp(ctx context.Context, env Env, wards []config.Server) error {
+	return supervise.Follow(ctx, env.Store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+		var watchers sync.WaitGroup
+		for _, ward := range wards {
+			if env := env; ward.Cluster == role.Primary && role.Phase != fleet.Revoked {
+				env.Server = ward
+				watchers.Go(func() { newKeeper(env, role).standBy(ctx) })
+			}
+		}
+		watchers.Wait()
+		return nil
+	})
+}
+
+func (k *keeper) standBy(ctx context.Context) {
+	defer k.disconnect()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(k.role.Lease / renewalsPerLease):
+		}
+		if k.runningLow(ctx) {
+			k.renew(ctx)
+		}
+	}
+}
+
+func (k *keeper) runningLow(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, k.role.Lease)
+	defer cancel()
+	if k.connect(ctx) != nil {
+		return false
+	}
+	var replica bool
+	if err := k.conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica); err != nil || replica {
+		return false
+	}
+	state, err := database.ReadState(ctx, k.conn)
+	return err == nil && state.LeaseLeft < k.role.Lease*2/3
+}

@@ -1,0 +1,143 @@
+package reign
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// sumsPerPart keeps a message near 1 MiB.
+const sumsPerPart = 500
+
+// Service gives a node's state at the base of its reign to its twin. A primary keeps no checksums of whole tables, so the
+// old one needs these to become a standby without reading all its rows. They come from the books that this node kept as
+// the standby, which stay as they were for the whole reign.
+type Service struct {
+	wire.UnimplementedReignServer
+	config *config.Config
+	server config.Server
+}
+
+// NewService gives the service for one server.
+func NewService(cfg *config.Config, server config.Server) *Service {
+	return &Service{config: cfg, server: server}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterReignServer(server, s) }
+
+// Base implements wire.ReignServer.
+func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
+	ctx := stream.Context()
+	if twin.Deployment != s.config.Deployment || twin.Cluster != string(s.server.Cluster) || twin.Node != string(s.server.Node) {
+		return problem.New(problem.WrongPeer, "cannot take the base from %q: it is the wrong twin", s.server.Name).
+			WithHint("Correct the twin's address in the caller's configuration.")
+	}
+	var twins config.Node
+	for _, cluster := range s.config.Clusters {
+		twins.Name, twins.Servers = s.server.Node, append(twins.Servers, cluster.Node(s.server.Node).Servers...)
+	}
+	if err := transport.RequireAgentOf(ctx, twins); err != nil {
+		return err
+	}
+	state, err := s.load(ctx, fleet.Epoch(twin.Reign))
+	if err != nil {
+		return err
+	}
+	part := &wire.BasePart{Position: wire.NewPosition(state.Position), Summary: state.FullSummary(), Sums: map[int64][]byte{}}
+	for id, sum := range state.Sums {
+		if len(part.Sums) == sumsPerPart {
+			if err := stream.Send(part); err != nil {
+				return err
+			}
+			part = &wire.BasePart{Sums: map[int64][]byte{}}
+		}
+		part.Sums[int64(id)] = sum.AppendTo(nil)
+	}
+	return stream.Send(part)
+}
+
+func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state history.State, err error) {
+	conn, err := database.Connect(ctx, s.server, "base")
+	if err != nil {
+		return state, err
+	}
+	defer database.Close(conn)
+	// The twin hears of the new reign when this node does, so it usually asks a moment too early.
+	var start fleet.Position
+	if err := Await(ctx, func() (bool, error) {
+		err := conn.QueryRow(ctx, `SELECT base_u, (pin - '0/0')::bigint FROM tidemark.reigns WHERE reign = $1 AND pin IS NOT NULL`,
+			int64(reign)).Scan(&start.U, &start.Resume)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return false, nil
+		}
+		return true, err
+	}); err != nil {
+		return state, err
+	}
+	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+		state, err = history.Load(ctx, tx, history.Batch{Position: start})
+		return err
+	})
+	return state, err
+}
+
+// FetchBase asks the twin of env.Server for its state at role's base. The position is where the reign starts in the
+// twin's log.
+func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.Server) (history.State, error) {
+	state := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
+	conn, err := env.Transport.Dial(twin.Address)
+	if err != nil {
+		return state, err
+	}
+	defer conn.Close()
+	stream, err := wire.NewReignClient(conn).Base(ctx,
+		&wire.Twin{Deployment: env.Config.Deployment, Cluster: string(twin.Cluster), Node: string(twin.Node), Reign: uint64(role.Reign)})
+	for err == nil {
+		var part *wire.BasePart
+		if part, err = stream.Recv(); err == nil {
+			err = addPart(&state, part)
+		}
+	}
+	if err = wire.FromStatus(err); err != io.EOF {
+		if problem.From(err) == nil {
+			err = problem.New(problem.Unreachable, "could not get the base of reign %d from %q: %w", role.Reign, twin.Name, err).
+				WithHint("That server and its agent must be up.")
+		}
+		return state, err
+	}
+	if state.U != role.Base.U {
+		return state, problem.New(problem.WrongPeer, "cannot follow %q: its reign starts at %v, not at %v", twin.Name, state.U, role.Base.U).
+			WithHint("Check that both clusters use the same etcd.")
+	}
+	return state, nil
+}
+
+func addPart(state *history.State, part *wire.BasePart) (err error) {
+	if part.Position != nil {
+		state.Position = part.Position.Value()
+		if err := state.Advance(history.Batch{Full: true, Summary: part.Summary}); err != nil {
+			return err
+		}
+	}
+	for id, encoded := range part.Sums {
+		if state.Sums[change.TableID(id)], err = checksum.ParseSum(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+// Package reign does a node's part in a handoff as the primary: sealing the epoch that ends, and opening the reign that
+// begins. Package rejoin does the part of the node that steps down.
+//
+// Everything here can be interrupted anywhere and started again. A node becomes the primary in one transaction, and
+// gets no lease before that, so until then it is just a standby that has stopped applying.
+package reign
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// NotAtBase is the code for a node that does not hold the sync point from which a reign starts.
+const NotAtBase problem.Code = "not_at_base"
+
+// Settle undoes what a standby node holds beyond the last sync point of a revoked epoch. Open would do the same; this
+// does it while the old lease is still being waited out.
+func Settle(ctx context.Context, env lease.Env, conn *pgx.Conn, revoked fleet.Role) error {
+	// The term comes first, so that the head cannot be one that a later session has already applied beyond.
+	term, err := takeTerm(ctx, conn)
+	if err != nil {
+		return err
+	}
+	head, err := env.Store.FinalHead(ctx, revoked)
+	if err != nil {
+		return err
+	}
+	_, _, err = history.Settle(ctx, conn, term, head.U)
+	return err
+}
+
+// Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already.
+func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+	state, err := database.ReadState(ctx, conn)
+	if err != nil || state.Reign == role.Reign && state.Side == fleet.Primary {
+		return err
+	}
+	return Explain(ctx, env, role.Epoch, store.Opened, open(ctx, env, conn, role))
+}
+
+func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+	started, base := time.Now(), role.Base
+	term, err := takeTerm(ctx, conn)
+	if err != nil {
+		return err
+	}
+	// Only under the term is it certain that no later reign has applied anything for Settle to undo.
+	if state, err := database.ReadState(ctx, conn); err != nil {
+		return err
+	} else if state.Reign > role.Reign {
+		return problem.New(problem.Superseded, "cannot open reign %d: server %q is in reign %d", role.Reign, env.Server.Name, state.Reign)
+	}
+	batch, found, err := history.Settle(ctx, conn, term, base.U)
+	if err != nil {
+		return err
+	}
+	if !found || batch.U != base.U {
+		return notAtBase(env, base, batch)
+	}
+	contents, err := history.ContentsAt(ctx, conn, base.U)
+	if err != nil {
+		return err
+	}
+	if _, err := database.EnsureSlot(ctx, conn); err != nil {
+		return err
+	}
+
+	statements := term.Statements()
+	var gap int64
+	if role.Diverged {
+		gap = sequenceGap(max(time.Since(base.U.Time()), role.Lease))
+	}
+	queueSequences(statements, contents.Sequences, gap)
+	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
+	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
+	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays
+	// behind the pin without being moved now, which would read all the log since its last restart point.
+	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, pin) VALUES ($1, $2, pg_current_wal_insert_lsn())`, int64(role.Reign), int64(base.U))
+	statements.Queue(`SELECT tidemark.take_term()`) // ours must not outlive the standby side
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		return err
+	}
+	env.Log.Info("became the primary", "reign", role.Reign, "point", base.Number, "took", time.Since(started))
+	return nil
+}
+
+// takeTerm does not wait for a backend that is still moving the slot on for the session that has just ended.
+func takeTerm(ctx context.Context, conn *pgx.Conn) (history.Term, error) {
+	if _, err := conn.Exec(ctx, `SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1 AND active`, database.SlotName); err != nil {
+		return 0, err
+	}
+	return history.TakeTerm(ctx, conn)
+}
+
+func notAtBase(env lease.Env, base fleet.Marker, newest history.Batch) error {
+	p := problem.New(NotAtBase, "cannot open server %q: it does not hold sync point %d", env.Server.Name, base.Number).
+		WithHint("It stays fenced. Promote a replica of this node that holds the point, or restore the node from the archive.")
+	if newest.U == 0 {
+		return p.WithDetail("It has no complete copy.")
+	}
+	return p.WithDetail("Its newest batch is %v before that point.", base.U.Sub(newest.U))
+}
+
+// Explain tells whoever waits for a milestone why this node has not reached it, and gives err back.
+func Explain(ctx context.Context, env lease.Env, epoch fleet.Epoch, m store.Milestone, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	obstacle := &store.Obstacle{Fact: err.Error()}
+	if p := problem.From(err); p != nil {
+		obstacle.Code, obstacle.Detail, obstacle.Hint = p.Code, p.Detail, p.Hint
+	}
+	_ = env.Store.Report(ctx, epoch, m, env.Server.Node, store.Report{Server: env.Server.Name, Obstacle: obstacle}) // err is what matters
+	return err
+}
