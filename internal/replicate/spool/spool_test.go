@@ -1,0 +1,99 @@
+package spool
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// frame has 1,000 bytes of commits from low to high, and a cut unless that is 0.
+func frame(number uint64, low, high, cut int64) *wire.Frame {
+	f := &wire.Frame{Number: number, Records: make([]byte, 1000), RecordsSize: 1000, Low: low, High: high}
+	if cut != 0 {
+		f.Cuts = []*wire.Cut{{Position: &wire.Position{U: cut}}}
+	}
+	return f
+}
+
+func create(t *testing.T, limit int64, frames ...*wire.Frame) *Spool {
+	s, err := Create(filepath.Join(t.TempDir(), "spool"), limit, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	for _, f := range frames {
+		if err := s.Append(t.Context(), f); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func expect(t *testing.T, s *Spool, through fleet.Timestamp, want ...uint64) {
+	t.Helper()
+	var got []uint64
+	err := s.Read(t.Context(), through, func(f *wire.Frame) error { got = append(got, f.Number); return nil })
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("through %v: read frames %v (%v), not %v", through, got, err, want)
+	}
+}
+
+func TestABatchReadsOnlyTheFramesThatConcernIt(t *testing.T) {
+	s := create(t, 1<<20, frame(1, 5, 15, 0), frame(2, 25, 28, 0), frame(3, 8, 8, 10), frame(4, 18, 19, 20), frame(5, 45, 45, 50))
+	if offer, received := s.Offer(0, 2500); offer != 10 || received != 50 {
+		t.Fatalf("offered %v of %v", offer, received)
+	}
+	expect(t, s, 10, 1, 3)
+	expect(t, s, 20, 1, 4)
+	expect(t, s, 30, 2, 5) // no cut falls on 30: frame 5 shows that nothing more lies below it
+	expect(t, s, 50, 5)
+	if s.Size() != 0 {
+		t.Fatalf("%d bytes were never freed", s.Size())
+	}
+}
+
+func TestAFullSpoolWaitsButNeverStarvesTheBarrier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// One interval is larger than the whole spool.
+		s := create(t, 1500, frame(1, 5, 5, 0), frame(2, 5, 5, 0), frame(3, 5, 5, 0), frame(4, 5, 5, 10))
+		appended := make(chan error, 1)
+		go func() { appended <- s.Append(t.Context(), frame(5, 15, 15, 20)) }()
+		if synctest.Wait(); len(appended) > 0 {
+			t.Fatal("a full spool took a frame that the reader did not need yet")
+		}
+		expect(t, s, 20, 1, 2, 3, 4, 5)
+	})
+}
+
+func TestDamageIsFound(t *testing.T) {
+	s := create(t, 1<<20, frame(1, 5, 5, 10))
+	if _, err := s.files.open[0].file.WriteAt([]byte{1}, 500); err != nil {
+		t.Fatal(err)
+	}
+	err := s.Read(context.Background(), 10, func(*wire.Frame) error { t.Error("a damaged frame was passed on"); return nil })
+	if !problem.Has(err, problem.Corrupt) || problem.From(err).Hint == "" {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestSpentFilesAreRemoved(t *testing.T) {
+	s := create(t, 8000)
+	for u := range int64(100) {
+		if err := s.Append(t.Context(), frame(uint64(u), u+1, u+1, u+1)); err != nil {
+			t.Fatal(err)
+		}
+		if u >= 4 {
+			expect(t, s, fleet.Timestamp(u-3), uint64(u-4))
+		}
+	}
+	if files, _ := os.ReadDir(s.files.dir); len(files) > 4 {
+		t.Fatalf("%d files hold 4 frames", len(files))
+	}
+}
