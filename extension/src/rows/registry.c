@@ -73,7 +73,12 @@ tm_node_column(const char *name, Datum *value)
 bool
 tm_schema_in_scope(Oid namespace)
 {
-	char	   *name = get_namespace_name(namespace);
+	return tm_schema_name_in_scope(get_namespace_name(namespace));
+}
+
+bool
+tm_schema_name_in_scope(const char *name)
+{
 	Datum		excluded;
 	Datum	   *names;
 	bool	   *nulls;
@@ -339,7 +344,8 @@ tm_ancestors(Oid relid)
 		{
 			Form_pg_inherits link = (Form_pg_inherits) GETSTRUCT((HeapTuple) lfirst(cell));
 
-			family = list_append_unique_oid(family, link->inhparent);
+			if (!link->inhdetachpending)
+				family = list_append_unique_oid(family, link->inhparent);
 		}
 	}
 	table_close(inherits, AccessShareLock);

@@ -34,6 +34,7 @@
 
 /* Is this schema replicated? */
 extern bool tm_schema_in_scope(Oid namespace);
+extern bool tm_schema_name_in_scope(const char *name);
 
 /* Is this a permanent ordinary table or sequence in a replicated schema? */
 extern bool tm_in_scope(Oid relid);

@@ -1,0 +1,143 @@
+
+CREATE FUNCTION tidemark.apply_schema_change(term bigint, u bigint, step int, change bytea) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply_schema_change';
+
+-- Ends the sessions that have kept a backend waiting for a lock for longer than the patience, and counts them.
+CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
+    LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
+    SELECT count(*) FILTER (WHERE pg_terminate_backend(a.pid))
+    FROM pg_stat_activity a
+    WHERE a.pid IN (SELECT unnest(pg_blocking_pids(l.pid)) FROM pg_locks l
+                    WHERE l.pid = $1 AND l.locktype IN ('relation', 'object') AND l.waitstart < clock_timestamp() - patience)
+      AND a.backend_type = 'client backend'
+$$;
+
+-- The rest are called by the C code, as the superuser and with the search path fixed.
+
+-- The tables that store values of these types: directly, or in arrays, domains, ranges and composite types.
+CREATE FUNCTION tidemark.tables_using(types oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE holder (type, relid) AS (
+        SELECT unnest(types), 0::oid
+        UNION
+        SELECT coalesce(c.reltype, d.objid), c.oid
+        FROM holder h
+        JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid = h.type
+        LEFT JOIN pg_class c ON d.classid = 'pg_class'::regclass AND c.oid = d.objid AND d.objsubid > 0
+        WHERE d.classid = 'pg_type'::regclass OR c.reltype <> 0)
+    SELECT ARRAY(SELECT relid FROM holder WHERE relid <> 0 ORDER BY relid)
+$$;
+
+-- The tables with values that print the name of a role (regrole), of anything in a schema (regnamespace), or of a
+-- relation, type or routine (regclass). Built-in types have no rows in pg_depend.
+CREATE FUNCTION tidemark.tables_showing_names(kind oid) RETURNS oid[] LANGUAGE sql STABLE AS $$
+    WITH alias AS (
+        SELECT unnest(ARRAY[oid, typarray]) AS type FROM pg_type
+        WHERE oid = ANY (CASE kind::regtype
+            WHEN 'regrole'::regtype THEN '{regrole,aclitem}'::regtype[]
+            WHEN 'regclass'::regtype THEN '{regclass,regtype,regproc,regprocedure,regoper,regoperator,regcollation}'
+            ELSE '{regclass,regtype,regproc,regprocedure,regoper,regoperator,regcollation,regconfig,regdictionary,regnamespace}'
+        END)
+    ), direct AS (
+        SELECT c.oid, c.reltype FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid
+        WHERE a.attrelid >= 16384 AND a.atttypid IN (SELECT type FROM alias) AND c.reltype <> 0
+    )
+    SELECT ARRAY(SELECT oid FROM direct) || tidemark.tables_using(ARRAY(
+        SELECT reltype FROM direct
+        UNION SELECT oid FROM pg_type WHERE typbasetype IN (SELECT type FROM alias)
+        UNION SELECT rngtypid FROM pg_range WHERE rngsubtype IN (SELECT type FROM alias)))
+$$;
+
+-- A statement that makes the empty table that CREATE TABLE AS made.
+CREATE FUNCTION tidemark.create_table_sql(relid oid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT format('CREATE TABLE %s (%s) USING %I', c.oid::regclass,
+               (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)) ||
+                           CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END,
+                           ', ' ORDER BY attnum)
+                FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = c.oid AND attnum > 0),
+               (SELECT amname FROM pg_am WHERE oid = c.relam))
+        || coalesce(' WITH (' || (
+               SELECT string_agg(format('%s%I = %L', CASE WHEN r.oid <> c.oid THEN 'toast.' END, option_name, option_value), ', ')
+               FROM pg_class r, pg_options_to_table(r.reloptions) WHERE r.oid IN (c.oid, c.reltoastrelid)) || ')', '')
+        || coalesce(' TABLESPACE ' || (SELECT quote_ident(spcname) FROM pg_tablespace WHERE oid = c.reltablespace), '')
+    FROM pg_class c WHERE c.oid = relid
+$$;
+
+-- Of the objects that a statement created, those that PostgreSQL may have named itself. It avoids names that are taken,
+-- and the two sides differ in which are. "place" says what the object is for, the same way on both sides.
+CREATE FUNCTION tidemark.nameable(classes oid[], objects oid[])
+    RETURNS TABLE (place text, name name, namespace oid, rename text, "position" bigint) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    SELECT o.place, o.name, o.namespace, o.rename, made.position
+    FROM unnest(classes, objects) WITH ORDINALITY made (class, object, position), LATERAL (
+        SELECT format('index on %s (%s)', indrelid::regclass,
+                      (SELECT string_agg(attname, ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey))),
+               relname, relnamespace, format('ALTER INDEX %s.%%I RENAME TO %%I', replace(relnamespace::regnamespace::text, '%', '%%'))
+        FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE class = 'pg_class'::regclass AND indexrelid = object
+        UNION ALL
+        SELECT format('sequence of %s (%s)', attrelid::regclass, attname),
+               relname, relnamespace, format('ALTER SEQUENCE %s.%%I RENAME TO %%I', replace(relnamespace::regnamespace::text, '%', '%%'))
+        FROM pg_class c
+        JOIN pg_depend ON classid = class AND objid = c.oid AND refclassid = class AND deptype IN ('a', 'i')
+        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+        WHERE class = 'pg_class'::regclass AND c.oid = object AND relkind = 'S'
+        UNION ALL
+        SELECT format('constraint %s on %s (%s) to %s', contype, owner,
+                      (SELECT string_agg(attname, ', ' ORDER BY attname) FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey)),
+                      confrelid::regclass),
+               conname, connamespace, format('ALTER %s RENAME CONSTRAINT %%I TO %%I', replace(owner, '%', '%%'))
+        FROM pg_constraint c, coalesce('DOMAIN ' || nullif(contypid, 0)::regtype, 'TABLE ' || conrelid::regclass) owner
+        WHERE class = 'pg_constraint'::regclass AND c.oid = object AND (contype = 'f' OR contype = 'c' AND coninhcount = 0)
+    ) o (place, name, namespace, rename)
+    WHERE NOT EXISTS (SELECT FROM pg_namespace s, tidemark.node n
+                      WHERE s.oid = o.namespace AND (nspname LIKE 'pg\_%' OR nspname = ANY (n.excluded_schemas)));
+END $$;
+
+CREATE FUNCTION tidemark.chosen_names(classes oid[], objects oid[], invalid_indexes text[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_agg(jsonb_build_array(place, name) ORDER BY position), '[]')
+            FROM tidemark.nameable(classes, objects)
+            WHERE format('%s.%I', namespace::regnamespace, name) <> ALL (invalid_indexes));
+END $$;
+
+-- Gives the objects that a replayed statement created the names that they have on the primary.
+CREATE FUNCTION tidemark.adopt_names(classes oid[], objects oid[], names jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    pair record;
+    later text[] = '{}';
+    rename text;
+BEGIN
+    FOR pair IN
+        WITH there AS (SELECT n->>0 AS place, (n->>1)::name AS name, position FROM jsonb_array_elements(names) WITH ORDINALITY e (n, position)),
+             here AS (SELECT * FROM tidemark.nameable(classes, objects))
+        SELECT place, h.name AS has, t.name AS wants, h.rename
+        FROM (SELECT *, row_number() OVER (PARTITION BY place ORDER BY position) AS n FROM here
+              WHERE (place, name) NOT IN (SELECT place, name FROM there)) h
+        FULL JOIN (SELECT *, row_number() OVER (PARTITION BY place ORDER BY position) AS n FROM there
+                   WHERE (place, name) NOT IN (SELECT place, name FROM here)) t USING (place, n)
+    LOOP
+        IF pair.has IS NULL OR pair.wants IS NULL THEN
+            RAISE 'a schema change did not create the same objects as on the primary' USING ERRCODE = 'TM002',
+                DETAIL = format('The %s, named %s, exists on one side only.', pair.place, coalesce(pair.has, pair.wants));
+        END IF;
+        -- In two steps, since one object may hold the name that another wants.
+        EXECUTE format(pair.rename, pair.has, 'tidemark_renaming_' || cardinality(later));
+        later := later || format(pair.rename, 'tidemark_renaming_' || cardinality(later), pair.wants);
+    END LOOP;
+    FOREACH rename IN ARRAY later LOOP
+        EXECUTE rename;
+    END LOOP;
+END $$;
+
+-- A change as history keeps it: without passwords, and with the definitions that it replaces.
+CREATE FUNCTION tidemark.history_entry(change jsonb) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN convert_to(((change - 'secret_sql') || jsonb_strip_nulls(jsonb_build_object(
+        'then', (SELECT jsonb_agg(statement - 'secret_sql') FROM jsonb_array_elements(change->'then') statement),
+        'replaced', (SELECT jsonb_agg(tidemark.definition(t.id)) FROM tidemark.tables t WHERE t.id = ANY (ARRAY(
+            SELECT (d->>'id')::bigint FROM jsonb_array_elements(change->'defined') d
+            UNION ALL SELECT d::bigint FROM jsonb_array_elements_text(change->'dropped') d))))))::text, 'UTF8');
+END $$;
+
+REVOKE ALL ON FUNCTION tidemark.apply_schema_change, tidemark.end_blockers, tidemark.tables_using, tidemark.tables_showing_names,
+    tidemark.create_table_sql, tidemark.nameable, tidemark.chosen_names, tidemark.adopt_names, tidemark.history_entry FROM PUBLIC;

@@ -1,0 +1,291 @@
+/*
+ * adapt.c
+ *		What a statement needs changed to run on the standby.
+ *
+ * There it runs inside a larger transaction, beside whatever local objects the
+ * standby has, and it must never fail for a reason that the primary lacked.
+ */
+#include "postgres.h"
+
+#include "access/multixact.h"
+#include "access/table.h"
+#include "access/tableam.h"
+#include "access/xact.h"
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_enum.h"
+#include "catalog/pg_inherits.h"
+#include "commands/cluster.h"
+#include "commands/dbcommands.h"
+#include "executor/tuptable.h"
+#include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "parser/parser.h"
+#include "utils/acl.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+
+#include "schema/schema.h"
+
+/* Deletes rows that did not come from the primary's log. */
+void
+tm_clear_table(Oid relid)
+{
+	Relation	rel = table_open(relid, ExclusiveLock);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	TableScanDesc scan = table_beginscan(rel, snapshot, 0, NULL);
+	TupleTableSlot *slot = table_slot_create(rel, NULL);
+
+	while (table_scan_getnextslot(scan, ForwardScanDirection, slot))
+		simple_table_tuple_delete(rel, &slot->tts_tid, snapshot);
+	ExecDropSingleTupleTableSlot(slot);
+	table_endscan(scan);
+	UnregisterSnapshot(snapshot);
+	table_close(rel, NoLock);
+	CommandCounterIncrement();
+}
+
+static void
+rewrite_live_rows(Oid relid)
+{
+	Relation	old = table_open(relid, AccessExclusiveLock);
+	char		persistence = old->rd_rel->relpersistence;
+	Oid			new_relid = make_new_heap(relid, old->rd_rel->reltablespace, old->rd_rel->relam,
+										  persistence, AccessExclusiveLock);
+	Relation	new = table_open(new_relid, AccessExclusiveLock);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	TableScanDesc scan = table_beginscan(old, snapshot, 0, NULL);
+	TupleTableSlot *from = table_slot_create(old, NULL);
+	TupleTableSlot *to = table_slot_create(new, NULL);
+
+	while (table_scan_getnextslot(scan, ForwardScanDirection, from))
+	{
+		CHECK_FOR_INTERRUPTS();
+		slot_getallattrs(from);
+		ExecClearTuple(to);
+		for (int i = 0; i < from->tts_tupleDescriptor->natts; i++)
+		{
+			to->tts_values[i] = from->tts_values[i];
+			to->tts_isnull[i] = from->tts_isnull[i] || TupleDescAttr(from->tts_tupleDescriptor, i)->attisdropped;
+		}
+		simple_table_tuple_insert(new, ExecStoreVirtualTuple(to));
+	}
+	ExecDropSingleTupleTableSlot(from);
+	ExecDropSingleTupleTableSlot(to);
+	table_endscan(scan);
+	UnregisterSnapshot(snapshot);
+	table_close(new, NoLock);
+	table_close(old, NoLock);
+	finish_heap_swap(relid, new_relid, false, false, true, true, RecentXmin, ReadNextMultiXactId(), persistence);
+	CommandCounterIncrement();
+}
+
+static Oid
+target_of(Node *tree)
+{
+	if (IsA(tree, IndexStmt))
+		return RangeVarGetRelid(((IndexStmt *) tree)->relation, NoLock, true);
+	if (IsA(tree, AlterTableStmt))
+		return RangeVarGetRelid(((AlterTableStmt *) tree)->relation, NoLock, true);
+	return InvalidOid;
+}
+
+/*
+ * An index build also takes in deleted rows that a snapshot may still see,
+ * which here include all that this batch deleted.  The primary may have been
+ * rid of them, and they may be the very rows that the index cannot hold.
+ * Rewrites the statement's table without them.
+ */
+void
+tm_purge_dead_rows(Node *tree)
+{
+	Oid			relid = target_of(tree);
+	ListCell   *cell;
+
+	if (!OidIsValid(relid))
+		return;
+	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
+		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION || get_rel_relkind(lfirst_oid(cell)) == RELKIND_MATVIEW)
+			rewrite_live_rows(lfirst_oid(cell));
+}
+
+void
+tm_allow_new_label(AlterEnumStmt *alter)
+{
+	AtEOXact_Enum();
+}
+
+static PartitionBoundSpec *
+parse_bound(const char *bound)
+{
+	RawStmt    *raw = linitial(raw_parser(psprintf("CREATE TABLE a PARTITION OF b %s", bound), RAW_PARSE_DEFAULT));
+
+	return castNode(CreateStmt, raw->stmt)->partbound;
+}
+
+static Node *
+alter_role(RoleSpec *role, List *options)
+{
+	AlterRoleStmt *alter = makeNode(AlterRoleStmt);
+
+	alter->role = role;
+	alter->options = options;
+	alter->action = +1;
+	return (Node *) alter;
+}
+
+/* Operators often create a role on both sides. */
+static List *
+adopt_role(CreateRoleStmt *create)
+{
+	RoleSpec   *role = makeNode(RoleSpec);
+	List	   *statements = NIL;
+	List	   *options = NIL;
+	ListCell   *cell;
+
+	role->roletype = ROLESPEC_CSTRING;
+	role->rolename = create->role;
+	if (create->stmt_type == ROLESTMT_USER)
+		statements = list_make1(alter_role(role, list_make1(makeDefElem("canlogin", (Node *) makeBoolean(true), -1))));
+	foreach(cell, create->options)
+	{
+		DefElem    *option = lfirst(cell);
+		bool		joins = strcmp(option->defname, "addroleto") == 0;
+
+		if (joins || strcmp(option->defname, "adminmembers") == 0)
+		{
+			GrantRoleStmt *grant = makeNode(GrantRoleStmt);
+			ListCell   *group;
+
+			foreach(group, joins ? (List *) option->arg : list_make1(role))
+			{
+				AccessPriv *granted = makeNode(AccessPriv);
+
+				granted->priv_name = get_rolespec_name(lfirst(group));
+				grant->granted_roles = lappend(grant->granted_roles, granted);
+			}
+			grant->grantee_roles = joins ? list_make1(role) : (List *) option->arg;
+			grant->is_grant = true;
+			grant->admin_opt = !joins;
+			statements = lappend(statements, grant);
+		}
+		else if (strcmp(option->defname, "sysid") != 0)
+			options = lappend(options, option);
+	}
+	return lappend(statements, alter_role(role, options));
+}
+
+/* A role that owns something local to the standby stays, but cannot log in. */
+static List *
+drop_roles(DropRoleStmt *drop)
+{
+	List	   *statements = NIL;
+	ListCell   *cell;
+
+	foreach(cell, drop->roles)
+	{
+		Oid			role = get_rolespec_oid(lfirst(cell), true);
+		char	   *detail;
+		char	   *full_detail;
+
+		if (OidIsValid(role) && checkSharedDependencies(AuthIdRelationId, role, &detail, &full_detail))
+		{
+			ereport(WARNING,
+					(errmsg("role \"%s\" was dropped on the primary, but is only disabled here",
+							get_rolespec_name(lfirst(cell))),
+					 errdetail_internal("%s", detail)));
+			statements = lappend(statements, alter_role(lfirst(cell),
+														list_make1(makeDefElem("canlogin", (Node *) makeBoolean(false), -1))));
+			drop->roles = foreach_delete_current(drop->roles, cell);
+		}
+	}
+	drop->missing_ok = true;
+	return lappend(statements, drop);
+}
+
+static void
+adapt_alter_table(AlterTableStmt *alter, const char *bound)
+{
+	PartitionCmd *partition = tm_partition_command((Node *) alter);
+	ListCell   *cell;
+
+	if (partition != NULL)
+	{
+		partition->concurrent = false;
+		if (bound != NULL)
+			partition->bound = parse_bound(bound);
+	}
+	foreach(cell, alter->cmds)
+		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_DropColumn)
+			lfirst_node(AlterTableCmd, cell)->behavior = DROP_CASCADE;
+}
+
+/*
+ * Gives the statements to run in place of a raw parse tree.  Drops cascade,
+ * since only the standby's local objects can be in their way.  The replicated
+ * database may have another name here.
+ */
+List *
+tm_adapt_statement(Node *tree, const char *bound)
+{
+	char	   *database = get_database_name(MyDatabaseId);
+	Oid			relid = target_of(tree);
+
+	/* What these hold here is left over from when this server was the primary. */
+	if (OidIsValid(relid) && IsA(tree, IndexStmt) && get_rel_relkind(relid) == RELKIND_MATVIEW && ((IndexStmt *) tree)->unique)
+		tm_clear_table(relid);
+	if (OidIsValid(relid) && get_rel_relkind(relid) == RELKIND_RELATION && get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED)
+		tm_clear_table(relid);
+
+	switch (nodeTag(tree))
+	{
+		case T_IndexStmt:
+			((IndexStmt *) tree)->concurrent = false;
+			break;
+		case T_DropStmt:
+			((DropStmt *) tree)->concurrent = false;
+			((DropStmt *) tree)->behavior = DROP_CASCADE;
+			break;
+		case T_AlterTableStmt:
+			adapt_alter_table((AlterTableStmt *) tree, bound);
+			break;
+		case T_CreateStmt:
+		case T_CreateForeignTableStmt:
+			if (bound != NULL)
+				((CreateStmt *) tree)->partbound = parse_bound(bound);
+			break;
+		case T_CreateTableAsStmt:
+			((CreateTableAsStmt *) tree)->into->skipData = true;
+			break;
+		case T_CreateRoleStmt:
+			if (OidIsValid(get_role_oid(((CreateRoleStmt *) tree)->role, true)))
+				return adopt_role((CreateRoleStmt *) tree);
+			break;
+		case T_DropRoleStmt:
+			return drop_roles((DropRoleStmt *) tree);
+		case T_GrantStmt:
+			if (((GrantStmt *) tree)->objtype == OBJECT_DATABASE)
+				((GrantStmt *) tree)->objects = list_make1(makeString(database));
+			break;
+		case T_CommentStmt:
+			if (((CommentStmt *) tree)->objtype == OBJECT_DATABASE)
+				((CommentStmt *) tree)->object = (Node *) makeString(database);
+			break;
+		case T_AlterOwnerStmt:
+			if (((AlterOwnerStmt *) tree)->objectType == OBJECT_DATABASE)
+				((AlterOwnerStmt *) tree)->object = (Node *) makeString(database);
+			break;
+		case T_AlterDatabaseSetStmt:
+			((AlterDatabaseSetStmt *) tree)->dbname = database;
+			break;
+		case T_AlterRoleSetStmt:
+			if (((AlterRoleSetStmt *) tree)->database != NULL)
+				((AlterRoleSetStmt *) tree)->database = database;
+			break;
+		default:
+			break;
+	}
+	return list_make1(tree);
+}

@@ -1,0 +1,486 @@
+/*
+ * capture.c
+ *		Follows each schema change on the primary, and logs it.
+ *
+ * The log gets, in the statement's own transaction: the rows that it removes,
+ * an 'S' message, and the rows that it adds.
+ *
+ * The standby replays statements as text, in the order of their commits.  That
+ * gives the same catalog only if each statement saw every one that commits
+ * before it, and PostgreSQL's locks do not ensure this: a schema can be renamed
+ * under an uncommitted CREATE TABLE.  So a transaction that changes the schema
+ * holds one lock for the whole database until it ends.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_extension.h"
+#include "catalog/pg_inherits.h"
+#include "catalog/pg_largeobject.h"
+#include "commands/defrem.h"
+#include "commands/extension.h"
+#include "commands/tablecmds.h"
+#include "executor/executor.h"
+#include "miscadmin.h"
+#include "storage/lmgr.h"
+#include "tcop/utility.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/queryjumble.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+#include "tidemark.h"
+
+/* The arguments of the utility hook. */
+typedef struct Utility
+{
+	PlannedStmt *plan;
+	const char *source;
+	bool		read_only_tree;
+	ProcessUtilityContext context;
+	ParamListInfo params;
+	QueryEnvironment *environment;
+	DestReceiver *dest;
+	QueryCompletion *completion;
+} Utility;
+
+static ProcessUtility_hook_type next_utility;
+static object_access_hook_type next_access;
+static ExecutorCheckPerms_hook_type next_check;
+
+/* The innermost ones in progress.  While replaying there is no change. */
+static TmChange *change;
+static TmStatement *statement;
+
+static bool
+is_replaying(void)
+{
+	return statement != NULL && change == NULL;
+}
+
+static bool
+is_captured(void)
+{
+	return !tm_internal && !tm_in_helper && tm_is_primary();
+}
+
+static void
+run(Utility *utility)
+{
+	(next_utility ? next_utility : standard_ProcessUtility)
+		(utility->plan, utility->source, utility->read_only_tree, utility->context,
+		 utility->params, utility->environment, utility->dest, utility->completion);
+}
+
+/* pg_locks shows this as a lock on the extension, with objsubid 1. */
+void
+tm_lock_schema_changes(void)
+{
+	LockDatabaseObject(ExtensionRelationId, get_extension_oid("tidemark", false), 1, ExclusiveLock);
+}
+
+static void
+unlock_schema_changes(void)
+{
+	Oid			extension = get_extension_oid("tidemark", true);
+
+	if (OidIsValid(extension))
+		UnlockDatabaseObject(ExtensionRelationId, extension, 1, ExclusiveLock);
+}
+
+/* A statement takes its place when it first has an effect. */
+static void
+enlist(void)
+{
+	if (change != NULL)
+		change->statements = list_append_unique_ptr(change->statements, statement);
+}
+
+static void
+note(List **addresses, Oid class, Oid object, int column)
+{
+	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(statement));
+	ObjectAddress *address = palloc(sizeof(ObjectAddress));
+
+	ObjectAddressSubSet(*address, class, object, column);
+	if (addresses != NULL)
+		*addresses = lappend(*addresses, address);
+	enlist();
+	MemoryContextSwitchTo(caller);
+}
+
+static List *
+without(List *addresses, Oid class, Oid object)
+{
+	ListCell   *cell;
+
+	foreach(cell, addresses)
+		if (((ObjectAddress *) lfirst(cell))->classId == class &&
+			((ObjectAddress *) lfirst(cell))->objectId == object)
+			addresses = foreach_delete_current(addresses, cell);
+	return addresses;
+}
+
+/* An object that existed before is altered or dropped. */
+static void
+note_scope(Oid class, Oid object)
+{
+	int			scope = tm_object_scope(class, object);
+
+	/* A cascade may reach local objects, but must not start from one and leave them. */
+	if (statement->scope == TM_LOCAL && scope == TM_REPLICATED && class == RelationRelationId &&
+		!tm_is_concurrent(statement->tree) && !IsA(statement->tree, AlterTableStmt))
+		statement->scope |= scope;
+	statement->touched_scope |= scope;
+}
+
+static void
+refuse_large_object(void)
+{
+	tm_refuse("large objects", "Their contents cannot be read from the log.",
+			  "Store the data in a column of type bytea.");
+}
+
+static void
+object_access(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
+{
+	if (next_access != NULL)
+		next_access(access, class, object, column, arg);
+
+	if ((access == OAT_POST_CREATE && class == LargeObjectRelationId) ||
+		(access == OAT_FUNCTION_EXECUTE &&
+		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
+	{
+		if (is_replaying() || is_captured())
+			refuse_large_object();
+		return;
+	}
+	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
+		return;
+
+	if (access == OAT_POST_CREATE)
+		note(class == RelationRelationId && column != 0 ? &statement->altered : &statement->created,
+			 class, object, column);
+	else if (access == OAT_DROP)
+	{
+		note(NULL, class, object, column);
+		if (column == 0)
+		{
+			statement->created = without(statement->created, class, object);
+			statement->altered = without(statement->altered, class, object);
+		}
+	}
+	if (change == NULL)
+		return;
+
+	if (access == OAT_POST_ALTER)
+		note(&statement->altered, class, object, column);
+	if (access == OAT_POST_ALTER || access == OAT_DROP)
+		note_scope(class, object);
+	if (access == OAT_DROP)
+		tm_images_before_drop(change, class, object, column);
+	else if (access == OAT_TRUNCATE)
+		tm_images_before_truncate(change, object);
+	else if ((access == OAT_POST_CREATE || access == OAT_POST_ALTER) && class == RelationRelationId)
+		tm_touch(change, object);
+}
+
+/*
+ * A trigger that writes to a table in the middle of its change would log rows
+ * of the new shape ahead of the change.  An extension's script runs again on
+ * the standby, and would write twice.
+ */
+static void
+check_write(Oid relid)
+{
+	ListCell   *cell;
+
+	if (is_replaying() && !creating_extension)
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot write to \"%s\" while replaying a schema change", get_rel_name(relid))));
+	if (change == NULL)
+		return;
+	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
+	{
+		Oid			table = lfirst_oid(cell);
+
+		if (tm_table_id(table) == 0)
+			continue;
+		if (creating_extension)
+			tm_refuse(psprintf("an extension script that writes to the existing table \"%s\"", get_rel_name(table)),
+					  "The script runs on the standby too, so the rows would be written twice.",
+					  "Drop the extension and create the new version, or keep it in an excluded schema.");
+		if (list_member_oid(change->touched, table) || list_member_oid(change->emptied, table))
+			tm_refuse(psprintf("a write to \"%s\" from inside a statement that changes it", get_rel_name(table)),
+					  "A trigger or function wrote to the table while it was being altered or truncated.",
+					  "Disable the trigger for this statement, and write in a separate one.");
+	}
+}
+
+static bool
+check_permissions(List *range_table, bool complain)
+{
+	ListCell   *cell;
+
+	if (statement != NULL && !tm_in_helper)
+		foreach(cell, range_table)
+		{
+			RangeTblEntry *entry = lfirst(cell);
+
+			if (entry->rtekind == RTE_RELATION && entry->rellockmode == RowExclusiveLock &&
+				(entry->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0)
+				check_write(entry->relid);
+		}
+	return next_check == NULL || next_check(range_table, complain);
+}
+
+/* Decides, once a statement has run, whether the standby must run it too. */
+static bool
+conclude(bool wrote)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	Node	   *tree = statement->tree;
+
+	/* These always call the object hook if they do anything at all. */
+	if (IsA(tree, CreateStmt) || IsA(tree, CreateTableAsStmt) || IsA(tree, IndexStmt) ||
+		IsA(tree, DropStmt) || IsA(tree, ExplainStmt))
+		wrote = list_member_ptr(change->statements, statement);
+	if (wrote && !IsA(tree, TruncateStmt))
+	{
+		tm_check_after(statement);
+		if (statement->scope == TM_REPLICATED)
+		{
+			/* A concurrent build must not wait for one who waits for its table. */
+			if (!tm_is_concurrent(tree))
+				tm_lock_schema_changes();
+			enlist();
+			tm_images_after(change, statement);
+			tm_record_statement(change, statement);
+			change->newest_subxact = GetCurrentSubTransactionId();
+		}
+	}
+	MemoryContextSwitchTo(caller);
+	return statement->records != NIL;
+}
+
+/*
+ * An index stops being enforced, and a partition stops being seen, when the
+ * first transaction of a concurrent drop or detach commits.  Later writes may
+ * rely on that, so that is the transaction that logs the change.
+ */
+static void
+transaction_event(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_PRE_COMMIT && change != NULL && !change->logged &&
+		tm_is_concurrent(statement->tree) && !IsA(statement->tree, IndexStmt))
+	{
+		CommandCounterIncrement();
+		conclude(true);
+		tm_log_change(change);
+	}
+}
+
+static void
+subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
+{
+	if (event == SUBXACT_EVENT_ABORT_SUB && change != NULL && change->newest_subxact >= subxact)
+		change->broken = true;
+}
+
+/*
+ * A concurrent build gives up its table just before its last transaction
+ * commits.  We log it in that transaction, so we keep the table until then.
+ */
+static void
+run_concurrent_build(Utility *utility, IndexStmt *index)
+{
+	LockRelId	table = {.dbId = MyDatabaseId};
+
+	PreventInTransactionBlock(utility->context == PROCESS_UTILITY_TOPLEVEL, "CREATE INDEX CONCURRENTLY");
+	table.relId = RangeVarGetRelidExtended(index->relation, ShareUpdateExclusiveLock, 0,
+										   RangeVarCallbackOwnsRelation, NULL);
+	LockRelationIdForSession(&table, ShareUpdateExclusiveLock);
+	run(utility);
+	LockRelationOid(table.relId, ShareUpdateExclusiveLock);
+	UnlockRelationIdForSession(&table, ShareUpdateExclusiveLock);
+}
+
+static void
+follow(Utility *utility)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	Node	   *tree = utility->plan->utilityStmt;
+	bool		builds = IsA(tree, IndexStmt) && tm_is_concurrent(tree);
+	bool		may_replicate = !tm_names_only_local_relations(tree);
+	bool		locks = may_replicate && !builds && !IsA(tree, TruncateStmt);
+	int			length = utility->plan->stmt_len;
+	const char *sql;
+	CommandId	command;
+
+	statement = palloc0(sizeof(TmStatement));
+	statement->tree = copyObject(tree);
+	statement->location = utility->plan->stmt_location;
+	sql = CleanQuerytext(utility->source, &statement->location, &length);
+	statement->sql = pnstrdup(sql, length);
+	statement->environment = tm_describe_environment(statement->sql);
+
+	if (locks)
+		tm_lock_schema_changes();
+	statement->scope = tm_statement_scope(statement->tree);
+	tm_check_before(statement);
+	if (may_replicate)
+	{
+		if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
+			tm_note_invalid_indexes(change);
+		tm_images_before(change, statement->tree);
+	}
+	MemoryContextSwitchTo(caller);
+
+	command = GetCurrentCommandId(false);
+	if (builds)
+		run_concurrent_build(utility, (IndexStmt *) tree);
+	else
+		run(utility);
+	if (change->logged)
+		return;
+	if (!conclude(GetCurrentCommandId(false) != command) && locks)
+		unlock_schema_changes();
+}
+
+/* These can rebuild an invalid index, and CLUSTER also marks an index. */
+static bool
+rebuilds_indexes(Node *tree)
+{
+	ListCell   *cell;
+
+	if (IsA(tree, VacuumStmt))
+		foreach(cell, ((VacuumStmt *) tree)->options)
+			if (strcmp(lfirst_node(DefElem, cell)->defname, "full") == 0)
+				return defGetBoolean(lfirst(cell));
+	return IsA(tree, ReindexStmt) || IsA(tree, ClusterStmt);
+}
+
+static void
+follow_maintenance(Utility *utility)
+{
+	Node	   *tree = utility->plan->utilityStmt;
+
+	statement = NULL;
+	tm_note_invalid_indexes(change);
+	run(utility);
+	if (IsA(tree, ClusterStmt) && ((ClusterStmt *) tree)->indexname != NULL)
+		tm_record_clustering(change, (ClusterStmt *) tree);
+}
+
+/*
+ * What an event trigger runs joins the change that fired it.  A query that
+ * fills a new table is no part of that table's change.
+ */
+static void
+capture(Utility *utility, void (*follower) (Utility *))
+{
+	TmChange   *outer_change = change;
+	TmStatement *outer = statement;
+	bool		joins = outer != NULL && !outer_change->logged &&
+		!IsA(outer->tree, CreateTableAsStmt) && !IsA(outer->tree, ExplainStmt);
+
+	if (!joins)
+	{
+		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark schema change",
+													 ALLOCSET_DEFAULT_SIZES);
+
+		change = MemoryContextAllocZero(memory, sizeof(TmChange));
+		change->memory = memory;
+	}
+	PG_TRY();
+	{
+		follower(utility);
+		if (!joins)
+		{
+			if (!change->logged)
+				tm_log_change(change);
+			MemoryContextDelete(change->memory);
+		}
+	}
+	PG_FINALLY();
+	{
+		change = outer_change;
+		statement = outer;
+	}
+	PG_END_TRY();
+}
+
+static void
+process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
+				ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest,
+				QueryCompletion *completion)
+{
+	Utility		utility = {plan, source, read_only_tree, context, params, environment, dest, completion};
+	Node	   *tree = plan->utilityStmt;
+	bool		maintains = rebuilds_indexes(tree);
+
+	/* A read-only transaction is about to refuse it, and should not wait first. */
+	if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
+		(XactReadOnly && !maintains))
+		run(&utility);
+	else if (statement != NULL && creating_extension)
+	{
+		/* The standby runs the whole script as one statement. */
+		if (change != NULL)
+			tm_images_before(change, tree);
+		run(&utility);
+	}
+	else if (is_replaying() && tree != statement->tree)
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot run %s while replaying a schema change", CreateCommandName(tree))));
+	else if (!is_replaying() && is_captured())
+		capture(&utility, maintains ? follow_maintenance : follow);
+	else
+		run(&utility);
+}
+
+/*
+ * Runs a statement that the primary logged, and gives the addresses of what it
+ * created.  The session passes the fence, so any function of the application's
+ * that the statement calls is kept from writing here.
+ */
+List *
+tm_run_replayed(PlannedStmt *plan, const char *sql)
+{
+	TmStatement *replayed = palloc0(sizeof(TmStatement));
+
+	if (statement != NULL)
+		elog(ERROR, "cannot replay a schema change from inside another");
+	replayed->tree = plan->utilityStmt;
+	statement = replayed;
+	PG_TRY();
+	{
+		ProcessUtility(plan, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+	}
+	PG_FINALLY();
+	{
+		statement = NULL;
+	}
+	PG_END_TRY();
+	return replayed->created;
+}
+
+void
+tm_schema_init(void)
+{
+	next_utility = ProcessUtility_hook;
+	ProcessUtility_hook = process_utility;
+	next_access = object_access_hook;
+	object_access_hook = object_access;
+	next_check = ExecutorCheckPerms_hook;
+	ExecutorCheckPerms_hook = check_permissions;
+	RegisterXactCallback(transaction_event, NULL);
+	RegisterSubXactCallback(subtransaction_event, NULL);
+}

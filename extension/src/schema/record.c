@@ -1,0 +1,423 @@
+/*
+ * record.c
+ *		Writes a schema change as JSON, and logs it.
+ *
+ * A statement is logged as the text that was run, with all that gave the text
+ * its meaning.  Where the text would not have the same effect twice, an
+ * equivalent statement is written from the catalog.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_constraint.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "miscadmin.h"
+#include "utils/builtins.h"
+#include "utils/formatting.h"
+#include "utils/guc_tables.h"
+#include "utils/json.h"
+#include "utils/lsyscache.h"
+#include "utils/snapmgr.h"
+#include "utils/syscache.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+#include "tidemark.h"
+
+/* The settings that change how a statement or its constants are read. */
+static const char *const meaningful_settings[] = {
+	"array_nulls", "backslash_quote", "bytea_output", "DateStyle", "default_table_access_method",
+	"default_tablespace", "default_text_search_config", "extra_float_digits", "IntervalStyle",
+	"lc_monetary", "search_path", "standard_conforming_strings", "TimeZone", "timezone_abbreviations",
+	"transform_null_equals", "xmloption",
+};
+
+static void
+put_member(StringInfo json, const char *name, const char *value)
+{
+	if (value == NULL)
+		return;
+	if (json->len > 0 && json->data[json->len - 1] != '{')
+		appendStringInfoChar(json, ',');
+	escape_json(json, name);
+	appendStringInfoChar(json, ':');
+	escape_json(json, value);
+}
+
+static char *
+lower(const char *string)
+{
+	return asc_tolower(string, strlen(string));
+}
+
+/*
+ * The role, the time and the settings.  Other settings are included only if
+ * the text names them, as in SET ... FROM CURRENT or current_setting().
+ */
+static char *
+describe_environment(const char *sql, Oid role)
+{
+	char	   *words = lower(sql);
+	StringInfoData json;
+
+	initStringInfo(&json);
+	put_member(&json, "role", GetUserNameFromId(role, false));
+	if (strstr(words, "session_user") != NULL)
+		put_member(&json, "session_user", GetUserNameFromId(GetSessionUserId(), false));
+	put_member(&json, "time", psprintf(INT64_FORMAT, GetCurrentTransactionStartTimestamp() + TM_EPOCH_OFFSET));
+	appendStringInfoString(&json, ",\"settings\":{");
+	for (int i = 0; i < lengthof(meaningful_settings); i++)
+		put_member(&json, meaningful_settings[i], GetConfigOption(meaningful_settings[i], false, false));
+	for (int i = 0; strstr(words, "current") != NULL && i < GetNumConfigOptions(); i++)
+	{
+		struct config_generic *setting = get_guc_variables()[i];
+
+		if (setting->context == PGC_USERSET && !(setting->flags & GUC_NO_RESET_ALL) &&
+			strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lower(setting->name)) != NULL)
+			put_member(&json, setting->name, GetConfigOption(setting->name, false, false));
+	}
+	appendStringInfoChar(&json, '}');
+	return json.data;
+}
+
+char *
+tm_describe_environment(const char *sql)
+{
+	return describe_environment(sql, GetUserId());
+}
+
+static StringInfo
+begin_record(const char *sql, const char *environment)
+{
+	StringInfo	json = makeStringInfo();
+
+	put_member(json, "sql", sql);
+	appendStringInfo(json, ",%s", environment);
+	return json;
+}
+
+/* The text that a helper gives for one object. */
+static char *
+helper_text(const char *sql, Oid object)
+{
+	TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(object)}};
+	Datum		result = tm_query(sql, true, 1, args);
+
+	return result ? TextDatumGetCString(result) : NULL;
+}
+
+/* A statement written from the catalog, under the settings that it was written in. */
+static StringInfo
+record_derived(const char *sql, Oid role)
+{
+	int			level = tm_fix_settings();
+	StringInfo	json = begin_record(sql, describe_environment("", role));
+
+	tm_restore_settings(level);
+	return json;
+}
+
+/* The owner's rights suffice, unless the owner may not create in the schema. */
+static Oid
+role_for(Oid relid)
+{
+	return superuser() ? GetUserId() :
+		((Form_pg_class) GETSTRUCT(SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relid))))->relowner;
+}
+
+static Oid
+first_of_class(List *addresses, Oid class)
+{
+	ListCell   *cell;
+
+	foreach(cell, addresses)
+		if (((ObjectAddress *) lfirst(cell))->classId == class)
+			return ((ObjectAddress *) lfirst(cell))->objectId;
+	return InvalidOid;
+}
+
+static bool
+has_option(List *options, const char *name)
+{
+	ListCell   *cell;
+
+	foreach(cell, options)
+		if (strcmp(lfirst_node(DefElem, cell)->defname, name) == 0)
+			return true;
+	return false;
+}
+
+/* The statement with another clause for its password, or NULL if it has none. */
+static char *
+with_password(TmStatement *statement, const char *clause)
+{
+	List	   *options = NIL;
+	ListCell   *cell;
+
+	if (IsA(statement->tree, CreateRoleStmt))
+		options = ((CreateRoleStmt *) statement->tree)->options;
+	else if (IsA(statement->tree, AlterRoleStmt))
+		options = ((AlterRoleStmt *) statement->tree)->options;
+	foreach(cell, options)
+	{
+		DefElem    *option = lfirst(cell);
+		ListCell   *next = lnext(options, cell);
+
+		if (strcmp(option->defname, "password") == 0)
+			return psprintf("%.*s%s %s", option->location - statement->location, statement->sql, clause,
+							next ? statement->sql + lfirst_node(DefElem, next)->location - statement->location : "");
+	}
+	return NULL;
+}
+
+/* The standby must install the version that was installed here. */
+static char *
+with_version(TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+	bool		creates = IsA(tree, CreateExtensionStmt);
+	TmArgument	name = {TEXTOID};
+
+	if (!creates && !IsA(tree, AlterExtensionStmt))
+		return statement->sql;
+	if (has_option(creates ? ((CreateExtensionStmt *) tree)->options : ((AlterExtensionStmt *) tree)->options,
+				   "new_version"))
+		return statement->sql;
+	name.value = CStringGetTextDatum(creates ? ((CreateExtensionStmt *) tree)->extname :
+									 ((AlterExtensionStmt *) tree)->extname);
+	return psprintf("%s\n%s %s", statement->sql, creates ? "VERSION" : "TO",
+					TextDatumGetCString(tm_query("SELECT quote_literal(extversion) FROM pg_extension"
+												 " WHERE extname = $1", true, 1, &name)));
+}
+
+/* A bound can be any expression, and is evaluated once.  NULL if it is plain. */
+static char *
+computed_bound(Node *tree)
+{
+	PartitionBoundSpec *bound = NULL;
+	RangeVar   *partition = NULL;
+	ListCell   *cell;
+
+	if (IsA(tree, CreateStmt) || IsA(tree, CreateForeignTableStmt))
+	{
+		bound = ((CreateStmt *) tree)->partbound;
+		partition = ((CreateStmt *) tree)->relation;
+	}
+	else if (tm_partition_command(tree) != NULL)
+	{
+		bound = tm_partition_command(tree)->bound;
+		partition = tm_partition_command(tree)->name;
+	}
+	if (bound != NULL)
+		foreach(cell, list_concat(list_concat_copy(bound->listdatums, bound->lowerdatums), bound->upperdatums))
+			if (!IsA(lfirst(cell), A_Const) && !IsA(lfirst(cell), ColumnRef))
+				return helper_text("SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid = $1",
+								   IsA(tree, AlterTableStmt) ? RangeVarGetRelid(partition, NoLock, false) :
+								   get_relname_relid(partition->relname, RangeVarGetCreationNamespace(partition)));
+	return NULL;
+}
+
+static StringInfo
+record_text(TmStatement *statement)
+{
+	char	   *without_password = with_password(statement, "PASSWORD NULL");
+	StringInfo	json = begin_record(without_password ? without_password : with_version(statement),
+									statement->environment);
+
+	if (without_password != NULL)
+	{
+		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
+
+		put_member(json, "secret_sql",
+				   with_password(statement, helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword)"
+														" FROM pg_authid WHERE oid = $1", role)));
+	}
+	put_member(json, "bound", computed_bound(statement->tree));
+	return json;
+}
+
+/* Fills in what the standby must run in this statement's place. */
+void
+tm_record_statement(TmChange *change, TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+	Oid			relid = first_of_class(statement->created, RelationRelationId);
+	Oid			constraint = first_of_class(statement->created, ConstraintRelationId);
+	StringInfo	json;
+
+	/* The query is not run again: its rows follow as inserts. */
+	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
+	{
+		statement->records = list_make1(record_derived(helper_text("SELECT tidemark.create_table_sql($1)", relid),
+													   GetUserId()));
+		return;
+	}
+	if (IsA(tree, ExplainStmt))
+		tm_refuse("EXPLAIN ANALYZE of CREATE MATERIALIZED VIEW", "The standby would need the statement alone.",
+				  "Explain the query, and create the view in a separate statement.");
+	if (IsA(tree, CreateTableAsStmt))
+		ereport(NOTICE,
+				(errmsg("the contents of materialized view \"%s\" are not replicated", get_rel_name(relid)),
+				 errhint("Refresh it after a switchover or a failover.")));
+
+	json = record_text(statement);
+	statement->records = list_make1(json);
+	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
+	{
+		/* A concurrent detach leaves a constraint that a plain one does not. */
+		if (OidIsValid(constraint))
+			statement->records = lappend(statement->records, record_derived(
+				helper_text("SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname,"
+							" pg_get_constraintdef(oid)) FROM pg_constraint WHERE oid = $1", constraint),
+				role_for(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, false))));
+	}
+	else if (statement->created != NIL)
+	{
+		TmArgument	args[] = {
+			tm_address_array(statement->created, true),
+			tm_address_array(statement->created, false),
+			{TEXTARRAYOID, change->invalid_indexes ? change->invalid_indexes : PointerGetDatum(construct_empty_array(TEXTOID))},
+		};
+		Datum		names = tm_query("SELECT tidemark.chosen_names($1, $2, $3)::text", true, lengthof(args), args);
+
+		appendStringInfo(json, ",\"names\":%s", TextDatumGetCString(names));
+	}
+}
+
+/* Adds a statement that the application did not write. */
+static void
+add_derived(TmChange *change, const char *sql, Oid relid)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	TmStatement *derived = palloc0(sizeof(TmStatement));
+
+	derived->records = list_make1(record_derived(sql, role_for(relid)));
+	change->statements = lappend(change->statements, derived);
+	tm_touch(change, relid);
+	MemoryContextSwitchTo(caller);
+}
+
+void
+tm_note_invalid_indexes(TmChange *change)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+
+	if (change->invalid_indexes == 0)
+		change->invalid_indexes = tm_query("SELECT array_agg(indexrelid::regclass::text) FROM pg_index"
+										   " WHERE NOT indisvalid", true, 0, NULL);
+	MemoryContextSwitchTo(caller);
+}
+
+/* The standby lacks invalid indexes, and many statements rebuild one as a valid one. */
+static void
+add_revived_indexes(TmChange *change)
+{
+	TmArgument	names = {TEXTARRAYOID, change->invalid_indexes};
+	ListCell   *cell;
+
+	foreach(cell, tm_oids_of(tm_query("SELECT ARRAY(SELECT c.oid FROM unnest($1) n, pg_class c, pg_index i"
+									  " WHERE c.oid = to_regclass(n) AND relkind = 'i'"
+									  " AND indexrelid = c.oid AND indisvalid)", true, 1, &names)))
+		if (tm_object_scope(RelationRelationId, lfirst_oid(cell)) == TM_REPLICATED)
+			add_derived(change, helper_text("SELECT pg_get_indexdef($1)", lfirst_oid(cell)),
+						IndexGetRelation(lfirst_oid(cell), false));
+}
+
+void
+tm_record_clustering(TmChange *change, ClusterStmt *cluster)
+{
+	Oid			relid = RangeVarGetRelid(cluster->relation, NoLock, false);
+
+	if (tm_table_id(relid) != 0)
+		add_derived(change, psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
+									 quote_identifier(cluster->indexname)), relid);
+}
+
+/* Brings the identities up to date, and adds new tables to "filled". */
+static void
+put_identities(StringInfo json, TmChange *change, List **filled)
+{
+	StringInfoData dropped;
+	int			defined = 0;
+	ListCell   *cell;
+
+	initStringInfo(&dropped);
+	appendStringInfoString(json, ",\"defined\":[");
+	foreach(cell, list_concat_unique_oid(list_copy(change->touched), change->emptied))
+	{
+		Oid			relid = lfirst_oid(cell);
+		int64		id = tm_table_id(relid);
+
+		if (tm_in_scope(relid))
+		{
+			Jsonb	   *definition;
+
+			if (id == 0)
+				*filled = lappend_oid(*filled, relid);
+			tm_track(relid);
+			definition = tm_definition(relid);
+			if (defined++ > 0)
+				appendStringInfoChar(json, ',');
+			JsonbToCString(json, &definition->root, VARSIZE(definition));
+		}
+		else if (id != 0)
+		{
+			appendStringInfo(&dropped, "%s\"" INT64_FORMAT "\"", dropped.len > 0 ? "," : "", id);
+			tm_forget(id, 0);
+		}
+	}
+	appendStringInfo(json, "],\"dropped\":[%s]}", dropped.data);
+}
+
+static void
+log_records(TmChange *change, List *records, List **filled)
+{
+	StringInfoData json;
+	StringInfoData message;
+	ListCell   *cell;
+
+	initStringInfo(&json);
+	appendStringInfo(&json, "{%s", ((StringInfo) linitial(records))->data);
+	for_each_from(cell, records, 1)
+		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
+						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
+	put_identities(&json, change, filled);
+
+	initStringInfo(&message);
+	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
+	appendStringInfoString(&message, pg_server_to_any(json.data, json.len, PG_UTF8));
+	tm_log_message(&message);
+}
+
+/* Logs the 'S' message, if there is anything to replay, and the rows that follow it. */
+void
+tm_log_change(TmChange *change)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	List	   *filled = list_copy(change->emptied);
+	List	   *records = NIL;
+	ListCell   *cell;
+
+	if (change->broken)
+		tm_refuse("a schema change of which a part was rolled back",
+				  "An event trigger caught an error after it had changed the schema.",
+				  "Let the error end the whole statement.");
+	change->logged = true;
+	PushActiveSnapshot(GetTransactionSnapshot());
+	if (change->invalid_indexes != 0)
+		add_revived_indexes(change);
+	foreach(cell, change->statements)
+		records = list_concat(records, ((TmStatement *) lfirst(cell))->records);
+	if (records != NIL)
+		log_records(change, records, &filled);
+	foreach(cell, filled)
+		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
+			tm_log_rows(lfirst_oid(cell), false);
+	PopActiveSnapshot();
+	MemoryContextSwitchTo(caller);
+}

@@ -1,0 +1,311 @@
+/*
+ * replay.c
+ *		Runs a logged schema change on the standby.
+ *
+ * Each statement runs as the role that ran it on the primary, in a restricted
+ * operation: no function that it calls can take the session's role back, and
+ * whatever settings such a function changes are undone.
+ */
+#include "postgres.h"
+
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_enum.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "miscadmin.h"
+#include "parser/parser.h"
+#include "tcop/tcopprot.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/resowner.h"
+#include "utils/snapmgr.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+#include "tidemark.h"
+
+PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
+
+static void
+pg_attribute_noreturn()
+malformed(const char *name)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+			 errmsg("schema change has no valid \"%s\"", name)));
+}
+
+static char *
+string_of(JsonbValue *value, const char *name)
+{
+	if (value == NULL || value->type != jbvString)
+		malformed(name);
+	return pnstrdup(value->val.string.val, value->val.string.len);
+}
+
+static JsonbValue *
+member(JsonbContainer *object, const char *name)
+{
+	if (!JsonContainerIsObject(object))
+		malformed(name);
+	return getKeyJsonValueFromContainer(object, name, strlen(name), NULL);
+}
+
+static char *
+optional_string(JsonbContainer *object, const char *name)
+{
+	return member(object, name) ? string_of(member(object, name), name) : NULL;
+}
+
+static JsonbContainer *
+container_of(JsonbValue *value, const char *name)
+{
+	if (value == NULL || value->type != jbvBinary)
+		malformed(name);
+	return value->val.binary.data;
+}
+
+/* The values of an array that may be absent. */
+static List *
+elements(JsonbContainer *object, const char *name)
+{
+	JsonbContainer *array = member(object, name) ? container_of(member(object, name), name) : NULL;
+	List	   *values = NIL;
+
+	if (array != NULL && !JsonContainerIsArray(array))
+		malformed(name);
+	for (int i = 0; array != NULL && i < JsonContainerSize(array); i++)
+		values = lappend(values, getIthJsonbValueFromContainer(array, i));
+	return values;
+}
+
+static void
+set_locally(const char *name, const char *value, GucContext context)
+{
+	/* A locale that is not installed here matters to few statements. */
+	(void) set_config_option(name, value, context, PGC_S_SESSION, GUC_ACTION_SAVE, true,
+							 strncmp(name, "lc_", 3) == 0 ? WARNING : ERROR, false);
+}
+
+static void
+take_settings(JsonbContainer *record)
+{
+	JsonbIterator *settings = JsonbIteratorInit(container_of(member(record, "settings"), "settings"));
+	char	   *session_user = optional_string(record, "session_user");
+	JsonbIteratorToken token;
+	JsonbValue	value;
+	char	   *name = NULL;
+
+	set_locally("session_authorization", session_user ? session_user : string_of(member(record, "role"), "role"), PGC_SUSET);
+	while ((token = JsonbIteratorNext(&settings, &value, true)) != WJB_DONE)
+	{
+		if (token == WJB_KEY)
+			name = string_of(&value, "settings");
+		else if (token == WJB_VALUE)
+			set_locally(name, string_of(&value, name), PGC_USERSET);
+	}
+	/* A body may name what is local to the primary, and was checked there. */
+	set_locally("check_function_bodies", "off", PGC_USERSET);
+}
+
+/* So that 'now' in a default, or now() in a check, is what it was on the primary. */
+static void
+set_time(TimestampTz transaction, TimestampTz statement)
+{
+	int			worker = ParallelWorkerNumber;
+
+	ParallelWorkerNumber = 0;	/* the setter is meant for parallel workers */
+	SetParallelStartTimestamps(transaction, statement);
+	ParallelWorkerNumber = worker;
+}
+
+static List *
+run_tree(Node *tree, const char *sql)
+{
+	RawStmt    *raw = makeNode(RawStmt);
+	PlannedStmt *plan;
+	List	   *created;
+
+	raw->stmt = tree;
+	if (!tm_is_schema_change(tree))
+		malformed("sql");
+	PushActiveSnapshot(GetTransactionSnapshot());
+	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
+	created = tm_run_replayed(plan, sql);
+	PopActiveSnapshot();
+	return created;
+}
+
+/* Gives the addresses of what it created.  With "purge", it first drops dead rows. */
+static List *
+run_as_role(JsonbContainer *record, bool purge)
+{
+	char	   *sql = string_of(member(record, member(record, "secret_sql") ? "secret_sql" : "sql"), "sql");
+	Oid			role = get_role_oid(string_of(member(record, "role"), "role"), false);
+	TimestampTz time = pg_strtoint64(string_of(member(record, "time"), "time")) - TM_EPOCH_OFFSET;
+	TimestampTz transaction_start = GetCurrentTransactionStartTimestamp();
+	TimestampTz statement_start = GetCurrentStatementStartTimestamp();
+	int			level = NewGUCNestLevel();
+	List	   *volatile created = NIL;
+	List	   *parsed;
+	Node	   *tree;
+	Oid			user;
+	int			security;
+	ListCell   *cell;
+
+	take_settings(record);
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(role, security | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
+	parsed = raw_parser(sql, RAW_PARSE_DEFAULT);
+	if (list_length(parsed) != 1)
+		malformed("sql");
+	tree = linitial_node(RawStmt, parsed)->stmt;
+
+	set_time(time, time);
+	PG_TRY();
+	{
+		if (purge)
+			tm_purge_dead_rows(tree);
+		foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
+			created = list_concat(created, run_tree(lfirst(cell), sql));
+	}
+	PG_FINALLY();
+	{
+		set_time(transaction_start, statement_start);
+	}
+	PG_END_TRY();
+	SetUserIdAndSecContext(user, security);
+	AtEOXact_GUC(false, level);
+
+	if (IsA(tree, AlterEnumStmt))
+		tm_allow_new_label((AlterEnumStmt *) tree);
+	return created;
+}
+
+/* Could a row that is already deleted have caused this error? */
+static bool
+may_come_from_a_row(int code)
+{
+	return ERRCODE_TO_CATEGORY(code) == ERRCODE_DATA_EXCEPTION ||
+		ERRCODE_TO_CATEGORY(code) == ERRCODE_PLPGSQL_ERROR || code == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+}
+
+/* For a statement that builds an index.  See tm_purge_dead_rows. */
+static List *
+run_with_second_try(JsonbContainer *record)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	ResourceOwner owner = CurrentResourceOwner;
+	List	   *volatile created = NIL;
+	volatile bool failed = false;
+
+	BeginInternalSubTransaction(NULL);
+	MemoryContextSwitchTo(memory);
+	PG_TRY();
+	{
+		created = run_as_role(record, false);
+		ReleaseCurrentSubTransaction();
+	}
+	PG_CATCH();
+	{
+		ErrorData  *error;
+
+		MemoryContextSwitchTo(memory);
+		error = CopyErrorData();
+		FlushErrorState();
+		RollbackAndReleaseCurrentSubTransaction();
+		CurrentResourceOwner = owner;
+		if (!may_come_from_a_row(error->sqlerrcode))
+			ReThrowError(error);
+		failed = true;
+	}
+	PG_END_TRY();
+	MemoryContextSwitchTo(memory);
+	CurrentResourceOwner = owner;
+	return failed ? run_as_role(record, true) : created;
+}
+
+static void
+name_statement(void *sql)
+{
+	errcontext("replaying the primary's statement: %s", (char *) sql);
+}
+
+static void
+replay(JsonbContainer *record)
+{
+	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
+	List	   *created;
+
+	error_context_stack = &context;
+	created = elements(record, "names") != NIL ? run_with_second_try(record) : run_as_role(record, false);
+	if (elements(record, "names") != NIL)
+	{
+		TmArgument	args[] = {
+			tm_address_array(created, true),
+			tm_address_array(created, false),
+			{JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, "names")))},
+		};
+
+		tm_query("SELECT tidemark.adopt_names($1, $2, $3)::text", false, lengthof(args), args);
+	}
+	error_context_stack = context.previous;
+}
+
+/* A new table must be empty, whatever the statement put in it: its rows follow. */
+static void
+bind_definition(JsonbValue *value, int64 u)
+{
+	int64		id = pg_strtoint64(string_of(member(container_of(value, "defined"), "id"), "id"));
+	bool		is_new = !OidIsValid(tm_table_relid(id));
+	Oid			relid = tm_bind(JsonbValueToJsonb(value), u);
+
+	if (is_new && get_rel_relkind(relid) == RELKIND_RELATION)
+		tm_clear_table(relid);
+}
+
+Datum
+tidemark_apply_schema_change(PG_FUNCTION_ARGS)
+{
+	int64		u = PG_ARGISNULL(1) ? 0 : PG_GETARG_INT64(1);
+	int			level = NewGUCNestLevel();
+	bytea	   *bytes;
+	char	   *json;
+	Jsonb	   *change;
+	Datum		history = 0;
+	ListCell   *cell;
+
+	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
+		ereport(ERROR, (errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED), errmsg("only u may be NULL")));
+	tm_hold_term(PG_GETARG_INT64(0));
+	bytes = PG_GETARG_BYTEA_PP(3);
+	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
+	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
+
+	if (!PG_ARGISNULL(1))
+	{
+		TmArgument	argument = {JSONBOID, PointerGetDatum(change)};
+
+		history = tm_query("SELECT tidemark.history_entry($1)", true, 1, &argument);
+	}
+	/* What event triggers did on the primary is in the log. */
+	set_locally("session_replication_role", "replica", PGC_SUSET);
+	replay(&change->root);
+	foreach(cell, elements(&change->root, "then"))
+		replay(container_of(lfirst(cell), "then"));
+	AtEOXact_GUC(false, level);
+
+	foreach(cell, elements(&change->root, "dropped"))
+		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
+	foreach(cell, elements(&change->root, "defined"))
+		bind_definition(lfirst(cell), u);
+	if (history != 0)
+		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
+	CommandCounterIncrement();
+	PG_RETURN_VOID();
+}

@@ -1,0 +1,111 @@
+/*
+ * schema.h
+ *		Capturing schema changes on the primary, and replaying them.
+ *
+ * capture.c	the hooks, which follow each statement
+ * scope.c		which statements and objects are replicated, and refusals
+ * images.c		logs the rows that a statement adds, removes or alters
+ * record.c		writes a change as JSON, and logs it
+ * replay.c		runs that JSON on the standby, as its original role
+ * adapt.c		what a statement needs changed to run there
+ * query.c		calls the helpers that are written in SQL
+ *
+ * docs/reference/schema-changes.md describes the result.
+ */
+#ifndef TIDEMARK_SCHEMA_H
+#define TIDEMARK_SCHEMA_H
+
+#include "catalog/objectaddress.h"
+#include "lib/stringinfo.h"
+#include "nodes/plannodes.h"
+#include "storage/lockdefs.h"
+#include "utils/array.h"
+#include "utils/jsonb.h"
+
+/* Where an object lives.  These are bits: a statement can name several. */
+#define TM_REPLICATED	0x01
+#define TM_LOCAL		0x02	/* temporary, excluded, or Tidemark's own */
+
+/* One utility statement in progress. */
+typedef struct TmStatement
+{
+	Node	   *tree;			/* our own copy */
+	char	   *sql;
+	int			location;		/* of sql in the string that was parsed */
+	char	   *environment;	/* JSON members: role, settings and time */
+	int			scope;			/* of the objects that it names */
+	int			touched_scope;	/* of those that it altered or dropped */
+	List	   *created;		/* ObjectAddress */
+	List	   *altered;		/* ObjectAddress */
+	List	   *records;		/* what the standby must run, as JSON */
+} TmStatement;
+
+/*
+ * What becomes one 'S' message: a statement, and any that its event triggers
+ * run.  Lists of relations hold OIDs.
+ */
+typedef struct TmChange
+{
+	MemoryContext memory;
+	List	   *statements;		/* in the order in which they took effect */
+	List	   *touched;		/* relations whose definition may have changed */
+	List	   *emptied;		/* tables whose rows were logged as deleted */
+	List	   *constrained;	/* tables that lost an index or a constraint */
+	Datum		invalid_indexes;	/* their names beforehand, or 0 */
+	SubTransactionId newest_subxact;	/* that the above depend on */
+	bool		broken;			/* part of it was rolled back */
+	bool		logged;
+} TmChange;
+
+/* capture.c */
+extern void tm_lock_schema_changes(void);
+extern List *tm_run_replayed(PlannedStmt *plan, const char *sql);
+
+/* scope.c */
+extern bool tm_is_schema_change(Node *tree);
+extern PartitionCmd *tm_partition_command(Node *tree);
+extern bool tm_is_concurrent(Node *tree);
+extern bool tm_names_only_local_relations(Node *tree);
+extern int	tm_statement_scope(Node *tree);
+extern int	tm_object_scope(Oid class, Oid object);
+extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);
+extern void tm_check_before(TmStatement *statement);
+extern void tm_check_after(TmStatement *statement);
+extern void tm_refuse(const char *what, const char *detail, const char *hint) pg_attribute_noreturn();
+
+/* images.c */
+extern void tm_touch(TmChange *change, Oid relid);
+extern void tm_images_before(TmChange *change, Node *tree);
+extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
+extern void tm_images_before_truncate(TmChange *change, Oid relid);
+extern void tm_images_after(TmChange *change, TmStatement *statement);
+extern void tm_log_rows(Oid relid, bool remove);
+extern void tm_log_message(StringInfo content);
+
+/* record.c */
+extern char *tm_describe_environment(const char *sql);
+extern void tm_note_invalid_indexes(TmChange *change);
+extern void tm_record_statement(TmChange *change, TmStatement *statement);
+extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
+extern void tm_log_change(TmChange *change);
+
+/* adapt.c */
+extern List *tm_adapt_statement(Node *tree, const char *bound);
+extern void tm_clear_table(Oid relid);
+extern void tm_purge_dead_rows(Node *tree);
+extern void tm_allow_new_label(AlterEnumStmt *alter);
+
+/* query.c */
+typedef struct TmArgument
+{
+	Oid			type;
+	Datum		value;
+} TmArgument;
+
+extern bool tm_in_helper;
+extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *args);
+extern List *tm_oids_of(Datum array);
+extern List *tm_query_oids(const char *sql, Oid argument);
+extern TmArgument tm_address_array(List *addresses, bool classes);
+
+#endif							/* TIDEMARK_SCHEMA_H */

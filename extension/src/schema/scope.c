@@ -1,0 +1,507 @@
+/*
+ * scope.c
+ *		Which statements and objects are replicated, and what is refused.
+ *
+ * An object is local if it is temporary, lies in an excluded schema, or
+ * belongs to one that does.  The standby need not have it, so a replicated
+ * object may neither depend on it nor share a statement with it.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/relation.h"
+#include "access/table.h"
+#include "catalog/catalog.h"
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_attrdef.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_extension.h"
+#include "catalog/pg_largeobject.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_publication.h"
+#include "catalog/pg_subscription.h"
+#include "catalog/pg_tablespace.h"
+#include "commands/dbcommands.h"
+#include "commands/extension.h"
+#include "commands/trigger.h"
+#include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "storage/lmgr.h"
+#include "tcop/utility.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+
+void
+tm_refuse(const char *what, const char *detail, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+			 errmsg("cannot replicate %s", what),
+			 errdetail_internal("%s", detail),
+			 errhint("%s", hint)));
+}
+
+/* Does it change something that the standby may have a copy of? */
+bool
+tm_is_schema_change(Node *tree)
+{
+	switch (nodeTag(tree))
+	{
+		case T_TruncateStmt:
+			return true;
+
+			/* These only lead to other statements. */
+		case T_ExecuteStmt:
+		case T_PrepareStmt:
+
+			/* These concern one server. */
+		case T_AlterDatabaseRefreshCollStmt:
+		case T_AlterDatabaseStmt:
+		case T_AlterPublicationStmt:
+		case T_AlterSubscriptionStmt:
+		case T_AlterSystemStmt:
+		case T_AlterTableSpaceOptionsStmt:
+		case T_AlterUserMappingStmt:
+		case T_ClusterStmt:
+		case T_CreatePublicationStmt:
+		case T_CreateSubscriptionStmt:
+		case T_CreateTableSpaceStmt:
+		case T_CreateUserMappingStmt:
+		case T_CreatedbStmt:
+		case T_DropSubscriptionStmt:
+		case T_DropTableSpaceStmt:
+		case T_DropUserMappingStmt:
+		case T_DropdbStmt:
+		case T_RefreshMatViewStmt:
+		case T_ReindexStmt:
+			return false;
+		default:
+			return GetCommandLogLevel(tree) == LOGSTMT_DDL;
+	}
+}
+
+static AlterTableCmd *
+first_command(Node *tree)
+{
+	return IsA(tree, AlterTableStmt) ? linitial(((AlterTableStmt *) tree)->cmds) : NULL;
+}
+
+/* The details of ATTACH or DETACH PARTITION, which always stand alone. */
+PartitionCmd *
+tm_partition_command(Node *tree)
+{
+	AlterTableCmd *command = first_command(tree);
+
+	return command && command->def && IsA(command->def, PartitionCmd) ? (PartitionCmd *) command->def : NULL;
+}
+
+/* Does it run as several transactions? */
+bool
+tm_is_concurrent(Node *tree)
+{
+	if (tm_partition_command(tree) != NULL)
+		return tm_partition_command(tree)->concurrent;
+	return (IsA(tree, IndexStmt) && ((IndexStmt *) tree)->concurrent) ||
+		(IsA(tree, DropStmt) && ((DropStmt *) tree)->concurrent);
+}
+
+static int
+namespace_scope(Oid namespace)
+{
+	if (!OidIsValid(namespace) || IsToastNamespace(namespace))
+		return 0;
+	return IsCatalogNamespace(namespace) || tm_schema_in_scope(namespace) ? TM_REPLICATED : TM_LOCAL;
+}
+
+/* Copies of the rows of pg_depend that say what an object needs. */
+static List *
+dependencies_of(Oid class, Oid object)
+{
+	Relation	depend = table_open(DependRelationId, AccessShareLock);
+	ScanKeyData keys[2];
+	SysScanDesc scan;
+	HeapTuple	tuple;
+	List	   *found = NIL;
+
+	ScanKeyInit(&keys[0], Anum_pg_depend_classid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(class));
+	ScanKeyInit(&keys[1], Anum_pg_depend_objid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
+	scan = systable_beginscan(depend, DependDependerIndexId, true, NULL, 2, keys);
+	while ((tuple = systable_getnext(scan)) != NULL)
+		found = lappend(found, GETSTRUCT(heap_copytuple(tuple)));
+	systable_endscan(scan);
+	table_close(depend, AccessShareLock);
+	return found;
+}
+
+/* The object that this one is a part of, such as a trigger's table. */
+Oid
+tm_owner_of(Oid class, Oid object, Oid *owner_class)
+{
+	ListCell   *cell;
+
+	foreach(cell, dependencies_of(class, object))
+	{
+		Form_pg_depend link = lfirst(cell);
+
+		if (link->deptype == DEPENDENCY_AUTO || link->deptype == DEPENDENCY_INTERNAL)
+		{
+			*owner_class = link->refclassid;
+			return link->refobjid;
+		}
+	}
+	return InvalidOid;
+}
+
+/* An index that a concurrent build or drop left invalid is not on the standby. */
+static int
+relation_scope(Oid relid)
+{
+	int			scope = namespace_scope(get_rel_namespace(relid));
+
+	if (scope != 0 && get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
+		return TM_LOCAL;
+	return scope;
+}
+
+/* 0 for an object that is in no schema, or is not visible. */
+int
+tm_object_scope(Oid class, Oid object)
+{
+	Oid			owner;
+
+	switch (class)
+	{
+		case RelationRelationId:
+			return relation_scope(object);
+		case NamespaceRelationId:
+			return get_namespace_name(object) ? namespace_scope(object) : 0;
+		case LargeObjectRelationId:
+		case PublicationRelationId:
+		case SubscriptionRelationId:
+		case TableSpaceRelationId:
+			return TM_LOCAL;
+	}
+	if (is_objectclass_supported(class) && get_object_attnum_namespace(class) != InvalidAttrNumber)
+	{
+		Relation	catalog = table_open(class, AccessShareLock);
+		HeapTuple	tuple = get_catalog_object_by_oid(catalog, get_object_attnum_oid(class), object);
+		bool		isnull;
+		Oid			namespace = InvalidOid;
+
+		if (tuple != NULL)
+			namespace = DatumGetObjectId(heap_getattr(tuple, get_object_attnum_namespace(class),
+													  RelationGetDescr(catalog), &isnull));
+		table_close(catalog, AccessShareLock);
+		return namespace_scope(namespace);
+	}
+	owner = tm_owner_of(class, object, &class);
+	return OidIsValid(owner) ? tm_object_scope(class, owner) : 0;
+}
+
+static int
+name_scope(RangeVar *name)
+{
+	return relation_scope(RangeVarGetRelid(name, NoLock, true));
+}
+
+static int
+database_scope(const char *name)
+{
+	return get_database_oid(name, true) == MyDatabaseId ? TM_REPLICATED : TM_LOCAL;
+}
+
+/* The scope of an object that a statement names by its kind. */
+static int
+address_scope(ObjectType type, Node *object)
+{
+	Relation	rel = NULL;
+	ObjectAddress address;
+
+	if (type == OBJECT_DATABASE)
+		return database_scope(strVal(object));
+	if (type == OBJECT_LARGEOBJECT || type == OBJECT_TABLESPACE || type == OBJECT_PARAMETER_ACL ||
+		type == OBJECT_PUBLICATION || type == OBJECT_SUBSCRIPTION)
+		return TM_LOCAL;
+	if (IsA(object, RangeVar))
+		return name_scope((RangeVar *) object);
+	if (IsA(object, List) && (type == OBJECT_TYPE || type == OBJECT_DOMAIN))
+		object = (Node *) makeTypeNameFromNameList((List *) object);
+	address = get_object_address(type, object, &rel, AccessShareLock, true);
+	if (!OidIsValid(address.objectId))
+		return 0;
+
+	/* The statement takes its own locks, in its own order. */
+	if (rel != NULL)
+		relation_close(rel, AccessShareLock);
+	if (address.classId == ExtensionRelationId)
+		return namespace_scope(get_extension_schema(address.objectId));
+	return tm_object_scope(address.classId, address.objectId);
+}
+
+static int
+addresses_scope(ObjectType type, List *objects)
+{
+	int			scope = 0;
+	ListCell   *cell;
+
+	foreach(cell, objects)
+		scope |= address_scope(type, lfirst(cell));
+	return scope;
+}
+
+/* The existing relations that a statement works on, as RangeVars. */
+static List *
+target_relations(Node *tree)
+{
+	List	   *names = NIL;
+	ListCell   *cell;
+
+	switch (nodeTag(tree))
+	{
+		case T_AlterTableStmt:
+			if (tm_partition_command(tree) != NULL)
+				names = list_make1(tm_partition_command(tree)->name);
+			return lappend(names, ((AlterTableStmt *) tree)->relation);
+		case T_IndexStmt:
+			return list_make1(((IndexStmt *) tree)->relation);
+		case T_CreateTrigStmt:
+			return list_make1(((CreateTrigStmt *) tree)->relation);
+		case T_RenameStmt:
+			return ((RenameStmt *) tree)->relation ? list_make1(((RenameStmt *) tree)->relation) : NIL;
+		case T_TruncateStmt:
+			return ((TruncateStmt *) tree)->relations;
+		case T_DropStmt:
+			switch (((DropStmt *) tree)->removeType)
+			{
+				case OBJECT_TABLE:
+				case OBJECT_VIEW:
+				case OBJECT_INDEX:
+				case OBJECT_SEQUENCE:
+					foreach(cell, ((DropStmt *) tree)->objects)
+						names = lappend(names, makeRangeVarFromNameList(lfirst(cell)));
+					return names;
+				default:
+					return NIL;
+			}
+		default:
+			return NIL;
+	}
+}
+
+/* The relation that a statement creates. */
+static RangeVar *
+new_relation(Node *tree)
+{
+	switch (nodeTag(tree))
+	{
+		case T_CreateStmt:
+		case T_CreateForeignTableStmt:
+			return ((CreateStmt *) tree)->relation;
+		case T_CreateTableAsStmt:
+			return ((CreateTableAsStmt *) tree)->into->rel;
+		case T_CreateSeqStmt:
+			return ((CreateSeqStmt *) tree)->sequence;
+		case T_ViewStmt:
+			return ((ViewStmt *) tree)->view;
+		default:
+			return NULL;
+	}
+}
+
+static int
+relations_scope(Node *tree)
+{
+	RangeVar   *created = new_relation(tree);
+	int			scope = 0;
+	ListCell   *cell;
+
+	if (created != NULL && created->relpersistence == RELPERSISTENCE_TEMP)
+		return TM_LOCAL;
+	if (created != NULL && created->schemaname != NULL)
+		return namespace_scope(LookupNamespaceNoError(created->schemaname)) & TM_LOCAL;
+	foreach(cell, target_relations(tree))
+		scope |= name_scope(lfirst(cell));
+	return scope;
+}
+
+/* Can we tell without a lock that it leaves replicated objects alone? */
+bool
+tm_names_only_local_relations(Node *tree)
+{
+	int			scope = relations_scope(tree);
+
+	return scope == TM_LOCAL || (scope == 0 && target_relations(tree) != NIL);
+}
+
+static int
+rename_scope(RenameStmt *rename)
+{
+	if (rename->renameType == OBJECT_DATABASE)
+		return TM_LOCAL;
+	if (rename->renameType != OBJECT_SCHEMA)
+		return relations_scope((Node *) rename);
+	return namespace_scope(get_namespace_oid(rename->subname, false)) |
+		(tm_schema_name_in_scope(rename->newname) || IsReservedName(rename->newname) ? TM_REPLICATED : TM_LOCAL);
+}
+
+static int
+move_scope(AlterObjectSchemaStmt *move)
+{
+	return namespace_scope(get_namespace_oid(move->newschema, true)) |
+		address_scope(move->objectType, move->relation ? (Node *) move->relation : move->object);
+}
+
+/* The scope of what a statement names.  If 0, what it touches decides. */
+int
+tm_statement_scope(Node *tree)
+{
+	AlterTableCmd *command = first_command(tree);
+	ListCell   *cell;
+
+	switch (nodeTag(tree))
+	{
+		case T_AlterTableStmt:
+			/* The standby detached it when the first half committed. */
+			if (command->subtype == AT_DetachPartitionFinalize)
+				return TM_LOCAL;
+			return relations_scope(tree);
+		case T_GrantStmt:
+			return addresses_scope(((GrantStmt *) tree)->targtype == ACL_TARGET_ALL_IN_SCHEMA ?
+								   OBJECT_SCHEMA : ((GrantStmt *) tree)->objtype,
+								   ((GrantStmt *) tree)->objects);
+		case T_AlterDefaultPrivilegesStmt:
+			foreach(cell, ((AlterDefaultPrivilegesStmt *) tree)->options)
+				if (strcmp(lfirst_node(DefElem, cell)->defname, "schemas") == 0)
+					return addresses_scope(OBJECT_SCHEMA, (List *) lfirst_node(DefElem, cell)->arg);
+			return TM_REPLICATED;
+		case T_CommentStmt:
+			return address_scope(((CommentStmt *) tree)->objtype, ((CommentStmt *) tree)->object);
+		case T_SecLabelStmt:
+			return address_scope(((SecLabelStmt *) tree)->objtype, ((SecLabelStmt *) tree)->object);
+		case T_AlterOwnerStmt:
+			return address_scope(((AlterOwnerStmt *) tree)->objectType, ((AlterOwnerStmt *) tree)->object);
+		case T_DropStmt:
+			return addresses_scope(((DropStmt *) tree)->removeType, ((DropStmt *) tree)->objects);
+		case T_RenameStmt:
+			return rename_scope((RenameStmt *) tree);
+		case T_AlterObjectSchemaStmt:
+			return move_scope((AlterObjectSchemaStmt *) tree);
+		case T_AlterDatabaseSetStmt:
+			return database_scope(((AlterDatabaseSetStmt *) tree)->dbname);
+		case T_AlterRoleSetStmt:
+			return ((AlterRoleSetStmt *) tree)->database ?
+				database_scope(((AlterRoleSetStmt *) tree)->database) : TM_REPLICATED;
+		case T_TruncateStmt:
+			return 0;			/* only its rows are logged */
+		case T_AlterTableMoveAllStmt:
+		case T_DropOwnedStmt:
+		case T_ReassignOwnedStmt:
+			return TM_REPLICATED;
+		default:
+			return relations_scope(tree);
+	}
+}
+
+static void
+refuse_mixture(void)
+{
+	tm_refuse("a statement that mixes replicated objects with local ones",
+			  "Temporary objects and excluded schemas do not exist on the standby.",
+			  "Use one statement for each kind. To cross between them, create a new object and copy the rows.");
+}
+
+void
+tm_check_before(TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+
+	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
+		refuse_mixture();
+	if (IsA(tree, AlterEventTrigStmt) &&
+		(((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ALWAYS ||
+		 ((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ON_REPLICA))
+		tm_refuse("an event trigger that fires on replicas",
+				  "What it does on the primary is replicated, so the standby would do it twice.",
+				  "Use ENABLE without ALWAYS or REPLICA.");
+}
+
+static void
+check_dependencies(ObjectAddress *address)
+{
+	Oid			object = address->objectId;
+	ListCell   *cell;
+
+	/* The hook names a default by its column. */
+	if (address->classId == AttrDefaultRelationId)
+		object = GetAttrDefaultOid(object, address->objectSubId);
+	if (tm_object_scope(address->classId, object) == TM_LOCAL)
+		return;
+	foreach(cell, dependencies_of(address->classId, object))
+	{
+		Form_pg_depend link = lfirst(cell);
+		ObjectAddress needed = {link->refclassid, link->refobjid, 0};
+
+		/* Tidemark's own objects are local, but every server has them. */
+		if (tm_object_scope(link->refclassid, link->refobjid) == TM_LOCAL &&
+			getExtensionOfObject(link->refclassid, link->refobjid) != get_extension_oid("tidemark", false))
+			tm_refuse(psprintf("an object that depends on %s", getObjectDescription(&needed, false)),
+					  "Temporary objects and excluded schemas do not exist on the standby.",
+					  "Create both in replicated schemas, or both in excluded ones.");
+	}
+}
+
+/* CREATE TABLE can draw on a table without depending on it, or the reverse. */
+static void
+check_sources(CreateStmt *create, int scope)
+{
+	ListCell   *cell;
+
+	if (create->partbound != NULL && name_scope(linitial(create->inhRelations)) != scope)
+		refuse_mixture();
+	foreach(cell, create->tableElts)
+		if (scope == TM_REPLICATED && IsA(lfirst(cell), TableLikeClause) &&
+			name_scope(((TableLikeClause *) lfirst(cell))->relation) == TM_LOCAL)
+			refuse_mixture();
+}
+
+/* Settles the statement's scope, now that its objects are visible. */
+void
+tm_check_after(TmStatement *statement)
+{
+	List	   *objects = list_concat_copy(statement->created, statement->altered);
+	ListCell   *cell;
+	int			scope = statement->touched_scope;
+
+	foreach(cell, objects)
+		scope |= tm_object_scope(((ObjectAddress *) lfirst(cell))->classId, ((ObjectAddress *) lfirst(cell))->objectId);
+
+	/* A change to a replicated object may cascade to local ones. */
+	if (statement->scope == 0)
+		statement->scope = scope == TM_LOCAL ? TM_LOCAL : TM_REPLICATED;
+	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
+		refuse_mixture();
+	if (IsA(statement->tree, CreateStmt))
+		check_sources((CreateStmt *) statement->tree, statement->scope);
+	if (statement->scope == TM_LOCAL)
+		return;
+
+	foreach(cell, objects)
+	{
+		ObjectAddress *address = lfirst(cell);
+		Oid			relid = address->objectId;
+
+		check_dependencies(address);
+		if (address->classId == RelationRelationId && relation_scope(relid) == TM_REPLICATED &&
+			get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED && get_rel_relkind(relid) != RELKIND_INDEX &&
+			(list_member_ptr(statement->created, address) || tm_table_id(relid) != 0))
+			tm_refuse(psprintf("unlogged relation \"%s\"", get_rel_name(relid)),
+					  "Its contents never reach the log, so a switchover would lose them.",
+					  "Leave out UNLOGGED, or use a temporary table or an excluded schema.");
+	}
+}
