@@ -50,7 +50,7 @@ put_member(StringInfo json, const char *name, const char *value)
 }
 
 static char *
-lower(const char *string)
+lowered(const char *string)
 {
 	return asc_tolower(string, strlen(string));
 }
@@ -62,7 +62,7 @@ lower(const char *string)
 static char *
 describe_environment(const char *sql, Oid role)
 {
-	char	   *words = lower(sql);
+	char	   *words = lowered(sql);
 	StringInfoData json;
 
 	initStringInfo(&json);
@@ -78,7 +78,7 @@ describe_environment(const char *sql, Oid role)
 		struct config_generic *setting = get_guc_variables()[i];
 
 		if (setting->context == PGC_USERSET && !(setting->flags & GUC_NO_RESET_ALL) &&
-			strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lower(setting->name)) != NULL)
+			strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lowered(setting->name)) != NULL)
 			put_member(&json, setting->name, GetConfigOption(setting->name, false, false));
 	}
 	appendStringInfoChar(&json, '}');

@@ -173,6 +173,7 @@ relation_scope(Oid relid)
 int
 tm_object_scope(Oid class, Oid object)
 {
+	AttrNumber	column = InvalidAttrNumber;
 	Oid			owner;
 
 	switch (class)
@@ -187,7 +188,9 @@ tm_object_scope(Oid class, Oid object)
 		case TableSpaceRelationId:
 			return TM_LOCAL;
 	}
-	if (is_objectclass_supported(class) && get_object_attnum_namespace(class) != InvalidAttrNumber)
+	if (is_objectclass_supported(class))
+		column = class == ExtensionRelationId ? Anum_pg_extension_extnamespace : get_object_attnum_namespace(class);
+	if (column != InvalidAttrNumber)
 	{
 		Relation	catalog = table_open(class, AccessShareLock);
 		HeapTuple	tuple = get_catalog_object_by_oid(catalog, get_object_attnum_oid(class), object);
@@ -195,8 +198,7 @@ tm_object_scope(Oid class, Oid object)
 		Oid			namespace = InvalidOid;
 
 		if (tuple != NULL)
-			namespace = DatumGetObjectId(heap_getattr(tuple, get_object_attnum_namespace(class),
-													  RelationGetDescr(catalog), &isnull));
+			namespace = DatumGetObjectId(heap_getattr(tuple, column, RelationGetDescr(catalog), &isnull));
 		table_close(catalog, AccessShareLock);
 		return namespace_scope(namespace);
 	}
@@ -239,8 +241,6 @@ address_scope(ObjectType type, Node *object)
 	/* The statement takes its own locks, in its own order. */
 	if (rel != NULL)
 		relation_close(rel, AccessShareLock);
-	if (address.classId == ExtensionRelationId)
-		return namespace_scope(get_extension_schema(address.objectId));
 	return tm_object_scope(address.classId, address.objectId);
 }
 
