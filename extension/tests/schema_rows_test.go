@@ -1,0 +1,131 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/migrate"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// A text of 6,400 bytes that does not compress, so it is stored out of line.
+const schemaToasted = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)"
+
+func TestSchemaChangesCostWhatTheDocsSay(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE t (id int PRIMARY KEY, v varchar(10), n numeric(8, 2), sparse int, needed int NOT NULL);
+		INSERT INTO t SELECT i, i, i / 3.0, nullif(i % 5 = 0, false)::int, i FROM generate_series(1, 10) i`)
+	for _, step := range []struct {
+		sql           string
+		changes, rows int
+	}{
+		{"ALTER TABLE t ADD a text, ADD b int DEFAULT NULL", 1, 0},
+		{"ALTER TABLE t ALTER a SET DEFAULT 'x'", 1, 0},
+		{"ALTER TABLE t RENAME a TO c", 1, 0},
+		{"ALTER TABLE t ALTER id TYPE bigint USING id::bigint, ALTER v TYPE varchar(20), ALTER n TYPE numeric(12, 2)", 1, 0},
+		{"ALTER TABLE t DROP c", 1, 0},
+		{"ALTER TABLE t DROP sparse", 1, 2},
+		{"ALTER TABLE t DROP needed", 1, 20},
+		{"ALTER TABLE t ADD d int DEFAULT 1", 1, 20},
+		{"ALTER TABLE t ALTER b TYPE bigint, ALTER n TYPE numeric(12, 1)", 1, 20},
+		{"TRUNCATE t", 0, 10},
+	} {
+		w.logs(step.sql, step.changes, step.rows)
+		w.replicates()
+	}
+}
+
+func TestSchemaChangesThatAlterRows(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE TYPE pair AS (a int, m mood); CREATE DOMAIN seven AS int DEFAULT 7;
+		CREATE TYPE moods AS RANGE (subtype = mood); CREATE DOMAIN pairs AS pair[];
+		CREATE TABLE parent (id int PRIMARY KEY, big text, m mood) PARTITION BY HASH (id);
+		CREATE TABLE parent_0 PARTITION OF parent FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE parent_1 PARTITION OF parent FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+		CREATE TABLE child (id int REFERENCES parent, u int UNIQUE NULLS NOT DISTINCT, padded varchar(5));
+		CREATE TABLE nested (p pairs, r moods, whole child); CREATE TABLE typed OF pair; CREATE TABLE names (c regclass, t regtype[]);
+		INSERT INTO parent SELECT i, `+schemaToasted+`, 'sad' FROM generate_series(1, 9) i;
+		INSERT INTO child SELECT id, id, 'a    ' FROM parent; INSERT INTO typed VALUES (1, 'sad');
+		INSERT INTO nested VALUES (ARRAY[(1, 'sad')::pair], '[sad,glad]', (1, 1, 'a')); INSERT INTO names VALUES ('child', '{mood}')`)
+	for _, sql := range []string{
+		"ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
+		"ALTER TYPE pair ADD ATTRIBUTE s seven CASCADE",
+		"ALTER TYPE pair DROP ATTRIBUTE a CASCADE",
+		"ALTER TABLE child ADD filler int",
+		"ALTER TABLE child DROP u",
+		"ALTER TABLE child RENAME TO kid; ALTER TYPE mood RENAME TO temper",
+		"ALTER TABLE nested DROP whole",
+		"ALTER TABLE kid ALTER padded TYPE varchar(2)",
+		"ALTER TABLE parent ADD s seven",
+		"ALTER TABLE kid ADD n serial, ADD i int GENERATED ALWAYS AS IDENTITY, ADD g int GENERATED ALWAYS AS (id * 2) STORED",
+		"ALTER TABLE parent ADD at timestamptz NOT NULL DEFAULT now()",
+		"ALTER TABLE parent ALTER big TYPE text USING big || random()",
+		"ALTER TABLE parent ADD other int DEFAULT 1, ADD UNIQUE (id, other); ALTER TABLE kid ADD other int DEFAULT 1",
+		"ALTER TABLE kid ADD FOREIGN KEY (id, other) REFERENCES parent (id, other)",
+		"ALTER TABLE parent ALTER other TYPE numeric(5, 2)",
+		"DROP TYPE temper CASCADE",
+		"BEGIN; TRUNCATE parent CASCADE; INSERT INTO parent (id, big) VALUES (1, " + schemaToasted + "); COMMIT",
+		"DELETE FROM names; DROP TABLE parent CASCADE",
+	} {
+		t.Log(sql)
+		w.replicates(sql)
+	}
+}
+
+// A statement acts on the rows that are there when it gets its lock, whatever its transaction's snapshot shows.
+func TestSchemaChangeUnderAnOldSnapshot(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE a (i int); CREATE TABLE b (i int)",
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	w.exec(w.primary.Connect("app"), "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); CREATE TABLE c AS SELECT 'sad'::mood")
+	w.replicates("TRUNCATE a; ALTER TABLE b ADD j int DEFAULT 1; ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; ALTER TABLE c ADD j int; COMMIT")
+}
+
+func TestSchemaUnloggedTableBecomesLogged(t *testing.T) {
+	w := startSchemaTwins(t)
+	for i, server := range []*pgtest.Server{w.primary, w.standby} {
+		server.Exec(fmt.Sprintf(`SET tidemark.internal = on; SET ROLE app;
+			CREATE UNLOGGED TABLE s.old (id serial, v int); INSERT INTO s.old (v) VALUES (nullif(1, %d))`, i))
+	}
+	w.replicates("ALTER TABLE old ALTER v SET NOT NULL", "ALTER TABLE old SET LOGGED", "INSERT INTO old (v) VALUES (2)")
+}
+
+// On the standby the bad row dies in the same transaction as the index is built, so the build would see it.
+func TestSchemaIndexThatADeletedRowWouldBreak(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (v text, big text); INSERT INTO t VALUES ('1', " + schemaToasted + "), ('x', NULL); ALTER TABLE t ADD d int DEFAULT 4")
+	w.replicates("DELETE FROM t WHERE v = 'x'", "VACUUM t", "CREATE INDEX ON t ((v::int))", "UPDATE t SET v = '2'")
+}
+
+func TestSchemaEnumLabelAddedAndUsedInOneBatch(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TYPE mood AS ENUM ('a', 'z'); CREATE TABLE t (id int, m mood); CREATE INDEX ON t (m);
+		INSERT INTO t SELECT i, 'a' FROM generate_series(1, 10) i`)
+	w.exec(w.app, "ALTER TYPE mood ADD VALUE 'm' BEFORE 'z'", "INSERT INTO t SELECT i, 'm' FROM generate_series(1, 10) i", "ALTER TABLE t ALTER m SET DEFAULT 'm'")
+
+	// A batch may be rolled back. No index may then keep a label that no longer exists.
+	w.read()
+	pgtest.Must(t, w.prepare())
+	w.exec(w.applier, "ROLLBACK PREPARED 'batch'")
+	w.replicates("INSERT INTO t VALUES (1, 'z')")
+	w.exec(w.reader, "SET enable_seqscan = off")
+	w.expect(w.reader, "SELECT count(*) FROM s.t WHERE m >= 'm'", "11")
+}
+
+func TestSchemaRandomStatements(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := startSchemaTwins(t)
+			generator := migrate.NewGenerator("shard_", seed)
+			generator.Trace = func(sql string, err error) { t.Logf("%.250s -- %v", sql, err) }
+			for step := 1; step <= 900; step++ {
+				pgtest.Must(t, generator.Step(t.Context(), w.app))
+				if step%100 == 0 {
+					w.replicates()
+				} else if step%7 == 0 {
+					w.ship()
+				}
+			}
+		})
+	}
+}
