@@ -28,6 +28,8 @@
 PG_FUNCTION_INFO_V1(tidemark_apply);
 PG_FUNCTION_INFO_V1(tidemark_undo);
 
+void		(*tm_before_delta) (int64 table_id, const char *delta, int length) = NULL;
+
 /* The columns of tidemark.history, from 0. */
 enum
 {
@@ -147,6 +149,8 @@ tidemark_apply(PG_FUNCTION_ARGS)
 
 		if (delta.length == 0)
 			continue;
+		if (tm_before_delta != NULL)
+			tm_before_delta(DatumGetInt64(ids[i]), delta.data, delta.length);
 		tm_apply_delta(DatumGetInt64(ids[i]), delta, false);
 		if (keep)
 			append(history, indexes, PG_GETARG_INT64(1), PG_GETARG_INT32(2), DatumGetInt64(ids[i]), deltas[i]);

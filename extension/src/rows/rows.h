@@ -81,6 +81,9 @@ extern void tm_scan_deltas(Relation rel, Snapshot snapshot, bool remove,
 extern int	tm_fix_settings(void);
 extern void tm_restore_settings(int level);
 
+/* If set, this is called before each delta is applied. */
+extern void (*tm_before_delta) (int64 table_id, const char *delta, int length);
+
 /* Holds the apply term until the transaction ends, or raises TM001. */
 extern void tm_hold_term(int64 term);
 

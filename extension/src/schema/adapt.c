@@ -14,7 +14,6 @@
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
-#include "catalog/pg_enum.h"
 #include "catalog/pg_inherits.h"
 #include "commands/cluster.h"
 #include "commands/dbcommands.h"
@@ -109,12 +108,6 @@ tm_purge_dead_rows(Node *tree)
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION || get_rel_relkind(lfirst_oid(cell)) == RELKIND_MATVIEW)
 			rewrite_live_rows(lfirst_oid(cell));
-}
-
-void
-tm_allow_new_label(AlterEnumStmt *alter)
-{
-	AtEOXact_Enum();
 }
 
 static PartitionBoundSpec *

@@ -444,6 +444,9 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		capture(&utility, maintains ? follow_maintenance : follow);
 	else
 		run(&utility);
+
+	if (is_replaying() && IsA(tree, AlterEnumStmt))
+		tm_allow_new_label((AlterEnumStmt *) tree);
 }
 
 /*

@@ -11,7 +11,6 @@
 #include "access/parallel.h"
 #include "access/xact.h"
 #include "catalog/pg_class.h"
-#include "catalog/pg_enum.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
@@ -182,8 +181,6 @@ run_as_role(JsonbContainer *record, bool purge)
 	SetUserIdAndSecContext(user, security);
 	AtEOXact_GUC(false, level);
 
-	if (IsA(tree, AlterEnumStmt))
-		tm_allow_new_label((AlterEnumStmt *) tree);
 	return created;
 }
 

@@ -8,6 +8,7 @@
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
+ * labels.c		lets a batch use an enum label that it added
  * query.c		calls the helpers that are written in SQL
  *
  * docs/reference/schema-changes.md describes the result.
@@ -93,6 +94,8 @@ extern void tm_log_change(TmChange *change);
 extern List *tm_adapt_statement(Node *tree, const char *bound);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
+
+/* labels.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
 
 /* query.c */
