@@ -277,7 +277,7 @@ conclude(bool wrote)
 static void
 transaction_event(XactEvent event, void *arg)
 {
-	if (event == XACT_EVENT_PRE_COMMIT && change != NULL && !change->logged &&
+	if (event == XACT_EVENT_PRE_COMMIT && change != NULL && statement != NULL && !change->logged &&
 		tm_is_concurrent(statement->tree) && !IsA(statement->tree, IndexStmt))
 	{
 		CommandCounterIncrement();

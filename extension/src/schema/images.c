@@ -17,6 +17,7 @@
 #include "access/table.h"
 #include "access/xact.h"
 #include "catalog/catalog.h"
+#include "catalog/dependency.h"
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_constraint.h"
@@ -137,6 +138,15 @@ void
 tm_touch(TmChange *change, Oid relid)
 {
 	remember(change, &change->touched, relid);
+}
+
+static void
+touch_all(TmChange *change, List *relids)
+{
+	ListCell   *cell;
+
+	foreach(cell, relids)
+		tm_touch(change, lfirst_oid(cell));
 }
 
 static bool
@@ -264,6 +274,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 
 	if (!OidIsValid(relid))
 		return;
+	tm_touch(change, relid);	/* not every command calls the object hook */
 	foreach(cell, alter->cmds)
 	{
 		AlterTableCmd *command = lfirst(cell);
@@ -278,6 +289,8 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 		}
 		else if (command->subtype == AT_AlterColumnType)
 			alters_rows |= !keeps_text(relid, command);
+		else if (command->subtype == AT_SetLogged || command->subtype == AT_SetUnLogged)
+			touch_all(change, getOwnedSequences(relid));
 	}
 	if (!adds_column && !alters_rows)
 		return;
@@ -435,15 +448,6 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 		before_column_drop(change, relid, column);
 	else
 		empty_table(change, relid);
-}
-
-static void
-touch_all(TmChange *change, List *relids)
-{
-	ListCell   *cell;
-
-	foreach(cell, relids)
-		tm_touch(change, lfirst_oid(cell));
 }
 
 /* The standby validates a new foreign key, so it needs all of both tables or none. */
