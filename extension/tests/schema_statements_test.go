@@ -101,7 +101,7 @@ func TestSchemaLocalObjectsStayLocal(t *testing.T) {
 func TestSchemaRefusals(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates("CREATE TABLE t (i int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE p (i int) PARTITION BY LIST (i)",
-		"CREATE TEMP TABLE tmp (i int); CREATE TABLE scratch.x (i int PRIMARY KEY); CREATE TYPE scratch.e AS ENUM ()",
+		"CREATE TEMP TABLE tmp (i int); CREATE TABLE scratch.x (i int PRIMARY KEY); INSERT INTO scratch.x VALUES (1); CREATE TYPE scratch.e AS ENUM ()",
 		"CREATE FUNCTION scratch.f() RETURNS int RETURN 1",
 		"CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN DELETE FROM t; RETURN NULL; END$$",
 		"CREATE TRIGGER meddle BEFORE TRUNCATE ON t EXECUTE FUNCTION meddle()")
