@@ -16,6 +16,7 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_extension.h"
+#include "commands/extension.h"
 #include "executor/executor.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
@@ -354,7 +355,8 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 {
 	if (access == OAT_FUNCTION_EXECUTE)
 		before_function(object);
-	else if (access == OAT_DROP && class == ExtensionRelationId && applies())
+	else if (access == OAT_DROP && class == ExtensionRelationId && applies() &&
+			 object == get_extension_oid("tidemark", true))
 		tm_node_touch();
 	else if ((access == OAT_DROP || access == OAT_TRUNCATE) && class == RelationRelationId &&
 			 running == WRITES_TEMPORARY && !isAnyTempNamespace(get_rel_namespace(object)))
