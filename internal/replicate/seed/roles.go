@@ -56,11 +56,14 @@ const roleStatements = `
 // roleSettings writes the catalog directly. ALTER ROLE would have each value parsed again, by rules that differ with
 // the setting, and checked against objects that do not exist yet.
 const roleSettings = `
-	INSERT INTO pg_db_role_setting (setdatabase, setrole, setconfig)
-	SELECT CASE WHEN here THEN (SELECT oid FROM pg_database WHERE datname = current_database()) ELSE 0 END, coalesce(r.oid, 0), config
-	FROM jsonb_to_recordset($1::jsonb -> 'settings') s (role text, here boolean, config text[]) LEFT JOIN pg_authid r ON r.rolname = role
-	WHERE r.rolsuper IS NOT TRUE
-	ON CONFLICT (setdatabase, setrole) DO UPDATE SET setconfig = excluded.setconfig`
+	WITH wanted (setdatabase, setrole, setconfig) AS (
+		SELECT CASE WHEN here THEN (SELECT oid FROM pg_database WHERE datname = current_database()) ELSE 0 END, coalesce(r.oid, 0), config
+		FROM jsonb_to_recordset($1::jsonb -> 'settings') s (role text, here boolean, config text[]) LEFT JOIN pg_authid r ON r.rolname = role
+		WHERE r.rolsuper IS NOT TRUE
+	), changed AS (
+		UPDATE pg_db_role_setting s SET setconfig = w.setconfig FROM wanted w WHERE (s.setdatabase, s.setrole) = (w.setdatabase, w.setrole))
+	INSERT INTO pg_db_role_setting
+	SELECT * FROM wanted WHERE (setdatabase, setrole) NOT IN (SELECT setdatabase, setrole FROM pg_db_role_setting)`
 
 // createRoles makes this server's roles like the primary's. It drops none. tx must be a transaction.
 func createRoles(ctx context.Context, tx database.Querier, roles []byte) error {
