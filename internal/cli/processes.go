@@ -89,6 +89,6 @@ func witnessCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return witness.Run(ctx, cfg, member)
+		return witness.Run(ctx, cfg, member, o.log)
 	})
 }

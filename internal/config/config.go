@@ -62,6 +62,7 @@ type EtcdMember struct {
 	Peer         string `yaml:"peer,omitempty"`
 	ListenClient string `yaml:"listen_client,omitempty"` // defaults to Client
 	ListenPeer   string `yaml:"listen_peer,omitempty"`   // defaults to Peer
+	HTTP         string `yaml:"http,omitempty"`          // metrics and health
 }
 
 // Cluster is one region's fleet.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -82,6 +83,7 @@ func readHolder(path string) (h Holder, err error) {
 type Applicant struct {
 	Role    Role
 	Name    string
+	Node    fleet.NodeName
 	Address string
 }
 
@@ -89,14 +91,14 @@ type Applicant struct {
 func Processes(cfg *config.Config) []Applicant {
 	var all []Applicant
 	for _, member := range cfg.Etcd {
-		all = append(all, Applicant{Etcd, member.Name, member.Client})
+		all = append(all, Applicant{Etcd, member.Name, "", member.Client})
 	}
 	for _, cluster := range cfg.Clusters {
 		for _, coordinator := range cluster.Coordinators {
-			all = append(all, Applicant{Coordinator, coordinator.Name, coordinator.Address})
+			all = append(all, Applicant{Coordinator, coordinator.Name, "", coordinator.Address})
 		}
 		for _, server := range cluster.Servers() {
-			all = append(all, Applicant{Agent, string(server.Name), server.Address})
+			all = append(all, Applicant{Agent, string(server.Name), server.Node, server.Address})
 		}
 	}
 	return all
@@ -117,7 +119,7 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 	wanted := append(Processes(cfg), Applicant{Role: Operator, Name: string(Operator)}, Applicant{Role: Viewer, Name: string(Viewer)})
 	for _, holder := range holders {
 		if !slices.ContainsFunc(wanted, func(p Applicant) bool { return p.Name == holder.Name }) {
-			wanted = append(wanted, Applicant{Role: holder.Role, Name: holder.Name})
+			wanted = append(wanted, Applicant{Role: holder.Role, Name: holder.Name, Node: holder.Node})
 		}
 	}
 	var written []Identity
@@ -128,7 +130,7 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 		if err := a.Issue(p, lifetime); err != nil {
 			return written, err
 		}
-		written = append(written, Identity{cfg.Deployment, p.Role, p.Name})
+		written = append(written, Identity{cfg.Deployment, p.Role, p.Name, p.Node})
 	}
 	return written, nil
 }

@@ -54,7 +54,7 @@ type detour struct {
 
 // Open connects lazily, so it works while etcd is away. site is where the caller runs, or empty if that is unknown.
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
-	s := &Store{prefix: "/tidemark/" + cfg.Deployment + "/"}
+	s := &Store{prefix: keyPrefix(cfg.Deployment)}
 	for _, m := range cfg.Etcd {
 		security, err := t.EtcdTLS(m)
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -25,12 +26,19 @@ import (
 // externalEtcdTrust is the file in tls.dir that names the authority of an etcd that has one of its own.
 const externalEtcdTrust = "etcd-ca.crt"
 
+const (
+	statusService  = "tidemark.v1.Status"
+	feedService    = "tidemark.v1.Feed"
+	seedService    = "tidemark.v1.Seed"
+	barrierService = "tidemark.v1.Barrier"
+)
+
 // mayCall lists the roles that may call a service. A service that is not named here is closed to viewers.
 func mayCall(service string) []identity.Role {
 	switch service {
-	case "tidemark.v1.Status":
+	case statusService:
 		return []identity.Role{identity.Viewer, identity.Operator, identity.Coordinator, identity.Agent}
-	case "tidemark.v1.Feed", "tidemark.v1.Barrier":
+	case feedService, seedService, barrierService:
 		return []identity.Role{identity.Agent}
 	}
 	return []identity.Role{identity.Operator, identity.Coordinator, identity.Agent}
@@ -43,9 +51,15 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 		if err != nil {
 			return err
 		}
-		if service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/"); !slices.Contains(mayCall(service), caller.Role) {
+		service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+		if !slices.Contains(mayCall(service), caller.Role) {
 			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).
 				WithHint("It takes a certificate with one of the roles %v.", mayCall(service))
+		}
+		if service == feedService || service == seedService { // they carry rows, which only the twin needs
+			if err := RequireAgentOf(ctx, t.who.Node); err != nil {
+				return err
+			}
 		}
 	}
 	return spoken.accept(ctx)
@@ -65,20 +79,40 @@ func callerChain(ctx context.Context) []*x509.Certificate {
 	return nil
 }
 
-// RequireAgentOf fails if the caller is an agent, but not of this node. It keeps the key of one machine from reading
-// another node's rows or reporting in its name. It is for the handlers of NewServer, whose callers are already verified.
-func RequireAgentOf(ctx context.Context, node config.Node) error {
+// RequireAgentOf fails unless the caller is an agent of this node, in either cluster. It keeps the key of one machine
+// from reading another node's rows or reporting in its name. It is for the handlers of NewServer, whose callers are
+// already verified.
+func RequireAgentOf(ctx context.Context, node fleet.NodeName) error {
 	chain := callerChain(ctx)
 	if chain == nil {
 		return nil // plain text
 	}
 	caller, err := identity.Of(chain[0])
-	if err != nil || caller.Role == identity.Operator ||
-		slices.ContainsFunc(node.Servers, func(s config.Server) bool { return string(s.Name) == caller.Name }) {
+	if err != nil || caller.Node == node {
 		return err
 	}
-	return problem.New(problem.Forbidden, "cannot let %v act for node %q", caller, node.Name).
-		WithHint("Give every process the same configuration.")
+	return problem.New(problem.Forbidden, "cannot let %v of node %q act for node %q", caller, caller.Node, node).
+		WithHint(`Check the addresses in the configuration. If the server has moved to another node, run "tidemark certs issue %s".`, caller.Name)
+}
+
+// expected says who should answer at an address. A server may have been added since the configuration was read. An
+// address that it lacks even now matches no certificate.
+func (t *Transport) expected(address string) identity.Applicant {
+	find := func(cfg *config.Config) (identity.Applicant, bool) {
+		for _, p := range identity.Processes(cfg) {
+			if p.Address == address {
+				return p, true
+			}
+		}
+		return identity.Applicant{}, false
+	}
+	p, found := find(t.config)
+	if !found {
+		if fresh, err := config.Load(t.config.Path); err == nil {
+			p, _ = find(fresh)
+		}
+	}
+	return p
 }
 
 // Who is the holder of this transport. In plain text it is an operator, named after the local user and unproven.
@@ -114,14 +148,14 @@ func (t *Transport) EtcdTLS(member config.EtcdMember) (*tls.Config, error) {
 		return nil, nil
 	}
 	settings := t.keyring.ClientTLS(identity.Etcd, member.Name)
-	text, err := os.ReadFile(filepath.Join(t.tlsDir, externalEtcdTrust))
+	text, err := os.ReadFile(filepath.Join(t.config.TLS.Dir, externalEtcdTrust))
 	if errors.Is(err, fs.ErrNotExist) {
 		return settings, nil
 	}
 	// That authority knows nothing of our roles, so the check is the standard one, by host name.
 	settings.InsecureSkipVerify, settings.VerifyConnection, settings.RootCAs = false, nil, x509.NewCertPool()
 	if !settings.RootCAs.AppendCertsFromPEM(text) {
-		return nil, problem.New(problem.BadConfig, "cannot read a certificate from %s in %s", externalEtcdTrust, t.tlsDir).
+		return nil, problem.New(problem.BadConfig, "cannot read a certificate from %s in %s", externalEtcdTrust, t.config.TLS.Dir).
 			WithHint("Put the certificate of your etcd's authority there, in PEM form, or remove the file.")
 	}
 	return settings, nil

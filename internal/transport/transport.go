@@ -38,8 +38,7 @@ const (
 type Transport struct {
 	who     identity.Identity
 	keyring *identity.Keyring // nil for plain text
-	tlsDir  string
-	peers   map[string]identity.Applicant // by address
+	config  *config.Config
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
@@ -48,13 +47,10 @@ type Transport struct {
 // New prepares a transport for the holder of this name. A person who gives no name is "operator" if that certificate
 // can be read, and otherwise "viewer".
 func New(cfg *config.Config, name string) (*Transport, error) {
-	t := &Transport{tlsDir: cfg.TLS.Dir, peers: map[string]identity.Applicant{}, conns: map[string]*grpc.ClientConn{}}
+	t := &Transport{config: cfg, conns: map[string]*grpc.ClientConn{}}
 	if cfg.TLS.Disabled {
 		t.who = identity.Identity{Deployment: cfg.Deployment, Role: identity.Operator, Name: cmp.Or(name, localUser())}
 		return t, nil
-	}
-	for _, p := range identity.Processes(cfg) {
-		t.peers[p.Address] = p
 	}
 	var err error
 	if t.keyring, err = identity.Open(cfg.TLS.Dir, cmp.Or(name, defaultPerson(cfg.TLS.Dir))); err != nil {
@@ -80,7 +76,7 @@ func Reconnect() grpc.DialOption {
 func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if t.keyring != nil {
-		peer := t.peers[address] // an address that the configuration lacks matches no certificate
+		peer := t.expected(address)
 		security = credentials.NewTLS(t.keyring.ClientTLS(peer.Role, peer.Name))
 	}
 	return grpc.NewClient("passthrough:///"+address,

@@ -23,8 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// site is a deployment in which only the agent east-a runs. It serves one method of each service, which only agents of
-// node n0 may call on Feed.
+// site is a deployment in which only the agent east-a runs. It serves one method of each service.
 type site struct {
 	*testing.T
 	cfg     *config.Config
@@ -32,12 +31,12 @@ type site struct {
 }
 
 func newConfig(t *testing.T, deployment, address string) *config.Config {
-	node := func(server fleet.ServerName, address string) []config.Server {
-		return []config.Server{{Name: server, Endpoint: config.Endpoint{Address: address}}}
+	node := func(node fleet.NodeName, server fleet.ServerName, address string) []config.Server {
+		return []config.Server{{Name: server, Node: node, Endpoint: config.Endpoint{Address: address}}}
 	}
 	cfg := &config.Config{Deployment: deployment, TLS: config.TLS{Dir: t.TempDir()}, Clusters: []config.Cluster{
-		{Name: "east", Nodes: []config.Node{{Name: "n0", Servers: node("east-a", address)}}},
-		{Name: "west", Nodes: []config.Node{{Name: "n0", Servers: node("west-a", "a:1")}, {Name: "n1", Servers: node("west-b", "b:1")}}},
+		{Name: "east", Nodes: []config.Node{{Name: "n0", Servers: node("n0", "east-a", address)}}},
+		{Name: "west", Nodes: []config.Node{{Name: "n0", Servers: node("n0", "west-a", "a:1")}, {Name: "n1", Servers: node("n1", "west-b", "b:1")}}},
 	}}
 	_, err := identity.Provide(cfg, time.Hour, false)
 	pgtest.Must(t, err)
@@ -53,9 +52,6 @@ func newSite(t *testing.T) *site {
 	server := s.as(s.cfg, "east-a").NewServer()
 	for _, service := range []string{"Status", "Feed", "Other"} {
 		answer := func(ctx context.Context, _ any) (any, error) {
-			if service == "Feed" {
-				return &emptypb.Empty{}, RequireAgentOf(ctx, s.cfg.Cluster("west").Node("n0"))
-			}
 			return &emptypb.Empty{}, nil
 		}
 		server.RegisterService(&grpc.ServiceDesc{ServiceName: "tidemark.v1." + service, Methods: []grpc.MethodDesc{{

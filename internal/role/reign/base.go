@@ -47,11 +47,7 @@ func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
 		return problem.New(problem.WrongPeer, "cannot take the base from %q: it is the wrong twin", s.server.Name).
 			WithHint("Correct the twin's address in the caller's configuration.")
 	}
-	var twins config.Node
-	for _, cluster := range s.config.Clusters {
-		twins.Name, twins.Servers = s.server.Node, append(twins.Servers, cluster.Node(s.server.Node).Servers...)
-	}
-	if err := transport.RequireAgentOf(ctx, twins); err != nil {
+	if err := transport.RequireAgentOf(ctx, s.server.Node); err != nil {
 		return err
 	}
 	state, err := s.load(ctx, fleet.Epoch(twin.Reign))

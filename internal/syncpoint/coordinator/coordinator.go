@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -117,6 +118,9 @@ func (c *Coordinator) idle() error {
 // Attend implements wire.BarrierServer.
 func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	hello, err := stream.Recv()
+	if err == nil {
+		err = transport.RequireAgentOf(stream.Context(), fleet.NodeName(hello.Node))
+	}
 	if err != nil {
 		return err
 	}
