@@ -34,6 +34,7 @@ _PG_init(void)
 	tm_copy_init();
 
 	/* Hooks installed last run first: the fence must see a statement before its capture does. */
+	tm_rows_init();
 	tm_schema_init();
 	tm_commit_init();
 

@@ -371,23 +371,21 @@ delete_by_scan(Applier *applier)
 
 	MemoryContextSwitchTo(applier->per_table);
 	scan = tm_scan_begin(applier->rel, applier->snapshot);
+	MemoryContextSwitchTo(applier->per_row);
 	while (applier->unfound->members > 0)
 	{
 		TmBytes		image;
 
 		if (!tm_scan_next(scan))
 			diverged(applier, "An old row is missing.");
-		MemoryContextSwitchTo(applier->per_row);
 		resetStringInfo(&applier->scratch);
 		tm_put_image(&applier->scratch, applier->layout, tm_row_of(scan->slot));
 		image = (TmBytes) {applier->scratch.data, applier->scratch.len};
 		if (tm_multiset_lookup(applier->unfound, image) != NULL && delete_row(applier, scan->slot))
 			tm_multiset_add(applier->unfound, image, -1);
-		MemoryContextSwitchTo(applier->per_table);
 		MemoryContextReset(applier->per_row);
 	}
 	tm_scan_end(scan);
-	MemoryContextSwitchTo(applier->per_row);
 }
 
 static void

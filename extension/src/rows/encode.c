@@ -11,6 +11,7 @@
 #include "access/htup_details.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
+#include "miscadmin.h"
 #include "utils/builtins.h"
 #include "utils/datetime.h"
 #include "utils/datum.h"
@@ -99,48 +100,40 @@ tm_put_optional(StringInfo out, TmBytes image)
 		appendBinaryStringInfoNT(out, image.data, image.length);
 }
 
-static inline char *
-write_two_digits(char *to, int value, char after)
+/* Writes ISO style and UTC whatever the settings are, and looks up no zone. */
+static TmBytes
+timestamp_text(Timestamp value, bool with_zone, char *small)
 {
-	to[0] = '0' + value / 10;
-	to[1] = '0' + value % 10;
-	to[2] = after;
-	return to + 3;
+	struct pg_tm tm;
+	fsec_t		micros;
+
+	if (TIMESTAMP_NOT_FINITE(value))
+		EncodeSpecialTimestamp(value, small);
+	else if (timestamp2tm(value, NULL, &tm, &micros, NULL, NULL) == 0)
+	{
+		tm.tm_isdst = 0;
+		EncodeDateTime(&tm, micros, with_zone, 0, NULL, USE_ISO_DATES, small);
+	}
+	else
+		ereport(ERROR,
+				(errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+				 errmsg("timestamp out of range")));
+	return (TmBytes) {small, strlen(small)};
 }
 
-/* Gives the length, or 0 for a time outside the years 2000 to 9999. */
-static int
-write_timestamp(char *start, Timestamp value, bool with_zone)
+/* False only where value_text is known not to depend on the settings. */
+bool
+tm_type_needs_settings(Oid type)
 {
-	char	   *to = start;
-	int			year,
-				month,
-				day;
-	int			seconds = (value % USECS_PER_DAY) / USECS_PER_SEC;
-	int			micros = value % USECS_PER_SEC;
+	static const Oid independent[] = {
+		BOOLOID, BPCHAROID, INT2OID, INT4OID, INT8OID, JSONBOID, JSONOID, NUMERICOID,
+		TEXTOID, TIMESTAMPOID, TIMESTAMPTZOID, UUIDOID, VARCHAROID
+	};
 
-	if (value < 0 || TIMESTAMP_NOT_FINITE(value))
-		return 0;
-	j2date(POSTGRES_EPOCH_JDATE + value / USECS_PER_DAY, &year, &month, &day);
-	if (year > 9999)
-		return 0;
-	to = write_two_digits(to, year / 100, 0) - 1;
-	to = write_two_digits(to, year % 100, '-');
-	to = write_two_digits(to, month, '-');
-	to = write_two_digits(to, day, ' ');
-	to = write_two_digits(to, seconds / SECS_PER_HOUR, ':');
-	to = write_two_digits(to, seconds / SECS_PER_MINUTE % MINS_PER_HOUR, ':');
-	to = write_two_digits(to, seconds % SECS_PER_MINUTE, '.');
-	if (micros == 0)
-		to--;
-	for (; micros != 0; micros = micros % 100000 * 10)
-		*to++ = '0' + micros / 100000;
-	if (with_zone)
-	{
-		memcpy(to, "+00", 3);
-		to += 3;
-	}
-	return to - start;
+	for (int i = 0; i < lengthof(independent); i++)
+		if (type == independent[i])
+			return false;
+	return true;
 }
 
 /* The text of a value, in the server's encoding.  It may lie in "small". */
@@ -148,7 +141,6 @@ static inline TmBytes
 value_text(TmColumn *column, Datum value, char *small)
 {
 	char	   *string;
-	int			length;
 
 	switch (column->type)
 	{
@@ -167,10 +159,7 @@ value_text(TmColumn *column, Datum value, char *small)
 			return tm_bytes_of(DatumGetTextPP(value));
 		case TIMESTAMPOID:
 		case TIMESTAMPTZOID:
-			length = write_timestamp(small, DatumGetTimestamp(value), column->type == TIMESTAMPTZOID);
-			if (length > 0)
-				return (TmBytes) {small, length};
-			break;
+			return timestamp_text(DatumGetTimestamp(value), column->type == TIMESTAMPTZOID, small);
 	}
 	string = OutputFunctionCall(&column->output, value);
 	return (TmBytes) {string, strlen(string)};
@@ -188,7 +177,7 @@ needs_conversion(void)
 static inline void
 put_column(StringInfo out, TmColumn *column, Datum value, bool convert)
 {
-	char		small[40];
+	char		small[MAXDATELEN + 1];
 	TmBytes		text = value_text(column, value, small);
 
 	if (unlikely(convert))

@@ -46,6 +46,7 @@ typedef struct TmLayout
 	int			ncolumns;
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
+	bool		needs_settings; /* does any column's text depend on them? */
 	struct TmAccess *access;	/* filled in by apply.c when first needed */
 } TmLayout;
 
@@ -90,6 +91,7 @@ extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
 /* encode.c */
 extern void tm_fix_session_settings(void);
+extern bool tm_type_needs_settings(Oid type);
 extern void tm_put_uvarint(StringInfo out, uint32 value);
 extern void tm_put_optional(StringInfo out, TmBytes image);
 extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);

@@ -141,7 +141,8 @@ build(Relation rel)
 			continue;
 		}
 		layout->columns[layout->ncolumns].id = identity->column_ids[i];
-		describe_column(&layout->columns[layout->ncolumns++], TupleDescAttr(desc, i), memory);
+		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
+		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}
 	qsort(layout->columns, layout->ncolumns, sizeof(TmColumn), compare_ids);
 	MemoryContextSwitchTo(caller);

@@ -14,6 +14,7 @@
  * term.c		the apply term
  * apply.c		one delta into one table
  * history.c	apply and undo, with the history that links them
+ * moment.c		which batch a read of the past means, and whether it may
  * past.c		a table as it was at an earlier batch
  * at.c			the SQL functions that read the past
  * planner.c	lets those reads use indexes

@@ -33,11 +33,16 @@ tm_scan_begin(Relation rel, Snapshot snapshot)
 	return scan;
 }
 
+/* The scan may keep what it allocates, so it leaves the caller's per-row memory. */
 bool
 tm_scan_next(TmScan *scan)
 {
+	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(scan));
+	bool		found = table_scan_getnextslot(scan->desc, ForwardScanDirection, scan->slot);
+
+	MemoryContextSwitchTo(caller);
 	CHECK_FOR_INTERRUPTS();
-	return table_scan_getnextslot(scan->desc, ForwardScanDirection, scan->slot);
+	return found;
 }
 
 void
@@ -137,7 +142,6 @@ tm_return_deltas(FunctionCallInfo fcinfo, void (*open) (FunctionCallInfo, TmImag
 		caller = MemoryContextSwitchTo(call->multi_call_memory_ctx);
 		stream = call->user_fctx = palloc0(sizeof(TmImageStream));
 		stream->rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
-		stream->scan = tm_scan_begin(stream->rel, RegisterSnapshot(GetActiveSnapshot()));
 		open(fcinfo, stream);
 		RegisterExprContextCallback(((ReturnSetInfo *) fcinfo->resultinfo)->econtext,
 									close_stream, PointerGetDatum(stream));
@@ -163,6 +167,7 @@ tm_return_deltas(FunctionCallInfo fcinfo, void (*open) (FunctionCallInfo, TmImag
 static void
 open_stored(FunctionCallInfo fcinfo, TmImageStream *stream)
 {
+	stream->scan = tm_scan_begin(stream->rel, RegisterSnapshot(GetActiveSnapshot()));
 	stream->next = next_stored_image;
 	stream->arg = stream->scan;
 }

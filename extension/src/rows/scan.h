@@ -26,7 +26,8 @@ extern void tm_scan_end(TmScan *scan);
 
 /*
  * The body of a function that returns a table as deltas, one for each call.
- * "open" runs on the first, with the table locked and its scan begun.
+ * "open" runs on the first, with the table locked, and begins the scan under a
+ * snapshot that it has registered.
  */
 typedef struct TmImageStream
 {

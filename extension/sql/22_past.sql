@@ -1,0 +1,18 @@
+
+CREATE VIEW tidemark.sync_points AS
+    SELECT number, epoch, u, d, encode(checksum, 'hex') AS checksum, time, nodes, encode(previous, 'hex') AS previous
+    FROM tidemark.markers;
+GRANT SELECT ON tidemark.sync_points TO PUBLIC;
+
+CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
+    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
+
+-- The two halves that the planner puts in the place of at(). The cost puts other conditions first.
+CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid) RETURNS boolean
+    LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
+CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int) RETURNS SETOF anyelement
+    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
+
+CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images_at';
+REVOKE ALL ON FUNCTION tidemark.images_at FROM PUBLIC;

@@ -1,0 +1,180 @@
+/*
+ * planner.c
+ *		Lets reads at a sync point use indexes.
+ *
+ * To the planner a function is a closed box, so looking up one row would read
+ * the whole table.  Before planning, tidemark.at(NULL::t, d) becomes
+ *
+ *		SELECT * FROM t WHERE tidemark.at_keeps(...)
+ *		UNION ALL
+ *		SELECT * FROM tidemark.at_restores(...)
+ *
+ * and conditions reach the scan of t.  A call that is not plainly safe to
+ * replace stays as it is, and gives the same rows.
+ */
+#include "postgres.h"
+
+#include "access/relation.h"
+#include "access/transam.h"
+#include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
+#include "optimizer/optimizer.h"
+#include "optimizer/planner.h"
+#include "parser/analyze.h"
+#include "parser/parser.h"
+#include "parser/parsetree.h"
+#include "rewrite/rewriteManip.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+
+#include "tidemark.h"
+
+static planner_hook_type next_planner;
+
+/* The call, if the entry is tidemark.at() and nothing else. */
+static FuncExpr *
+call_of_at(RangeTblEntry *entry)
+{
+	FuncExpr   *call;
+
+	if (entry->rtekind != RTE_FUNCTION || entry->funcordinality || list_length(entry->functions) != 1)
+		return NULL;
+	call = (FuncExpr *) linitial_node(RangeTblFunction, entry->functions)->funcexpr;
+	if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId || list_length(call->args) != 2 ||
+		strcmp(get_func_name(call->funcid), "at") != 0 ||
+		strcmp(get_namespace_name(get_func_namespace(call->funcid)), "tidemark") != 0)
+		return NULL;
+
+	/* D will be computed twice. */
+	if (!IsA(linitial(call->args), Const) || IsA(lsecond(call->args), NamedArgExpr) ||
+		contain_volatile_functions(lsecond(call->args)))
+		return NULL;
+	return call;
+}
+
+/* A prepared statement is not parsed again when a row type changes. */
+static bool
+columns_still_match(Query *query, int number, TupleDesc desc)
+{
+	ListCell   *cell;
+
+	if (list_length(rt_fetch(number, query->rtable)->eref->colnames) != desc->natts)
+		return false;
+	foreach(cell, pull_vars_of_level((Node *) query, 0))
+	{
+		Var		   *var = lfirst(cell);
+		Form_pg_attribute column;
+
+		if (!IsA(var, Var) || var->varno != number || var->varattno <= 0)
+			continue;
+		column = TupleDescAttr(desc, var->varattno - 1);
+		if (column->attisdropped || column->atttypid != var->vartype ||
+			column->atttypmod != var->vartypmod || column->attcollation != var->varcollid)
+			return false;
+	}
+	return true;
+}
+
+/* The replacement, with 0 for D.  Dropped columns keep their places. */
+static Query *
+parse_union(Relation rel, int site)
+{
+	char	   *table = quote_qualified_identifier(get_namespace_name(RelationGetNamespace(rel)),
+												   RelationGetRelationName(rel));
+	ParseState *state = make_parsestate(NULL);
+	StringInfoData columns;
+
+	initStringInfo(&columns);
+	for (int i = 0; i < RelationGetNumberOfAttributes(rel); i++)
+	{
+		Form_pg_attribute column = TupleDescAttr(RelationGetDescr(rel), i);
+
+		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "",
+						 column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname)));
+	}
+	state->p_sourcetext =
+		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid) "
+				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d)",
+				 columns.data, table, table, site, columns.data, table, site);
+	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
+}
+
+/* Puts D into a call in one arm of the union, two levels below where it was. */
+static void
+pass_d(Query *arm, Node *call, Node *d)
+{
+	d = copyObject(d);
+	IncrementVarSublevelsUp(d, 2, 0);
+	lsecond(castNode(FuncExpr, call)->args) = d;
+	arm->hasSubLinks = checkExprHasSubLink(d);
+}
+
+static void
+replace_call(Query *query, int number, FuncExpr *call, int *sites)
+{
+	RangeTblEntry *entry = rt_fetch(number, query->rtable);
+	Oid			relid = get_typ_typrelid(call->funcresulttype);
+	char		kind = get_rel_relkind(relid);
+	Relation	rel;
+
+	if ((kind != RELKIND_RELATION && kind != RELKIND_PARTITIONED_TABLE) ||
+		pg_class_aclcheck(relid, GetUserId(), ACL_SELECT) != ACLCHECK_OK ||
+		pg_namespace_aclcheck(get_rel_namespace(relid), GetUserId(), ACL_USAGE) != ACLCHECK_OK)
+		return;
+	rel = relation_open(relid, AccessShareLock);
+
+	/* The scan has no policies, and a condition could leak what it is shown. */
+	if (!rel->rd_rel->relrowsecurity && columns_still_match(query, number, RelationGetDescr(rel)))
+	{
+		Query	   *both = parse_union(rel, ++*sites);
+		Query	   *live = rt_fetch(1, both->rtable)->subquery;
+		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
+
+		pass_d(live, live->jointree->quals, lsecond(call->args));
+		pass_d(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
+			   lsecond(call->args));
+		entry->rtekind = RTE_SUBQUERY;
+		entry->subquery = both;
+		entry->functions = NIL;
+	}
+	relation_close(rel, NoLock);
+}
+
+static bool
+replace_calls(Node *node, int *sites)
+{
+	Query	   *query = (Query *) node;
+	ListCell   *cell;
+
+	if (node == NULL)
+		return false;
+	if (!IsA(node, Query))
+		return expression_tree_walker(node, replace_calls, sites);
+
+	foreach(cell, query->rtable)
+	{
+		FuncExpr   *call = call_of_at(lfirst(cell));
+
+		if (call != NULL)
+			replace_call(query, foreach_current_index(cell) + 1, call, sites);
+	}
+	return query_tree_walker(query, replace_calls, sites, 0);
+}
+
+static PlannedStmt *
+plan(Query *query, const char *text, int options, ParamListInfo parameters)
+{
+	int			sites = 0;
+
+	replace_calls((Node *) query, &sites);
+	return (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
+}
+
+void
+tm_rows_init(void)
+{
+	next_planner = planner_hook;
+	planner_hook = plan;
+}
