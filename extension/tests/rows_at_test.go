@@ -1,0 +1,152 @@
+package extension_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// rowsStartAccounts gives a standby whose account 5 holds 0 at D = 11, and 1 at D = 21 and now.
+func rowsStartAccounts(t *testing.T) *rowsServer {
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE accounts (id int PRIMARY KEY, balance numeric, note text);
+		INSERT INTO accounts SELECT i, 0, 'n' FROM generate_series(1, 20000) i; ANALYZE accounts`)
+	s.publish(10)
+	s.apply(20, "accounts", change.Pair{Old: rowsImage(5, 0, "n"), New: rowsImage(5, 1, "n")}, rowsInsert(0, 7), rowsDelete(6, 0, "n"))
+	s.publish(20)
+	return s
+}
+
+func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	s.run(`CREATE VIEW first_point AS SELECT * FROM tidemark.at(NULL::accounts, 11)`)
+	for query, want := range map[string]string{
+		`SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`:                                           "0",
+		`SELECT id FROM tidemark.at(NULL::accounts, 11) WHERE id IN (0, 6, 7) ORDER BY 1`:                            "6 7",
+		`SELECT a FROM tidemark.at(NULL::accounts, (SELECT max(d) FROM tidemark.sync_points)) a WHERE id = 5`:        "(5,1,n)",
+		`SELECT (SELECT balance FROM tidemark.at(NULL::accounts, d) WHERE id = 5) FROM tidemark.sync_points`:         "0 1",
+		`SELECT y FROM tidemark.sync_points p, tidemark.at(NULL::accounts, p.d) a(x, y) WHERE x = 5 ORDER BY d DESC`: "1 0",
+		`WITH c AS (SELECT 21 AS d) SELECT balance FROM tidemark.at(NULL::accounts, (TABLE c)) WHERE id = 0`:         "7",
+		`SELECT balance FROM first_point WHERE id = 5`:                                                               "0",
+		`SELECT b.balance - a.balance FROM first_point a JOIN tidemark.at(NULL::accounts, 21) b USING (id) WHERE id = 5`: "1",
+	} {
+		s.expect(want, query)
+		if plan := strings.Join(rowsColumn[string](s.rowsConn, "EXPLAIN "+query), "\n"); !strings.Contains(plan, "accounts_pkey") ||
+			strings.Contains(plan, "Seq Scan on accounts") {
+			t.Errorf("%s does not use the index:\n%s", query, plan)
+		}
+	}
+	s.expect("20000", `SELECT max(ordinality) FROM tidemark.at(NULL::accounts, 11) WITH ORDINALITY`)
+	s.expect("20000", `SELECT count(*) FROM (SELECT tidemark.at(NULL::accounts, 11)) a`)
+	s.expect("1", `SELECT count(*) FROM (SELECT tidemark.images_at($1, 10) LIMIT 1) a`, s.id("accounts"))
+	s.expect("01ab", `SELECT checksum FROM tidemark.sync_points WHERE d = 11`)
+	s.expect("false", `SELECT tidemark.at_keeps(NULL::accounts, 11, 1, 'accounts'::regclass, '(4294967295,1)')`)
+
+	// A prepared statement keeps the column types that it was parsed with.
+	s.run(`CREATE TABLE t (id int); SELECT tidemark.track('t'); INSERT INTO t VALUES (1);
+		PREPARE p AS SELECT id + 1 FROM tidemark.at(NULL::t, 21); EXECUTE p; ALTER TABLE t ALTER id TYPE text`)
+	s.refuses("42804", `EXECUTE p`)
+}
+
+func TestRowsAtRefusesWhatItCannotShow(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	for _, form := range []string{"", " WITH ORDINALITY"} {
+		at := `SELECT * FROM tidemark.at(NULL::accounts, $1)` + form + ` WHERE id = -1`
+		for code, d := range map[string]any{"22023": 12, "22004": nil} {
+			if s.refuses(code, at, d).Hint == "" {
+				t.Errorf("%s has no hint", code)
+			}
+		}
+		s.run(`BEGIN; DELETE FROM tidemark.batches WHERE u = 10`)
+		s.refuses("72000", at, 11)
+		s.run(`ROLLBACK; BEGIN; UPDATE tidemark.node SET reign = 2`)
+		s.refuses("72000", at, 11)
+		s.run(`ROLLBACK`)
+	}
+	s.refuses("22023", `SELECT * FROM tidemark.at(NULL::accounts, 99)`)
+	s.refuses("42809", `SELECT * FROM tidemark.at(NULL::int, 11)`)
+	s.refuses("42809", `SELECT * FROM tidemark.at(NULL::pg_class, 11)`)
+	s.run(`DELETE FROM accounts WHERE id = 0`)
+	s.refuses("TM002", `SELECT tidemark.images_at($1, 10)`, s.id("accounts"))
+	s.run(`SELECT tidemark.take_side('primary', 2)`)
+	s.refuses("55000", `SELECT * FROM tidemark.at(NULL::accounts, 21)`)
+	s.refuses("55000", `SELECT tidemark.images_at($1, 20)`, s.id("accounts"))
+}
+
+func TestRowsAtChecksPrivileges(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	s.run(`CREATE ROLE auditor LOGIN; GRANT SELECT (id) ON accounts TO auditor`)
+	auditor := s.as("auditor")
+	const read = `SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`
+	refused := func() {
+		t.Helper()
+		auditor.refuses("42501", read)
+		auditor.refuses("42501", `SELECT * FROM tidemark.at(NULL::accounts, 11) WHERE note::int = 1`)
+		auditor.refuses("42501", `SELECT * FROM tidemark.at_restores(NULL::accounts, 11, 1)`)
+		auditor.refuses("42501", `SELECT tidemark.at_keeps(NULL::accounts, 11, 1, 'accounts'::regclass, '(0,1)')`)
+	}
+	refused()
+	auditor.refuses("42501", `TABLE tidemark.history`)
+	auditor.expect("11 21", `SELECT d FROM tidemark.sync_points ORDER BY 1`)
+	s.run(`GRANT SELECT (balance, note) ON accounts TO auditor`)
+	auditor.expect("0", read)
+	s.run(`GRANT SELECT ON accounts TO auditor`)
+	auditor.expect("0", read)
+	s.run(`ALTER TABLE accounts ENABLE ROW LEVEL SECURITY`)
+	refused()
+	s.run(`ALTER ROLE auditor BYPASSRLS`)
+	auditor.expect("0", read)
+}
+
+func TestRowsAtOutlivesItsSnapshot(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	const read = `SELECT count(*) || ':' || sum(balance) FROM tidemark.at(NULL::accounts, $1)`
+	reader := s.as("postgres")
+
+	// The read starts before its marker has arrived.
+	s.apply(30, "accounts", rowsInsert(-1, 100))
+	answer := make(chan string)
+	go func() {
+		var got string
+		err := reader.QueryRow(t.Context(), read, 31).Scan(&got)
+		answer <- fmt.Sprint(got, err)
+	}()
+	pgtest.Eventually(t, "the reader waits", func() bool {
+		return rowsValue[bool](s.rowsConn, `SELECT wait_event = 'Extension' IS TRUE FROM pg_stat_activity WHERE pid = $1`, reader.PgConn().PID())
+	})
+	s.publish(30)
+	if got := <-answer; got != "20001:108<nil>" {
+		t.Fatal(got)
+	}
+
+	// A rewrite hides every row from an older snapshot.
+	reader.run(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	s.run(`ALTER TABLE accounts ALTER id TYPE bigint`)
+	reader.expect("0", `SELECT count(*) FROM accounts`)
+	reader.expect("20000:0", read, 11)
+
+	// Pruning does not pull history from under a reader.
+	reader.run(`COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	s.run(`DELETE FROM tidemark.batches WHERE u < 30; DELETE FROM tidemark.history WHERE u <= 30`)
+	reader.expect("20000:0", read, 11)
+}
+
+func TestRowsAtAcrossColumnChanges(t *testing.T) {
+	t.Parallel()
+	s := rowsStartAccounts(t)
+	s.define(`ALTER TABLE accounts DROP note, ADD later text; ALTER TABLE accounts RENAME balance TO amount`)
+	s.apply(30, "accounts", change.Pair{Old: rowsImage(5, 1), New: rowsImage(5, "1.25", nil, "x")})
+	s.publish(30)
+	s.apply(40, "accounts", rowsDelete(5, "1.25", nil, "x"))
+	s.expect("(5,0,) (6,0,)", `SELECT a FROM tidemark.at(NULL::accounts, 11) a WHERE id IN (0, 5, 6) ORDER BY id`)
+	s.expect("x", `SELECT later FROM tidemark.at(NULL::accounts, 31) WHERE id = 5`)
+	s.define(`ALTER TABLE accounts ALTER amount TYPE numeric(9,0)`)
+	s.refuses("55000", `SELECT * FROM tidemark.at(NULL::accounts, 31)`)
+}

@@ -1,0 +1,70 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestRowsTrackAndBind(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.run(`CREATE SCHEMA excluded; CREATE TABLE excluded.t (); CREATE UNLOGGED TABLE u (); CREATE TEMP TABLE tmp ();
+		CREATE MATERIALIZED VIEW m AS SELECT 1; CREATE TABLE p (id text PRIMARY KEY) PARTITION BY LIST (id);
+		CREATE TABLE leaf PARTITION OF p DEFAULT;
+		CREATE TABLE t (gone int, id serial PRIMARY KEY, last numeric(4,1) NOT NULL UNIQUE); ALTER TABLE t DROP gone;
+		ALTER TABLE t REPLICA IDENTITY USING INDEX t_last_key`)
+	s.expect("leaf t t_id_seq", `SELECT r::text FROM tidemark.untracked() r ORDER BY 1`)
+	s.refuses("42809", `SELECT tidemark.track('u')`)
+	s.define(`SELECT 1`)
+	s.expect("", `SELECT tidemark.untracked()`)
+	s.expect("f f", `SELECT relreplident FROM pg_class WHERE relname IN ('t', 'leaf')`)
+	s.expect("0", `SELECT count(*) FROM pg_index WHERE indisreplident`)
+
+	id := s.id("t")
+	s.define(`ALTER TABLE t RENAME TO renamed; ALTER TABLE renamed DROP last`)
+	s.define(`ALTER TABLE renamed ADD "New" varchar(3)[]`)
+	s.expect(`{"key": [2], "kind": "table", "name": "renamed", "schema": "public", "columns": [{"id": 2, "name": "id", "type": "integer"}, `+
+		`{"id": 4, "name": "New", "type": "character varying(3)[]"}], "splittable": true, "last_column_id": 4}`, `SELECT tidemark.definition($1) - 'id'`, id)
+	s.expect(`["public.p"]`, `SELECT tidemark.definition($1) -> 'parents'`, s.id("leaf"))
+	definition := rowsValue[string](s.rowsConn, `SELECT tidemark.definition($1)::text`, id)
+	s.run(`CREATE UNIQUE INDEX ON renamed ("New")`)
+	s.expect("false", `SELECT tidemark.definition($1) -> 'splittable'`, id)
+
+	standby := rowsStart(t, "standby")
+	const bind = `SELECT tidemark.bind($1::text::jsonb)`
+	for _, columns := range []string{`id int`, `id bigint, "New" varchar(3)[]`, `id int, "New" varchar(3)[], extra int`} {
+		standby.run(fmt.Sprintf(`BEGIN; CREATE TABLE renamed (%s)`, columns))
+		standby.refuses("TM002", bind, definition)
+		standby.run(`ROLLBACK`)
+	}
+	for _, garbage := range []string{`[]`, `1`, `{"id": 1}`, `{"id": "1", "kind": "table", "schema": {}}`} {
+		standby.refuses("22023", bind, garbage)
+	}
+	standby.run(`CREATE TABLE renamed ("New" varchar(3)[], id int PRIMARY KEY)`)
+	standby.run(bind, definition)
+	standby.run(bind, definition)
+	standby.expect(definition, `SELECT tidemark.definitions()`)
+	standby.apply(1, "renamed", rowsInsert(nil, 7, nil, "{a}"))
+	standby.expect("({a},7)", `SELECT r FROM renamed r`)
+}
+
+func TestRowsSequenceValuesNeverWait(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`CREATE SEQUENCE unused; CREATE SEQUENCE used; CREATE SEQUENCE moved; CREATE SEQUENCE dropped`)
+	s.run(`SELECT nextval('used'), nextval('used'), setval('moved', 50, false), nextval('dropped')`)
+	const values = `SELECT value FROM tidemark.sequence_values() ORDER BY 1`
+	s.expect("1 2 50", values)
+
+	// After a clean restart the pages are only on disk.
+	s.run(`CHECKPOINT`)
+	s.Crash()
+	s.Boot()
+	s.rowsConn = s.internal()
+	migration := s.internal()
+	s.expect("1 2 50", values)
+	migration.run(`BEGIN; SELECT nextval('used'); ALTER SEQUENCE used RENAME TO renamed; ALTER SEQUENCE renamed RESTART 70; DROP SEQUENCE dropped`)
+	s.expect("1 3 50", values)
+	migration.run(`SELECT nextval('renamed'); COMMIT`)
+	s.expect("50 70", values)
+}
