@@ -25,13 +25,13 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 	s := rowsStartAccounts(t)
 	s.run(`CREATE VIEW first_point AS SELECT * FROM tidemark.at(NULL::accounts, 11)`)
 	for query, want := range map[string]string{
-		`SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`:                                           "0",
-		`SELECT id FROM tidemark.at(NULL::accounts, 11) WHERE id IN (0, 6, 7) ORDER BY 1`:                            "6 7",
-		`SELECT a FROM tidemark.at(NULL::accounts, (SELECT max(d) FROM tidemark.sync_points)) a WHERE id = 5`:        "(5,1,n)",
-		`SELECT (SELECT balance FROM tidemark.at(NULL::accounts, d) WHERE id = 5) FROM tidemark.sync_points`:         "0 1",
-		`SELECT y FROM tidemark.sync_points p, tidemark.at(NULL::accounts, p.d) a(x, y) WHERE x = 5 ORDER BY d DESC`: "1 0",
-		`WITH c AS (SELECT 21 AS d) SELECT balance FROM tidemark.at(NULL::accounts, (TABLE c)) WHERE id = 0`:         "7",
-		`SELECT balance FROM first_point WHERE id = 5`:                                                               "0",
+		`SELECT balance FROM tidemark.at(NULL::accounts, 11) WHERE id = 5`:                                               "0",
+		`SELECT id FROM tidemark.at(NULL::accounts, 11) WHERE id IN (0, 6, 7) ORDER BY 1`:                                "6 7",
+		`SELECT a FROM tidemark.at(NULL::accounts, (SELECT max(d) FROM tidemark.sync_points)) a WHERE id = 5`:            "(5,1,n)",
+		`SELECT (SELECT balance FROM tidemark.at(NULL::accounts, d) WHERE id = 5) FROM tidemark.sync_points`:             "0 1",
+		`SELECT y FROM tidemark.sync_points p, tidemark.at(NULL::accounts, p.d) a(x, y) WHERE x = 5 ORDER BY d DESC`:     "1 0",
+		`WITH c AS (SELECT 21 AS d) SELECT balance FROM tidemark.at(NULL::accounts, (TABLE c)) WHERE id = 0`:             "7",
+		`SELECT balance FROM first_point WHERE id = 5`:                                                                   "0",
 		`SELECT b.balance - a.balance FROM first_point a JOIN tidemark.at(NULL::accounts, 21) b USING (id) WHERE id = 5`: "1",
 	} {
 		s.expect(want, query)
