@@ -17,7 +17,7 @@ func TestRowsTrackAndBind(t *testing.T) {
 	s.refuses("42809", `SELECT tidemark.track('u')`)
 	s.define(`SELECT 1`)
 	s.expect("", `SELECT tidemark.untracked()`)
-	s.expect("f f", `SELECT relreplident FROM pg_class WHERE relname IN ('t', 'leaf')`)
+	s.expect("f f", `SELECT relreplident FROM pg_class WHERE oid IN ('t'::regclass, 'leaf'::regclass)`)
 	s.expect("0", `SELECT count(*) FROM pg_index WHERE indisreplident`)
 
 	id := s.id("t")
