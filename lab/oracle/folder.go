@@ -85,3 +85,12 @@ func loadSnapshot(path string) (*Snapshot, error) {
 	}
 	return s, nil
 }
+
+// Judge loads the history and judges it.
+func (f Folder) Judge() (Verdict, error) {
+	history, err := f.Load()
+	if err != nil {
+		return Verdict{}, err
+	}
+	return Judge(history)
+}

@@ -96,9 +96,7 @@ func (s *story) judge(t *testing.T) Verdict {
 		must(folder.SaveSnapshot(snapshot))
 	}
 	must(folder.Save(s.History))
-	history, err := folder.Load()
-	must(err)
-	verdict, err := Judge(history)
+	verdict, err := folder.Judge()
 	must(err)
 	return verdict
 }

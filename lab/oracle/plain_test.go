@@ -16,7 +16,7 @@ func TestAgreesWithStockPostgreSQLUntilARowIsChanged(t *testing.T) {
 	ctx := t.Context()
 	layout := payments.Layout{Nodes: 3, Shards: 3, Accounts: 5, Seed: 1}
 	cluster := oracle.Cluster{}
-	var nodes []payments.PlainNode
+	var nodes []payments.Server
 	var conninfos []string
 	var server *pgtest.Server
 	for i := range layout.Nodes {
@@ -26,7 +26,7 @@ func TestAgreesWithStockPostgreSQLUntilARowIsChanged(t *testing.T) {
 		server.Boot()
 		name, conninfo := fmt.Sprint("n", i), server.Conninfo(pgserver.Superuser)
 		cluster[name], conninfos = conninfo, append(conninfos, conninfo)
-		nodes = append(nodes, payments.PlainNode{Cluster: "east", Server: name, Conninfo: conninfo})
+		nodes = append(nodes, payments.Server{Cluster: "east", Name: name, Conninfo: conninfo})
 	}
 	pgtest.Must(t, layout.Create(ctx, conninfos))
 	fleet, err := payments.OpenPlain(ctx, layout, nodes, 4)
@@ -52,9 +52,7 @@ func TestAgreesWithStockPostgreSQLUntilARowIsChanged(t *testing.T) {
 		snapshot, err := oracle.ReadTables(ctx, "east", cluster, layout, oracle.Everything)
 		pgtest.Must(t, err)
 		pgtest.Must(t, folder.SaveSnapshot(snapshot))
-		history, err := folder.Load()
-		pgtest.Must(t, err)
-		verdict, err := oracle.Judge(history)
+		verdict, err := folder.Judge()
 		pgtest.Must(t, err)
 		return verdict
 	}

@@ -35,6 +35,9 @@ type Bounds struct {
 	First, End int64
 }
 
+// Server is where an application reaches one PostgreSQL server.
+type Server struct{ Name, Cluster, Node, Conninfo string }
+
 // Fleet is the servers that hold the shards.
 type Fleet interface {
 	// Commit runs the statements in order, as one transaction.

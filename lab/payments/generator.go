@@ -3,7 +3,6 @@ package payments
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,8 +94,7 @@ func Start(ctx context.Context, bank *Bank, load Load, record func(Transfer)) *G
 
 func (g *Generator) schedule(ctx context.Context, lanes []chan Transfer) {
 	mix := newMixer(g.load.Layout, g.load.Hot, g.load.Seed)
-	// Ids start at a random place, not at one from the seed, so that runs and generators never collide in one ledger.
-	id := rand.Int64N(1<<28) << 34
+	id := FreshID()
 	due := time.Now()
 	for ctx.Err() == nil && (g.load.Count == 0 || g.offered.Load() < g.load.Count) {
 		rate := g.rate.Load()

@@ -11,21 +11,18 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// PlainNode is a PostgreSQL server without Tidemark.
-type PlainNode struct{ Cluster, Server, Conninfo string }
-
 // plainFleet runs the same transactions, in as many round trips, on stock PostgreSQL with its ordinary two-phase commit.
 // It is for measuring: its shards stay where the layout put them, and nothing finishes a transaction that it abandons.
 type plainFleet struct {
 	layout Layout
-	nodes  []PlainNode
+	nodes  []Server
 	pools  []*pgxpool.Pool
 	nodeOf map[string]int
 }
 
 // OpenPlain connects to the nodes of a layout, in order. A receipt's timestamp is a position in its server's WAL, at or
 // just after the commit, which is what the built-in replication reports its progress in.
-func OpenPlain(ctx context.Context, layout Layout, nodes []PlainNode, connections int) (Fleet, error) {
+func OpenPlain(ctx context.Context, layout Layout, nodes []Server, connections int) (Fleet, error) {
 	f := &plainFleet{layout: layout, nodes: nodes, nodeOf: map[string]int{}}
 	for i, node := range nodes {
 		pool, err := pgxpool.New(ctx, fmt.Sprintf("%s pool_max_conns=%d", node.Conninfo, connections))
@@ -59,7 +56,7 @@ func (f *plainFleet) Bounds(context.Context) ([]Bounds, error) {
 // which to take connections.
 func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receipt, error) {
 	first, last := f.nodeOf[statements[0].Shard], f.nodeOf[statements[1].Shard]
-	receipt := Receipt{Outcome: Refused, Cluster: f.nodes[last].Cluster, Server: f.nodes[last].Server}
+	receipt := Receipt{Outcome: Refused, Cluster: f.nodes[last].Cluster, Server: f.nodes[last].Name}
 	other, err := f.pools[first].Acquire(ctx)
 	if err != nil {
 		return receipt, err

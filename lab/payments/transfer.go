@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"sync"
 )
@@ -42,6 +43,9 @@ type Transfer struct {
 	Timestamp       int64
 	Cluster, Server string // where the commit went, if it went anywhere
 }
+
+// FreshID starts a run of ids. It is random, and not from a seed, so that runs and generators do not meet in one ledger.
+func FreshID() int64 { return rand.Int64N(1<<28) << 34 }
 
 // Entry is a row of a ledger, less its memo, which follows from the id.
 type Entry struct {

@@ -108,6 +108,9 @@ func (l *Lab) Down() error {
 // Shards is how many shards the lab was asked for.
 func (l *Lab) Shards() int { return l.Topology.Shards }
 
+// Mode is how much of the lab runs.
+func (l *Lab) Mode() Mode { return l.setup.Mode }
+
 // RTT is the round trip between the regions that the lab was asked for.
 func (l *Lab) RTT() time.Duration { return l.setup.RTT }
 

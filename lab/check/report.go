@@ -1,0 +1,36 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/lab/measure"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// Report is the result of a scenario.
+type Report struct {
+	Scenario     string         `json:"scenario"`
+	Seed         uint64         `json:"seed"`
+	Faults       int            `json:"faults"`
+	FaultsByKind map[string]int `json:"faults_by_kind"`
+	trial.Findings
+	measure.Age
+	measure.Traffic
+	// Recovery runs from the start of healing, and so includes restarts, until a sync point covers the primary's clock.
+	RecoveryP50  float64 `json:"recovery_p50_ms"`
+	RecoveryMax  float64 `json:"recovery_max_ms"`
+	AgentPeakMiB float64 `json:"agent_peak_mib"`
+}
+
+func (r Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "scenario  %s, seed %d\n", r.Scenario, r.Seed)
+	fmt.Fprintf(&b, "faults    %d %s\n", r.Faults, strings.TrimPrefix(fmt.Sprint(r.FaultsByKind), "map"))
+	fmt.Fprintf(&b, "load      %v\n", r.Traffic)
+	fmt.Fprintf(&b, "age       %v\n", r.Age)
+	fmt.Fprintf(&b, "recovery  p50 %.0f ms, max %.0f ms\n", r.RecoveryP50, r.RecoveryMax)
+	fmt.Fprintf(&b, "memory    %.0f MiB at most in any agent\n", r.AgentPeakMiB)
+	fmt.Fprintf(&b, "checked   %v", r.Findings)
+	return b.String()
+}

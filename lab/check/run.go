@@ -1,0 +1,227 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/measure"
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// The rules that the frame itself judges.
+const (
+	// Failed: the scenario did not see what it expected, or the lab did not recover once it was healed.
+	Failed oracle.Rule = "scenario-failed"
+	// Crashed: a process ended that nobody had ended.
+	Crashed oracle.Rule = "crashed"
+	// NotVerified: "tidemark verify" does not pass at the end.
+	NotVerified oracle.Rule = "not-verified"
+)
+
+// Options say how to play a scenario.
+type Options struct {
+	Dir    string // for the lab and the record; it must be new or empty
+	BinDir string
+	Seed   uint64
+	Extent Extent
+	Log    io.Writer
+}
+
+// Run is a scenario in play: a lab under load, and the means to harm it.
+type Run struct {
+	*trial.Trial
+	Load *trial.Load
+	// Random is the only source of chance that a scenario may use, so that a seed gives the same faults.
+	Random *rand.Rand
+
+	setup   Setup
+	options Options
+	started time.Time
+	sampler *sampler
+
+	mu         sync.Mutex
+	faults     map[string]int
+	recoveries []time.Duration
+	crashes    map[string]string // the end of each one's log
+}
+
+// Play runs a scenario and judges it. An error means that it could not be started or judged.
+func Play(ctx context.Context, scenario Scenario, options Options) (report Report, err error) {
+	setup := Setup{
+		Lab:    rig.Options{Dir: options.Dir, BinDir: options.BinDir, RTT: 80 * time.Millisecond},
+		Layout: payments.Layout{Nodes: 2, Shards: 80, Accounts: 2000, Seed: options.Seed},
+		Load:   payments.Load{Rate: 1000, Workers: 16},
+	}
+	if scenario.Setup != nil {
+		scenario.Setup(&setup)
+	}
+	r := &Run{Random: rand.New(rand.NewPCG(options.Seed, 0)), setup: setup, options: options, started: time.Now()}
+	r.faults, r.crashes = map[string]int{}, map[string]string{}
+	r.Logf("starting %d nodes a region in %s, for the scenario %s with seed %d", setup.Layout.Nodes, options.Dir, scenario.Name, options.Seed)
+	if r.Trial, err = trial.Start(ctx, setup.Lab, setup.Layout); err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, r.Close()) }()
+	r.sampler = &sampler{trial: r.Trial}
+	r.Follow(ctx, topology.Clusters()...)
+	peakMemory := trial.WatchAgentMemory(r.Lab)
+	defer peakMemory()
+	if _, err := r.AwaitFresh(ctx); err != nil {
+		return report, err
+	}
+	if r.Load, err = r.StartLoad(ctx, setup.Load); err != nil {
+		return report, err
+	}
+
+	r.started = time.Now()
+	failure := r.play(ctx, scenario)
+	window := measure.Tally{From: r.started.UnixMicro(), To: trial.Now()}
+	var unverified error
+	if failure == nil {
+		failure = errors.Join(r.Conclude(ctx), r.sampler.reread(ctx))
+	}
+	if failure == nil {
+		unverified = r.Verify(ctx, "--deep")
+	}
+	if err := errors.Join(ctx.Err(), r.StopLoads()); err != nil {
+		return report, err
+	}
+	r.noteCrashes()
+	report = Report{Scenario: scenario.Name, Seed: options.Seed, AgentPeakMiB: peakMemory()}
+	if failure != nil {
+		var status any
+		err := r.Tidemark(ctx, r.Standby(), &status, "status")
+		r.Logf("%v\nstatus: %v (%v)", failure, status, err)
+	}
+	return report, r.judge(&report, &window, failure, unverified)
+}
+
+func (r *Run) play(ctx context.Context, scenario Scenario) error {
+	sampling, stop := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() { r.sampler.run(sampling) })
+	defer sampler.Wait()
+	defer stop()
+	if err := errors.Join(scenario.Play(ctx, r), r.sampler.stuck()); err != nil {
+		return err
+	}
+	return r.heal(ctx)
+}
+
+func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified error) error {
+	r.Logf("judging the record")
+	verdict, err := r.Judge()
+	if err != nil {
+		return err
+	}
+	series, err := trial.Measure(r.Record.TransferFiles(), window, map[string][]measure.Progress{trial.WholeFleet: trial.Progress(r.Points.Sightings())})
+	if err != nil {
+		return err
+	}
+	report.Age, report.Traffic = series.Summary(), window.Traffic()
+	if failure == nil && report.Transactions == 0 {
+		failure = fmt.Errorf("no transfer was acknowledged: %w", r.Load.LastError())
+	}
+	if failure != nil {
+		verdict.Add(Failed, "%v", failure)
+	}
+	if unverified != nil {
+		verdict.Add(NotVerified, "%v", unverified)
+	}
+	for id, log := range r.crashes {
+		verdict.Add(Crashed, "%s ended by itself:\n%s", id, log)
+	}
+	report.Faults, report.FaultsByKind = r.faultCount(), r.faults
+	report.Findings = trial.FindingsOf(verdict)
+	if slices.Sort(r.recoveries); len(r.recoveries) > 0 {
+		report.RecoveryP50 = measure.Milliseconds(r.recoveries[len(r.recoveries)/2])
+		report.RecoveryMax = measure.Milliseconds(r.recoveries[len(r.recoveries)-1])
+	}
+	return trial.WriteSeries(filepath.Join(string(r.Record), "age.csv"), series)
+}
+
+// Logf tells what is going on.
+func (r *Run) Logf(format string, args ...any) {
+	now := time.Now()
+	fmt.Fprintf(r.options.Log, "%s %6.1fs  %s\n", now.UTC().Format("15:04:05.000"), now.Sub(r.started).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// Fault counts and logs a fault that is about to be injected.
+func (r *Run) Fault(kind, target string) {
+	r.noteCrashes()
+	r.mu.Lock()
+	r.faults[kind]++
+	r.mu.Unlock()
+	r.Logf("fault %d: %s %s", r.faultCount(), kind, target)
+}
+
+func (r *Run) faultCount() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	total := 0
+	for _, n := range r.faults {
+		total += n
+	}
+	return total
+}
+
+// More reports whether the scenario has not gone far enough yet.
+func (r *Run) More() bool {
+	extent := r.options.Extent
+	return time.Since(r.started) < extent.For || r.faultCount() < extent.Faults ||
+		int(r.sampler.read.Load()) < extent.Points && r.sampler.stuck() == nil
+}
+
+// Linger lets the load run for a random time between two bounds.
+func (r *Run) Linger(ctx context.Context, least, most time.Duration) error {
+	return trial.Sleep(ctx, least+time.Duration(r.Random.Int64N(int64(most-least)+1)))
+}
+
+// HoldReads keeps the frame from reading the standby until release is called. It is for a scenario that spoils rows on
+// purpose.
+func (r *Run) HoldReads() (release func()) {
+	r.sampler.reading.Lock()
+	return sync.OnceFunc(r.sampler.reading.Unlock)
+}
+
+// Recover mends the link, wakes and starts every process, and waits until the primary takes writes and a sync point
+// covers them. That time is reported as recovery.
+func (r *Run) Recover(ctx context.Context) error {
+	began := time.Now()
+	if err := r.heal(ctx); err != nil {
+		return err
+	}
+	took := time.Since(began)
+	r.mu.Lock()
+	r.recoveries = append(r.recoveries, took)
+	r.mu.Unlock()
+	r.Logf("recovered in %.1f s, at sync point %d; %d read so far", took.Seconds(), r.Points.Newest().Number, r.sampler.read.Load())
+	return nil
+}
+
+// Mend is Recover without the wait.
+func (r *Run) Mend(ctx context.Context) error {
+	r.noteCrashes()
+	return r.Lab.Mend(ctx)
+}
+
+func (r *Run) heal(ctx context.Context) error {
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	if _, err := r.AwaitFresh(ctx); err != nil {
+		return fmt.Errorf("the lab did not recover within %v of being healed: %w", trial.Patience, err)
+	}
+	return nil
+}

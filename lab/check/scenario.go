@@ -1,0 +1,71 @@
+// Package check runs faults against a lab under load, and judges the record by Tidemark's promises.
+//
+// The frame starts the lab and the load, reads the standby at one sync point after another, lets a Scenario do its harm,
+// heals, and hands the record to the oracle. To add a scenario, write a file with a function that returns its family,
+// and name that function in Scenarios. To add a fault to the random draw, name it in Faults.
+package check
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+// Scenario is one story of what can go wrong.
+type Scenario struct {
+	Name    string
+	Summary string
+	// Full is how far it goes by default, and Short how far it goes in the tests.
+	Full, Short Extent
+	// Setup, if there is one, changes the usual lab and load.
+	Setup func(*Setup)
+	// Play does the harm, usually in a loop on Run.More. It may leave processes dead or paused and the link cut, but the
+	// clusters must be able to replicate once those are mended. An error counts as a violation.
+	Play func(context.Context, *Run) error
+}
+
+// Extent is how far a scenario goes: until all of these are reached.
+type Extent struct {
+	For    time.Duration
+	Faults int
+	Points int // read row for row
+}
+
+// Setup is the lab and the load of a scenario.
+type Setup struct {
+	Lab    rig.Options // its size comes from Layout
+	Layout payments.Layout
+	Load   payments.Load
+}
+
+// Scenarios lists them all. The first is the default.
+func Scenarios() []Scenario {
+	return slices.Concat(
+		randomScenarios(),
+		steadyScenarios(),
+		killScenarios(),
+		tamperScenarios(),
+	)
+}
+
+// Fault is one thing that the random scenario can do.
+type Fault struct {
+	Name   string
+	Weight int
+	// Inject does harm to a lab that may have been harmed already. It calls Run.Fault, and need not heal.
+	Inject func(context.Context, *Run) error
+	// Alone says that Inject needs a healthy lab.
+	Alone bool
+}
+
+// Faults lists what the random scenario draws from.
+func Faults() []Fault {
+	return slices.Concat(
+		killFaults(),
+		outageFaults(),
+		linkFaults(),
+	)
+}

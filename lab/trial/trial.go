@@ -1,0 +1,161 @@
+// Package trial puts a lab under load and writes down what can be seen from outside, for the oracle to judge.
+//
+// It is what the fault checks and the benchmark share. It reaches Tidemark only through its commands and its SQL.
+package trial
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
+)
+
+// Patience bounds a wait for something that must happen in a healthy lab. Only a failing run reaches it.
+const Patience = 3 * time.Minute
+
+// Trial is a lab, and the record of all that was sent to it and seen of it. Its methods are safe for concurrent use.
+type Trial struct {
+	Lab    *rig.Lab
+	Layout payments.Layout
+	Record oracle.Folder
+	// Points is nil until Follow is called.
+	Points *Follower
+
+	program string
+
+	mu       sync.Mutex
+	loads    []*Load
+	handoffs []oracle.Handoff
+	listings []oracle.Listing
+}
+
+// Populate is the hook that fills a new lab with the payments data.
+func Populate(layout payments.Layout) func(context.Context, *rig.Lab) error {
+	return func(ctx context.Context, lab *rig.Lab) error {
+		if err := layout.Save(lab.Dir); err != nil {
+			return err
+		}
+		return layout.Create(ctx, Conninfos(lab.Leaders(topology.East)))
+	}
+}
+
+// Conninfos are the application's, in the order of the servers.
+func Conninfos(servers []rig.Server) []string {
+	conninfos := make([]string, len(servers))
+	for i, server := range servers {
+		conninfos[i] = server.Conninfo
+	}
+	return conninfos
+}
+
+// Start brings up a lab with the payments data. The record goes into the folder "record" in the lab's own.
+func Start(ctx context.Context, options rig.Options, layout payments.Layout) (*Trial, error) {
+	options.Nodes, options.Shards, options.Populate, options.Tethered = layout.Nodes, layout.Shards, Populate(layout), true
+	lab, err := rig.Up(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	t := &Trial{
+		Lab: lab, Layout: layout, Record: oracle.Folder(filepath.Join(lab.Dir, "record")),
+		program: lab.Tidemark(ctx).Path,
+	}
+	if err := os.Mkdir(string(t.Record), 0o755); err != nil {
+		return nil, errors.Join(err, lab.Down())
+	}
+	return t, nil
+}
+
+// Follow starts to watch for sync points from these sites.
+func (t *Trial) Follow(ctx context.Context, sites ...string) {
+	var configs []string
+	for _, site := range sites {
+		configs = append(configs, t.Lab.SiteConfigPath(site))
+	}
+	t.Points = Follow(ctx, t.program, configs...)
+}
+
+// Close stops the load and the lab, and leaves their files.
+func (t *Trial) Close() error {
+	for _, load := range t.Loads() {
+		load.abort()
+	}
+	err := t.StopLoads()
+	if t.Points != nil {
+		t.Points.Stop()
+	}
+	return errors.Join(err, t.Lab.Down())
+}
+
+// Tidemark runs a command with --json from a site, and decodes the last line of its output, or else all of it, into
+// result. That is done even if the command fails.
+func (t *Trial) Tidemark(ctx context.Context, site string, result any, args ...string) error {
+	cmd := exec.CommandContext(ctx, t.program, slices.Concat([]string{"-c", t.Lab.SiteConfigPath(site)}, args, []string{"--json"})...)
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	out = bytes.TrimSpace(out)
+	if !json.Valid(out) {
+		out = out[bytes.LastIndexByte(out, '\n')+1:]
+	}
+	if malformed := json.Unmarshal(out, result); err == nil {
+		err = malformed
+	}
+	if err != nil {
+		return fmt.Errorf("tidemark %s: %w: %s %s", args[0], err, out, complaints.Bytes())
+	}
+	return nil
+}
+
+// AddHandoff notes that the primary changed. The oracle takes any other write on the standby for a stale one.
+func (t *Trial) AddHandoff(handoff oracle.Handoff) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.handoffs = append(t.handoffs, handoff)
+}
+
+// Reign is the last handoff, or a stand-in for it that names the first primary.
+func (t *Trial) Reign() oracle.Handoff {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.handoffs) == 0 {
+		return oracle.Handoff{Primary: topology.East}
+	}
+	return t.handoffs[len(t.handoffs)-1]
+}
+
+// Primary is the cluster that the last handoff named.
+func (t *Trial) Primary() string { return t.Reign().Primary }
+
+// Standby is the other cluster.
+func (t *Trial) Standby() string {
+	if t.Primary() == topology.East {
+		return topology.West
+	}
+	return topology.East
+}
+
+// Judge saves the history, and has the oracle judge it from the saved files. The loads must have stopped.
+func (t *Trial) Judge() (oracle.Verdict, error) {
+	t.mu.Lock()
+	history := oracle.History{Layout: t.Layout, FirstPrimary: topology.East, Handoffs: t.handoffs, Listings: t.listings}
+	t.mu.Unlock()
+	if t.Points != nil {
+		history.Listings = append(t.Points.Listings(), history.Listings...)
+	}
+	if err := t.Record.Save(history); err != nil {
+		return oracle.Verdict{}, err
+	}
+	return t.Record.Judge()
+}
