@@ -12,7 +12,8 @@ import (
 func enrolCommand() *cobra.Command {
 	var start startFlags
 	var file string
-	var empty, attach bool
+	var data dataFlags
+	var attach bool
 	cmd := &cobra.Command{
 		Use:   "enrol",
 		Short: "Wait for all hosts of a topology, fill the primary, and wait for a sync point",
@@ -23,18 +24,22 @@ func enrolCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			start.options.Populate = populate(empty)
+			start.options.Populate = data.populate
 			return start.run(cmd, func(ctx context.Context, o rig.Options) (*rig.Lab, error) {
-				if attach {
-					return rig.Attach(o, t)
+				if !attach {
+					return rig.Enrol(ctx, o, t)
 				}
-				return rig.Enrol(ctx, o, t)
+				lab, err := rig.Attach(o, t)
+				if err != nil {
+					return nil, err
+				}
+				return lab, data.layout(lab).Save(lab.Dir)
 			})
 		},
 	}
 	start.add(cmd)
 	topologyFlag(cmd, &file)
-	cmd.Flags().BoolVar(&empty, "empty", false, "create no schemas")
+	data.add(cmd, 25_000)
 	cmd.Flags().BoolVar(&attach, "attach", false, "only write the folder, for a further load generator")
 	return cmd
 }

@@ -4,6 +4,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -28,7 +29,13 @@ func Main(version string) int {
 		upCommand(),
 		downCommand(),
 		psCommand(),
+		loadCommand(),
 		faultCommand(),
+		checkCommand(),
+		judgeCommand(),
+		benchCommand(),
+		observeCommand(),
+		mergeCommand(),
 		spareCommand(),
 		topologyCommand(),
 		hostCommand(),
@@ -39,7 +46,9 @@ func Main(version string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second interrupt ends the program at once
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprint(os.Stderr, problem.Render(err))
+		if !errors.Is(err, errReported) {
+			fmt.Fprint(os.Stderr, problem.Render(err))
+		}
 		return 1
 	}
 	return 0

@@ -17,7 +17,7 @@ const shardsPerNode = 40
 
 func upCommand() *cobra.Command {
 	var start startFlags
-	var empty bool
+	var data dataFlags
 	o := &start.options
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -27,7 +27,7 @@ func upCommand() *cobra.Command {
 			if !cmd.Flags().Changed("shards") {
 				o.Shards = shardsPerNode * o.Nodes
 			}
-			o.Populate = populate(empty)
+			o.Populate = data.populate
 			return start.run(cmd, rig.Up)
 		},
 	}
@@ -39,14 +39,8 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
 	flags.DurationVar(&o.RTT, "rtt", 80*time.Millisecond, "round trip between east and west; the witness is half as far from each")
 	flags.Var((*byteRate)(&o.Bandwidth), "bandwidth", "cap on each direction between east and west, such as 100MB (a second)")
-	flags.BoolVar(&empty, "empty", false, "create no schemas")
+	data.add(cmd, 2000)
 	return cmd
-}
-
-// populate gives the hook that fills a new lab.
-func populate(empty bool) func(context.Context, *rig.Lab) error {
-	_ = empty
-	return nil
 }
 
 // startFlags are what the commands that start a lab have in common.

@@ -1,0 +1,261 @@
+// Package bench measures how fresh the standby stays under the payments load, with Tidemark or with a peer.
+//
+// docs/benchmark.md defines each figure. Every run is also judged by the oracle, after the measured window.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/measure"
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// The rules that the benchmark adds to the oracle's.
+const (
+	// SlowPrimary: the committed rate is under 99% of the offered one, so the age is that of a lighter load.
+	SlowPrimary oracle.Rule = "slow-primary"
+	// Unfinished: the standby did not catch up after the load, could not be read, or does not verify.
+	Unfinished oracle.Rule = "unfinished"
+)
+
+const (
+	shardsPerNode = 40
+	roundTrip     = 80 * time.Millisecond
+	// peakWorkers is how many transfers are in flight on each node when they are sent as fast as they go.
+	peakWorkers = 64
+)
+
+// Size is how much there is.
+type Size struct {
+	Name     string `json:"size"`
+	Nodes    int    `json:"nodes"`    // in each region
+	Accounts int    `json:"accounts"` // in each shard
+	Rate     int64  `json:"rate"`
+}
+
+// Sizes lists those that fit on one machine.
+func Sizes() []Size {
+	return []Size{{"small", 2, 2000, 1000}, {"local", 4, 25_000, 20_000}, {"dense", 60, 2000, 10_000}}
+}
+
+// Workers is how many transfers may be in flight on each node: enough for the rate at a latency of 10 ms.
+func Workers(rate int64, nodes int) int { return int(min(max(rate/int64(nodes)/100, 8), 96)) }
+
+// Options describe a run.
+type Options struct {
+	Size
+	Dir, BinDir string
+	Peer        Peer
+	Hot         bool
+	Seed        uint64
+	Warmup, For time.Duration
+	Settings    []string // for every postgresql.conf
+	Series      string   // a file for age over time, if not empty
+	Commit      string   // of this build
+	Log         io.Writer
+}
+
+// run is a lab with something that replicates it.
+type run struct {
+	*trial.Trial
+	Options
+	replicator replicator
+	peakMemory func() float64
+}
+
+func start(ctx context.Context, o Options) (*run, error) {
+	r := &run{Options: o}
+	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) { r.logf("%s", step) }}
+	lab.Mode, lab.Settings = o.Peer.needs()
+	lab.Settings = append(lab.Settings, o.Settings...)
+	var err error
+	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed})
+	if err != nil {
+		return nil, err
+	}
+	r.peakMemory = trial.WatchAgentMemory(r.Lab)
+	r.replicator = o.Peer.replicator(r.Trial)
+	if err = r.replicator.start(ctx); err == nil {
+		err = r.replicator.catchUp(ctx)
+	}
+	if err == nil {
+		// Or else the writing-back of the data load would be measured.
+		err = onEach(ctx, r.Lab.Servers(), func(ctx context.Context, _ int, server rig.Server) error {
+			return trial.Exec(ctx, server.AdminConninfo, "CHECKPOINT")
+		})
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.close())
+	}
+	return r, nil
+}
+
+func (r *run) close() error {
+	r.peakMemory()
+	r.replicator.stop()
+	return r.Close()
+}
+
+func (r *run) logf(format string, args ...any) {
+	fmt.Fprintf(r.Log, "%s  %s\n", time.Now().UTC().Format(time.TimeOnly), fmt.Sprintf(format, args...))
+}
+
+// window is what was read at both ends of a measured span.
+type window struct {
+	measure.Tally
+	before, after usage
+}
+
+// measureWhile reads the usage around something.
+func (r *run) measureWhile(ctx context.Context, during func() error) (w *window, err error) {
+	w = new(window)
+	if w.before, err = readUsage(ctx, r.Lab); err != nil {
+		return nil, err
+	}
+	w.From = trial.Now()
+	if err := during(); err != nil {
+		return nil, err
+	}
+	w.To = trial.Now()
+	w.after, err = readUsage(ctx, r.Lab)
+	return w, err
+}
+
+// offer runs a load through its warm-up and its measured window.
+func (r *run) offer(ctx context.Context, rate int64, workers int) (*window, error) {
+	load, err := r.StartLoad(ctx, payments.Load{Rate: rate, Hot: r.Hot, Workers: workers})
+	if err != nil {
+		return nil, err
+	}
+	r.logf("warming up for %v, then measuring for %v", r.Warmup, r.For)
+	if err := trial.Sleep(ctx, r.Warmup); err != nil {
+		return nil, err
+	}
+	w, err := r.measureWhile(ctx, func() error { return trial.Sleep(ctx, r.For) })
+	err = errors.Join(err, load.Finish())
+	if failure := load.LastError(); failure != nil {
+		r.logf("some transfers failed (%+v), the last with: %v", load.Counts(), failure)
+	}
+	return w, err
+}
+
+// report works out the figures of a window.
+func (r *run) report(w *window) (Report, measure.Series, error) {
+	progress := r.replicator.progress()
+	series, err := trial.Measure(r.Record.TransferFiles(), &w.Tally, progress)
+	report := Report{
+		Size: r.Size, Replicator: r.Peer, Workload: workloadName(r.Hot), Seconds: float64(w.To-w.From) / 1e6,
+		Age: series.Summary(), Traffic: w.Traffic(), AgentPeakMiB: r.peakMemory(),
+		PointsPerSecond: PointsPerSecond(progress[trial.WholeFleet], &w.Tally), Machine: Machine(), Commit: r.Commit, Seed: r.Seed,
+	}
+	report.Usage = w.after.since(w.before, report.Transactions)
+	return report, series, err
+}
+
+// judge has the oracle compare what the standby holds with what the clients were told.
+func (r *run) judge(ctx context.Context, w *window) (oracle.Verdict, error) {
+	r.logf("checking the standby against the record")
+	failure := r.replicator.conclude(ctx, w.From, w.To)
+	verdict, err := r.Judge()
+	if failure != nil {
+		verdict.Add(Unfinished, "%v", failure)
+	}
+	return verdict, errors.Join(err, ctx.Err())
+}
+
+// Age runs the load at a fixed rate and measures the age of the standby.
+func Age(ctx context.Context, o Options) (report Report, err error) {
+	r, err := start(ctx, o)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	w, err := r.offer(ctx, o.Rate, Workers(o.Rate, o.Nodes))
+	if err != nil {
+		return report, err
+	}
+	report, series, err := r.report(w)
+	if err == nil && o.Series != "" {
+		err = trial.WriteSeries(o.Series, series)
+	}
+	if err != nil {
+		return report, err
+	}
+	verdict, err := r.judge(ctx, w)
+	JudgeRate(&verdict, report.Traffic, float64(o.Rate))
+	report.Findings = trial.FindingsOf(verdict)
+	return report, err
+}
+
+// JudgeRate takes the score from a run that did not hold its rate.
+func JudgeRate(verdict *oracle.Verdict, traffic measure.Traffic, offered float64) {
+	if traffic.Committed < 0.99*offered || traffic.Committed == 0 {
+		verdict.Add(SlowPrimary, "%.0f of %.0f transfers a second were committed", traffic.Committed, offered)
+	}
+}
+
+// Drain builds a backlog on one node pair while its standby side is stopped, and measures how fast that catches up.
+// The clock starts before the standby side is started again, so connecting counts too.
+func Drain(ctx context.Context, o Options, backlog int64) (report Report, err error) {
+	o.Nodes = 1
+	r, err := start(ctx, o)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.replicator.halt(ctx); err != nil {
+		return report, err
+	}
+	r.logf("committing a backlog of %d transfers", backlog)
+	// From here, because what the primary's side does while the backlog builds is part of the price.
+	before, err := readUsage(ctx, r.Lab)
+	if err != nil {
+		return report, err
+	}
+	began := trial.Now()
+	load, err := r.StartLoad(ctx, payments.Load{Rate: payments.Peak, Count: backlog, Hot: o.Hot, Workers: peakWorkers})
+	if err != nil {
+		return report, err
+	}
+	<-load.Done()
+	if err := load.Finish(); err != nil {
+		return report, err
+	}
+	ended := trial.Now()
+
+	r.logf("draining")
+	w, err := r.measureWhile(ctx, func() error {
+		if err := r.replicator.resume(ctx); err != nil {
+			return err
+		}
+		return r.replicator.catchUp(ctx)
+	})
+	if err != nil {
+		return report, err
+	}
+	report, _, err = r.report(w)
+	if err != nil {
+		return report, err
+	}
+	filling := measure.Tally{From: began, To: ended}
+	if _, err := trial.Measure(r.Record.TransferFiles(), &filling, nil); err != nil {
+		return report, err
+	}
+	report.Traffic, report.Rate = filling.Traffic(), 0
+	report.Drained = float64(int64(float64(report.Transactions) / report.Seconds))
+	before.retainedWAL, before.spool = w.before.retainedWAL, w.before.spool
+	report.Usage = w.after.since(before, report.Transactions)
+	verdict, err := r.judge(ctx, w)
+	if report.Transactions != backlog {
+		verdict.Add(SlowPrimary, "only %d of %d transfers were committed: %v", report.Transactions, backlog, load.LastError())
+	}
+	report.Findings = trial.FindingsOf(verdict)
+	return report, err
+}

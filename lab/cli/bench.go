@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/bench"
+)
+
+func benchCommand() *cobra.Command {
+	var judged judgedFlags
+	var o bench.Options
+	var workload string
+	var drain, cost bool
+	var backlog int64
+	var cores, rounds int
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure the age of the standby under the payments load, on a new lab",
+		Long:  "The last line is JSON. Every run is checked, and one with violations exits with 1. docs/benchmark.md defines the figures.",
+		Example: `  tidemark-lab bench --size small
+  tidemark-lab bench --size local --peer logical --series age.csv
+  tidemark-lab bench --size local --drain --workload hot
+  tidemark-lab bench --size local --nodes 2 --cost`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := completeBench(&o); err != nil {
+				return err
+			}
+			if o.Hot, err = isHot(workload); err != nil {
+				return err
+			}
+			o.Commit, o.Log = cmd.Root().Version, cmd.ErrOrStderr()
+			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
+				o.Dir, o.Seed = dir, judged.seed
+				switch {
+				case cost:
+					report, err := bench.Cost(cmd.Context(), o, cmp.Or(cores, min(4*o.Nodes, runtime.NumCPU()/2)), rounds)
+					return report, report.Violations, err
+				case drain:
+					report, err := bench.Drain(cmd.Context(), o, cmp.Or(backlog, max(1, int64(float64(o.Rate)*o.For.Seconds()))))
+					return report, report.Violations, err
+				}
+				report, err := bench.Age(cmd.Context(), o)
+				return report, report.Violations, err
+			})
+		},
+	}
+	judged.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&o.Name, "size", "small", "small, local or dense")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in each region, of 40 shards each (default: the size's)")
+	flags.IntVar(&o.Accounts, "accounts", 0, "accounts in each shard (default: the size's)")
+	flags.Int64Var(&o.Rate, "rate", 0, "transfers offered a second (default: the size's)")
+	workloadFlag(cmd, &workload)
+	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window")
+	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")
+	flags.StringVar((*string)(&o.Peer), "peer", "", "measure PostgreSQL's own replication instead: logical or physical")
+	flags.StringArrayVar(&o.Settings, "set", nil, "a line for every postgresql.conf")
+	flags.StringVar(&o.Series, "series", "", "write age over time to this file, as CSV")
+	flags.BoolVar(&drain, "drain", false, "measure how fast one node pair works off a backlog")
+	flags.Int64Var(&backlog, "backlog", 0, "with --drain: transfers in the backlog (default: the rate times --for)")
+	flags.BoolVar(&cost, "cost", false, "measure the primary's peak throughput, and commit p99 at half of it, with and without replication")
+	flags.IntVar(&cores, "cores", 0, "with --cost: cores for the primary and its agents (default: 4 a node, and at most half)")
+	flags.IntVar(&rounds, "rounds", 3, "with --cost: pairs of runs")
+	cmd.MarkFlagsMutuallyExclusive("drain", "cost")
+	return cmd
+}
+
+// completeBench fills in what the flags left to the size.
+func completeBench(o *bench.Options) error {
+	i := slices.IndexFunc(bench.Sizes(), func(s bench.Size) bool { return s.Name == o.Name })
+	if i < 0 {
+		return problem.New(problem.BadConfig, "cannot run the size %q on one machine", o.Name).
+			WithHint(`Choose small, local or dense. For full, see "Several machines" in docs/benchmark.md.`)
+	}
+	size := bench.Sizes()[i]
+	o.Nodes, o.Accounts, o.Rate = cmp.Or(o.Nodes, size.Nodes), cmp.Or(o.Accounts, size.Accounts), cmp.Or(o.Rate, size.Rate)
+	if o.Peer = cmp.Or(o.Peer, bench.Tidemark); !slices.Contains([]bench.Peer{bench.Tidemark, bench.Logical, bench.Physical}, o.Peer) {
+		return problem.New(problem.BadConfig, "cannot measure the peer %q", o.Peer).WithHint("Choose logical or physical.")
+	}
+	if o.Rate < 1 || o.For <= 0 {
+		return problem.New(problem.BadConfig, "cannot measure %d transfers a second for %v", o.Rate, o.For).WithHint("Both must be above zero.")
+	}
+	return nil
+}

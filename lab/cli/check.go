@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/check"
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func checkCommand() *cobra.Command {
+	scenarios := check.Scenarios()
+	var list strings.Builder
+	for _, s := range scenarios {
+		fmt.Fprintf(&list, "\n  %-18s %s", s.Name, s.Summary)
+	}
+	var judged judgedFlags
+	var name string
+	var length time.Duration
+	var short bool
+	cmd := &cobra.Command{
+		Use:     "check",
+		Short:   "Run faults under load on a new lab, and judge the record by the promises",
+		Long:    "The last line is JSON. A run with violations exits with 1, and keeps its record.\n\nScenarios:" + list.String(),
+		Example: "  tidemark-lab check --for 10m\n  tidemark-lab check --scenario kills --seed 7",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			i := slices.IndexFunc(scenarios, func(s check.Scenario) bool { return s.Name == name })
+			if i < 0 {
+				return problem.New(problem.BadConfig, "cannot find the scenario %q", name).WithHint("Choose one of:%s", list.String())
+			}
+			extent := scenarios[i].Full
+			if length > 0 {
+				extent = check.Extent{For: length}
+			} else if short {
+				extent = scenarios[i].Short
+			}
+			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
+				report, err := check.Play(cmd.Context(), scenarios[i], check.Options{Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr()})
+				return report, report.Violations, err
+			})
+		},
+	}
+	judged.add(cmd)
+	cmd.Flags().StringVar(&name, "scenario", scenarios[0].Name, "what to do to the lab")
+	cmd.Flags().DurationVar(&length, "for", 0, "go on for this long (default: as far as the scenario says)")
+	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
+	return cmd
+}
+
+func judgeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "judge RECORD",
+		Short:   "Judge the record that a check or a benchmark kept, once more",
+		Example: "  tidemark-lab judge /tmp/tidemark-check-123/record",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			verdict, err := oracle.Folder(args[0]).Judge()
+			if err != nil {
+				return err
+			}
+			return printReport(cmd, trial.FindingsOf(verdict), verdict.Violations())
+		},
+	}
+}
