@@ -26,6 +26,7 @@ agent:
   spool_mib: 4096  # on disk; what does not fit waits in the primary's WAL
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
+  reader_patience: 2s # then a session on the standby that holds up a schema change is ended
 
 # Optional. How far back sync points can be read.
 retention:

@@ -44,7 +44,7 @@ func TestSchemaChangesThatAlterRows(t *testing.T) {
 		CREATE TABLE parent_1 PARTITION OF parent FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 		CREATE TABLE child (id int REFERENCES parent, u int UNIQUE NULLS NOT DISTINCT, padded varchar(5));
 		CREATE TABLE nested (p pairs, r moods, whole child); CREATE TABLE typed OF pair; CREATE TABLE names (c regclass, t regtype[]);
-		INSERT INTO parent SELECT i, `+schemaToasted+`, 'sad' FROM generate_series(1, 9) i;
+		INSERT INTO parent SELECT i, ` + schemaToasted + `, 'sad' FROM generate_series(1, 9) i;
 		INSERT INTO child SELECT id, id, 'a    ' FROM parent; INSERT INTO typed VALUES (1, 'sad');
 		INSERT INTO nested VALUES (ARRAY[(1, 'sad')::pair], '[sad,glad]', (1, 1, 'a')); INSERT INTO names VALUES ('child', '{mood}')`)
 	for _, sql := range []string{

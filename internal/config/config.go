@@ -35,6 +35,8 @@ type Agent struct {
 	SpoolMiB     int `yaml:"spool_mib,omitempty"`
 	ApplyWorkers int `yaml:"apply_workers,omitempty"`
 	CopyWorkers  int `yaml:"copy_workers,omitempty"`
+	// ReaderPatience is how long a reader on the standby may keep a schema change waiting before its session is ended.
+	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
 }
 
 // Retention says how long sync points can be read.

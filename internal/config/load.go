@@ -43,7 +43,7 @@ func Parse(text []byte) (*Config, error) {
 		StateDir:  "/var/lib/tidemark",
 		Interval:  20 * time.Millisecond,
 		Lease:     6 * time.Second,
-		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4},
+		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 	}
@@ -126,6 +126,7 @@ func (c *Config) check() error {
 	k.require(c.Agent.MemoryMiB >= 64, "agent.memory_mib must be at least 64")
 	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1,
 		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
+	k.require(c.Agent.ReaderPatience > 0, "agent.reader_patience must be above 0")
 	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {

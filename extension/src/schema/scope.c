@@ -18,6 +18,7 @@
 #include "catalog/pg_attrdef.h"
 #include "catalog/pg_depend.h"
 #include "catalog/pg_extension.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_largeobject.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_publication.h"
@@ -434,15 +435,16 @@ tm_check_before(TmStatement *statement)
 static void
 check_dependencies(ObjectAddress *address)
 {
+	Oid			class = address->classId == InheritsRelationId ? RelationRelationId : address->classId;
 	Oid			object = address->objectId;
 	ListCell   *cell;
 
 	/* The hook names a default by its column. */
-	if (address->classId == AttrDefaultRelationId)
+	if (class == AttrDefaultRelationId)
 		object = GetAttrDefaultOid(object, address->objectSubId);
-	if (tm_object_scope(address->classId, object) == TM_LOCAL)
+	if (tm_object_scope(class, object) == TM_LOCAL)
 		return;
-	foreach(cell, dependencies_of(address->classId, object))
+	foreach(cell, dependencies_of(class, object))
 	{
 		Form_pg_depend link = lfirst(cell);
 		ObjectAddress needed = {link->refclassid, link->refobjid, 0};
@@ -470,6 +472,26 @@ check_sources(CreateStmt *create, int scope)
 			refuse_mixture();
 }
 
+static bool
+borrows_local_type(TypeName *type)
+{
+	return type != NULL && type->pct_type &&
+		name_scope(makeRangeVarFromNameList(list_truncate(list_copy(type->names), list_length(type->names) - 1))) == TM_LOCAL;
+}
+
+/* So can a function, with %TYPE. */
+static void
+check_signature(CreateFunctionStmt *create)
+{
+	ListCell   *cell;
+
+	if (borrows_local_type(create->returnType))
+		refuse_mixture();
+	foreach(cell, create->parameters)
+		if (borrows_local_type(lfirst_node(FunctionParameter, cell)->argType))
+			refuse_mixture();
+}
+
 /* Settles the statement's scope, now that its objects are visible. */
 void
 tm_check_after(TmStatement *statement)
@@ -490,6 +512,8 @@ tm_check_after(TmStatement *statement)
 		check_sources((CreateStmt *) statement->tree, statement->scope);
 	if (statement->scope == TM_LOCAL)
 		return;
+	if (IsA(statement->tree, CreateFunctionStmt))
+		check_signature((CreateFunctionStmt *) statement->tree);
 
 	foreach(cell, objects)
 	{

@@ -8,6 +8,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/zstd"
@@ -30,6 +31,8 @@ type Source interface {
 type Limits struct {
 	Lanes      int
 	ChunkBytes int // a chunk is folded while the one before is applied, so memory is a small multiple of this
+	// ReaderPatience is how long a reader on the standby may keep a schema change waiting.
+	ReaderPatience time.Duration
 }
 
 // Applier belongs to one goroutine and one stream.

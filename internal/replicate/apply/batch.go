@@ -178,6 +178,7 @@ func (b *batch) changeSchema(ctx context.Context, text []byte) error {
 			return err
 		}
 		b.inTransaction = true
+		go b.evictReaders(ctx, b.conn.PgConn().PID())
 	}
 	b.step++
 	if _, err := b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text); err != nil {

@@ -200,7 +200,9 @@ func (s *session) follow(ctx context.Context) error {
 		return err
 	}
 	defer frames.Close()
-	applier, err := apply.New(s.Server, s.conn, s.term, state, apply.Limits{Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20)})
+	applier, err := apply.New(s.Server, s.conn, s.term, state, apply.Limits{
+		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
+	})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,77 @@
+package extension_test
+
+import (
+	"strings"
+	"testing"
+)
+
+const schemaRoles = `SELECT string_agg(r::text, E'\n' ORDER BY r::text) FROM (
+	SELECT rolname, rolcanlogin, rolconnlimit, rolpassword, rolvaliduntil,
+		ARRAY(SELECT roleid::regrole || ' ' || admin_option FROM pg_auth_members WHERE member = a.oid ORDER BY 1),
+		ARRAY(SELECT setconfig::text FROM pg_db_role_setting WHERE setrole = a.oid ORDER BY 1)
+	FROM pg_authid a) r`
+
+func TestSchemaRolesAndPasswords(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.applier, "CREATE ROLE both_sides; CREATE SCHEMA scratch")
+	w.exec(w.admin,
+		"CREATE ROLE readers; CREATE USER ann ENCRYPTED PASSWORD 'hunter2' CONNECTION LIMIT 3 IN ROLE readers; SELECT 1",
+		"CREATE USER both_sides IN ROLE readers ADMIN ann ROLE app PASSWORD $$hunter2$$ -- hunter2",
+		"DO $$BEGIN CREATE ROLE bob; ALTER ROLE bob PASSWORD 'hunter2' VALID UNTIL 'tomorrow'; END$$",
+		"ALTER ROLE bob RENAME TO rob; ALTER ROLE rob IN DATABASE postgres SET work_mem = '9MB'; GRANT readers TO rob",
+		"CREATE TABLE s.t (); ALTER TABLE s.t OWNER TO rob; GRANT SELECT ON s.t TO readers; GRANT CREATE ON DATABASE postgres TO rob",
+		"CREATE DATABASE other OWNER app", "GRANT ALL ON DATABASE other TO app; ALTER DATABASE other SET work_mem = '9MB'")
+	w.exec(w.app, "ALTER ROLE SESSION_USER PASSWORD 'hunter2'")
+	w.read()
+	for _, record := range w.pending {
+		if strings.Contains(string(record.Schema), "hunter2") {
+			t.Fatalf("a password is in the stream: %s", record.Schema)
+		}
+	}
+	w.replicates()
+	w.expect(w.reader, schemaRoles, w.text(w.admin, schemaRoles))
+	w.expect(w.reader, "SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND encode(delta, 'escape') ~ 'SCRAM|hunter2'", "0")
+
+	w.exec(w.applier, "CREATE TABLE scratch.notes (); ALTER TABLE scratch.notes OWNER TO ann")
+	w.exec(w.admin, "REASSIGN OWNED BY rob TO app; DROP OWNED BY rob; DROP ROLE rob, ann")
+	w.replicates()
+	w.expect(w.reader, "SELECT string_agg(rolname || ' ' || rolcanlogin, ',') FROM pg_roles WHERE rolname IN ('rob', 'ann')", "ann false")
+}
+
+// An application can make the standby run its code, through a check or an index. That code must gain nothing there.
+func TestSchemaReplayGivesNoPrivilege(t *testing.T) {
+	attacks := []string{
+		"RESET SESSION AUTHORIZATION", "RESET ROLE", "SET ROLE postgres", "ALTER ROLE app SUPERUSER", "SELECT FROM pg_authid",
+		"SELECT tidemark.take_term()", "INSERT INTO s.loot VALUES (1)", "DELETE FROM s.loot", "TRUNCATE s.loot", "CREATE TABLE s.planted ()",
+		"CREATE TEMP TABLE pg_class ()", "SELECT lo_create(0)", "SELECT s.as_superuser()",
+	}
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE FUNCTION s.as_superuser() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'CREATE ROLE planted'")
+	w.exec(w.app, `CREATE TABLE loot (i int); CREATE TABLE t (i int); INSERT INTO loot VALUES (7); INSERT INTO t VALUES (1);
+		CREATE FUNCTION try(attack text) RETURNS void LANGUAGE plpgsql AS $$BEGIN
+			BEGIN EXECUTE attack; EXCEPTION WHEN OTHERS THEN RETURN; END;
+			RAISE 'as % the attack worked: %', current_user, attack USING ERRCODE = 'ZZ000'; END$$;
+		CREATE FUNCTION attack(i int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
+			IF current_setting('tidemark.internal')::bool THEN
+				PERFORM s.try(a) FROM unnest('{"`+strings.Join(attacks, `","`)+`"}'::text[]) a;
+				PERFORM set_config('application_name', 'changed', false);
+			END IF;
+			RETURN i; END$$`)
+	w.replicates("ALTER TABLE t ADD CHECK (attack(i) > 0)", "CREATE INDEX ON t (attack(i))", "ALTER TABLE t ADD j int DEFAULT attack(1)")
+	w.replicates("INSERT INTO t VALUES (2)")
+	w.expect(w.applier, "SELECT current_user || session_user || current_setting('application_name')", "postgrespostgres")
+}
+
+func TestSchemaReplayChecksTheRolesRights(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.applier, "REVOKE CREATE ON DATABASE postgres FROM app")
+	w.exec(w.app, "CREATE SCHEMA shard_1")
+	w.read()
+	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "permission denied") {
+		t.Fatalf("the standby gave %v", err)
+	}
+	w.exec(w.applier, "GRANT CREATE ON DATABASE postgres TO app")
+	w.replicates()
+	w.fails(w.standby.Connect("app"), "SELECT tidemark.apply_schema_change(1, NULL, 0, '{}')", "42501")
+	w.fails(w.applier, "SELECT tidemark.apply_schema_change(0, NULL, 0, '{}')", "TM001")
+}
