@@ -14,7 +14,8 @@ CREATE TABLE tidemark.tables (
 -- Out-of-line values cannot be read while decoding.
 ALTER TABLE tidemark.tables ALTER column_ids SET STORAGE MAIN, ALTER parents SET STORAGE MAIN;
 
--- The last batch in which an existing table joined or left each parent. The parent cannot be read before that.
+-- The last batch in which an existing table joined or left each parent, or a name that the relation now uses meant
+-- something else. It cannot be read before that.
 CREATE TABLE tidemark.regroupings (
     parent oid    PRIMARY KEY,
     u      bigint NOT NULL

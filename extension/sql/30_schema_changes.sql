@@ -129,15 +129,5 @@ BEGIN
     END LOOP;
 END $$;
 
--- A change as history keeps it: without passwords, and with the definitions that it replaces.
-CREATE FUNCTION tidemark.history_entry(change jsonb) RETURNS bytea LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN convert_to(((change - 'secret_sql') || jsonb_strip_nulls(jsonb_build_object(
-        'then', (SELECT jsonb_agg(statement - 'secret_sql') FROM jsonb_array_elements(change->'then') statement),
-        'replaced', (SELECT jsonb_agg(tidemark.definition(t.id)) FROM tidemark.tables t WHERE t.id = ANY (ARRAY(
-            SELECT (d->>'id')::bigint FROM jsonb_array_elements(change->'defined') d
-            UNION ALL SELECT d::bigint FROM jsonb_array_elements_text(change->'dropped') d))))))::text, 'UTF8');
-END $$;
-
 REVOKE ALL ON FUNCTION tidemark.apply_schema_change, tidemark.end_blockers, tidemark.tables_using, tidemark.tables_showing_names,
-    tidemark.create_table_sql, tidemark.nameable, tidemark.chosen_names, tidemark.adopt_names, tidemark.history_entry FROM PUBLIC;
+    tidemark.create_table_sql, tidemark.nameable, tidemark.chosen_names, tidemark.adopt_names FROM PUBLIC;

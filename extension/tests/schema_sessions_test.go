@@ -62,6 +62,7 @@ func TestSchemaChangeInAPreparedTransaction(t *testing.T) {
 	w.replicates("CREATE SCHEMA arriving CREATE TABLE t (i int); INSERT INTO arriving.t VALUES (1)")
 	w.exec(w.app, "BEGIN; ALTER SCHEMA arriving RENAME TO shard_7; ALTER TABLE shard_7.t ADD j int DEFAULT 2; CREATE TABLE u AS SELECT 1",
 		"PREPARE TRANSACTION 'tidemark:n1:move'")
+	w.exec(w.admin, "CHECKPOINT") // saves the slot's position
 	w.primary.Crash()
 	w.primary.Boot()
 	w.app, w.admin = w.primary.Connect("app"), w.primary.Connect("postgres")

@@ -521,6 +521,9 @@ tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
 	level = NewGUCNestLevel();
 	PushActiveSnapshot(GetLatestSnapshot());
 
+	/* Our session passes the fence, and that code must not.  An abort resets this too. */
+	XactReadOnly = true;
+
 	PG_TRY();
 	{
 		error_context_stack = &context;
@@ -534,6 +537,7 @@ tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
 	}
 	PG_END_TRY();
 
+	XactReadOnly = false;
 	PopActiveSnapshot();
 	AtEOXact_GUC(false, level);
 	SetUserIdAndSecContext(user, security);

@@ -105,7 +105,7 @@ cannot_show(Reading *reading, const char *detail)
 			(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 			 errmsg("cannot show \"%s\" as it was at D = " INT64_FORMAT, get_rel_name(reading->relid), reading->d),
 			 errdetail_internal("%s", detail),
-			 errhint("Read at a later sync point, or use \"tidemark restore\".")));
+			 errhint("Read at a later sync point, or use tidemark.rows_at() or \"tidemark restore\".")));
 }
 
 /* Locks the relation and its descendants, and gives those that existed at u. */
@@ -134,7 +134,7 @@ find_members(Reading *reading)
 			any_newer = true;
 	}
 	if (tm_last_regrouping(reading->relid) > reading->u)
-		cannot_show(reading, "A partition or child has been attached, detached or dropped since. Each can be read by itself.");
+		cannot_show(reading, "Since then a partition or child has come or gone, or a name has passed to another table or column.");
 	if (relids == NIL && any_newer)
 		cannot_show(reading, "It did not exist then.");
 	return relids;

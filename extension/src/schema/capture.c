@@ -63,6 +63,13 @@ is_replaying(void)
 	return statement != NULL && change == NULL;
 }
 
+/* Could an application's code be running in a session that passes the fence? */
+static bool
+is_borrowing(void)
+{
+	return is_replaying() || (tm_internal && InSecurityRestrictedOperation());
+}
+
 static bool
 is_captured(void)
 {
@@ -156,7 +163,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
 	{
-		if (is_replaying() || is_captured())
+		if (is_borrowing() || is_captured())
 			refuse_large_object();
 		return;
 	}
@@ -200,10 +207,11 @@ check_write(Oid relid)
 {
 	ListCell   *cell;
 
-	if (is_replaying() && !creating_extension)
+	if (is_borrowing() && !creating_extension && get_rel_relkind(relid) != RELKIND_MATVIEW &&
+		get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-				 errmsg("cannot write to \"%s\" while replaying a schema change", get_rel_name(relid))));
+				 errmsg("cannot write to \"%s\" from code that Tidemark runs for another role", get_rel_name(relid))));
 	if (change == NULL)
 		return;
 	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
@@ -228,7 +236,7 @@ check_permissions(List *range_table, bool complain)
 {
 	ListCell   *cell;
 
-	if (statement != NULL && !tm_in_helper)
+	if ((statement != NULL || is_borrowing()) && !tm_in_helper)
 		foreach(cell, range_table)
 		{
 			RangeTblEntry *entry = lfirst(cell);
@@ -336,9 +344,9 @@ follow(Utility *utility)
 	tm_check_before(statement);
 	if (may_replicate)
 	{
+		tm_images_before(change, statement->tree);
 		if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
 			tm_note_invalid_indexes(change);
-		tm_images_before(change, statement->tree);
 	}
 	MemoryContextSwitchTo(caller);
 

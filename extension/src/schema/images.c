@@ -288,7 +288,11 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 			alters_rows |= gives_value(column);
 		}
 		else if (command->subtype == AT_AlterColumnType)
+		{
+			/* With every child locked, no index that it rebuilds is still being built. */
+			find_all_inheritors(relid, lockmode, NULL);
 			alters_rows |= !keeps_text(relid, command);
+		}
 		else if (command->subtype == AT_SetLogged || command->subtype == AT_SetUnLogged)
 			touch_all(change, getOwnedSequences(relid));
 	}

@@ -69,7 +69,9 @@ before_delta(int64 table_id, const char *delta, int length)
 	foreach(cell, RelationGetIndexList(rel))
 		if (would_outlive_label(lfirst_oid(cell)))
 		{
+			XactReadOnly = true;	/* for the index's expressions */
 			reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+			XactReadOnly = false;
 			CommandCounterIncrement();
 		}
 	table_close(rel, NoLock);

@@ -313,18 +313,33 @@ tm_note_invalid_indexes(TmChange *change)
 	MemoryContextSwitchTo(caller);
 }
 
-/* The standby lacks invalid indexes, and many statements rebuild one as a valid one. */
+static List *
+revived_indexes(TmChange *change)
+{
+	TmArgument	names = {TEXTARRAYOID, change->invalid_indexes};
+
+	return tm_oids_of(tm_query("SELECT ARRAY(SELECT c.oid FROM unnest($1) n, pg_class c, pg_index"
+							   " WHERE c.oid = to_regclass(n) AND relkind = 'i'"
+							   " AND indexrelid = c.oid AND indisvalid)", true, 1, &names));
+}
+
+/*
+ * The standby lacks invalid indexes, and many statements rebuild one as a valid
+ * one.  An index whose concurrent build ended meanwhile looks the same, but
+ * has been logged already.
+ */
 static void
 add_revived_indexes(TmChange *change)
 {
-	TmArgument	names = {TEXTARRAYOID, change->invalid_indexes};
 	ListCell   *cell;
 
-	foreach(cell, tm_oids_of(tm_query("SELECT ARRAY(SELECT c.oid FROM unnest($1) n, pg_class c, pg_index i"
-									  " WHERE c.oid = to_regclass(n) AND relkind = 'i'"
-									  " AND indexrelid = c.oid AND indisvalid)", true, 1, &names)))
+	if (revived_indexes(change) == NIL)
+		return;
+	tm_lock_schema_changes();
+	foreach(cell, revived_indexes(change))
 		if (tm_object_scope(RelationRelationId, lfirst_oid(cell)) == TM_REPLICATED)
-			add_derived(change, helper_text("SELECT pg_get_indexdef($1)", lfirst_oid(cell)),
+			add_derived(change,
+						helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", lfirst_oid(cell)),
 						IndexGetRelation(lfirst_oid(cell), false));
 }
 
@@ -333,9 +348,11 @@ tm_record_clustering(TmChange *change, ClusterStmt *cluster)
 {
 	Oid			relid = RangeVarGetRelid(cluster->relation, NoLock, false);
 
-	if (tm_table_id(relid) != 0)
-		add_derived(change, psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
-									 quote_identifier(cluster->indexname)), relid);
+	if (tm_table_id(relid) == 0)
+		return;
+	tm_lock_schema_changes();
+	add_derived(change, psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
+								 quote_identifier(cluster->indexname)), relid);
 }
 
 /* Brings the identities up to date, and adds new tables to "filled". */

@@ -274,6 +274,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	bytea	   *bytes;
 	char	   *json;
 	Jsonb	   *change;
+	TmArgument	args[2];
 	Datum		history = 0;
 	ListCell   *cell;
 
@@ -284,12 +285,11 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
+	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
+	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};
 	if (!PG_ARGISNULL(1))
-	{
-		TmArgument	argument = {JSONBOID, PointerGetDatum(change)};
+		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
 
-		history = tm_query("SELECT tidemark.history_entry($1)", true, 1, &argument);
-	}
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	replay(&change->root);
@@ -302,7 +302,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	foreach(cell, elements(&change->root, "defined"))
 		bind_definition(lfirst(cell), u);
 	if (history != 0)
+	{
+		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);
 		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
+	}
 	CommandCounterIncrement();
 	PG_RETURN_VOID();
 }

@@ -9,6 +9,7 @@
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
  * labels.c		lets a batch use an enum label that it added
+ * former.c		reads a table at a sync point without its row type
  * query.c		calls the helpers that are written in SQL
  *
  * docs/reference/schema-changes.md describes the result.

@@ -14,6 +14,7 @@
 #include "access/table.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
+#include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_attrdef.h"
 #include "catalog/pg_depend.h"
@@ -31,6 +32,7 @@
 #include "nodes/makefuncs.h"
 #include "storage/lmgr.h"
 #include "tcop/utility.h"
+#include "utils/acl.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -207,10 +209,18 @@ tm_object_scope(Oid class, Oid object)
 	return OidIsValid(owner) ? tm_object_scope(class, owner) : 0;
 }
 
+/* An index that is still being built is about to become a replicated one. */
 static int
 name_scope(RangeVar *name)
 {
-	return relation_scope(RangeVarGetRelid(name, NoLock, true));
+	Oid			relid = RangeVarGetRelid(name, NoLock, true);
+
+	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid) && pg_class_ownercheck(relid, GetUserId()))
+	{
+		LockRelationOid(IndexGetRelation(relid, false), ShareUpdateExclusiveLock);
+		relid = RangeVarGetRelid(name, NoLock, true);
+	}
+	return relation_scope(relid);
 }
 
 static int
@@ -231,6 +241,8 @@ address_scope(ObjectType type, Node *object)
 	if (type == OBJECT_LARGEOBJECT || type == OBJECT_TABLESPACE || type == OBJECT_PARAMETER_ACL ||
 		type == OBJECT_PUBLICATION || type == OBJECT_SUBSCRIPTION)
 		return TM_LOCAL;
+	if (type == OBJECT_INDEX && IsA(object, List))
+		object = (Node *) makeRangeVarFromNameList((List *) object);
 	if (IsA(object, RangeVar))
 		return name_scope((RangeVar *) object);
 	if (IsA(object, List) && (type == OBJECT_TYPE || type == OBJECT_DOMAIN))

@@ -1,0 +1,98 @@
+
+-- What a table's definition was before batch u changed it; NULL if that batch created it.
+CREATE TABLE tidemark.former_definitions (
+    table_id   bigint,
+    u          bigint,
+    definition jsonb,
+    name       text GENERATED ALWAYS AS ((definition->>'schema') || '.' || (definition->>'name')) STORED,
+    PRIMARY KEY (table_id, u)
+);
+CREATE INDEX ON tidemark.former_definitions (u);
+CREATE INDEX ON tidemark.former_definitions (name);
+
+-- Called before a change is replayed. Gives the change as history keeps it, without passwords.
+CREATE FUNCTION tidemark.before_schema_change(batch bigint, change jsonb) RETURNS bytea LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM tidemark.former_definitions WHERE u <= (SELECT min(u) FROM tidemark.batches);
+    INSERT INTO tidemark.former_definitions
+    SELECT id::bigint, batch, (SELECT tidemark.definition(t.id) FROM tidemark.tables t WHERE t.id = changed.id::bigint)
+    FROM (SELECT d->>'id' FROM jsonb_array_elements(change->'defined') d UNION SELECT jsonb_array_elements_text(change->'dropped')) changed (id)
+    ON CONFLICT DO NOTHING;
+
+    IF change ? 'then' THEN
+        change := jsonb_set(change, '{then}', (SELECT jsonb_agg(s - 'secret_sql') FROM jsonb_array_elements(change->'then') s));
+    END IF;
+    RETURN convert_to((change - 'secret_sql')::text, 'UTF8');
+END $$;
+
+-- at() follows tables and columns through renames. Where a name has passed from one to another, that would answer a
+-- question about the old one with the new one's values, so at() is told to refuse the time when the old one had the name.
+CREATE FUNCTION tidemark.after_schema_change(batch bigint, change jsonb) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    present jsonb;
+    until bigint;
+BEGIN
+    FOR present IN SELECT jsonb_array_elements(change->'defined') LOOP
+        SELECT max(f.u) INTO until FROM tidemark.former_definitions f
+        WHERE f.name = (present->>'schema') || '.' || (present->>'name') AND f.table_id <> (present->>'id')::bigint
+           OR f.table_id = (present->>'id')::bigint AND EXISTS (
+               SELECT FROM jsonb_array_elements(f.definition->'columns') was, jsonb_array_elements(present->'columns') now
+               WHERE was->'name' = now->'name' AND was->'id' <> now->'id');
+        CONTINUE WHEN until IS NULL;
+        INSERT INTO tidemark.regroupings AS r
+        SELECT unnest(relid::oid || parents), until FROM tidemark.tables WHERE id = (present->>'id')::bigint
+        ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
+    END LOOP;
+    RETURN NULL;
+END $$;
+
+CREATE FUNCTION tidemark.batch_at(d bigint) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_batch_at';
+CREATE FUNCTION tidemark.former_rows(id bigint, u bigint, column_ids int[], column_names text[]) RETURNS SETOF jsonb
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_former_rows';
+
+-- The tables that existed at a sync point, under the names of that time.
+CREATE FUNCTION tidemark.tables_at(d bigint) RETURNS TABLE (name text, definition jsonb)
+    LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    batch bigint = tidemark.batch_at(d);
+    -- The present comes first, so that a later snapshot shows every change that it includes.
+    present jsonb[] = ARRAY(SELECT tidemark.definitions());
+BEGIN
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE 'cannot read former definitions under an old snapshot' USING ERRCODE = 'feature_not_supported',
+            HINT = 'Use READ COMMITTED. What is read at one D never changes.';
+    END IF;
+    RETURN QUERY
+    SELECT format('%I.%I', latest->>'schema', latest->>'name'), latest FROM (
+        SELECT DISTINCT ON (table_id) v.definition FROM (
+            SELECT table_id, u, f.definition FROM tidemark.former_definitions f WHERE u > batch
+            UNION ALL
+            SELECT (p->>'id')::bigint, NULL, p FROM unnest(present) p) v
+        ORDER BY table_id, u NULLS LAST) known (latest)
+    WHERE latest->>'kind' = 'table';
+    PERFORM tidemark.batch_at(d); -- History may have been pruned meanwhile.
+END $$;
+
+-- The rows of the table that had this name at a sync point, and of its partitions and children then, as text by column.
+CREATE FUNCTION tidemark.rows_at(name text, d bigint) RETURNS SETOF jsonb
+    LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    wanted text = (SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident(name)) part);
+    members jsonb[] = ARRAY(SELECT definition FROM tidemark.tables_at(d) t WHERE t.name = wanted OR definition->'parents' ? wanted);
+    member jsonb;
+BEGIN
+    IF cardinality(members) = 0 THEN
+        RAISE 'no replicated table was named % at D = %', wanted, d USING ERRCODE = 'undefined_table',
+            HINT = 'Give the schema too. tidemark.tables_at(d) lists the names of that time.';
+    END IF;
+    FOREACH member IN ARRAY members LOOP
+        RETURN QUERY SELECT * FROM tidemark.former_rows((member->>'id')::bigint, tidemark.batch_at(d),
+            ARRAY(SELECT (c->>'id')::int FROM jsonb_array_elements(member->'columns') c),
+            ARRAY(SELECT c->>'name' FROM jsonb_array_elements(member->'columns') c));
+    END LOOP;
+END $$;
+
+-- A dropped table or column has no privileges left to check, so these two read everything, and only if granted.
+REVOKE ALL ON FUNCTION tidemark.tables_at, tidemark.rows_at FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.before_schema_change, tidemark.after_schema_change, tidemark.batch_at, tidemark.former_rows FROM PUBLIC;

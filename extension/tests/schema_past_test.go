@@ -1,0 +1,75 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func (w *schemaTwins) showsAt(table string, d int64, want string) {
+	w.t.Helper()
+	w.expect(w.reader, fmt.Sprintf("SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM tidemark.at(NULL::%s, %d) r", table, d), want)
+}
+
+func (w *schemaTwins) cannotShowAt(table string, d int64, code string) {
+	w.t.Helper()
+	w.fails(w.reader, fmt.Sprintf("SELECT * FROM tidemark.at(NULL::%s, %d)", table, d), code)
+}
+
+func (w *schemaTwins) hadAt(name string, d int64, want string) {
+	w.t.Helper()
+	w.expect(w.reader, fmt.Sprintf("SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM tidemark.rows_at('%s', %d) r", name, d), want)
+}
+
+func TestSchemaPastOfColumns(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates("CREATE TABLE t (id int PRIMARY KEY, n numeric, x text); INSERT INTO t VALUES (1, 1.25, 'a'), (2, 2.50, NULL)")
+	w.replicates("ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME n TO m; ALTER TABLE u ADD y int DEFAULT 7; ALTER TABLE u ALTER id TYPE bigint")
+	w.showsAt("s.u", first, "(1,1.25,a,) (2,2.50,,)")
+	dropped := w.replicates("ALTER TABLE u DROP x")
+	w.replicates("TRUNCATE u; INSERT INTO u VALUES (3, 3.33)")
+	w.showsAt("s.u", first, "(1,1.25,) (2,2.50,)")
+
+	w.replicates("ALTER TABLE u ADD x text")
+	w.cannotShowAt("s.u", first, "55000")
+	w.showsAt("s.u", dropped, "(1,1.25,7,) (2,2.50,7,)")
+	w.replicates("ALTER TABLE u ALTER m TYPE numeric(5, 1)")
+	w.cannotShowAt("s.u", dropped, "55000")
+
+	w.replicates("DROP TABLE u")
+	w.hadAt("s.t", first, `{"n": "1.25", "x": "a", "id": "1"} {"n": "2.50", "x": null, "id": "2"}`)
+	w.fails(w.reader, fmt.Sprintf("SELECT tidemark.rows_at('s.u', %d)", first), "42P01")
+	w.fails(w.standby.Connect("app"), fmt.Sprintf("SELECT tidemark.rows_at('s.t', %d)", first), "42501")
+}
+
+func TestSchemaPastOfTables(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates(`CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
+		CREATE TABLE a AS SELECT 2 AS i; CREATE TABLE b AS SELECT 3 AS i; CREATE TABLE c AS SELECT 4 AS i; INSERT INTO p VALUES (1)`)
+	w.replicates("CREATE TABLE p5 PARTITION OF p FOR VALUES IN (5); INSERT INTO p VALUES (5)")
+	w.showsAt("s.p", first, "(1)")
+
+	attached := w.replicates("ALTER TABLE p ATTACH PARTITION a FOR VALUES IN (2)")
+	w.cannotShowAt("s.p", first, "55000")
+	w.showsAt("s.a", first, "(2)")
+	w.replicates("ALTER TABLE p DETACH PARTITION p1; DROP TABLE p5")
+	w.cannotShowAt("s.p", attached, "55000")
+	w.hadAt("s.p", first, `{"i": "1"}`)
+	w.hadAt("s.p", attached, `{"i": "1"} {"i": "2"} {"i": "5"}`)
+
+	w.replicates("DROP TABLE b; ALTER TABLE c RENAME TO b; CREATE TABLE c (i int)")
+	w.cannotShowAt("s.b", first, "55000")
+	w.cannotShowAt("s.c", first, "55000")
+	w.hadAt("s.b", first, `{"i": "3"}`)
+	w.hadAt("S.c", first, `{"i": "4"}`)
+}
+
+// A rewrite leaves nothing that an older snapshot can see.
+func TestSchemaPastUnderAnOldSnapshot(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates("CREATE TABLE a AS SELECT 1 AS i; CREATE TABLE b AS SELECT 2 AS i")
+	w.exec(w.reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	w.exec(w.app, "ALTER TABLE a ALTER i TYPE bigint; ALTER TABLE b ADD chance float8 DEFAULT random()")
+	w.ship()
+	w.showsAt("s.a", first, "(1)")
+	w.showsAt("s.b", first, "(2,)")
+}
