@@ -9,6 +9,7 @@
 
 #include "access/heapam.h"
 #include "fmgr.h"
+#include "utils/snapmgr.h"
 
 #include "rows/scan.h"
 
@@ -28,7 +29,7 @@ next_image(void *arg, StringInfo image)
 static void
 open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
 {
-	TableScanDesc desc = stream->scan->desc;
+	TableScanDesc desc;
 	int64		first = PG_GETARG_INT64(1);
 	int64		count = PG_GETARG_INT64(2);
 	int64		length;
@@ -41,6 +42,9 @@ open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("\"%s\" is not a heap", RelationGetRelationName(stream->rel))));
+
+	stream->scan = tm_scan_begin(stream->rel, RegisterSnapshot(GetActiveSnapshot()));
+	desc = stream->scan->desc;
 
 	/* A synchronized scan would start wherever another one has got to. */
 	table_rescan_set_params(desc, NULL, true, false, true);
