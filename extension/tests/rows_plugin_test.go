@@ -148,8 +148,8 @@ func TestRowsPluginHaltsRatherThanGuess(t *testing.T) {
 }
 
 // rowsStream reads the slot as an agent does. The channel closes when the stream ends.
-func rowsStream(t testing.TB, s *rowsServer) <-chan []change.Record {
-	ctx := t.Context()
+func rowsStream(ctx context.Context, s *rowsServer) <-chan []change.Record {
+	t := s.t
 	conn, err := pgconn.Connect(ctx, s.Conninfo("postgres")+" replication=database timezone=Asia/Tokyo")
 	pgtest.Must(t, err)
 	pgtest.Must(t, pglogrepl.StartReplication(ctx, conn, "slot", 0, pglogrepl.StartReplicationOptions{PluginArgs: []string{"format '1'"}}))
@@ -193,7 +193,7 @@ func TestRowsPluginSendsLargeWholeMessages(t *testing.T) {
 
 	rows, withRows := 0, 0
 	var last change.Record
-	for records := range rowsStream(t, s) {
+	for records := range rowsStream(t.Context(), s) {
 		size, before := 0, rows
 		for i, r := range records {
 			size += len(r.Raw)
@@ -230,7 +230,7 @@ func TestRowsPluginHoldsMarksForTheReplica(t *testing.T) {
 		return rowsValue[bool](s.rowsConn, `SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event = 'Extension'`)
 	}
 	var newest atomic.Uint64
-	messages, ended := rowsStream(t, s), make(chan struct{})
+	messages, ended := rowsStream(t.Context(), s), make(chan struct{})
 	go func() {
 		defer close(ended)
 		for records := range messages {
