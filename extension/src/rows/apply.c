@@ -25,15 +25,14 @@
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
-#include "catalog/pg_am.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
-#include "optimizer/optimizer.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
+#include "rows/access.h"
 #include "rows/history.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
@@ -42,16 +41,6 @@
 /* Inserts are written together, up to these bounds. */
 #define INSERT_ROWS		256
 #define INSERT_BYTES	(64 * 1024)
-
-/* What a table's indexes mean for apply.  It is cached with the layout. */
-typedef struct TmAccess
-{
-	Oid			index;			/* finds old rows, if valid */
-	int			nkeys;
-	int		   *key_columns;	/* positions in the layout */
-	ScanKey		keys;
-	bool	   *guarded;		/* by position: in a unique or exclusion index */
-} TmAccess;
 
 typedef struct Applier
 {
@@ -86,97 +75,6 @@ diverged(Applier *applier, const char *detail)
 					RelationGetRelationName(applier->rel)),
 			 errdetail_internal("%s", detail),
 			 errtable(applier->rel)));
-}
-
-static int
-position_of(TmLayout *layout, AttrNumber attnum)
-{
-	for (int i = 0; i < layout->ncolumns; i++)
-		if (layout->columns[i].index == attnum - 1)
-			return i;
-	return -1;
-}
-
-/* How good a unique index is at finding old rows.  0 if it cannot. */
-static int
-rank_index(TmLayout *layout, Relation index)
-{
-	Form_pg_index form = index->rd_index;
-	bool		nullable = false;
-
-	if (!form->indisunique || !form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
-		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
-		return 0;
-	for (int i = 0; i < form->indnkeyatts; i++)
-	{
-		int			position = position_of(layout, form->indkey.values[i]);
-
-		if (position < 0)
-			return 0;
-		nullable |= !layout->columns[position].not_null;
-	}
-	return form->indisprimary ? 3 : nullable ? 1 : 2;
-}
-
-static void
-choose_index(TmAccess *access, TmLayout *layout, Relation index)
-{
-	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
-
-	access->index = RelationGetRelid(index);
-	access->nkeys = index->rd_index->indnkeyatts;
-	access->key_columns = palloc(sizeof(int) * access->nkeys);
-	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
-	for (int i = 0; i < access->nkeys; i++)
-	{
-		Oid			type = index->rd_opcintype[i];
-		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
-
-		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
-		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
-							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
-	}
-	MemoryContextSwitchTo(caller);
-}
-
-static void
-guard_columns(TmAccess *access, TmLayout *layout, Relation index)
-{
-	Bitmapset  *used = NULL;
-
-	for (int i = 0; i < index->rd_index->indnkeyatts; i++)
-		if (index->rd_index->indkey.values[i] != 0)
-			used = bms_add_member(used, index->rd_index->indkey.values[i] - FirstLowInvalidHeapAttributeNumber);
-	pull_varattnos((Node *) RelationGetIndexExpressions(index), 1, &used);
-	pull_varattnos((Node *) RelationGetIndexPredicate(index), 1, &used);
-	for (int i = 0; i < layout->ncolumns; i++)
-		access->guarded[i] |= bms_is_member(layout->columns[i].index + 1 - FirstLowInvalidHeapAttributeNumber, used) ||
-			bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, used);
-}
-
-static TmAccess *
-plan_access(Relation rel, TmLayout *layout)
-{
-	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
-	int			best = 0;
-	ListCell   *cell;
-
-	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
-	foreach(cell, RelationGetIndexList(rel))
-	{
-		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
-		int			rank = rank_index(layout, index);
-
-		if (rank > best)
-		{
-			choose_index(access, layout, index);
-			best = rank;
-		}
-		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
-			guard_columns(access, layout, index);
-		index_close(index, NoLock);
-	}
-	return access;
 }
 
 static void
@@ -417,28 +315,24 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 static void
 run_passes(Applier *applier, TmBytes delta, bool inverse)
 {
-	int			capacity = 16;
-	TmBytes    *inserts = palloc(sizeof(TmBytes) * capacity);
-	int			count = 0;
-	TmBytes		old;
-	TmBytes		new;
+	int			count;
+	TmPair	   *pairs = tm_pairs_in_key_order(applier->layout, delta, inverse, &count);
+	TmBytes    *inserts = palloc_extended(sizeof(TmBytes) * count, MCXT_ALLOC_HUGE);
+	int			ninserts = 0;
 
 	MemoryContextSwitchTo(applier->per_row);
-	while (inverse ? tm_next_pair(&delta, &new, &old) : tm_next_pair(&delta, &old, &new))
+	for (TmPair *pair = pairs; pair < pairs + count; pair++)
 	{
-		bool		stored = old.data != NULL && replace_row(applier, old, new);
+		bool		stored = pair->old.data != NULL && replace_row(applier, pair->old, pair->new);
 
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
-		if (stored || new.data == NULL)
-			continue;
-		if (count == capacity)
-			inserts = repalloc_huge(inserts, sizeof(TmBytes) * (capacity *= 2));
-		inserts[count++] = new;
+		if (!stored && pair->new.data != NULL)
+			inserts[ninserts++] = pair->new;
 	}
 	if (applier->unfound != NULL)
 		delete_by_scan(applier);
-	insert_rows(applier, inserts, count);
+	insert_rows(applier, inserts, ninserts);
 	MemoryContextSwitchTo(applier->per_table);
 }
 
@@ -448,10 +342,8 @@ prepare(Applier *applier)
 	int			natts = RelationGetNumberOfAttributes(applier->rel);
 	TmLayout   *layout = tm_require_layout(applier->rel);
 
-	if (layout->access == NULL)
-		layout->access = plan_access(applier->rel, layout);
 	applier->layout = layout;
-	applier->access = layout->access;
+	applier->access = tm_access(applier->rel, layout);
 	applier->snapshot = GetActiveSnapshot();
 	applier->command = GetCurrentCommandId(true);
 	applier->per_row = AllocSetContextCreate(applier->per_table, "tidemark row", ALLOCSET_DEFAULT_SIZES);

@@ -125,8 +125,8 @@ tm_server_string(TmBytes text)
 }
 
 /* Reads up to 18 digits and a sign, which cannot overflow. */
-static inline bool
-parse_short_integer(TmBytes text, int64 *result)
+bool
+tm_parse_integer(TmBytes text, int64 *result)
 {
 	bool		negative = text.length > 0 && text.data[0] == '-';
 	int64		value = 0;
@@ -148,9 +148,9 @@ tm_parse_value(TmColumn *column, TmBytes text)
 {
 	int64		integer;
 
-	if (column->type == INT8OID && parse_short_integer(text, &integer))
+	if (column->type == INT8OID && tm_parse_integer(text, &integer))
 		return Int64GetDatum(integer);
-	if (column->type == INT4OID && parse_short_integer(text, &integer) && integer == (int32) integer)
+	if (column->type == INT4OID && tm_parse_integer(text, &integer) && integer == (int32) integer)
 		return Int32GetDatum((int32) integer);
 	if (column->type == TEXTOID && GetDatabaseEncoding() == PG_UTF8)
 	{

@@ -47,7 +47,7 @@ typedef struct TmLayout
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
 	bool		needs_settings; /* does any column's text depend on them? */
-	struct TmAccess *access;	/* filled in by apply.c when first needed */
+	struct TmAccess *access;	/* filled in by access.c when first needed */
 } TmLayout;
 
 /* A row by attnum - 1. */
@@ -104,6 +104,7 @@ extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
 extern bool tm_next_column(TmImageReader *reader);
 extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
 extern char *tm_server_string(TmBytes text);
+extern bool tm_parse_integer(TmBytes text, int64 *result);
 extern Datum tm_parse_value(TmColumn *column, TmBytes text);
 
 #endif							/* TIDEMARK_IMAGE_H */

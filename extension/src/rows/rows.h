@@ -12,6 +12,7 @@
  * plugin.c		the output plugin
  * multiset.c	counting equal images
  * term.c		the apply term
+ * access.c		which index finds old rows, and in what order
  * apply.c		one delta into one table
  * history.c	apply and undo, with the history that links them
  * moment.c		which batch a read of the past means, and whether it may

@@ -1,0 +1,171 @@
+/*
+ * access.c
+ *		How apply gets at a table's rows: by which index, and in what order.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/sysattr.h"
+#include "catalog/pg_am.h"
+#include "optimizer/optimizer.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+
+#include "rows/access.h"
+
+/* Fewer pairs than this seldom share a page. */
+#define MIN_PAIRS_TO_SORT 32
+
+#define ST_SORT sort_pairs
+#define ST_ELEMENT_TYPE TmPair
+#define ST_COMPARE(a, b) (((a)->place > (b)->place) - ((a)->place < (b)->place))
+#define ST_SCOPE static
+#define ST_DEFINE
+#include "lib/sort_template.h"
+
+static int
+position_of(TmLayout *layout, AttrNumber attnum)
+{
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].index == attnum - 1)
+			return i;
+	return -1;
+}
+
+/* How good a unique index is at finding old rows.  0 if it cannot. */
+static int
+rank_index(TmLayout *layout, Relation index)
+{
+	Form_pg_index form = index->rd_index;
+	bool		nullable = false;
+
+	if (!form->indisunique || !form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
+		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
+		return 0;
+	for (int i = 0; i < form->indnkeyatts; i++)
+	{
+		int			position = position_of(layout, form->indkey.values[i]);
+
+		if (position < 0)
+			return 0;
+		nullable |= !layout->columns[position].not_null;
+	}
+	return form->indisprimary ? 3 : nullable ? 1 : 2;
+}
+
+static void
+choose_index(TmAccess *access, TmLayout *layout, Relation index)
+{
+	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
+
+	access->index = RelationGetRelid(index);
+	access->nkeys = index->rd_index->indnkeyatts;
+	access->key_columns = palloc(sizeof(int) * access->nkeys);
+	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
+	for (int i = 0; i < access->nkeys; i++)
+	{
+		Oid			type = index->rd_opcintype[i];
+		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
+
+		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
+		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
+							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
+	}
+	MemoryContextSwitchTo(caller);
+}
+
+static void
+guard_columns(TmAccess *access, TmLayout *layout, Relation index)
+{
+	Bitmapset  *used = NULL;
+
+	for (int i = 0; i < index->rd_index->indnkeyatts; i++)
+		if (index->rd_index->indkey.values[i] != 0)
+			used = bms_add_member(used, index->rd_index->indkey.values[i] - FirstLowInvalidHeapAttributeNumber);
+	pull_varattnos((Node *) RelationGetIndexExpressions(index), 1, &used);
+	pull_varattnos((Node *) RelationGetIndexPredicate(index), 1, &used);
+	for (int i = 0; i < layout->ncolumns; i++)
+		access->guarded[i] |= bms_is_member(layout->columns[i].index + 1 - FirstLowInvalidHeapAttributeNumber, used) ||
+			bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, used);
+}
+
+static TmAccess *
+plan_access(Relation rel, TmLayout *layout)
+{
+	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
+	int			best = 0;
+	ListCell   *cell;
+
+	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
+		int			rank = rank_index(layout, index);
+
+		if (rank > best)
+		{
+			choose_index(access, layout, index);
+			best = rank;
+		}
+		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
+			guard_columns(access, layout, index);
+		index_close(index, NoLock);
+	}
+	return access;
+}
+
+TmAccess *
+tm_access(Relation rel, TmLayout *layout)
+{
+	if (layout->access == NULL)
+		layout->access = plan_access(rel, layout);
+	return layout->access;
+}
+
+/* Orders whole numbers by value, and other text by its first bytes. */
+static uint64
+place_of(TmBytes image, int32 key_id)
+{
+	TmImageReader reader = {.rest = image};
+	int64		integer;
+	uint64		place = 0;
+
+	while (reader.id < key_id && tm_next_column(&reader))
+		;
+	if (tm_parse_integer(reader.text, &integer))
+		return integer;
+	for (int i = 0; i < sizeof(place); i++)
+		place = place << 8 | (i < reader.text.length ? (uint8) reader.text.data[i] : 0);
+	return place;
+}
+
+/*
+ * Most of the cost of a row is waiting for its index and heap pages to reach
+ * the processor, and neighbours share those.  Any order would be right.
+ */
+TmPair *
+tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count)
+{
+	Size		capacity = MIN_PAIRS_TO_SORT;
+	TmPair	   *pairs = palloc(sizeof(TmPair) * capacity);
+	TmBytes		old;
+	TmBytes		new;
+
+	for (*count = 0; tm_next_pair(&delta, &old, &new); (*count)++)
+	{
+		if (*count == capacity)
+			pairs = repalloc_huge(pairs, sizeof(TmPair) * (capacity *= 2));
+		pairs[*count] = inverse ? (TmPair) {new, old} : (TmPair) {old, new};
+	}
+	if (*count >= MIN_PAIRS_TO_SORT && OidIsValid(layout->access->index))
+	{
+		int32		key_id = layout->columns[layout->access->key_columns[0]].id;
+
+		for (TmPair *pair = pairs; pair < pairs + *count; pair++)
+			pair->place = place_of(pair->old.data ? pair->old : pair->new, key_id);
+		sort_pairs(pairs, *count);
+	}
+	return pairs;
+}
