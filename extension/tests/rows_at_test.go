@@ -150,3 +150,42 @@ func TestRowsAtAcrossColumnChanges(t *testing.T) {
 	s.define(`ALTER TABLE accounts ALTER amount TYPE numeric(9,0)`)
 	s.refuses("55000", `SELECT * FROM tidemark.at(NULL::accounts, 31)`)
 }
+
+// The schema changes go through capture and replay, which tell the registry in which batch they happened.
+func TestRowsAtAcrossNewTablesAndPartitions(t *testing.T) {
+	t.Parallel()
+	w := rowsStartTwins(t, `CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF whole FOR VALUES IN (1);
+		CREATE TABLE three (id int)`)
+	at := func(table string, batch int) string {
+		return fmt.Sprintf(`SELECT id FROM tidemark.at(NULL::%s, %d) ORDER BY 1`, table, rowsU(batch)+1)
+	}
+	migrate := func(sql string) {
+		t.Helper()
+		w.app.run(sql)
+		u := rowsU(len(w.held))
+		for step, r := range w.primary.records() {
+			switch r.Kind {
+			case change.KindSchema:
+				w.standby.run(`SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, w.standby.term, u, step, r.Schema)
+			case change.KindRow:
+				w.standby.run(`SELECT tidemark.apply($1, $2, $3, ARRAY[$4::bigint], ARRAY[$5::bytea])`, w.standby.term, u, step, int64(r.Table), rowsDelta(r.Row))
+			}
+		}
+		w.sync()
+	}
+	w.tables = []string{"whole", "three"}
+	w.step(`INSERT INTO whole VALUES (1)`, `INSERT INTO three VALUES (3)`)
+	migrate(`CREATE TABLE two PARTITION OF whole FOR VALUES IN (2); INSERT INTO whole VALUES (2)`)
+	w.standby.expect("1", at("whole", 1))
+	w.standby.expect("1 2", at("whole", 2))
+	w.standby.refuses("55000", at("two", 1))
+	w.standby.refuses("42P01", `SELECT tidemark.images_at($1, $2)`, w.standby.id("two"), rowsU(1))
+
+	migrate(`ALTER TABLE whole ATTACH PARTITION three FOR VALUES IN (3)`)
+	w.standby.refuses("55000", at("whole", 2))
+	w.standby.expect("3", at("three", 2))
+	migrate(`TRUNCATE whole`)
+	w.standby.expect("1 2 3", at("whole", 3))
+	migrate(`DROP TABLE one`)
+	w.standby.refuses("55000", at("whole", 3))
+}
