@@ -37,6 +37,12 @@ retention:
 archive:
   url: file:///mnt/tidemark-archive
 
+# Optional. The scan of both clusters' stored rows that runs in the background.
+verify:
+  disabled: false
+  every: 1h   # from the end of one scan to the start of the next
+  rate_mib: 8 # read a second, on each server
+
 # Optional. All traffic between Tidemark's processes and to etcd uses mutual TLS.
 tls:
   dir: /etc/tidemark/tls # "tidemark certs" fills it; a relative path starts at this file

@@ -6,7 +6,9 @@ CREATE TABLE tidemark.copy (
     reign       bigint  NOT NULL DEFAULT 0,
     slot_lsn    pg_lsn,
     fingerprint bytea,  -- of the schema that is being copied
-    summary     bytea   -- its definitions and sequences
+    summary     bytea,  -- its definitions and sequences
+    first_point bigint, -- the first sync point that it had a part in
+    wanted_in   bigint  -- the reign in which an operator has asked for another
 );
 
 -- The snapshots that the copy has read under. The first is the schema's.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
@@ -29,6 +30,7 @@ type Agent struct {
 
 	feed     *ship.Service
 	seeds    *seed.Service
+	audits   *verify.Service
 	sessions session.Monitor
 }
 
@@ -36,6 +38,7 @@ type Agent struct {
 func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.Transport, log *slog.Logger) *Agent {
 	a := &Agent{config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
+	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	return a
 }
 
@@ -47,6 +50,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	server := a.transport.NewServer()
 	a.feed.Register(server)
 	a.seeds.Register(server)
+	a.audits.Register(server)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })

@@ -113,6 +113,7 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.Run(ctx, env, d.role) })
 	})
+	group.Go(func() error { return d.audits.Serve(ctx, d.config, d.role) })
 }
 
 // whileLeading fails once a later leader of this node has been admitted.

@@ -61,6 +61,7 @@ func Main(version string, args []string) int {
 	// Handing over.
 
 	// Proving.
+	root.AddCommand(verifyCommand(o), repairCommand(o), recopyCommand(o))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

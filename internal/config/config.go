@@ -21,6 +21,7 @@ type Config struct {
 	Agent          Agent         `yaml:"agent,omitempty"`
 	Retention      Retention     `yaml:"retention,omitempty"`
 	Archive        Archive       `yaml:"archive,omitempty"`
+	Verify         Verify        `yaml:"verify,omitempty"`
 	TLS            TLS           `yaml:"tls,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`
@@ -48,6 +49,13 @@ type Retention struct {
 // Archive says where sync points are kept beyond live history. With no URL there is no archive.
 type Archive struct {
 	URL string `yaml:"url,omitempty"`
+}
+
+// Verify paces the scan of stored rows that runs in the background.
+type Verify struct {
+	Disabled bool          `yaml:"disabled,omitempty"`
+	Every    time.Duration `yaml:"every,omitempty"` // from the end of one scan to the start of the next
+	RateMiB  int           `yaml:"rate_mib,omitempty"`
 }
 
 // TLS protects the traffic between Tidemark's processes and to etcd.

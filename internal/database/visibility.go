@@ -2,8 +2,41 @@ package database
 
 import (
 	"context"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
+
+// Snapshot is a pg_snapshot, cut to the 32 bits that the log has.
+type Snapshot struct {
+	next    uint32
+	running []uint32
+}
+
+// ParseSnapshot reads the text of a pg_snapshot.
+func ParseSnapshot(text string) (*Snapshot, error) {
+	bad := problem.New(problem.Corrupt, "cannot parse the snapshot %q", text).WithHint(`Run "tidemark recopy" for this node.`)
+	var xids []uint32
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ':' || r == ',' }) {
+		xid, err := strconv.ParseUint(field, 10, 64)
+		if err != nil {
+			return nil, bad
+		}
+		xids = append(xids, uint32(xid))
+	}
+	if len(xids) < 2 {
+		return nil, bad
+	}
+	return &Snapshot{next: xids[1], running: xids[2:]}, nil
+}
+
+// Saw reports whether a transaction that committed was visible.
+func (s *Snapshot) Saw(xid uint32) bool {
+	return int32(xid-s.next) < 0 && !slices.Contains(s.running, xid)
+}
 
 // AwaitRunning returns once every transaction that has written in this database so far has ended. A snapshot taken
 // afterwards sees every commit that was in the log at the call.

@@ -48,6 +48,11 @@ func Newest(ctx context.Context, q database.Querier, u fleet.Timestamp) (b Batch
 	return batches[0], true, err
 }
 
+// Before gives up to limit batches below one U and at or above another, newest first.
+func Before(ctx context.Context, q database.Querier, below, floor fleet.Timestamp, limit int) ([]Batch, error) {
+	return readBatches(ctx, q, `WHERE u < $1 AND u >= $2 ORDER BY u DESC LIMIT $3`, int64(below), int64(floor), limit)
+}
+
 // ContentsAt gives what the node held at the sealed batch u, checked against that batch's digest.
 func ContentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (Contents, error) {
 	batches, err := readBatches(ctx, q, `

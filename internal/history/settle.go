@@ -57,6 +57,9 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 	if b, found, err = Newest(ctx, conn, u); !found {
 		return b, false, err
 	}
+	if err := restore(ctx, conn, term); err != nil {
+		return b, false, fmt.Errorf("could not mend a table: %w", err)
+	}
 	for done := false; !done; {
 		if err := conn.QueryRow(ctx, `SELECT tidemark.undo($1, $2, $3)`, int64(term), int64(b.U), undoStep).Scan(&done); err != nil {
 			return b, false, fmt.Errorf("could not undo the history above %v: %w", b.U, err)

@@ -61,27 +61,37 @@ func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 	return q.SendBatch(ctx, statements).Close()
 }
 
+// ReadCheckpoint gives the stored Sums, and the batch that they are at.
+func ReadCheckpoint(ctx context.Context, q database.Querier) (at fleet.Timestamp, sums checksum.Sums, err error) {
+	sums = checksum.Sums{}
+	var id change.TableID
+	var u fleet.Timestamp
+	var stored []byte
+	rows, _ := q.Query(ctx, `SELECT table_id, u, sum FROM tidemark.sums`)
+	_, err = pgx.ForEachRow(rows, []any{(*int64)(&id), &u, &stored}, func() (err error) {
+		if id == 0 {
+			at = u
+		} else {
+			sums[id], err = checksum.ParseSum(stored)
+		}
+		return err
+	})
+	return at, sums, err
+}
+
 // Load rebuilds the state at a sealed batch, at or after the checkpoint, and checks it against that batch's digests.
 func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error) {
-	s = State{Position: b.Position, Sums: checksum.Sums{}}
+	s = State{Position: b.Position}
 	if s.Contents, err = ContentsAt(ctx, q, b.U); err != nil {
 		return s, err
 	}
-	var id change.TableID
-	var u, checkpoint fleet.Timestamp
-	var stored []byte
-	rows, _ := q.Query(ctx, `SELECT table_id, u, sum FROM tidemark.sums`)
-	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &u, &stored}, func() (err error) {
-		if id == 0 {
-			checkpoint = u
-		} else {
-			s.Sums[id], err = checksum.ParseSum(stored)
-		}
-		return err
-	}); err != nil {
+	var checkpoint fleet.Timestamp
+	if checkpoint, s.Sums, err = ReadCheckpoint(ctx, q); err != nil {
 		return s, err
 	}
-	rows, _ = q.Query(ctx, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
+	var id change.TableID
+	var stored []byte
+	rows, _ := q.Query(ctx, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
 	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &stored}, func() error { return s.Sums.Of(id).Apply(stored) }); err != nil {
 		return s, err
 	}

@@ -31,6 +31,7 @@ const (
 	feedService    = "tidemark.v1.Feed"
 	seedService    = "tidemark.v1.Seed"
 	barrierService = "tidemark.v1.Barrier"
+	auditService   = "tidemark.v1.Audit"
 )
 
 // mayCall lists the roles that may call a service. A service that is not named here is closed to viewers.
@@ -56,7 +57,7 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).
 				WithHint("It takes a certificate with one of the roles %v.", mayCall(service))
 		}
-		if service == feedService || service == seedService { // they carry rows, which only the twin needs
+		if service == feedService || service == seedService || service == auditService && caller.Role != identity.Operator { // they carry rows, which only the twin needs
 			if err := RequireAgentOf(ctx, t.who.Node); err != nil {
 				return err
 			}

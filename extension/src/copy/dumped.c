@@ -14,12 +14,9 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
-#include "catalog/pg_extension.h"
 #include "catalog/pg_proc.h"
-#include "commands/extension.h"
 #include "fmgr.h"
 #include "miscadmin.h"
-#include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
@@ -29,6 +26,7 @@
 #include "utils/regproc.h"
 #include "utils/snapmgr.h"
 
+#include "schema/schema.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
@@ -41,7 +39,7 @@ static bool guarding = false;
 Datum
 tidemark_hold_schema(PG_FUNCTION_ARGS)
 {
-	LockDatabaseObject(ExtensionRelationId, get_extension_oid("tidemark", false), 1, ExclusiveLock);
+	tm_lock_schema_changes();
 	PG_RETURN_VOID();
 }
 

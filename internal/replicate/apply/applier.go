@@ -95,11 +95,32 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 		cancel()
 		_ = b.join()
 	}()
+	if err := a.mend(ctx, u); err != nil {
+		return Sealed{}, b.explain(err)
+	}
 	if err := source.Read(ctx, u, func(f *wire.Frame) error { return b.addFrame(ctx, f) }); err != nil {
 		return Sealed{}, b.explain(err)
 	}
 	sealed, err := b.seal(ctx)
 	return sealed, b.explain(err)
+}
+
+// mend opens the first batch with the corrections that "tidemark repair" has left. They are in no log, so they move the
+// node's checksums but not the totals that are compared with the primary's. The first batch's summary is a full one.
+func (a *Applier) mend(ctx context.Context, u fleet.Timestamp) error {
+	if a.fullSummary > 0 {
+		return nil
+	}
+	mends, err := history.ApplyMends(ctx, a.conn, a.term, a.state.U, u)
+	for _, m := range mends {
+		sum := a.state.Sums.Of(m.Table)
+		if err := sum.Apply(m.Delta); err != nil {
+			return err
+		}
+		a.state.SetTable(m.Table, sum)
+		a.unsaved[m.Table] = true
+	}
+	return err
 }
 
 // Release commits the batch that is held. It must be one that will never be undone.

@@ -3,9 +3,12 @@ package decode
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"net"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -28,6 +31,36 @@ type Stream struct {
 
 // Open starts decoding with the commits at or after from. The stream is closed when ctx ends.
 func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, error) {
+	conn, err := connect(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	return start(ctx, server, conn, database.SlotName, from)
+}
+
+// OpenCopy starts decoding from where the slot now is, and gives that position. It reads a temporary copy of the slot,
+// so it does not disturb shipping. Unlike a new slot, a copy waits for no transaction.
+func OpenCopy(ctx context.Context, server config.Server) (*Stream, fleet.LSN, error) {
+	conn, err := connect(ctx, server)
+	if err != nil {
+		return nil, 0, err
+	}
+	name := database.SlotName + "_audit_" + strings.ToLower(rand.Text())
+	var from uint64
+	results, err := conn.Exec(ctx, fmt.Sprintf(`SELECT lsn - '0/0' FROM pg_copy_logical_replication_slot('%s', '%s', true)`, database.SlotName, name)).ReadAll()
+	if err == nil {
+		from, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
+	}
+	if err != nil {
+		conn.Close(ctx)
+		return nil, 0, problem.New(problem.Unreachable, "could not copy the replication slot of %q: %w", server.Name, err).
+			WithHint("This needs one replication slot and one WAL sender to spare.")
+	}
+	s, err := start(ctx, server, conn, name, fleet.LSN(from))
+	return s, fleet.LSN(from), err
+}
+
+func connect(ctx context.Context, server config.Server) (*pgconn.PgConn, error) {
 	settings, err := database.Settings(server, "decode")
 	if err != nil {
 		return nil, err
@@ -39,6 +72,10 @@ func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, e
 	if err != nil {
 		return nil, database.Unreachable(server, err)
 	}
+	return conn, nil
+}
+
+func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot string, from fleet.LSN) (*Stream, error) {
 	// A PgConn cannot be read and written at once.
 	raw, err := conn.Hijack()
 	if err != nil {
@@ -47,8 +84,8 @@ func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, e
 	}
 	s := &Stream{server: server, conn: raw.Conn, frontend: pgproto3.NewFrontend(raw.Conn, nil)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
-	start := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, database.SlotName, from, from)
-	if err := s.send(&pgproto3.Query{String: start}); err != nil {
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, slot, from, from)
+	if err := s.send(&pgproto3.Query{String: command}); err != nil {
 		s.Close()
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func (c *copier) mayCopy(ctx context.Context, s state) error {
 			ORDER BY 1 LIMIT 5)`, s.stage == stageNone).Scan(&tracked, &foreign); err != nil {
 		return err
 	}
-	if tracked && s.stage != stageClear {
+	if tracked && s.stage != stageClear && !s.wanted {
 		return problem.New(problem.Refused, "cannot copy into server %q: it holds rows of an earlier reign, and no record of them", c.Server.Name).
 			WithHint(`If it was the primary, run "tidemark rejoin". To give its rows up, run "tidemark recopy --node %s".`, c.Server.Node)
 	}
@@ -45,10 +45,7 @@ func (c *copier) mayCopy(ctx context.Context, s state) error {
 func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	// Until the plan is stored, this attempt's reign of zero makes the next attempt start here again.
 	statements := c.Term.Statements()
-	for _, table := range []string{"copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
-		statements.Queue(`DELETE FROM tidemark.` + table)
-	}
-	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stageSchema)
+	queueStart(statements, stageSchema)
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -71,6 +72,12 @@ func Run(ctx context.Context, env Env) error {
 		}
 		c.workers = append(c.workers, conn)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var skipping sync.WaitGroup
+	defer skipping.Wait()
+	defer cancel()
+	skipping.Go(func() { _ = supervise.Retry(ctx, c.Log, "advancing the standby's slot", c.skipSlot) })
+
 	started := time.Now()
 	err := c.copyTables(ctx)
 	for problem.Has(err, SnapshotLost) {
@@ -99,6 +106,19 @@ func Run(ctx context.Context, env Env) error {
 	return nil
 }
 
+// skipSlot keeps the node's own slot from holding on to all the WAL that the copy writes.
+func (c *copier) skipSlot(ctx context.Context) error {
+	conn, err := database.Connect(ctx, c.Server, "copy")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, time.Second, func(ctx context.Context) error {
+		_, err := database.SkipSlot(ctx, conn)
+		return err
+	})
+}
+
 // copyTables takes the copy to where every table has its rows.
 func (c *copier) copyTables(ctx context.Context) error {
 	state, err := readState(ctx, c.Conn)
@@ -108,7 +128,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if err := c.mayCopy(ctx, state); err != nil {
 		return err
 	}
-	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 {
+	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 && !state.wanted {
 		return nil
 	}
 	c.startStage("snapshot", 0, 0)
@@ -118,6 +138,11 @@ func (c *copier) copyTables(ctx context.Context) error {
 	}
 	if why := state.obstacle(plan, c.TwinID.Reign); why != "" {
 		c.Log.Info("the copy starts from nothing", "reason", why)
+		if state.wanted {
+			if err := Reset(ctx, c.Conn, c.Term); err != nil {
+				return err
+			}
+		}
 		if err := c.begin(ctx, plan); err != nil {
 			return err
 		}
@@ -165,6 +190,8 @@ func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error
 // obstacle says why the copy so far cannot go on under this plan, or is empty if it can.
 func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 	switch {
+	case s.wanted:
+		return "an operator has asked for that"
 	case s.stage != stageSchema && s.stage != stageRows:
 		return "there is none yet"
 	case s.reign != reign:

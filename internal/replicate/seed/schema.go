@@ -99,7 +99,7 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 			err = attempt(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, s.Owner)
 		}
 	}
-	if e := database.ServerError(err); e.Severity == "ERROR" && e.Code != database.StaleTerm {
+	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
 			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", c.Server.Name)
 	}

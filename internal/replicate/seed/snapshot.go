@@ -215,7 +215,7 @@ func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.
 	statements.Queue(`SELECT pg_relation_filenode(relid), tidemark.definition(id)::text FROM tidemark.tables WHERE id = $1`, int64(id)).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&file, &text) })
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-		if database.ServerError(err).Severity != "ERROR" {
+		if database.ServerError(err).SeverityUnlocalized != "ERROR" {
 			return err
 		}
 		return problem.New(SnapshotLost, "could not copy %v: %w", was, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -32,14 +33,16 @@ type state struct {
 	fingerprint []byte
 	handle      string // of the newest snapshot
 	unfinished  int    // pieces
+	wanted      bool   // an operator has asked for a new copy
 }
 
 func readState(ctx context.Context, q database.Querier) (s state, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT stage, reign, coalesce(slot_lsn - '0/0', 0)::bigint, fingerprint,
 		       coalesce((SELECT handle FROM tidemark.copy_snapshots ORDER BY number DESC LIMIT 1), ''),
-		       (SELECT count(*) FROM tidemark.copy_pieces WHERE sum IS NULL)
-		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.unfinished)
+		       (SELECT count(*) FROM tidemark.copy_pieces WHERE sum IS NULL),
+		       (wanted_in = (SELECT reign FROM tidemark.node)) IS TRUE
+		FROM tidemark.copy`).Scan(&s.stage, &s.reign, &s.slot, &s.fingerprint, &s.handle, &s.unfinished, &s.wanted)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return state{}, nil
 	}
@@ -64,12 +67,48 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 		return err
 	}
 	statements := term.Statements()
-	// A read at D that is under way has seen its batch in an older snapshot, and needs the history in that snapshot too.
-	for _, table := range []string{"batches", "history", "sums", "markers", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
+	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
+	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.markers`)
+	statements.Queue(`DELETE FROM tidemark.sums`)
+	queueStart(statements, stageClear)
+	return conn.SendBatch(ctx, statements).Close()
+}
+
+// queueStart forgets the copy so far, and all that was known of the rows that it will replace.
+func queueStart(statements *pgx.Batch, stage string) {
+	for _, table := range []string{"mends", "scans", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
-	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stageClear)
-	return conn.SendBatch(ctx, statements).Close()
+	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stage)
+}
+
+// Request asks a standby node's agent for a new copy, and ends its session. The node gives up what it has only once its
+// twin has answered with a snapshot.
+func Request(ctx context.Context, q database.Querier, reign fleet.Epoch) error {
+	tag, err := q.Exec(ctx, `
+		INSERT INTO tidemark.copy (stage, wanted_in) SELECT $1, $2 FROM tidemark.node WHERE side = 'standby' AND reign = $2
+		ON CONFLICT (singleton) DO UPDATE SET wanted_in = excluded.wanted_in`, stageDone, int64(reign))
+	if err != nil {
+		return err
+	} else if tag.RowsAffected() == 0 {
+		return problem.New(problem.Refused, "cannot copy into a server that is not a standby in reign %d", reign).
+			WithHint(`If its cluster was the primary before a failover, run "tidemark rejoin".`)
+	}
+	_, err = q.Exec(ctx, `SELECT tidemark.take_term() FROM tidemark.node WHERE side = 'standby'`)
+	return err
+}
+
+// Requested reports whether Run must be called although the node has sealed batches.
+func Requested(ctx context.Context, q database.Querier) (bool, error) {
+	s, err := readState(ctx, q)
+	return s.wanted, err
+}
+
+// NoteFirstPoint records where the node's markers begin, unless that is known. An audit can then tell a marker that was
+// removed from one that the node never had.
+func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) error {
+	_, err := q.Exec(ctx, `UPDATE tidemark.copy SET first_point = $1 WHERE first_point IS NULL`, int64(number))
+	return err
 }
 
 // openBooks ends the copy. The pieces' sums add up to the tables'.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -92,10 +93,17 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		return err
 	}
 	defer database.Close(conn)
+	noted := false
 	save := func(markers ...fleet.Marker) error {
 		last := markers[len(markers)-1]
 		// This copy had no part in a marker from before it was ready, and cannot be read there.
 		markers = slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U < b.readyAt })
+		if !noted && len(markers) > 0 {
+			if err := seed.NoteFirstPoint(ctx, conn, markers[0].Number); err != nil {
+				return err
+			}
+			noted = true
+		}
 		if err := history.SaveMarkers(ctx, conn, markers); err != nil {
 			return fmt.Errorf("could not store marker %d: %w", last.Number, err)
 		}

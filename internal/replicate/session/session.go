@@ -145,7 +145,11 @@ func (s *session) dialTwin(ctx context.Context) (*grpc.ClientConn, error) {
 }
 
 func (s *session) copyIfEmpty(ctx context.Context) error {
-	if _, found, err := history.Newest(ctx, s.conn, endOfTime); found || err != nil {
+	requested, err := seed.Requested(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	if _, found, err := history.Newest(ctx, s.conn, endOfTime); found && !requested || err != nil {
 		return err
 	}
 	s.Monitor.enter(Copying)

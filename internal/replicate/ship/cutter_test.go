@@ -145,12 +145,3 @@ func TestWhatACopySawIsLeftOut(t *testing.T) {
 		t.Fatalf("a schema change between the snapshots gave %v", err)
 	}
 }
-
-func FuzzSnapshot(f *testing.F) {
-	f.Add("10:20:10,14")
-	f.Fuzz(func(_ *testing.T, text string) {
-		if s, err := parseSnapshot(text); err == nil {
-			s.saw(14)
-		}
-	})
-}

@@ -2,10 +2,9 @@ package ship
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -15,15 +14,15 @@ import (
 //
 // It goes by visibility, because commits become visible in an order that is neither the log's nor their timestamps'.
 type overlap struct {
-	readyAt   fleet.Timestamp // no snapshot saw a commit above this
-	snapshots []*snapshot     // the first is the schema's
-	byTable   map[change.TableID]*snapshot
+	readyAt   fleet.Timestamp      // no snapshot saw a commit above this
+	snapshots []*database.Snapshot // the first is the schema's
+	byTable   map[change.TableID]*database.Snapshot
 }
 
 func parseOverlap(m *wire.Overlap) (*overlap, error) {
-	o := &overlap{byTable: map[change.TableID]*snapshot{}}
+	o := &overlap{byTable: map[change.TableID]*database.Snapshot{}}
 	for _, copied := range m.GetSnapshots() {
-		s, err := parseSnapshot(copied.Snapshot)
+		s, err := database.ParseSnapshot(copied.Snapshot)
 		if err != nil {
 			return nil, err
 		}
@@ -43,46 +42,19 @@ func (o *overlap) lacksRow(commit change.Commit, table change.TableID) bool {
 	if s == nil { // dropped before the schema was copied, or created after
 		s = o.snapshots[0]
 	}
-	return !s.saw(commit.XID)
+	return !s.Saw(commit.XID)
 }
 
 func (o *overlap) lacksSchemaChange(commit change.Commit) (bool, error) {
 	if commit.Timestamp > o.readyAt {
 		return true, nil
 	}
-	if o.snapshots[0].saw(commit.XID) {
+	if o.snapshots[0].Saw(commit.XID) {
 		return false, nil
 	}
-	if slices.ContainsFunc(o.snapshots, func(s *snapshot) bool { return s.saw(commit.XID) }) {
+	if slices.ContainsFunc(o.snapshots, func(s *database.Snapshot) bool { return s.Saw(commit.XID) }) {
 		return false, problem.New(problem.StreamGap, "cannot use the copy: the schema changed before it was resumed").
 			WithHint("The copy starts again by itself.")
 	}
 	return true, nil
-}
-
-// snapshot is a pg_snapshot, cut to the 32 bits that the log has.
-type snapshot struct {
-	next    uint32
-	running []uint32
-}
-
-func parseSnapshot(text string) (*snapshot, error) {
-	bad := problem.New(problem.Corrupt, "cannot parse the snapshot %q", text).WithHint(`Run "tidemark recopy" for this node.`)
-	var xids []uint32
-	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ':' || r == ',' }) {
-		xid, err := strconv.ParseUint(field, 10, 64)
-		if err != nil {
-			return nil, bad
-		}
-		xids = append(xids, uint32(xid))
-	}
-	if len(xids) < 2 {
-		return nil, bad
-	}
-	return &snapshot{next: xids[1], running: xids[2:]}, nil
-}
-
-// saw reports whether a transaction that committed was visible.
-func (s *snapshot) saw(xid uint32) bool {
-	return int32(xid-s.next) < 0 && !slices.Contains(s.running, xid)
 }

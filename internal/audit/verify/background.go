@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// settleFor keeps the background scan away from a node that has just started, and may have a backlog.
+	settleFor = 5 * time.Minute
+	// backgroundPatience is long, because giving up on one step throws away the scan so far.
+	backgroundPatience = time.Hour
+)
+
+// Scans is what deep verification, in the background or on demand, last found on a node.
+type Scans struct {
+	// Point is the newest sync point that was verified from stored rows, or 0. At is when that scan ended.
+	Point uint64
+	At    time.Time
+	// Mismatches are those of the last scan, which ended at Finished. They are without their rows.
+	Mismatches []Mismatch
+	Finished   time.Time
+	// Err ended the last attempt in the background.
+	Err error
+}
+
+// Scans is safe to call at any time.
+func (s *Service) Scans() Scans {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.scans
+}
+
+// scanSlowly verifies the node again and again.
+func (s *Service) scanSlowly(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	settings := cfg.Verify
+	newAudit := func() *audit {
+		return &audit{Env: s.Env, config: cfg, role: role, patience: backgroundPatience, meter: meter{bytesPerSecond: int64(settings.RateMiB) << 20}}
+	}
+	for {
+		// A new copy forgets the scans, so they are read again each time.
+		err := newAudit().connected(ctx, func(conn *pgx.Conn) error { return s.load(ctx, conn, role.Reign) })
+		if err := sleep(ctx, min(settleFor, settings.Every)); err != nil {
+			return err
+		}
+		if err != nil || settings.Disabled || time.Since(s.Scans().Finished) < settings.Every {
+			continue
+		}
+		head, err := s.Store.Head(ctx)
+		if a := newAudit(); err == nil && head.Number > 0 {
+			if _, _, err = a.check(ctx, &wire.CheckRequest{Point: wire.NewMarker(head), Deep: true}); err == nil {
+				err = s.record(ctx, a, head.Number)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Log.Warn("the scan of stored rows stopped, and will start again", "error", err)
+			s.mu.Lock()
+			s.scans.Err = err
+			s.mu.Unlock()
+		}
+	}
+}
+
+// record keeps the outcome of a deep verification of the whole node. It began when point was the head, or later.
+func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
+	found := []Mismatch{}
+	for _, m := range a.found {
+		s.Log.Error("verification found damage", "in", m.In, "shard", m.Shard, "table", m.Table, "detail", m.Detail, "hint", m.Hint())
+		m.Rows = nil // those who may see the status may not see rows
+		found = append(found, m)
+	}
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, `
+			INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point, good_at)
+			SELECT reign, now(), $1, CASE WHEN $2 THEN $3::bigint ELSE 0 END, CASE WHEN $2 THEN now() END
+			FROM tidemark.node WHERE side = 'standby' AND reign = $4
+			ON CONFLICT (singleton) DO UPDATE SET reign = excluded.reign, finished = excluded.finished, mismatches = excluded.mismatches,
+				good_point = greatest(s.good_point, excluded.good_point), good_at = coalesce(excluded.good_at, s.good_at)`,
+			found, len(found) == 0, int64(point), int64(a.role.Reign)); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.scans.Err = nil
+		s.mu.Unlock()
+		return s.load(ctx, conn, a.role.Reign)
+	})
+}
+
+func (s *Service) load(ctx context.Context, conn *pgx.Conn, reign fleet.Epoch) error {
+	var scans Scans
+	var at *time.Time
+	err := conn.QueryRow(ctx, `SELECT good_point, good_at, mismatches, finished FROM tidemark.scans WHERE reign = $1`, int64(reign)).
+		Scan(&scans.Point, &at, &scans.Mismatches, &scans.Finished)
+	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		return err
+	}
+	if at != nil {
+		scans.At = *at
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	scans.Err = s.scans.Err
+	s.scans = scans
+	return nil
+}

@@ -1,0 +1,259 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// The small sketch is 96 KiB and lists about 3,000 images. The large one is 12 MiB and lists about 400,000.
+	smallSketch = 1 << 12
+	largeSketch = 1 << 19
+	shownRows   = 20
+)
+
+// comparison is both twins' tallies of some tables at one U.
+type comparison struct {
+	u        fleet.Timestamp
+	contents history.Contents
+	primary  *wire.ScanReply
+	standby  *tally
+}
+
+// place says which of the three disagrees about the i-th table, or is empty if none does.
+func (c comparison) place(i int, id change.TableID) Place {
+	want, primary, standby := recorded(c.contents, id), fleet.DigestFrom(c.primary.Digests[i]), c.standby.sums[id].Digest()
+	switch {
+	case primary == want && standby == want:
+		return ""
+	case primary == want:
+		return InStandby
+	case standby == want:
+		return InPrimary
+	}
+	return InBoth
+}
+
+// compare has both twins scan at the same time, at the U that the primary chooses.
+func (a *audit) compare(ctx context.Context, request *wire.ScanRequest) (c comparison, err error) {
+	request.Twin = &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
+	request.BytesPerSecond = a.meter.bytesPerSecond
+	err = a.persist(ctx, func() error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
+		if err != nil {
+			return err
+		}
+		defer twin.Close()
+		stream, err := wire.NewAuditClient(twin).Scan(ctx, request)
+		if err == nil {
+			c.primary, err = stream.Recv()
+		}
+		if err != nil {
+			return fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+		}
+		c.u, c.standby = fleet.Timestamp(c.primary.U), newTally(request)
+		if c.contents, err = a.scanStandby(ctx, request.Tables, c); err != nil {
+			return err
+		}
+		if c.primary, err = stream.Recv(); err != nil {
+			return fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+		}
+		if len(c.primary.Digests) != len(request.Tables) || len(c.primary.Sketch) != len(c.standby.sketch) {
+			return problem.New(problem.WrongPeer, "cannot use the primary's scan: it is not the one that was asked for").
+				WithHint("Check that both agents come from compatible releases.")
+		}
+		a.meter.rows.Add(c.primary.Rows)
+		a.meter.bytes.Add(c.primary.Bytes)
+		return nil
+	})
+	return c, err
+}
+
+func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {
+	r, err := openReader(ctx, a.Server, tables, c.standby, &a.meter)
+	if err != nil {
+		return contents, err
+	}
+	defer r.close()
+	if contents, err = contentsAt(ctx, r, c.u); err != nil {
+		return contents, err
+	}
+	if batch, _, err := history.Newest(ctx, r, c.u); err != nil {
+		return contents, err
+	} else if fleet.LSN(c.primary.Slot) > batch.Resume {
+		return contents, problem.New(problem.StreamGap, "could not take the primary's rows back to U = %v: its slot is past that", c.u).
+			WithHint("Wait until the node has been copied again.")
+	}
+	if _, err := a.checkDefinitions(ctx, r, tables, contents, c.u); err != nil {
+		return contents, err
+	}
+	return contents, r.countAt(ctx, tables, c.u)
+}
+
+// checkStored compares what both twins store with the recorded digests.
+func (a *audit) checkStored(ctx context.Context, tables []int64) error {
+	c, err := a.compare(ctx, &wire.ScanRequest{Tables: tables})
+	if err != nil {
+		return err
+	}
+	for _, table := range c.primary.Untracked {
+		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: `The primary has this table, and does not replicate it. "tidemark init" enrols it.`})
+	}
+	for i, id := range tables {
+		if c.place(i, change.TableID(id)) == "" {
+			continue
+		}
+		d, err := a.locate(ctx, change.TableID(id))
+		if err != nil {
+			return err
+		}
+		if d.In != "" {
+			// It says more than a failed read at the point does.
+			a.found = slices.DeleteFunc(a.found, func(m Mismatch) bool { return m.TableID == d.TableID && m.In == InStandby })
+			a.report(d.Mismatch)
+		}
+	}
+	return nil
+}
+
+// difference is how a table differs between the twins.
+type difference struct {
+	Mismatch
+	u     fleet.Timestamp
+	delta change.Delta // makes the standby's table the primary's; nil if the rows could not be listed
+}
+
+// locate finds the rows in which a table differs. One scan of each twin gives their keys and another their images. The
+// two are at different sync points, which is harmless: replication changes both twins alike, or else it stops.
+func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, err error) {
+	salt := []byte(rand.Text())
+	var c comparison
+	var counts map[uint64]int64
+	complete := false
+	for _, cells := range []uint32{smallSketch, largeSketch} {
+		if c, err = a.compare(ctx, &wire.ScanRequest{Tables: []int64{int64(id)}, Salt: salt, Cells: cells}); err != nil || c.place(0, id) == "" {
+			return d, err
+		}
+		lacking := sketch(c.primary.Sketch)
+		lacking.subtract(c.standby.sketch)
+		if counts, complete = lacking.list(); complete {
+			break
+		}
+	}
+	if len(counts) > 0 {
+		if c, err = a.compare(ctx, &wire.ScanRequest{Tables: []int64{int64(id)}, Salt: salt, Wanted: slices.Collect(maps.Keys(counts))}); err != nil || c.place(0, id) == "" {
+			return d, err
+		}
+	}
+
+	var extra, missing []change.Image
+	room := 2 * maxImageBytes
+	for key, n := range counts {
+		image := c.standby.images[key]
+		if theirs, found := c.primary.Images[key]; found {
+			image = append(change.Image{}, theirs...)
+		}
+		for left := max(n, -n); image != nil && left > 0 && room > 0; left, room = left-1, room-len(image)-1 {
+			if n > 0 {
+				missing = append(missing, image)
+			} else {
+				extra = append(extra, image)
+			}
+		}
+	}
+	definition := c.contents.Definitions[id]
+	pairs := pairByKey(definition, extra, missing)
+	d = difference{Mismatch: inTable(definition, c.place(0, id), ""), u: c.u}
+	d.Differing = len(pairs)
+	for i, p := range pairs {
+		if d.delta = d.delta.Append(p); i < shownRows {
+			d.Rows = append(d.Rows, show(definition, p))
+		}
+	}
+
+	// The checksum, not the sketch, says whether these are all the rows.
+	mended := *c.standby.sums[id]
+	if err := mended.Apply(d.delta); err != nil {
+		return d, err
+	}
+	d.Detail = map[Place]string{
+		InStandby: "The standby's rows are not those that were replicated.",
+		InPrimary: "The primary's rows are not those that its log recorded.",
+		InBoth:    "Neither side's rows have the recorded checksum.",
+	}[d.In]
+	if mended.Digest() != fleet.DigestFrom(c.primary.Digests[0]) {
+		d.delta = nil
+		d.Detail += " More rows differ than could be listed."
+	}
+	return d, nil
+}
+
+// pairByKey joins the two versions of each row, in order of key.
+func pairByKey(d change.Definition, old, new []change.Image) []change.Pair {
+	type keyed struct {
+		key string
+		change.Pair
+	}
+	keyOf := func(image change.Image) string {
+		if len(d.Key) == 0 {
+			return string(image)
+		}
+		var key strings.Builder
+		for id, value := range image.Columns() {
+			if slices.Contains(d.Key, id) {
+				fmt.Fprintf(&key, "%010d%s", len(value), value) // so that numbers sort as people expect
+			}
+		}
+		return key.String()
+	}
+	var rows []keyed
+	for _, image := range old {
+		rows = append(rows, keyed{keyOf(image), change.Pair{Old: image}})
+	}
+	for _, image := range new {
+		rows = append(rows, keyed{keyOf(image), change.Pair{New: image}})
+	}
+	slices.SortStableFunc(rows, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+	var pairs []change.Pair
+	for i, row := range rows {
+		if last := len(pairs) - 1; i > 0 && row.key == rows[i-1].key && row.New != nil && pairs[last].New == nil {
+			pairs[last].New = row.New
+		} else {
+			pairs = append(pairs, row.Pair)
+		}
+	}
+	return pairs
+}
+
+func show(d change.Definition, p change.Pair) Row {
+	names := columnNames(d)
+	row := Row{Key: map[string]string{}}
+	values := func(image change.Image) map[string]string {
+		if image == nil {
+			return nil
+		}
+		byName := map[string]string{}
+		for id, value := range image.Columns() {
+			name, text := cmp.Or(names[id], fmt.Sprint("#", id)), fmt.Sprintf("%.1000s", value)
+			if byName[name] = text; slices.Contains(d.Key, id) {
+				row.Key[name] = text
+			}
+		}
+		return byName
+	}
+	row.Primary, row.Standby = values(p.New), values(p.Old)
+	return row
+}

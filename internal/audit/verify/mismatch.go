@@ -1,0 +1,78 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Place says what is damaged.
+type Place string
+
+// The places. Scripts may depend on these words.
+const (
+	InStandby Place = "standby" // the standby's rows are not the recorded ones
+	InPrimary Place = "primary" // the primary's rows are not what its own log said
+	InBoth    Place = "both"    // neither twin has the recorded rows
+	InHistory Place = "history" // the standby's rows are right, and earlier sync points read wrongly
+	InRecords Place = "records" // the standby's own summaries or checksums
+	InMarkers Place = "markers" // the standby's copy of the ledger
+	InSchema  Place = "schema"  // a table's name or columns, or a table that is not replicated
+)
+
+// Mismatch is one finding.
+type Mismatch struct {
+	Node   fleet.NodeName `json:"node"`
+	Shard  string         `json:"shard"`
+	Table  string         `json:"table"`
+	In     Place          `json:"in"`
+	Detail string         `json:"detail"`
+	// First and Last are the markers that are wrong or missing, or the sync point whose history is.
+	First uint64 `json:"first_point,omitempty"`
+	Last  uint64 `json:"last_point,omitempty"`
+	// Differing counts the rows that differ. Rows has the first few.
+	Differing int            `json:"differing_rows,omitempty"`
+	Rows      []Row          `json:"rows,omitempty"`
+	TableID   change.TableID `json:"table_id,omitempty"`
+}
+
+// Row is a row that differs, as text by column. A NULL column is left out, and a side that lacks the row is nil.
+type Row struct {
+	Key     map[string]string `json:"key,omitempty"`
+	Primary map[string]string `json:"primary"`
+	Standby map[string]string `json:"standby"`
+}
+
+func inTable(d change.Definition, place Place, detail string) Mismatch {
+	return Mismatch{Shard: d.Schema, Table: d.Name, TableID: d.ID, In: place, Detail: detail}
+}
+
+// Subject names what is damaged, for people.
+func (m Mismatch) Subject() string {
+	switch {
+	case m.Node == "":
+		return "the ledger"
+	case m.Table == "":
+		return fmt.Sprintf("the %s of node %s", m.In, m.Node)
+	}
+	return fmt.Sprintf("%s.%s on node %s", m.Shard, m.Table, m.Node)
+}
+
+// Hint says what to do about it.
+func (m Mismatch) Hint() string {
+	recopy := `"tidemark recopy --node ` + string(m.Node) + `"`
+	switch {
+	case m.Node == "":
+		return `Keep etcd and the standby as evidence. "tidemark verify --deep" says more, and "tidemark repair" mends a node's markers.`
+	case m.In == InStandby && m.Differing == 0:
+		return `"tidemark verify --deep" finds the rows, and "tidemark repair" mends them.`
+	case m.In == InStandby || m.In == InMarkers:
+		return `Run "tidemark repair".`
+	case m.In == InPrimary:
+		return `The standby may have the only good copy of these rows. Save them, then run "tidemark repair" to follow the primary.`
+	case m.In == InHistory:
+		return `Later sync points are right. Read earlier ones with "tidemark restore". The damage ends with retention.history, or ` + recopy + `.`
+	}
+	return "Keep what you need as evidence, then run " + recopy + "."
+}

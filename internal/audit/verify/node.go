@@ -1,0 +1,240 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// A round is the tables that are read under one snapshot. It is kept short, because a snapshot holds back vacuum.
+const (
+	roundTables = 200
+	roundRows   = 4 << 20
+)
+
+// audit is one check of one standby node, by its agent.
+type audit struct {
+	Env
+	config   *config.Config
+	role     fleet.Role
+	patience time.Duration // for which one step may go on failing
+	meter    meter
+	found    []Mismatch
+}
+
+func (a *audit) report(m Mismatch) {
+	if m.Node = a.Server.Node; !slices.ContainsFunc(a.found, func(f Mismatch) bool {
+		return f.Shard == m.Shard && f.Table == m.Table && f.In == m.In && f.First == m.First
+	}) {
+		a.found = append(a.found, m)
+	}
+}
+
+// persist repeats a step until it succeeds. Steps only read, so a restart or a schema change costs one step.
+func (a *audit) persist(ctx context.Context, step func() error) error {
+	var giveUp time.Time
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		err := step()
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(a.patience)
+		}
+		if err == nil || problem.Has(err, problem.Corrupt) || problem.Has(err, problem.NoSuchPoint) || !time.Now().Before(giveUp) {
+			return err
+		}
+		if sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+// connected runs a step on a connection of its own.
+func (a *audit) connected(ctx context.Context, step func(*pgx.Conn) error) error {
+	return a.persist(ctx, func() error {
+		conn, err := database.Connect(ctx, a.Server, "verify")
+		if err != nil {
+			return err
+		}
+		defer database.Close(conn)
+		return step(conn)
+	})
+}
+
+// contentsAt is history.ContentsAt, except that a batch that is yet to show is worth waiting for. One that changes the
+// schema is published a moment before it is committed.
+func contentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (history.Contents, error) {
+	var sealed bool
+	if err := q.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM tidemark.batches) OR EXISTS (SELECT FROM tidemark.batches WHERE u >= $1)`, int64(u)).
+		Scan(&sealed); err != nil {
+		return history.Contents{}, err
+	}
+	if !sealed {
+		return history.Contents{}, problem.New(problem.Unreachable, "could not read at U = %v: the node has not committed that batch", u).
+			WithHint(`"tidemark status" says what it is waiting for.`)
+	}
+	return history.ContentsAt(ctx, q, u)
+}
+
+// check does what the request asks. It gives the node's digest at the point and the number of tables, and leaves its
+// findings in a.found.
+func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest fleet.Digest, tables int, err error) {
+	point := request.Point.Value()
+	var contents history.Contents
+	err = a.connected(ctx, func(conn *pgx.Conn) (err error) {
+		if contents, err = contentsAt(ctx, conn, point.U); err == nil {
+			err = a.checkMarkers(ctx, conn)
+		}
+		return err
+	})
+	if err == nil {
+		digest = contents.Digest()
+	}
+	for _, round := range rounds(contents, request.Shard) {
+		tables += len(round)
+		if err == nil && request.Read {
+			err = a.persist(ctx, func() error { return a.checkRead(ctx, round, contents, point) })
+		}
+		if err == nil && request.Deep {
+			err = a.checkStored(ctx, round)
+		}
+	}
+	if err == nil && request.Deep {
+		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.checkHistory(ctx, conn, request.Shard) })
+	}
+	if p := problem.From(err); p != nil && p.Code == problem.Corrupt {
+		a.report(Mismatch{In: InRecords, Detail: err.Error()})
+		err = nil
+	}
+	return digest, tables, err
+}
+
+// rounds divides the tables.
+func rounds(contents history.Contents, shard string) (rounds [][]int64) {
+	var room int64
+	for _, id := range slices.Sorted(maps.Keys(contents.Definitions)) {
+		if d := contents.Definitions[id]; !d.IsTable() || shard != "" && d.Schema != shard {
+			continue
+		}
+		rows := contents.Tables[id].Rows
+		if len(rounds) == 0 || rows > room || len(rounds[len(rounds)-1]) == roundTables {
+			rounds, room = append(rounds, nil), roundRows
+		}
+		rounds[len(rounds)-1], room = append(rounds[len(rounds)-1], int64(id)), room-rows
+	}
+	return rounds
+}
+
+// recorded is the digest that a table should have.
+func recorded(contents history.Contents, id change.TableID) fleet.Digest {
+	return cmp.Or(contents.Tables[id].Digest, new(checksum.Sum).Digest())
+}
+
+// checkRead hashes tables as an auditor reads them at the point.
+func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.Contents, point fleet.Marker) error {
+	t := newTally(&wire.ScanRequest{Tables: tables})
+	r, err := openReader(ctx, a.Server, tables, t, &a.meter)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	if _, err := contentsAt(ctx, r, point.U); err != nil { // it may have been pruned since
+		return err
+	}
+	migrated, err := a.checkDefinitions(ctx, r, tables, contents, point.U)
+	if err != nil {
+		return err
+	}
+	if migrated {
+		// The tables may no longer have the columns of that time, so the rows are put together from their images.
+		err = r.countAt(ctx, tables, point.U)
+	}
+	for i := 0; err == nil && i < len(tables); i++ {
+		id := change.TableID(tables[i])
+		detail := fmt.Sprintf("Read at sync point %d, it does not have that point's checksum.", point.Number)
+		var unreadable error
+		if _, exists := r.pages[id]; exists && !migrated {
+			if unreadable, err = r.countPast(ctx, id, point.U); unreadable != nil {
+				detail = fmt.Sprintf("It cannot be read at sync point %d: %v.", point.Number, unreadable)
+			}
+		}
+		if err == nil && (unreadable != nil || t.sums[id].Digest() != recorded(contents, id)) {
+			a.report(inTable(contents.Definitions[id], InStandby, detail))
+		}
+	}
+	return err
+}
+
+// countPast counts a table through the code that serves reads at D. Damage can make that code refuse.
+func (r *reader) countPast(ctx context.Context, id change.TableID, u fleet.Timestamp) (refusal, err error) {
+	if _, err := r.Exec(ctx, `SAVEPOINT past`); err != nil {
+		return nil, err
+	}
+	err = r.countQuery(ctx, false, `SELECT $1::bigint, tidemark.images_at($1, $2)`, int64(id), int64(u))
+	if isDamage(err) {
+		refusal = fmt.Errorf("%s", database.ServerError(err).Message)
+		_, err = r.Exec(ctx, `ROLLBACK TO past`)
+	}
+	return refusal, err
+}
+
+// isDamage tells the server's complaints about stored bytes from failures that may pass.
+func isDamage(err error) bool {
+	code := database.ServerError(err).Code
+	return code == database.RowDiverged || len(code) == 5 && (code[:2] == "22" || code[:2] == "XX")
+}
+
+// countAt counts the standby's tables as they were at u: their rows, less their later history.
+func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp) error {
+	for _, id := range tables {
+		if err := r.countStored(ctx, change.TableID(id)); err != nil {
+			return err
+		}
+	}
+	return r.countQuery(ctx, true, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), tables)
+}
+
+// checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed
+// since u, which it reports.
+func (a *audit) checkDefinitions(ctx context.Context, r *reader, tables []int64, contents history.Contents, u fleet.Timestamp) (migrated bool, err error) {
+	if err := r.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.history WHERE u > $1 AND table_id = 0)`, int64(u)).Scan(&migrated); err != nil || migrated {
+		return migrated, err
+	}
+	// From the catalog as the snapshot sees it: renaming a schema locks no table.
+	var id int64
+	var schema, name string
+	var columns map[change.ColumnID]string
+	rows, _ := r.Query(ctx, `
+		SELECT id, coalesce(nspname, ''), coalesce(relname, ''), (
+			SELECT jsonb_object_agg(coalesce(column_ids[attnum], 0), attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
+		FROM unnest($1::bigint[]) id LEFT JOIN tidemark.tables USING (id) LEFT JOIN pg_class c ON c.oid = relid LEFT JOIN pg_namespace n ON n.oid = relnamespace`, tables)
+	_, err = pgx.ForEachRow(rows, []any{&id, &schema, &name, &columns}, func() error {
+		d, defined := contents.Definitions[change.TableID(id)]
+		if defined && (d.Schema != schema || d.Name != name || !maps.Equal(columns, columnNames(d))) {
+			a.report(inTable(d, InSchema, "On the standby it is missing, or has another name or other columns."))
+		}
+		columns = nil
+		return nil
+	})
+	return false, err
+}
+
+func columnNames(d change.Definition) map[change.ColumnID]string {
+	names := map[change.ColumnID]string{}
+	for _, column := range d.Columns {
+		names[column.ID] = column.Name
+	}
+	return names
+}

@@ -1,0 +1,175 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	pagesPerQuery = 256
+	hashers       = 3
+	// A schema change waits about this long for a scan, and so do the queries behind it.
+	yieldEvery = 250 * time.Millisecond
+)
+
+// Interrupted is the code for a scan that gave way to a schema change. It is tried again.
+const Interrupted problem.Code = "scan_interrupted"
+
+// meter counts what is read, and holds the reader to a rate. Its counts may be read at any time.
+type meter struct {
+	bytesPerSecond int64 // 0 for no bound
+	due            time.Time
+	rows, bytes    atomic.Int64
+}
+
+func (m *meter) spend(ctx context.Context, bytes int) error {
+	m.bytes.Add(int64(bytes))
+	if m.bytesPerSecond <= 0 {
+		return ctx.Err()
+	}
+	// Time spent on anything else earns only a short burst.
+	if earliest := time.Now().Add(-yieldEvery); m.due.Before(earliest) {
+		m.due = earliest
+	}
+	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
+	return sleep(ctx, time.Until(m.due))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// reader is a snapshot in which some tables can be read exactly. A rewrite would hide rows from an older snapshot, so
+// the tables are locked before it is taken. It gives up as soon as anyone waits for one of those locks.
+type reader struct {
+	*pgx.Conn
+	tally   *tally
+	meter   *meter
+	pages   map[change.TableID]int64 // of the tables that exist
+	checked time.Time
+}
+
+func openReader(ctx context.Context, server config.Server, tables []int64, t *tally, m *meter) (_ *reader, err error) {
+	conn, err := database.Connect(ctx, server, "verify")
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{Conn: conn, tally: t, meter: m, pages: map[change.TableID]int64{}, checked: time.Now()}
+	defer func() {
+		if err != nil {
+			r.close()
+		}
+		if database.ServerError(err).SeverityUnlocalized == "ERROR" {
+			err = interrupted(server, err)
+		}
+	}()
+	const existing = `FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
+	var lock string
+	if err := conn.QueryRow(ctx, `SELECT coalesce('LOCK ' || string_agg('ONLY ' || relid, ', ') || ' IN ACCESS SHARE MODE', '') `+existing, tables).
+		Scan(&lock); err != nil {
+		return nil, err
+	}
+	// We give up before the deadlock detector could choose an application's transaction instead.
+	if _, err := conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = 200; `+lock); err != nil {
+		return nil, err
+	}
+	var id, pages int64
+	rows, _ := conn.Query(ctx, `
+		SELECT id, CASE WHEN relid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')
+		           THEN pg_relation_size(relid) / current_setting('block_size')::int ELSE -1 END `+existing, tables)
+	_, err = pgx.ForEachRow(rows, []any{&id, &pages}, func() error {
+		if r.pages[change.TableID(id)] = pages; pages < 0 {
+			return interrupted(server, errors.New("one was renamed"))
+		}
+		return nil
+	})
+	return r, err
+}
+
+func (r *reader) close() { database.Close(r.Conn) }
+
+// countStored counts the rows that the table holds in the snapshot.
+func (r *reader) countStored(ctx context.Context, id change.TableID) error {
+	return r.counting(ctx, false, func(count func(string, ...any) error) error {
+		for page := int64(0); page < r.pages[id]; page += pagesPerQuery {
+			if err := r.yield(ctx); err != nil {
+				return err
+			}
+			if err := count(`SELECT $1::bigint, tidemark.page_images($1, $2, $3)`, int64(id), page, pagesPerQuery); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// countQuery counts, or takes back, what a query gives: table ids and deltas.
+func (r *reader) countQuery(ctx context.Context, back bool, sql string, args ...any) error {
+	if err := r.yield(ctx); err != nil {
+		return err
+	}
+	return r.counting(ctx, back, func(count func(string, ...any) error) error { return count(sql, args...) })
+}
+
+// counting hashes on other goroutines while work reads.
+func (r *reader) counting(ctx context.Context, back bool, work func(count func(sql string, args ...any) error) error) error {
+	var hashing errgroup.Group
+	hashing.SetLimit(hashers)
+	err := work(func(sql string, args ...any) error {
+		var id int64
+		var scanned []byte
+		rows, _ := r.Query(ctx, sql, args...)
+		_, err := pgx.ForEachRow(rows, []any{&id, &scanned}, func() error {
+			id, delta := change.TableID(id), change.Delta(scanned)
+			hashing.Go(func() error {
+				if !back {
+					var n int64
+					_ = delta.Each(func(change.Pair) { n++ }) // count reports a bad delta
+					r.meter.rows.Add(n)
+				}
+				return r.tally.count(id, delta, back)
+			})
+			return r.meter.spend(ctx, len(delta))
+		})
+		return err
+	})
+	if hashErr := hashing.Wait(); err == nil {
+		err = hashErr
+	}
+	return err
+}
+
+func (r *reader) yield(ctx context.Context) error {
+	if time.Since(r.checked) < yieldEvery {
+		return nil
+	}
+	r.checked = time.Now()
+	var blocking bool
+	err := r.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))`).Scan(&blocking)
+	if blocking {
+		return problem.New(Interrupted, "could not finish a scan: a schema change was waiting for it").WithHint(afterMigration)
+	}
+	return err
+}
+
+const afterMigration = "Try again when the migration is over."
+
+func interrupted(server config.Server, cause error) error {
+	return problem.New(Interrupted, "could not lock tables on server %q: %w", server.Name, cause).WithHint(afterMigration)
+}

@@ -1,0 +1,201 @@
+package verify
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// commandPatience is how long a step of a command may go on failing before the person is told.
+	commandPatience = 30 * time.Second
+	mendPatience    = 5 * time.Minute
+	progressEvery   = 500 * time.Millisecond
+)
+
+// Env is what a Service needs from its agent.
+type Env struct {
+	Server    config.Server
+	Store     *store.Store
+	Transport *transport.Transport
+	Log       *slog.Logger
+	// Admit fails unless the server is the leader of the primary node that the caller means.
+	Admit func(*wire.Twin) error
+}
+
+// Service is an agent's Audit.
+type Service struct {
+	wire.UnimplementedAuditServer
+	Env
+	mending chan struct{} // holds a token during a Mend
+
+	mu     sync.Mutex
+	duty   context.Context // nil unless the server has been a standby node's leader
+	config *config.Config
+	role   fleet.Role
+	scans  Scans
+}
+
+// NewService gives a service that scans for its twin whenever Admit allows, and checks its node while Serve runs.
+func NewService(env Env) *Service { return &Service{Env: env, mending: make(chan struct{}, 1)} }
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterAuditServer(server, s) }
+
+// Serve takes requests and scans in the background until ctx ends. The server must be the leader of a standby node.
+func (s *Service) Serve(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	s.mu.Lock()
+	s.duty, s.config, s.role = ctx, cfg, role
+	s.mu.Unlock()
+	return s.scanSlowly(ctx, cfg, role)
+}
+
+// begin starts an audit for a caller. It ends with the call or the duty.
+func (s *Service) begin(ctx context.Context, node *wire.Twin, bytesPerSecond int64) (context.Context, *audit, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	notServing := problem.New(problem.Unreachable, "could not verify on %q: it is not the leader of standby node %q in reign %d", s.Server.Name, node.GetNode(), node.GetReign()).
+		WithHint(`This passes by itself after a restart, a leader move or a switchover. After a failover, run "tidemark rejoin".`)
+	if s.duty == nil || s.duty.Err() != nil || node.GetDeployment() != s.config.Deployment || node.GetCluster() != string(s.Server.Cluster) ||
+		node.GetNode() != string(s.Server.Node) || node.GetReign() != uint64(s.role.Reign) {
+		return nil, nil, notServing
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	detach := context.AfterFunc(s.duty, func() { cancel(notServing) })
+	context.AfterFunc(ctx, func() { detach() })
+	return ctx, &audit{Env: s.Env, config: s.config, role: s.role, patience: commandPatience, meter: meter{bytesPerSecond: bytesPerSecond}}, nil
+}
+
+// Check implements wire.AuditServer.
+func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingServer[wire.CheckReply]) error {
+	ctx, a, err := s.begin(stream.Context(), request.Node, request.BytesPerSecond)
+	if err != nil {
+		return err
+	}
+	var digest fleet.Digest
+	var tables int
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		if digest, tables, err = a.check(ctx, request); err == nil && request.Deep && request.Shard == "" {
+			err = s.record(ctx, a, request.Point.GetNumber())
+		}
+		done <- err
+	}()
+	for tick := time.Tick(progressEvery); ; {
+		select {
+		case <-tick:
+			if err := stream.Send(&wire.CheckReply{Rows: a.meter.rows.Load(), Bytes: a.meter.bytes.Load()}); err != nil {
+				return err
+			}
+		case err := <-done:
+			if err != nil {
+				return err
+			}
+			reply := a.reply()
+			reply.Digest, reply.Tables = digest[:], int64(tables)
+			return stream.Send(reply)
+		}
+	}
+}
+
+func (a *audit) reply() *wire.CheckReply {
+	found, _ := json.Marshal(append([]Mismatch{}, a.found...)) // it has nothing that can fail to encode
+	return &wire.CheckReply{Rows: a.meter.rows.Load(), Bytes: a.meter.bytes.Load(), Mismatches: found}
+}
+
+// Mend implements wire.AuditServer. The reply has what still differs afterwards.
+func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.CheckReply, error) {
+	ctx, a, err := s.begin(ctx, request.Node, request.BytesPerSecond)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case s.mending <- struct{}{}:
+		defer func() { <-s.mending }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	// A difference that an earlier mend is about to remove must not be mended twice.
+	if err := a.awaitMends(ctx); err != nil {
+		return nil, err
+	}
+	var mends []history.Mend
+	var u fleet.Timestamp
+	for _, id := range request.Tables {
+		d, err := a.locate(ctx, change.TableID(id))
+		if err != nil {
+			return nil, err
+		}
+		if d.delta != nil && (d.In == InStandby || d.In == InPrimary && request.FollowPrimary) {
+			mends, u = append(mends, history.Mend{Table: d.TableID, Delta: d.delta, IsChange: d.In == InPrimary}), d.u
+			a.Log.Warn("mending a table", "shard", d.Shard, "table", d.Table, "rows", d.Differing, "damaged", d.In)
+		}
+	}
+	if len(mends) > 0 {
+		a.patience = 0 // an order that may have been stored must not be given again
+		err := a.connected(ctx, func(conn *pgx.Conn) error { return history.OrderMends(ctx, conn, a.role.Reign, u, mends) })
+		if a.patience = commandPatience; err == nil {
+			err = a.awaitMends(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for some := range slices.Chunk(request.Tables, roundTables) {
+		if err := a.checkStored(ctx, some); err != nil {
+			return nil, err
+		}
+	}
+	return a.reply(), nil
+}
+
+func (a *audit) awaitMends(ctx context.Context) error {
+	giveUp := time.Now().Add(mendPatience)
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		for {
+			pending, err := history.MendsPending(ctx, conn)
+			if err != nil || !pending {
+				return err
+			}
+			if time.Now().After(giveUp) {
+				return problem.New(problem.Unreachable, "could not see the mend of node %q through in %v", a.Server.Node, mendPatience).
+					WithHint(`It is stored, and takes effect when replication can go on. "tidemark status" says what that waits for.`)
+			}
+			if err := sleep(ctx, 50*time.Millisecond); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// dialLeader connects to the agent of a node's leader. The caller closes the connection.
+func dialLeader(ctx context.Context, cfg *config.Config, s *store.Store, t *transport.Transport, cluster fleet.ClusterName, node fleet.NodeName) (*grpc.ClientConn, error) {
+	leader, err := s.Leader(ctx, cluster, node)
+	if err != nil {
+		return nil, err
+	}
+	if leader.Server == "" {
+		return nil, problem.New(problem.Unreachable, "could not find the leader of node %q in %q", node, cluster).WithHint("Start that node's agents.")
+	}
+	server, err := cfg.Server(leader.Server)
+	if err != nil {
+		return nil, err
+	}
+	return t.Dial(server.Address)
+}

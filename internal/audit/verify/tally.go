@@ -1,0 +1,81 @@
+package verify
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// maxImageBytes bounds the differing rows that one side collects for a table.
+const maxImageBytes = 24 << 20
+
+// tally is what one scan computes. Both twins make theirs from the same request. It is safe for concurrent use.
+type tally struct {
+	salt []byte
+
+	mu     sync.Mutex
+	sums   checksum.Sums
+	sketch sketch
+	images map[uint64]change.Image // of the wanted rows; nil until one is met
+	room   int
+}
+
+func newTally(request *wire.ScanRequest) *tally {
+	t := &tally{
+		salt: request.Salt, sums: checksum.Sums{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
+		images: map[uint64]change.Image{}, room: maxImageBytes,
+	}
+	for _, id := range request.Tables {
+		t.sums.Of(change.TableID(id))
+	}
+	for _, key := range request.Wanted {
+		t.images[key] = nil
+	}
+	return t
+}
+
+// covers reports whether the table is one of the request's.
+func (t *tally) covers(id change.TableID) bool { return t.sums[id] != nil }
+
+// count makes a delta's changes to a table that it covers, or takes them back.
+func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
+	var sum checksum.Sum
+	if err := sum.Apply(delta); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sign := int64(1)
+	if back {
+		sign = -1
+		t.sums[id].Subtract(&sum)
+	} else {
+		t.sums[id].Add(&sum)
+	}
+	if len(t.salt) == 0 {
+		return nil
+	}
+	return delta.Each(func(p change.Pair) {
+		t.note(p.Old, -sign)
+		t.note(p.New, sign)
+	})
+}
+
+func (t *tally) note(image change.Image, n int64) {
+	if image == nil {
+		return
+	}
+	hash := blake3.Sum256(append(append(make([]byte, 0, 256), t.salt...), image...))
+	key := binary.BigEndian.Uint64(hash[:]) % prime
+	if len(t.sketch) > 0 {
+		t.sketch.add(key, n)
+	}
+	if have, wanted := t.images[key]; wanted && have == nil && len(image) <= t.room {
+		t.images[key], t.room = append(change.Image{}, image...), t.room-len(image)
+	}
+}

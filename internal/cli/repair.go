@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+)
+
+func repairCommand(o *options) *cobra.Command {
+	var scan scanFlags
+	var consent consent
+	cmd := &cobra.Command{
+		Use:   "repair",
+		Short: "Find the standby's rows that differ from the primary's, and mend them",
+		Long: `Find the standby's rows that differ from the primary's, and mend them.
+
+It verifies deeply, mends what it can, and scans those tables again. Every past sync point then reads what its checksum
+says. If the damage had stopped publication, that resumes by itself. The primary is never written to.
+
+If it is the primary whose rows have changed without being logged, the standby may have the only good copy. It asks
+before it follows the primary there.`,
+		Example: "  tidemark repair --dry-run\n  tidemark repair --shard shard_0017",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			report, err := scan.run(cmd.Context(), d, 0, true)
+			if err != nil {
+				return err
+			}
+			printReport(o.commentary(), report)
+			result := verify.Repaired{OK: report.OK, Mended: []verify.Mismatch{}, Remaining: report.Mismatches}
+			if consent.dryRun || report.OK {
+				return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "\nNothing was changed.") })
+			}
+			follow := slices.ContainsFunc(report.Mismatches, func(m verify.Mismatch) bool { return m.In == verify.InPrimary })
+			if follow {
+				fmt.Fprintln(o.commentary(), "\nWhere the primary's rows are not those of its log, the standby's will be replaced with them.")
+				follow = consent.ask(cmd) == nil
+			}
+			if result, err = d.fleet().Repair(cmd.Context(), report.Mismatches, follow, scan.rateMiB<<20); err != nil {
+				return err
+			}
+			if err := o.print(result, func(w io.Writer) {
+				fmt.Fprintln(w)
+				for _, m := range result.Mended {
+					fmt.Fprintf(w, "Mended %s\n", m.Subject())
+				}
+			}); err != nil || result.OK {
+				return err
+			}
+			left := result.Remaining[0]
+			hint := `Run "tidemark recopy --node ` + string(left.Node) + `".`
+			if left.In == verify.InPrimary && !follow {
+				hint = "To follow the primary, pass --yes."
+			} else if left.In != verify.InStandby && left.In != verify.InPrimary && left.In != verify.InMarkers {
+				hint = left.Hint()
+			}
+			return problem.New(problem.Diverged, "cannot mend %s", mismatches(len(result.Remaining))).
+				WithDetail("%s: %s", left.Subject(), left.Detail).WithHint("%s", hint)
+		},
+	}
+	scan.addFlags(cmd)
+	consent.addFlags(cmd)
+	return cmd
+}
+
+func recopyCommand(o *options) *cobra.Command {
+	var node string
+	var consent consent
+	cmd := &cobra.Command{
+		Use:   "recopy --node NAME",
+		Short: "Drop a standby node's rows and history, and copy it again",
+		Long: `Drop a standby node's rows and history, and copy it again from its twin.
+
+Until the copy has caught up, no sync point is published and a failover cannot open that node. Afterwards its earlier
+sync points can be read only from the archive. "tidemark repair" is far cheaper, where it is enough.
+
+The command returns once the node's agent has the order. "tidemark status" shows the copy's progress.`,
+		Example: "  tidemark recopy --node n3",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			if err := d.transport.RequireOperator("copy a node again"); err != nil {
+				return err
+			}
+			role, err := d.store.Role(ctx)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(role.Nodes, fleet.NodeName(node)) {
+				return problem.New(problem.BadConfig, "cannot find node %q", node).WithHint("Give --node one of %v.", role.Nodes)
+			}
+			if role.Phase != fleet.Open {
+				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
+			}
+			conn, server, err := database.ConnectLeader(ctx, d.config.Cluster(role.Standby).Node(fleet.NodeName(node)), "recopy")
+			if err != nil {
+				return err
+			}
+			defer database.Close(conn)
+			if err := database.CheckIdentity(ctx, conn, d.config.Deployment, server); err != nil {
+				return err
+			}
+			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
+				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
+			if !consent.dryRun {
+				if err := consent.ask(cmd); err != nil {
+					return err
+				}
+				if err := seed.Request(ctx, conn, role.Reign); err != nil {
+					return err
+				}
+			}
+			return o.print(map[string]any{"node": node, "server": server.Name, "ordered": !consent.dryRun}, func(w io.Writer) {
+				if !consent.dryRun {
+					fmt.Fprintln(w, `The agent has the order. "tidemark status" shows its progress.`)
+				}
+			})
+		},
+	}
+	cmd.Flags().StringVar(&node, "node", "", "the node to copy")
+	consent.addFlags(cmd)
+	return cmd
+}

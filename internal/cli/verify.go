@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// scanFlags are shared by the commands that scan stored rows.
+type scanFlags struct {
+	shard   string
+	rateMiB int64
+}
+
+func (s *scanFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.shard, "shard", "", "only the tables of this shard")
+	cmd.Flags().Int64Var(&s.rateMiB, "rate", 64, "read at most this many `MiB` a second on each server; 0 for no bound")
+}
+
+func (d *deployment) fleet() verify.Fleet {
+	return verify.Fleet{Config: d.config, Store: d.store, Transport: d.transport}
+}
+
+// run verifies, and tells of its progress on standard error every few seconds.
+func (s scanFlags) run(ctx context.Context, d *deployment, point uint64, deep bool) (verify.Report, error) {
+	if err := d.transport.RequireOperator("read rows"); err != nil {
+		return verify.Report{}, err
+	}
+	told := time.Now()
+	return d.fleet().Run(ctx, verify.Options{Point: point, Deep: deep, Shard: s.shard, BytesPerSecond: s.rateMiB << 20,
+		Progress: func(rows, bytes int64) {
+			if time.Since(told) > 5*time.Second {
+				told = time.Now()
+				fmt.Fprintf(os.Stderr, "read %s rows, %s\n", humanize.Comma(rows), humanize.IBytes(uint64(bytes)))
+			}
+		}})
+}
+
+func verifyCommand(o *options) *cobra.Command {
+	var point uint64
+	var deep bool
+	var scan scanFlags
+	cmd := &cobra.Command{
+		Use:   "verify",
+		Short: "Check the standby's rows against a sync point's checksum",
+		Long: `Check the standby's rows against a sync point's checksum.
+
+It checks the chain of markers, reads every table of the standby at the sync point, and hashes the rows. With --deep it
+scans the rows that both clusters store, and all of the standby's history, and names the rows that differ. Neither stops
+writes or replication. The exit code is 1 if anything differs, or could not be checked.`,
+		Example: "  tidemark verify --point 812\n  tidemark verify --deep --rate 20",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			report, err := scan.run(cmd.Context(), d, point, deep)
+			if err != nil {
+				return err
+			}
+			if err := o.print(report, func(w io.Writer) { printReport(w, report) }); err != nil || report.OK {
+				return err
+			}
+			return problem.New(problem.Diverged, "cannot prove sync point %d: %s", report.Point, mismatches(len(report.Mismatches))).
+				WithHint("%s", report.Mismatches[0].Hint())
+		},
+	}
+	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
+	cmd.Flags().BoolVar(&deep, "deep", false, "also scan the primary's stored rows, and the history")
+	scan.addFlags(cmd)
+	return cmd
+}
+
+func mismatches(n int) string {
+	if n == 1 {
+		return "1 mismatch"
+	}
+	return fmt.Sprintf("%d mismatches", n)
+}
+
+func printReport(w io.Writer, r verify.Report) {
+	verdict, sides := "OK, checksum "+r.Checksum.Short(), "the standby"
+	if !r.OK {
+		verdict = "FAILED, " + mismatches(len(r.Mismatches))
+	}
+	if r.Deep {
+		sides = "both clusters"
+	}
+	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows (%s) of %d tables on %d nodes of %s in %v\n", r.Point, verdict,
+		humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables, r.Nodes, sides, time.Duration(r.ElapsedMS)*time.Millisecond)
+	printMismatches(w, r.Mismatches)
+}
+
+func printMismatches(w io.Writer, found []verify.Mismatch) {
+	for _, m := range found {
+		fmt.Fprintf(w, "\n%s: %s\n", m.Subject(), m.Detail)
+		for _, row := range m.Rows {
+			fmt.Fprintf(w, "  %s\n", describeRow(row))
+		}
+		if more := m.Differing - len(m.Rows); more > 0 {
+			fmt.Fprintf(w, "  and %s more rows\n", humanize.Comma(int64(more)))
+		}
+	}
+}
+
+func describeRow(row verify.Row) string {
+	list := func(values map[string]string) string {
+		var parts []string
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			parts = append(parts, fmt.Sprintf("%s=%.40q", name, values[name]))
+		}
+		return "(" + strings.Join(parts, ", ") + ")"
+	}
+	switch {
+	case row.Standby == nil:
+		return "only on the primary: " + list(row.Primary)
+	case row.Primary == nil:
+		return "only on the standby: " + list(row.Standby)
+	}
+	primary, standby := maps.Clone(row.Primary), maps.Clone(row.Standby)
+	for name, value := range row.Primary {
+		if other, has := row.Standby[name]; has && other == value {
+			delete(primary, name)
+			delete(standby, name)
+		}
+	}
+	return fmt.Sprintf("row %s: the primary has %s, the standby %s", list(row.Key), list(primary), list(standby))
+}
