@@ -186,17 +186,17 @@ func TestDamagedHistoryAndRecordsAreLocated(t *testing.T) {
 	s.expect("--deep", "records shard_0000.cold")
 
 	t.Log("what cannot be mended is copied again")
-	if _, err := s.Output(t.Context(), "recopy", "--node", "n0"); err == nil {
+	if _, err := s.Lab.Output(t.Context(), "recopy", "--node", "n0"); err == nil {
 		t.Fatal("recopy did not wait for a yes")
 	}
-	_, err := s.Output(t.Context(), "recopy", "--node", "n0", "--yes")
+	_, err := s.Lab.Output(t.Context(), "recopy", "--node", "n0", "--yes")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the copy is new", func() bool {
 		return ask[bool](s, "west", `SELECT coalesce(min(number), 0) > $1 FROM tidemark.markers`, int64(between.Number))
 	})
 	s.fresh()
 	s.expect("--deep")
-	if _, err := s.Output(t.Context(), "verify", "--point", fmt.Sprint(between.Number)); err == nil || !strings.Contains(err.Error(), "no_such_point") {
+	if _, err := s.Lab.Output(t.Context(), "verify", "--point", fmt.Sprint(between.Number)); err == nil || !strings.Contains(err.Error(), "no_such_point") {
 		t.Fatalf("a sync point from before the copy gave %v", err)
 	}
 }

@@ -51,19 +51,19 @@ func startSite(t *testing.T, options rig.Options) site {
 // write commits on the primary of n0, as an application.
 func (s site) write(sql string) {
 	s.Helper()
-	pgtest.Must(s, trial.Exec(s.Context(), s.Leaders("east")[0].Conninfo, sql))
+	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders("east")[0].Conninfo, sql))
 }
 
 // tamper changes the standby of n0 behind Tidemark's back.
 func (s site) tamper(sql string) {
 	s.Helper()
-	pgtest.Must(s, trial.Exec(s.Context(), s.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", sql))
+	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", sql))
 }
 
 func ask[T any](s site, cluster, sql string, args ...any) T {
 	s.Helper()
 	value, err := trial.Ask[T](s.Context(), s.Leaders(cluster)[0].AdminConninfo, sql, args...)
-	pgtest.Must(s, err)
+	pgtest.Must(s.T, err)
 	return value
 }
 
@@ -71,7 +71,7 @@ func ask[T any](s site, cluster, sql string, args ...any) T {
 func (s site) fresh() (m fleet.Marker) {
 	s.Helper()
 	clock := ask[int64](s, "east", `SELECT tidemark.clock()`)
-	pgtest.Eventually(s, "a sync point covers the primary", func() bool {
+	pgtest.Eventually(s.T, "a sync point covers the primary", func() bool {
 		m = ask[fleet.Marker](s, "west", `
 			SELECT coalesce((SELECT jsonb_build_object('number', number, 'u', u::text, 'd', d::text) FROM tidemark.markers
 			                 WHERE u IN (SELECT u FROM tidemark.batches) ORDER BY number DESC LIMIT 1), '{}')`)
@@ -91,7 +91,7 @@ func (s site) run(result any, args ...string) {
 	if json.Unmarshal(out, &verdict) != nil || verdict.OK == nil || *verdict.OK != (err == nil) {
 		s.Fatalf("%v ended with %v, and printed:\n%s\n%s", args, err, out, &complaints)
 	}
-	pgtest.Must(s, json.Unmarshal(out, result))
+	pgtest.Must(s.T, json.Unmarshal(out, result))
 }
 
 // expect verifies, and fails unless the mismatches are exactly these, each as "place shard.table".
