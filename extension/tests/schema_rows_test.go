@@ -118,13 +118,20 @@ func TestSchemaRandomStatements(t *testing.T) {
 			w := startSchemaTwins(t)
 			generator := migrate.NewGenerator("shard_", seed)
 			generator.Trace = func(sql string, err error) { t.Logf("%.250s -- %v", sql, err) }
+			past := map[int64]migrate.Memory{}
 			for step := 1; step <= 900; step++ {
 				pgtest.Must(t, generator.Step(t.Context(), w.app))
 				if step%100 == 0 {
-					w.replicates()
+					memory, err := migrate.Remember(t.Context(), w.admin, "shard_")
+					pgtest.Must(t, err)
+					past[w.replicates()] = memory
 				} else if step%7 == 0 {
 					w.ship()
 				}
+			}
+			for d, memory := range past {
+				_, err := memory.Check(t.Context(), w.reader, d)
+				pgtest.Must(t, err)
 			}
 		})
 	}

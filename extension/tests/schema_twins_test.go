@@ -154,13 +154,10 @@ func (w *schemaTwins) compare() {
 	w.t.Helper()
 	var sides [2][]string
 	for i, conn := range []*pgx.Conn{w.admin, w.reader} {
-		server := []*pgtest.Server{w.primary, w.standby}[i]
-		dump, err := migrate.DumpSchema(w.t.Context(), server.Install.BinDir, server.Conninfo(pgserver.Superuser), schemaExcluded)
-		pgtest.Must(w.t, err)
-		contents, err := migrate.ReadContents(w.t.Context(), conn, schemaExcluded)
+		lines, err := migrate.Describe(w.t.Context(), conn, "", schemaExcluded)
 		pgtest.Must(w.t, err)
 		identities := w.text(conn, `SELECT string_agg((d - 'splittable')::text, E'\n' ORDER BY d->'id') FROM tidemark.definitions() d`)
-		sides[i] = append(append(dump, contents.Lines()...), strings.Split(identities, "\n")...)
+		sides[i] = append(lines, strings.Split(identities, "\n")...)
 		w.expect(conn, "SELECT string_agg(u::text, ', ') FROM tidemark.untracked() u", "NULL")
 		w.expect(conn, "SELECT count(*) FROM tidemark.tables WHERE relid NOT IN (SELECT oid FROM pg_class)", "0")
 	}

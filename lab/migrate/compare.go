@@ -14,53 +14,40 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// Querier is a connection or a transaction.
-type Querier interface {
-	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
-}
-
-// Contents maps the qualified name of each table to its own rows as sorted text.
-type Contents map[string][]string
-
-func texts(ctx context.Context, db Querier, sql string, args ...any) ([]string, error) {
-	rows, _ := db.Query(ctx, sql, append([]any{pgx.QueryExecModeExec}, args...)...)
+func texts(ctx context.Context, conn *pgx.Conn, sql string, args ...any) ([]string, error) {
+	rows, _ := conn.Query(ctx, sql, append([]any{pgx.QueryExecModeExec}, args...)...)
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// ReadContents reads every permanent table outside PostgreSQL's, Tidemark's and the excluded schemas.
-func ReadContents(ctx context.Context, db Querier, excluded ...string) (Contents, error) {
-	tables, err := texts(ctx, db, `SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-		WHERE relkind = 'r' AND relpersistence = 'p' AND nspname <> ALL ($1)`,
-		append([]string{"pg_catalog", "information_schema", "tidemark"}, excluded...))
+// Describe gives a database as lines to compare: its "pg_dump --schema-only", and every row of the tables in the schemas with
+// this prefix. The connection must be a superuser's.
+func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...string) ([]string, error) {
+	lines, err := dumpSchema(ctx, conn, excluded)
 	if err != nil {
 		return nil, err
 	}
-	contents := Contents{}
+	tables, err := texts(ctx, conn, "SELECT "+relationName+ownRelations+"WHERE relkind = 'r' AND relpersistence = 'p' AND nspname <> ALL ($2) ORDER BY 1",
+		prefix, append([]string{"pg_catalog", "information_schema", "tidemark"}, excluded...))
+	if err != nil {
+		return nil, err
+	}
 	for _, table := range tables {
-		if contents[table], err = texts(ctx, db, "SELECT (r.*)::text FROM ONLY "+table+" r"); err != nil {
+		rows, err := texts(ctx, conn, "SELECT $1 || (whole_row.*)::text FROM ONLY "+table+" whole_row ORDER BY 1", table)
+		if err != nil {
 			return nil, fmt.Errorf("cannot read %s: %w", table, err)
 		}
-		slices.Sort(contents[table])
+		lines = append(lines, rows...)
 	}
-	return contents, nil
+	return lines, nil
 }
 
-// Lines lists each table and each of its rows, in a fixed order.
-func (c Contents) Lines() []string {
-	var lines []string
-	for table, rows := range c {
-		lines = append(lines, table)
-		for _, row := range rows {
-			lines = append(lines, table+" "+row)
-		}
+// dumpSchema uses the pg_dump that came with the server.
+func dumpSchema(ctx context.Context, conn *pgx.Conn, excluded []string) ([]string, error) {
+	var binDir string
+	if err := conn.QueryRow(ctx, "SELECT setting FROM pg_config WHERE name = 'BINDIR'").Scan(&binDir); err != nil {
+		return nil, err
 	}
-	slices.Sort(lines)
-	return lines
-}
-
-// DumpSchema gives the lines of "pg_dump --schema-only".
-func DumpSchema(ctx context.Context, binDir, conninfo string, excluded ...string) ([]string, error) {
-	args := []string{"--schema-only", "--no-publications", "--dbname", conninfo}
+	args := []string{"--schema-only", "--no-publications", "--dbname", conn.Config().ConnString()}
 	for _, schema := range excluded {
 		args = append(args, "--exclude-schema", schema)
 	}

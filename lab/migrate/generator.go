@@ -33,8 +33,7 @@ func NewGenerator(prefix string, seed uint64) *Generator {
 
 // Step runs one statement, or a few in one transaction.
 //
-// PostgreSQL may turn a random statement down, and that is no error. A refusal by Tidemark is one, since every template is an
-// everyday statement. So is an internal error, or a lost connection.
+// PostgreSQL may turn a random statement down, and that is no error. A Violation is one, and so is a lost connection.
 func (g *Generator) Step(ctx context.Context, conn *pgx.Conn) error {
 	statements := []string{""}
 	if g.random.IntN(6) == 0 {
@@ -68,11 +67,22 @@ func (g *Generator) Step(ctx context.Context, conn *pgx.Conn) error {
 // PostgreSQL itself raises these internal errors when two sessions change one object.
 var catalogRace = regexp.MustCompile(`^(tuple concurrently|cache lookup failed|could not open relation with OID|could not find tuple)`)
 
+// Violation is an error that no fault and no ill-chosen statement can explain.
+type Violation struct{ error }
+
+// Judge wraps the error of an everyday statement. It is a Violation if Tidemark refused the statement or broke on it.
+func Judge(sql string, err error) error {
+	err = fmt.Errorf("%s: %w", sql, err)
+	if pg := new(pgconn.PgError); errors.As(err, &pg) && (strings.HasPrefix(pg.Message, "cannot replicate") ||
+		strings.HasPrefix(pg.Code, "TM") || pg.Code == "XX000" && !catalogRace.MatchString(pg.Message)) {
+		return &Violation{err}
+	}
+	return err
+}
+
 func (g *Generator) recover(ctx context.Context, conn *pgx.Conn, sql string, err error) error {
-	var pg *pgconn.PgError
-	if !errors.As(err, &pg) || pg.Severity != "ERROR" || strings.HasPrefix(pg.Message, "cannot replicate") ||
-		strings.HasPrefix(pg.Code, "TM") || pg.Code == "XX000" && !catalogRace.MatchString(pg.Message) {
-		return fmt.Errorf("%s: %w", sql, err)
+	if err = Judge(sql, err); errors.As(err, new(*Violation)) || conn.IsClosed() || !errors.As(err, new(*pgconn.PgError)) {
+		return err
 	}
 	if conn.PgConn().TxStatus() == 'I' {
 		return nil
