@@ -58,7 +58,6 @@ CREATE FUNCTION tidemark.create_table_sql(relid oid) RETURNS text LANGUAGE sql S
         || coalesce(' WITH (' || (
                SELECT string_agg(format('%s%I = %L', CASE WHEN r.oid <> c.oid THEN 'toast.' END, option_name, option_value), ', ')
                FROM pg_class r, pg_options_to_table(r.reloptions) WHERE r.oid IN (c.oid, c.reltoastrelid)) || ')', '')
-        || coalesce(' TABLESPACE ' || (SELECT quote_ident(spcname) FROM pg_tablespace WHERE oid = c.reltablespace), '')
     FROM pg_class c WHERE c.oid = relid
 $$;
 

@@ -3,6 +3,7 @@ package extension_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -78,6 +79,7 @@ func TestSchemaConcurrentIndexes(t *testing.T) {
 		w.fails(w.app, "CREATE UNIQUE INDEX CONCURRENTLY ON t (i)", "23505")
 	}
 	w.replicates("DELETE FROM t WHERE j = 2", "CREATE UNIQUE INDEX CONCURRENTLY ON t (i)", "ALTER INDEX t_i_idx RENAME TO spare", "DROP INDEX spare")
+	w.replicates("COMMENT ON INDEX t_j_idx IS 'kept'; CREATE TABLE copy (id int PRIMARY KEY, LIKE t INCLUDING ALL)")
 	w.replicates("REINDEX INDEX CONCURRENTLY t_i_idx1")
 	w.replicates("ALTER TABLE t ALTER i TYPE bigint")
 	w.expect(w.reader, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'", "4")
@@ -89,6 +91,18 @@ func TestSchemaConcurrentIndexes(t *testing.T) {
 	w.exec(reader, "COMMIT")
 	w.replicates()
 	w.replicates("DROP INDEX CONCURRENTLY t_j_idx", "DROP INDEX CONCURRENTLY t_i_idx1", "INSERT INTO t VALUES (2, 1)")
+}
+
+// The standby's drops cascade, which must not cost it a foreign key in silence.
+func TestSchemaDropThatWouldReachFurtherIsCaught(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (i int); CREATE UNIQUE INDEX a ON t (i); CREATE UNIQUE INDEX b ON t (i); CREATE TABLE u (i int REFERENCES t (i))")
+	w.exec(w.applier, "ALTER INDEX s.a RENAME TO c; ALTER INDEX s.b RENAME TO a; ALTER INDEX s.c RENAME TO b")
+	w.exec(w.app, "DROP INDEX b")
+	w.read()
+	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "TM002") {
+		t.Fatalf("the standby gave %v", err)
+	}
 }
 
 func TestSchemaConcurrentDetach(t *testing.T) {

@@ -11,6 +11,7 @@
 #include "access/table.h"
 #include "access/tableam.h"
 #include "access/xact.h"
+#include "catalog/catalog.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
@@ -108,6 +109,37 @@ tm_purge_dead_rows(Node *tree)
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION || get_rel_relkind(lfirst_oid(cell)) == RELKIND_MATVIEW)
 			rewrite_live_rows(lfirst_oid(cell));
+}
+
+/*
+ * LIKE copies whichever indexes its source has, even one that is invalid or
+ * still being built, and the standby may have others at that point.  So it
+ * drops its copies, and the primary logs its own one by one.  This takes them
+ * out of what the statement created, and gives their OIDs.
+ */
+List *
+tm_take_copied_indexes(TmStatement *statement)
+{
+	List	   *indexes = NIL;
+	bool		copies = false;
+	ListCell   *cell;
+
+	if (IsA(statement->tree, CreateStmt))
+		foreach(cell, ((CreateStmt *) statement->tree)->tableElts)
+			copies |= IsA(lfirst(cell), TableLikeClause);
+	foreach(cell, statement->created)
+	{
+		ObjectAddress *address = lfirst(cell);
+		char		kind = address->classId == RelationRelationId ? get_rel_relkind(address->objectId) : 0;
+
+		if (copies && (kind == RELKIND_INDEX || kind == RELKIND_PARTITIONED_INDEX) &&
+			!IsToastNamespace(get_rel_namespace(address->objectId)) && !OidIsValid(get_index_constraint(address->objectId)))
+		{
+			indexes = lappend_oid(indexes, address->objectId);
+			statement->created = foreach_delete_current(statement->created, cell);
+		}
+	}
+	return indexes;
 }
 
 static PartitionBoundSpec *

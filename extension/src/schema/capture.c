@@ -17,6 +17,7 @@
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_constraint.h"
 #include "catalog/pg_extension.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_largeobject.h"
@@ -176,6 +177,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	else if (access == OAT_DROP)
 	{
 		note(NULL, class, object, column);
+		if (class == ConstraintRelationId && tm_object_scope(class, object) == TM_REPLICATED)
+			statement->dropped_constraints++;
 		if (column == 0)
 		{
 			statement->created = without(statement->created, class, object);
@@ -458,15 +461,13 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 }
 
 /*
- * Runs a statement that the primary logged, and gives the addresses of what it
- * created.  The session passes the fence, so any function of the application's
+ * Runs a statement that the primary logged, and notes what it creates and
+ * drops.  The session passes the fence, so any function of the application's
  * that the statement calls is kept from writing here.
  */
-List *
-tm_run_replayed(PlannedStmt *plan, const char *sql)
+void
+tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql)
 {
-	TmStatement *replayed = palloc0(sizeof(TmStatement));
-
 	if (statement != NULL)
 		elog(ERROR, "cannot replay a schema change from inside another");
 	replayed->tree = plan->utilityStmt;
@@ -480,7 +481,6 @@ tm_run_replayed(PlannedStmt *plan, const char *sql)
 		statement = NULL;
 	}
 	PG_END_TRY();
-	return replayed->created;
 }
 
 void

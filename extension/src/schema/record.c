@@ -15,6 +15,7 @@
 #include "catalog/pg_class.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_type.h"
+#include "commands/tablespace.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "utils/builtins.h"
@@ -113,13 +114,29 @@ helper_text(const char *sql, Oid object)
 
 /* A statement written from the catalog, under the settings that it was written in. */
 static StringInfo
-record_derived(const char *sql, Oid role)
+record_in_tablespace(const char *sql, Oid role, Oid tablespace)
 {
 	int			level = tm_fix_settings();
-	StringInfo	json = begin_record(sql, describe_environment("", role));
+	StringInfo	json;
 
+	(void) set_config_option("default_tablespace", OidIsValid(tablespace) ? get_tablespace_name(tablespace) : "",
+							 PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+	json = begin_record(sql, describe_environment("", role));
 	tm_restore_settings(level);
 	return json;
+}
+
+static StringInfo
+record_derived(const char *sql, Oid role)
+{
+	return record_in_tablespace(sql, role, InvalidOid);
+}
+
+static StringInfo
+record_index(Oid index, Oid role)
+{
+	return record_in_tablespace(helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", index),
+								role, get_rel_tablespace(index));
 }
 
 /* The owner's rights suffice, unless the owner may not create in the schema. */
@@ -249,12 +266,13 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	Oid			relid = first_of_class(statement->created, RelationRelationId);
 	Oid			constraint = first_of_class(statement->created, ConstraintRelationId);
 	StringInfo	json;
+	ListCell   *cell;
 
 	/* The query is not run again: its rows follow as inserts. */
 	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
 	{
-		statement->records = list_make1(record_derived(helper_text("SELECT tidemark.create_table_sql($1)", relid),
-													   GetUserId()));
+		statement->records = list_make1(record_in_tablespace(helper_text("SELECT tidemark.create_table_sql($1)", relid),
+															 GetUserId(), get_rel_tablespace(relid)));
 		return;
 	}
 	if (IsA(tree, ExplainStmt))
@@ -267,6 +285,17 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 
 	json = record_text(statement);
 	statement->records = list_make1(json);
+	foreach(cell, tm_take_copied_indexes(statement))
+	{
+		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass || ' IS '"
+										  " || quote_literal(obj_description($1, 'pg_class'))", lfirst_oid(cell));
+
+		statement->records = lappend(statement->records, record_index(lfirst_oid(cell), GetUserId()));
+		if (comment != NULL)
+			statement->records = lappend(statement->records, record_derived(comment, GetUserId()));
+	}
+	if (IsA(tree, DropStmt))
+		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
 	{
 		/* A concurrent detach leaves a constraint that a plain one does not. */
@@ -291,15 +320,13 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 
 /* Adds a statement that the application did not write. */
 static void
-add_derived(TmChange *change, const char *sql, Oid relid)
+add_derived(TmChange *change, StringInfo record, Oid relid)
 {
-	MemoryContext caller = MemoryContextSwitchTo(change->memory);
 	TmStatement *derived = palloc0(sizeof(TmStatement));
 
-	derived->records = list_make1(record_derived(sql, role_for(relid)));
+	derived->records = list_make1(record);
 	change->statements = lappend(change->statements, derived);
 	tm_touch(change, relid);
-	MemoryContextSwitchTo(caller);
 }
 
 void
@@ -337,22 +364,29 @@ add_revived_indexes(TmChange *change)
 		return;
 	tm_lock_schema_changes();
 	foreach(cell, revived_indexes(change))
-		if (tm_object_scope(RelationRelationId, lfirst_oid(cell)) == TM_REPLICATED)
-			add_derived(change,
-						helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", lfirst_oid(cell)),
-						IndexGetRelation(lfirst_oid(cell), false));
+	{
+		Oid			relid = IndexGetRelation(lfirst_oid(cell), false);
+
+		if (tm_object_scope(RelationRelationId, relid) == TM_REPLICATED)
+			add_derived(change, record_index(lfirst_oid(cell), role_for(relid)), relid);
+	}
 }
 
 void
 tm_record_clustering(TmChange *change, ClusterStmt *cluster)
 {
 	Oid			relid = RangeVarGetRelid(cluster->relation, NoLock, false);
+	MemoryContext caller;
+	char	   *sql;
 
 	if (tm_table_id(relid) == 0)
 		return;
 	tm_lock_schema_changes();
-	add_derived(change, psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
-								 quote_identifier(cluster->indexname)), relid);
+	caller = MemoryContextSwitchTo(change->memory);
+	sql = psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
+				   quote_identifier(cluster->indexname));
+	add_derived(change, record_derived(sql, role_for(relid)), relid);
+	MemoryContextSwitchTo(caller);
 }
 
 /* Brings the identities up to date, and adds new tables to "filled". */

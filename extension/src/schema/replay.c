@@ -10,6 +10,7 @@
 
 #include "access/parallel.h"
 #include "access/xact.h"
+#include "catalog/dependency.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
@@ -123,21 +124,32 @@ set_time(TimestampTz transaction, TimestampTz statement)
 	ParallelWorkerNumber = worker;
 }
 
+/* Gives the addresses of what it created. */
 static List *
-run_tree(Node *tree, const char *sql)
+run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 {
 	RawStmt    *raw = makeNode(RawStmt);
+	TmStatement *statement = palloc0(sizeof(TmStatement));
 	PlannedStmt *plan;
-	List	   *created;
+	ListCell   *cell;
 
 	raw->stmt = tree;
 	if (!tm_is_schema_change(tree))
 		malformed("sql");
 	PushActiveSnapshot(GetTransactionSnapshot());
 	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
-	created = tm_run_replayed(plan, sql);
+	tm_run_replayed(statement, plan, sql);
+	foreach(cell, tm_take_copied_indexes(statement))
+		performDeletion(&(ObjectAddress) {RelationRelationId, lfirst_oid(cell), 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
 	PopActiveSnapshot();
-	return created;
+
+	/* Of two equal indexes, a foreign key may rest on one here and on the other there. */
+	if (dropped_constraints != NULL && pg_strtoint32(dropped_constraints) != statement->dropped_constraints)
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_DIVERGED),
+				 errmsg("a drop reaches %d constraints here, and %s on the primary",
+						statement->dropped_constraints, dropped_constraints)));
+	return statement->created;
 }
 
 /* Gives the addresses of what it created.  With "purge", it first drops dead rows. */
@@ -171,7 +183,7 @@ run_as_role(JsonbContainer *record, bool purge)
 		if (purge)
 			tm_purge_dead_rows(tree);
 		foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
-			created = list_concat(created, run_tree(lfirst(cell), sql));
+			created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
 	}
 	PG_FINALLY();
 	{

@@ -39,6 +39,7 @@ typedef struct TmStatement
 	int			touched_scope;	/* of those that it altered or dropped */
 	List	   *created;		/* ObjectAddress */
 	List	   *altered;		/* ObjectAddress */
+	int			dropped_constraints;	/* replicated ones */
 	List	   *records;		/* what the standby must run, as JSON */
 } TmStatement;
 
@@ -61,7 +62,7 @@ typedef struct TmChange
 
 /* capture.c */
 extern void tm_lock_schema_changes(void);
-extern List *tm_run_replayed(PlannedStmt *plan, const char *sql);
+extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql);
 
 /* scope.c */
 extern bool tm_is_schema_change(Node *tree);
@@ -93,6 +94,7 @@ extern void tm_log_change(TmChange *change);
 
 /* adapt.c */
 extern List *tm_adapt_statement(Node *tree, const char *bound);
+extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
 
