@@ -474,7 +474,7 @@ tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql)
 	statement = replayed;
 	PG_TRY();
 	{
-		ProcessUtility(plan, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+		ProcessUtility(plan, sql, true, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
 	}
 	PG_FINALLY();
 	{
