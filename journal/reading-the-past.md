@@ -41,3 +41,10 @@ apply would pay for it.
 - A prepared statement is planned again when a column's type changes, but not parsed again. The call is replaced only if the
   query's columns still match the table's.
 - An old value may not fit a column's new type: 1.25 in `numeric(9,0)`. Each removed row is encoded again and compared.
+
+## Under load
+
+One node pair took 145,763 transactions from `pgbench` in 35 s, and the standby's agent was killed twice meanwhile. Two readers
+made 2,454 rounds of reads at random recent sync points. Each checked a sum of balances, a table whose keys and unique values
+were being swapped, and a keyless table of duplicates. None was wrong. After 50 s at 4,900 transactions a second, one row at the
+oldest point took 31 ms, and 17 ms when repeated. The machine had a load above 50.
