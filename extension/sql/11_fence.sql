@@ -12,6 +12,8 @@ CREATE VIEW tidemark.shards AS
        AND NOT starts_with(s.nspname, 'pg_');
 GRANT SELECT ON tidemark.shards TO PUBLIC;
 
+CREATE FUNCTION tidemark.current_epoch() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_current_epoch';
 CREATE FUNCTION tidemark.state(
     OUT enrolled boolean, OUT side text, OUT reign bigint, OUT incarnation bigint, OUT epoch bigint, OUT lease_ms bigint,
     OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,

@@ -9,7 +9,7 @@ CREATE TABLE tidemark.decisions (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 CREATE INDEX ON tidemark.decisions (ts);
 
-CREATE FUNCTION tidemark.decide(gid text, after bigint) RETURNS void
+CREATE FUNCTION tidemark.decide(gid text, after bigint, epoch bigint DEFAULT NULL) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_decide';
 CREATE FUNCTION tidemark.require_home(gid text) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_home';

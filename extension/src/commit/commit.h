@@ -217,7 +217,6 @@ extern void tm_cut_off_client(const char *why);
 extern Size tm_prepared_size(void);
 extern void tm_prepared_attach(void *memory, bool found);
 extern int	tm_gid_home_length(const char *gid);
-extern void tm_check_own_gid(const char *gid);
 extern void tm_prepared_load(void);
 extern void tm_prepared_name(const char *gid);
 extern void tm_prepared_before_prepare(int64 floor);

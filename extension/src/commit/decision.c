@@ -25,8 +25,8 @@ static struct
 	SubTransactionId made_in;
 }			decision;
 
-void
-tm_check_own_gid(const char *gid)
+static void
+check_own_gid(const char *gid)
 {
 	int			length = tm_gid_home_length(gid);
 
@@ -42,7 +42,7 @@ Datum
 tm_require_home(PG_FUNCTION_ARGS)
 {
 	tm_node_require();
-	tm_check_own_gid(text_to_cstring(PG_GETARG_TEXT_PP(0)));
+	check_own_gid(text_to_cstring(PG_GETARG_TEXT_PP(0)));
 	PG_RETURN_VOID();
 }
 
@@ -59,7 +59,7 @@ tm_decide(PG_FUNCTION_ARGS)
 				(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
 				 errmsg("tidemark.decide() needs an identifier and a timestamp")));
 	gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
-	tm_check_own_gid(gid);
+	check_own_gid(gid);
 	if (tm_decision_pending() && strcmp(decision.gid, gid) != 0)
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
@@ -69,6 +69,17 @@ tm_decide(PG_FUNCTION_ARGS)
 	PreventCommandIfReadOnly("tidemark.decide()");
 	tm_clock_observe(PG_GETARG_INT64(1));
 	(void) GetTopTransactionId();
+
+	/*
+	 * A refusal stays in the cluster that made it, so a later primary must not
+	 * decide.  Now that we have an xid, a handoff would end this transaction.
+	 */
+	if (!PG_ARGISNULL(2) && PG_GETARG_INT64(2) != tm_get(&tm_shared->epoch))
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot decide a transaction of epoch " INT64_FORMAT " in epoch " INT64_FORMAT,
+						PG_GETARG_INT64(2), tm_get(&tm_shared->epoch)),
+				 errhint("Roll it back on every node, and run it again.")));
 
 	if (!tm_decision_pending())
 	{

@@ -14,6 +14,7 @@
  */
 #include "postgres.h"
 
+#include "access/xlog.h"
 #include "fmgr.h"
 #include "miscadmin.h"
 
@@ -114,6 +115,18 @@ tm_lease_after_commit(bool granted)
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
 	}
 	redeemed.until = 0;
+}
+
+PG_FUNCTION_INFO_V1(tm_current_epoch);
+Datum
+tm_current_epoch(PG_FUNCTION_ARGS)
+{
+	if (RecoveryInProgress())
+		PG_RETURN_NULL();
+	tm_node_require();
+	if (tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(tm_get(&tm_shared->epoch));
 }
 
 PG_FUNCTION_INFO_V1(tm_begin_lease);

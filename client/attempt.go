@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// maxRebuffs bounds the retries of a refusal that a handoff does not explain: the same server says again and again that
+// it is the primary, and refuses. The statement may be at fault.
+const maxRebuffs = 3
+
+// attempt is one try at a transaction. With several nodes it goes:
+//
+//  1. Each node but the home prepares, and gives its clock. A node that was only read counts too, or a sync point could
+//     hold this transaction without what it read.
+//  2. The home commits above those clocks, in the epoch in which they prepared. That commit is the decision.
+//  3. The others commit with the home's timestamp.
+//
+// We roll a prepared part back only if the home is known not to have committed. When in doubt we leave it to an agent,
+// which asks the home.
+type attempt struct {
+	client  *Client
+	shards  []string
+	legOf   []*leg // by shard
+	legs    []*leg // in the order of their nodes
+	home    *leg
+	gid     string
+	receipt Receipt
+}
+
+// run makes attempts until one is not refused for a passing reason. work must end with commit.
+func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) error) (Receipt, error) {
+	if len(shards) == 0 {
+		return Receipt{}, Receipt{}.explain(errors.New("a transaction needs at least one shard"))
+	}
+	deadline := time.Now().Add(c.patience)
+	var rebuffs int
+	var rebuffedBy string
+	for {
+		t := &attempt{client: c, shards: shards}
+		lost, err := t.try(ctx, deadline, work)
+		retry := err != nil && t.receipt.Outcome == Refused && ctx.Err() == nil && time.Now().Before(deadline)
+		switch {
+		case !retry:
+		case lost:
+			retry = sleep(ctx, probeEvery)
+		case isMissing(err):
+			retry = c.haveMoved(ctx, t)
+		case isFenced(err) || isStalePlan(err):
+			if servers := t.servers(); servers != rebuffedBy {
+				rebuffs, rebuffedBy = 0, servers
+			}
+			rebuffs++
+			retry = rebuffs <= maxRebuffs
+		default:
+			retry = false
+		}
+		if !retry {
+			return t.receipt, t.receipt.explain(err)
+		}
+	}
+}
+
+func (t *attempt) servers() (names string) {
+	for _, l := range t.legs {
+		if l.route != nil {
+			names += l.route.name + " "
+		}
+	}
+	return names
+}
+
+func (t *attempt) try(ctx context.Context, deadline time.Time, work func(*attempt) error) (lost bool, err error) {
+	defer func() {
+		t.finish(ctx)
+		for _, l := range t.legs {
+			if isFenced(err) && l.route != nil {
+				l.node.doubt(l.route)
+			}
+			lost = l.release(ctx, err) || lost
+		}
+	}()
+	if err := t.connect(ctx, deadline); err != nil {
+		return false, err
+	}
+	return false, work(t)
+}
+
+// connect takes all connections before any lock, and in one order, so that pools and locks cannot deadlock.
+func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
+	for _, shard := range t.shards {
+		n, err := t.client.locate(ctx, shard)
+		if err != nil {
+			return err
+		}
+		i, have := slices.BinarySearchFunc(t.legs, n, func(l *leg, n *node) int { return l.node.index - n.index })
+		if !have {
+			t.legs = slices.Insert(t.legs, i, &leg{node: n})
+		}
+		t.home, t.legOf = t.legs[i], append(t.legOf, t.legs[i])
+	}
+	t.receipt.Node = t.home.node.name
+	if len(t.legs) > 1 {
+		t.gid = "tidemark:" + t.home.node.name + ":" + rand.Text()
+		// A node without a primary must not keep the others' connections from their other users.
+		for _, l := range t.legs {
+			if _, err := l.node.primary(ctx, deadline); err != nil {
+				return err
+			}
+		}
+	}
+	for _, l := range t.legs {
+		if err := l.connect(ctx, deadline); err != nil {
+			return err
+		}
+	}
+	t.receipt.Server, t.receipt.Cluster = t.home.route.name, t.home.route.cluster
+	return nil
+}
+
+// prepare sends a leg's last steps, and step 1 with them.
+func (t *attempt) prepare(ctx context.Context, l *leg, steps []step) error {
+	steps = append(steps,
+		step{sql: `SELECT tidemark.current_epoch()`, read: scanInto(&l.epoch)},
+		step{sql: "PREPARE TRANSACTION '" + t.gid + "'", once: true},
+		step{sql: `SELECT tidemark.clock()`, read: scanInto(&l.clock)})
+	x := send(ctx, l.conn.Conn(), steps)
+	l.prepared = x.done >= len(steps)-1
+	t.client.Observe(Timestamp(l.clock))
+	return firstOf(x.err, x.readErr)
+}
+
+// epoch is the one in which all other legs prepared. A handoff ends prepared transactions, and its record of having
+// refused them stays behind, so the new primary must not decide them.
+func (t *attempt) epoch() (epoch *int64, err error) {
+	for _, l := range t.legs {
+		if l == t.home {
+			continue
+		}
+		if l.epoch == nil || epoch != nil && *epoch != *l.epoch {
+			return nil, errFenced
+		}
+		epoch = l.epoch
+	}
+	return epoch, nil
+}
+
+// commit sends the home's last steps, and step 2 with them.
+func (t *attempt) commit(ctx context.Context, steps []step) (err error) {
+	decision := step{sql: `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), tidemark.observe($1)`, args: []any{t.client.seen.Load()}}
+	if len(t.legs) > 1 {
+		epoch, err := t.epoch()
+		if err != nil {
+			return err
+		}
+		decision.sql = `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), tidemark.decide($2, $1, $3)`
+		decision.args = append(decision.args, t.gid, *epoch)
+	}
+	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps, decision)
+	return err
+}
+
+func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step, decision step) (Outcome, Timestamp, error) {
+	var before, after *int64
+	decision.read = scanInto(&before, &l.epoch, nil)
+	steps = append(steps, decision, step{sql: `COMMIT`},
+		step{sql: `SELECT tidemark.last_commit_ts(), tidemark.clock()`, read: scanInto(&after, &l.clock)})
+	commitAt := len(steps) - 2
+
+	x := send(ctx, l.conn.Conn(), steps)
+	t.client.Observe(Timestamp(l.clock))
+	switch {
+	case x.err != nil && (!x.sent || x.done <= commitAt && provesRollback(x.err, x.done == commitAt)):
+		return Refused, 0, x.err
+	case x.err != nil:
+		return Unknown, 0, x.err
+	case after != nil && (before == nil || *before != *after):
+		return Committed, Timestamp(*after), x.readErr
+	case l.epoch == nil:
+		return Refused, 0, errFenced
+	}
+	return Committed, 0, x.readErr
+}
+
+// finish is step 3, or the rollback.
+func (t *attempt) finish(ctx context.Context) {
+	var open []*leg
+	for _, l := range t.legs {
+		if l.conn != nil && !l.conn.Conn().IsClosed() && (l.prepared || l.conn.Conn().PgConn().TxStatus() != 'I') {
+			open = append(open, l)
+		}
+	}
+	if len(open) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyTimeout)
+	defer cancel()
+	_ = eachLeg(open, func(l *leg) error {
+		conn := l.conn.Conn()
+		var err error
+		switch {
+		case !l.prepared:
+			// The caller may act on what it read, even though it did not commit.
+			if _, err = conn.Exec(ctx, `ROLLBACK`); err == nil {
+				err = conn.QueryRow(ctx, `SELECT tidemark.clock()`, pgx.QueryExecModeExec).Scan(&l.clock)
+				t.client.Observe(Timestamp(l.clock))
+			}
+		case t.receipt.Outcome == Committed:
+			_, err = conn.Exec(ctx, fmt.Sprintf("COMMIT PREPARED '%s@%d'", t.gid, t.receipt.Timestamp))
+		case t.receipt.Outcome == Refused:
+			_, err = conn.Exec(ctx, "ROLLBACK PREPARED '"+t.gid+"'")
+		}
+		return err
+	})
+}
+
+// eachLeg works on the legs at once, and returns the first one's failure.
+func eachLeg(legs []*leg, work func(*leg) error) (err error) {
+	if len(legs) == 0 {
+		return nil
+	}
+	var others sync.WaitGroup
+	for _, l := range legs[1:] {
+		others.Go(func() { l.err = work(l) })
+	}
+	legs[0].err = work(legs[0])
+	others.Wait()
+	for _, l := range legs {
+		err = firstOf(err, l.err)
+	}
+	return err
+}

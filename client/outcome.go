@@ -1,0 +1,80 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Outcome is what became of a transaction.
+type Outcome int
+
+const (
+	// Refused means that nothing was committed, on any node. It is safe to run the transaction again.
+	Refused Outcome = iota
+	// Committed means that all of it is durable. A failover can still lose it, and then says so.
+	Committed
+	// Unknown means that the commit was sent and no answer came. All of it happened or none did; look before retrying.
+	Unknown
+)
+
+func (o Outcome) String() string { return [...]string{"refused", "committed", "unknown"}[o] }
+
+// Errors wrap one of these as well as their cause, such as a *pgconn.PgError.
+var (
+	ErrRefused = errors.New("nothing was committed")
+	ErrUnknown = errors.New("the outcome of the commit is unknown")
+)
+
+// ErrNoShard is the cause when no node has a shard.
+var ErrNoShard = errors.New("no node has the shard")
+
+// errFenced is the cause when a read ran on a server that is not the primary, and so may be stale.
+var errFenced = errors.New("the server is fenced")
+
+// Receipt is returned with an error too.
+type Receipt struct {
+	Outcome Outcome
+	// Timestamp is set if the transaction was committed and wrote something. It is in every sync point whose U is at or
+	// above it.
+	Timestamp Timestamp
+	// Node, Server and Cluster say where the commit was sent, or would have been.
+	Node, Server, Cluster string
+}
+
+func (r Receipt) explain(cause error) error {
+	switch {
+	case cause == nil:
+		return nil
+	case r.Outcome == Refused:
+		return fmt.Errorf("%w: %w", ErrRefused, cause)
+	case r.Outcome == Unknown:
+		return fmt.Errorf("%w: %s: %w", ErrUnknown, r.Server, cause)
+	}
+	return fmt.Errorf("committed, but could not read a result: %w", cause)
+}
+
+func sqlState(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+// provesRollback says whether err, in answer to the commit itself or to a statement before it, shows that the commit did
+// not happen. Class 08 is how a pooler says that it lost the server. A server that ends the session during the commit
+// may have got either side of it.
+func provesRollback(err error, atCommit bool) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || strings.HasPrefix(e.Code, "08") {
+		return false
+	}
+	return !atCommit || e.SeverityUnlocalized == "ERROR"
+}
+
+func isFenced(err error) bool { return sqlState(err) == "25006" || errors.Is(err, errFenced) }
+
+// isMissing says whether a table or a schema was not there, as after a shard has moved.
+func isMissing(err error) bool { return sqlState(err) == "42P01" || sqlState(err) == "3F000" }

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// maxPrepared bounds the statements that one connection keeps. A connection that has more is replaced.
+const maxPrepared = 2000
+
+// step is one statement of a pipeline.
+//
+// pgx's SendBatch prepares every statement, and PREPARE TRANSACTION takes no parameters. So each cross-node transaction
+// would pay two more round trips, and push useful statements out of the cache.
+type step struct {
+	sql  string
+	args []any
+	// read takes the result, if anyone wants it.
+	read func(pgx.BatchResults) error
+	// once says that the text will never be seen again.
+	once bool
+}
+
+func scanInto(dest ...any) func(pgx.BatchResults) error {
+	return func(results pgx.BatchResults) error { return results.QueryRow().Scan(dest...) }
+}
+
+func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step) ([]step, error) {
+	for _, query := range batch.QueuedQueries {
+		s := step{sql: query.SQL, args: query.Arguments, read: query.Fn}
+		if len(s.args) > 0 {
+			if rewriter, ok := s.args[0].(pgx.QueryRewriter); ok {
+				var err error
+				if s.sql, s.args, err = rewriter.RewriteQuery(ctx, conn, s.sql, s.args[1:]); err != nil {
+					return nil, err
+				}
+			}
+		}
+		steps = append(steps, s)
+	}
+	return steps, nil
+}
+
+// prepared is the statements of one connection, by their text.
+type prepared struct {
+	statements map[string]*pgconn.StatementDescription // nil if the connection may not keep any
+	named      int
+}
+
+func preparedOn(conn *pgx.Conn) *prepared {
+	const key = "tidemark.prepared"
+	p, ok := conn.PgConn().CustomData()[key].(*prepared)
+	if !ok {
+		p = &prepared{}
+		if conn.Config().DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+			p.statements = map[string]*pgconn.StatementDescription{}
+		}
+		conn.PgConn().CustomData()[key] = p
+	}
+	return p
+}
+
+// add prepares all the new statements in one round trip.
+func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
+	var fresh []string
+	for _, s := range steps {
+		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.Contains(fresh, s.sql) {
+			fresh = append(fresh, s.sql)
+		}
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	name := func(i int) string { return "tidemark_" + strconv.Itoa(p.named+i) }
+	defer func() { p.named += len(fresh) }()
+	pipeline := conn.PgConn().StartPipeline(ctx)
+	for i, sql := range fresh {
+		pipeline.SendPrepare(name(i), sql, nil)
+	}
+	err := pipeline.Sync()
+	for i := 0; err == nil && i < len(fresh); i++ {
+		var result any
+		result, err = pipeline.GetResults()
+		if description, ok := result.(*pgconn.StatementDescription); ok {
+			description.Name, description.SQL = name(i), fresh[i]
+			p.statements[fresh[i]] = description
+		}
+	}
+	return firstOf(err, pipeline.Close())
+}
+
+func firstOf(err, next error) error {
+	if err != nil {
+		return err
+	}
+	return next
+}
+
+// exchange is how far a pipeline got.
+type exchange struct {
+	sent bool
+	// done counts the steps that the server completed. err is why there are no more.
+	done int
+	err  error
+	// readErr is the first failure of a read function. The server has gone on regardless.
+	readErr error
+}
+
+// send runs the steps in one round trip, once the connection has seen their text. The server skips all that follows a
+// statement that fails.
+func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
+	p := preparedOn(conn)
+	if x.err = firstOf(ctx.Err(), p.add(ctx, conn, steps)); x.err != nil {
+		return x
+	}
+	pipeline := conn.PgConn().StartPipeline(ctx)
+	var encoder pgx.ExtendedQueryBuilder
+	for _, s := range steps {
+		description := p.statements[s.sql]
+		if err := encoder.Build(conn.TypeMap(), description, s.args); err != nil {
+			// Earlier steps are only in the buffer, but cannot be taken out of it.
+			conn.PgConn().Conn().Close()
+			pipeline.Close()
+			conn.Close(ctx)
+			return exchange{err: &argumentError{s.sql, err}}
+		}
+		if description != nil {
+			pipeline.SendQueryStatement(description, encoder.ParamValues, encoder.ParamFormats, slices.Clone(encoder.ResultFormats))
+		} else {
+			pipeline.SendQueryParams(s.sql, encoder.ParamValues, nil, encoder.ParamFormats, encoder.ResultFormats)
+		}
+	}
+
+	x.sent = true
+	for x.err = pipeline.Sync(); x.err == nil && x.done < len(steps); {
+		var next any
+		if next, x.err = pipeline.GetResults(); x.err != nil {
+			break
+		}
+		reader, ok := next.(*pgconn.ResultReader)
+		if !ok {
+			x.err = fmt.Errorf("expected a statement's result, but got %T", next)
+			break
+		}
+		var readErr error
+		if read := steps[x.done].read; read != nil {
+			readErr = read(result{conn, reader})
+		}
+		if _, x.err = reader.Close(); x.err == nil {
+			x.done, x.readErr = x.done+1, firstOf(x.readErr, readErr)
+		}
+	}
+	if err := pipeline.Close(); x.done < len(steps) {
+		x.err = firstOf(x.err, err)
+	}
+	return x
+}
+
+type argumentError struct {
+	sql string
+	err error
+}
+
+func (e *argumentError) Error() string {
+	return fmt.Sprintf("cannot encode the arguments of %q: %v", e.sql, e.err)
+}
+func (e *argumentError) Unwrap() error { return e.err }
+
+// result shows one statement's result to the function that was queued with it.
+type result struct {
+	conn   *pgx.Conn
+	reader *pgconn.ResultReader
+}
+
+func (r result) Exec() (pgconn.CommandTag, error) { return r.reader.Close() }
+func (r result) QueryRow() pgx.Row                { return r }
+func (r result) Close() error                     { return nil }
+func (r result) Tx() pgx.Tx                       { return nil }
+
+func (r result) Query() (pgx.Rows, error) {
+	return pgx.RowsFromResultReader(r.conn.TypeMap(), r.reader), nil
+}
+
+func (r result) Scan(dest ...any) error {
+	rows, _ := r.Query()
+	defer rows.Close()
+	if !rows.Next() {
+		return firstOf(rows.Err(), pgx.ErrNoRows)
+	}
+	return rows.Scan(dest...)
+}
+
+func isArgumentError(err error) bool {
+	_, ok := errors.AsType[*argumentError](err)
+	return ok
+}

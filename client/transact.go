@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Part is statements to run on the node of one shard. They name the shard's schema themselves.
+type Part struct {
+	Shard string
+	Batch *pgx.Batch
+}
+
+// Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, three.
+//
+// Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
+// so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
+// begin or end a transaction, but a node's first may start with SET TRANSACTION.
+func (c *Client) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
+	shards := make([]string, len(parts))
+	for i, part := range parts {
+		shards[i] = part.Shard
+	}
+	return c.run(ctx, shards, func(t *attempt) (err error) {
+		steps := make([]step, 0, 8)
+		for i, part := range parts {
+			l, later := t.legOf[i], t.legOf[i+1:]
+			if !l.begun {
+				l.begun, steps = true, append(steps, step{sql: `BEGIN`})
+			}
+			if steps, err = stepsOf(ctx, l.conn.Conn(), part.Batch, steps); err != nil {
+				return err
+			}
+			switch {
+			case len(later) == 0:
+				err = t.commit(ctx, steps)
+			case later[0] == l:
+				continue
+			case slices.Contains(later, l):
+				x := send(ctx, l.conn.Conn(), steps)
+				err = firstOf(x.err, x.readErr)
+			default:
+				err = t.prepare(ctx, l, steps)
+			}
+			if steps = steps[:0]; err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Querier runs statements inside a transaction.
+type Querier interface {
+	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+	SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults
+	CopyFrom(ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource) (int64, error)
+}
+
+// Tx is a transaction that is open on the nodes of some shards.
+type Tx struct{ attempt *attempt }
+
+// On gives the connection to a shard's node. It panics if the shard was not named to Transact.
+func (tx Tx) On(shard string) Querier {
+	i := slices.Index(tx.attempt.shards, shard)
+	if i < 0 {
+		panic(fmt.Sprintf("shard %q is not part of this transaction", shard))
+	}
+	return tx.attempt.legOf[i].conn.Conn()
+}
+
+// Transact runs work in one transaction on the nodes of the shards, and commits it unless work fails. It calls work again
+// after a handoff or a move has refused the transaction, so work must pass on the errors that it gets.
+//
+// Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
+// several nodes need no two-phase commit.
+func (c *Client) Transact(ctx context.Context, shards []string, options pgx.TxOptions, work func(Tx) error) (Receipt, error) {
+	begin := "BEGIN"
+	if options.IsoLevel != "" {
+		begin += " ISOLATION LEVEL " + string(options.IsoLevel)
+	}
+	begin = strings.Join([]string{begin, string(options.AccessMode), string(options.DeferrableMode)}, " ")
+
+	return c.run(ctx, shards, func(t *attempt) error {
+		if err := eachLeg(t.legs, func(l *leg) error {
+			_, err := l.conn.Exec(ctx, begin)
+			return err
+		}); err != nil {
+			return err
+		}
+		if err := work(Tx{t}); err != nil {
+			return err
+		}
+		for _, l := range t.legs {
+			if conn := l.conn.Conn().PgConn(); conn.TxStatus() == 'I' {
+				t.receipt.Outcome = Unknown
+				return errors.New("the transaction was ended by its own statements")
+			} else if conn.IsBusy() {
+				return errors.New("a result was left open")
+			}
+		}
+		if options.AccessMode == pgx.ReadOnly {
+			return t.commitReads(ctx)
+		}
+		others := slices.DeleteFunc(slices.Clone(t.legs), func(l *leg) bool { return l == t.home })
+		if err := eachLeg(others, func(l *leg) error { return t.prepare(ctx, l, nil) }); err != nil {
+			return err
+		}
+		return t.commit(ctx, nil)
+	})
+}
+
+// commitReads ends a transaction that wrote nothing, so any failure may be retried.
+func (t *attempt) commitReads(ctx context.Context) error {
+	err := eachLeg(t.legs, func(l *leg) error {
+		_, _, err := t.commitLeg(ctx, l, nil, step{sql: `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), NULL`})
+		return err
+	})
+	if err == nil {
+		t.receipt.Outcome = Committed
+	}
+	return err
+}

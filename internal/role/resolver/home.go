@@ -1,0 +1,82 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+// decision is a home's final word.
+type decision struct {
+	GID       string
+	Timestamp *int64 // nil if it is refused
+}
+
+// home is the node that decides some transactions.
+type home struct {
+	node config.Node
+	conn *pgx.Conn // to the server that last answered
+}
+
+// resolve asks for all the decisions in one commit. Every resolver passes them sorted, so two cannot deadlock.
+func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	if h.conn != nil {
+		if decisions, err := ask(ctx, h.conn, gids); err == nil {
+			return decisions, nil
+		}
+		h.close()
+	}
+
+	// After a leader move two servers may call themselves the leader, and the old one may be the quicker. Only the one
+	// with the lease can answer, so all are asked.
+	type answer struct {
+		conn      *pgx.Conn
+		decisions []decision
+		err       error
+	}
+	answers := make(chan answer)
+	for _, server := range h.node.Servers {
+		go func() {
+			var a answer
+			if a.conn, a.err = database.Connect(ctx, server, "resolver"); a.err == nil {
+				a.decisions, a.err = ask(ctx, a.conn, gids)
+			}
+			answers <- a
+		}()
+	}
+	var decisions []decision
+	var failures []error
+	for range h.node.Servers {
+		a := <-answers
+		if a.err == nil && h.conn == nil {
+			h.conn, decisions = a.conn, a.decisions
+			cancel()
+		} else if failures = append(failures, a.err); a.conn != nil {
+			database.Close(a.conn)
+		}
+	}
+	if h.conn == nil {
+		return nil, fmt.Errorf("could not ask node %q about its transactions: %w", h.node.Name, errors.Join(failures...))
+	}
+	return decisions, nil
+}
+
+// ask reads to the end of the reply, which comes only once the answers are durable.
+func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
+	rows, _ := conn.Query(ctx, `SELECT gid, tidemark.resolve(gid) FROM unnest($1::text[]) gid`, gids)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
+}
+
+func (h *home) close() {
+	if h.conn != nil {
+		database.Close(h.conn)
+		h.conn = nil
+	}
+}
