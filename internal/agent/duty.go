@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -90,6 +91,16 @@ func (d duty) leaseEnv() lease.Env {
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return lease.Keep(ctx, d.leaseEnv(), d.role) })
 	group.Go(func() error { return d.feedTwin(ctx) })
+	group.Go(func() error {
+		return resolver.Run(ctx, resolver.Env{
+			Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
+			Draining: d.role.Phase == fleet.Draining,
+			Published: func(ctx context.Context) (fleet.Timestamp, error) {
+				head, err := d.store.Head(ctx)
+				return head.U, err
+			},
+		})
+	})
 }
 
 // feedTwin waits for the first lease, which arms the fence. So no sync point exists, and no failover is possible, while
