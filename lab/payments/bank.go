@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/tidemark-db/tidemark/client"
 )
 
 // Statement is SQL that runs on the node of one shard.
@@ -47,15 +48,6 @@ type Fleet interface {
 	Close()
 }
 
-// boundsQuery reads the bounds of several shards of one node.
-func boundsQuery(shards []string) string {
-	parts := make([]string, len(shards))
-	for i, shard := range shards {
-		parts[i] = fmt.Sprintf("SELECT '%[1]s', first_account, end_account FROM %[1]s.bounds", shard)
-	}
-	return strings.Join(parts, " UNION ALL ")
-}
-
 // route is a shard, with its statements written out once.
 type route struct {
 	Bounds
@@ -74,7 +66,7 @@ const (
 func moved(err error) bool {
 	const divisionByZero, notNull, noTable, noSchema = "22012", "23502", "42P01", "3F000"
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && slices.Contains([]string{divisionByZero, notNull, noTable, noSchema}, failure.Code)
+	return ok && slices.Contains([]string{divisionByZero, notNull, noTable, noSchema}, failure.Code) || errors.Is(err, client.ErrNoShard)
 }
 
 // Bank turns transfers into transactions, and follows accounts when their shard splits or moves.

@@ -63,7 +63,7 @@ func openFleet(ctx context.Context, lab *rig.Lab, layout payments.Layout, connec
 	if lab.Mode() != rig.Replicated {
 		return payments.OpenPlain(ctx, layout, addresses(lab.Leaders(topology.East)), connections)
 	}
-	return payments.OpenClient(ctx, addresses(lab.Servers()), connections)
+	return payments.OpenClient(addresses(lab.Servers()), connections)
 }
 
 // planOnce spares each connection from planning each of its statements five times before it settles on a plan.
