@@ -1,0 +1,36 @@
+# An oracle that can be trusted
+
+## The problem
+
+Tidemark proves its sync points with checksums, but both sides of that proof are our code and come from one stream. A transaction
+that decoding skips agrees on both. So something else must say what the snapshot at U is, from what clients were told alone.
+
+## Choices
+
+**Transfers that commute.** The snapshot at U is then a sum over the transfers with a timestamp at or below U, and the oracle needs
+no model of locks or isolation. That looks weak, because a sum ignores order. It is not: the standby stores whole rows, not
+differences. If two writes to an account got their timestamps in the wrong order, a sync point between them shows a balance that no
+sum gives.
+
+**Unknown outcomes.** The usual ways are to leave such rows out of the comparison, or to search over the possible outcomes. The first
+blinds the check exactly where faults hit, and under Zipf 0.99 it would soon excuse every busy account. The second is exponential.
+Instead each transfer writes a ledger row with its id. The snapshot's own ledger says whether it happened, and the oracle holds the
+snapshot to that: the other leg, both balances, every later snapshot, and the primary at the end. No row is ever excused.
+
+**Read during the run, judge afterwards.** Reading all sync points at the end would be simpler, but live history serves only the
+present reign, and a read in the midst of a recovery is the interesting one. Judging during the run would need the outcome of
+transfers that are still in flight. So a sampler saves whole snapshots, and `Judge` is a pure function of a folder. That also lets
+the tests spoil one correct story in over thirty ways, and demand exactly the expected rules each time.
+
+**What a stale write is.** "The old primary acknowledged after the new one did" is wrong, because a reply can be slow. The rule uses
+only the order that a client can prove: a transfer that was *sent* after the other side acknowledged one must not commit. It needs
+no server's clock. It cannot see a commit that was in flight during a pause and was acknowledged without a lease; a test of that
+must freeze the server with the statement still unsent or blocked.
+
+**Routing by ranges that live in the shard.** With `account % shards` a split could not move rows without a second source of truth.
+Each shard states its range in a replicated table, so one transaction moves rows and ownership, the oracle can check at every sync
+point that each account has exactly one owner, and a client that is behind gets an error from the statement itself.
+
+**No deadlock between nodes.** Locking the lower account first is not enough. A transfer that has prepared on one node and waits for
+a pooled connection to another can be blocked by transfers that hold all of those and wait for its lock. So both connections are
+taken before any lock.
