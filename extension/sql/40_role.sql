@@ -8,14 +8,31 @@ CREATE TABLE tidemark.pins (
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
 
+-- A disk's age, for telling a restored one from the node's own. The ceiling itself cannot say, because it catches up
+-- with the time as soon as a server starts. "vouched" follows it only in an incarnation that etcd has allowed a lease.
+ALTER TABLE tidemark.clock_ceiling ADD leased_incarnation bigint, ADD vouched bigint NOT NULL DEFAULT 1;
+
+CREATE FUNCTION tidemark.vouch() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NEW.leased_incarnation = (tidemark.state()).incarnation THEN
+        NEW.vouched := greatest(NEW.vouched, NEW.ceiling);
+    END IF;
+    RETURN NEW;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.vouch FROM PUBLIC;
+
+CREATE TRIGGER vouch BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.vouch();
+ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
+
 -- The reigns that this node entered by a handoff.
 CREATE TABLE tidemark.reigns (
     reign  bigint PRIMARY KEY,
     base_u bigint NOT NULL,
     -- As the primary: every commit of the reign lies after this position in the log.
     pin    pg_lsn,
-    -- As the standby: what is left to do before it may follow, and why if that is a new copy.
-    todo   text CHECK (todo IN ('start', 'rewind', 'recopy')),
+    -- As the standby: the next thing to do before it may follow, and the reason if it has to be copied again.
+    todo   text CHECK (todo IN ('save', 'rewind', 'start', 'recopy')),
     recopy text,
     CHECK (pin IS NULL OR todo IS NULL)
 );

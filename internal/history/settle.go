@@ -26,7 +26,7 @@ const settlerLock = 0x746964656d61726b
 func TakeTerm(ctx context.Context, conn *pgx.Conn) (t Term, err error) {
 	for locked := false; !locked; {
 		if _, err := conn.Exec(ctx, `
-			SELECT pg_terminate_backend(pid, 1000) FROM pg_locks
+			SELECT pg_terminate_backend(pid), pg_sleep(0.002) FROM pg_locks
 			WHERE locktype = 'advisory' AND (classid::bigint << 32 | objid::bigint) = $1 AND pid <> pg_backend_pid()`, settlerLock); err != nil {
 			return 0, err
 		}
@@ -60,12 +60,18 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 	if err := restore(ctx, conn, term); err != nil {
 		return b, false, fmt.Errorf("could not mend a table: %w", err)
 	}
+	err = Undo(ctx, conn, term, b.U)
+	return b, err == nil, err
+}
+
+// Undo takes back all history above u, in steps that each commit.
+func Undo(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) error {
 	for done := false; !done; {
-		if err := conn.QueryRow(ctx, `SELECT tidemark.undo($1, $2, $3)`, int64(term), int64(b.U), undoStep).Scan(&done); err != nil {
-			return b, false, fmt.Errorf("could not undo the history above %v: %w", b.U, err)
+		if err := conn.QueryRow(ctx, `SELECT tidemark.undo($1, $2, $3)`, int64(term), int64(u), undoStep).Scan(&done); err != nil {
+			return fmt.Errorf("could not undo the history above %v: %w", u, err)
 		}
 	}
-	return b, true, nil
+	return nil
 }
 
 // finishHeld commits a prepared batch at or below u, and rolls back one above it.

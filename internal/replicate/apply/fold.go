@@ -51,6 +51,15 @@ func (f *fold) add(p change.Pair) {
 	}
 }
 
+// Fold joins changes to one table, given in log order, into a delta.
+func Fold(changes []change.Pair) change.Delta {
+	f := fold{byImage: make(map[string]int32, len(changes))}
+	for _, p := range changes {
+		f.add(p)
+	}
+	return f.delta()
+}
+
 // view is the image as a map key, without a copy.
 func view(im change.Image) string { return unsafe.String(unsafe.SliceData(im), len(im)) }
 

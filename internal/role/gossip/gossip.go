@@ -28,11 +28,9 @@ import (
 
 const (
 	round = 100 * time.Millisecond
-	// pushEvery is how often a clock that lags is raised. Between pushes it may stand still.
-	pushEvery = 10 * time.Millisecond
-	// An estimate loses one part in drag against real time. So estimates cannot drive each other ever further ahead, and
-	// once a wrong clock has been put right, the cluster drifts back to the true time while still moving forward.
-	drag = 32
+	// An estimate loses one part in drag against real time, as a raised clock does in the extension. So they cannot
+	// drive each other ever further ahead, and once a wrong clock is put right the cluster drifts back to true time.
+	drag = 100
 )
 
 // estimate is a lower bound on the fastest clock.
@@ -136,21 +134,10 @@ func (s *Service) steer(ctx context.Context) error {
 		return err
 	}
 	defer database.Close(conn)
-	for {
-		var before, after fleet.Timestamp
-		target := s.hear(0)
-		if err := conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.advance_clock($1)`, int64(target)).Scan(&before, &after); err != nil {
-			return err
-		}
-		s.hear(after)
-		pause := round
-		if before < target {
-			pause = pushEvery
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pause):
-		}
-	}
+	return supervise.Every(ctx, round, func(ctx context.Context) error {
+		var clock fleet.Timestamp
+		err := conn.QueryRow(ctx, `SELECT tidemark.advance_clock($1)`, int64(s.hear(0))).Scan(&clock)
+		s.hear(clock)
+		return err
+	})
 }

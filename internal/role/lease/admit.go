@@ -45,7 +45,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		if err != nil {
 			return store.Leader{}, err
 		}
-		if err := PinEpoch(ctx, conn, candidate, role); err != nil {
+		if err := pinEpoch(ctx, conn, candidate, role); err != nil {
 			return store.Leader{}, err
 		}
 		if incumbent.Is(candidate.Leader) {
@@ -66,6 +66,16 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 	}
 }
 
+// Readmit is Admit for a caller who has been watching the node's leader since Admit gave last. It asks nothing of etcd if
+// that is still this life of the server, which keeps a round trip out of a handoff's gap in writes.
+func Readmit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role, last store.Leader) (store.Leader, error) {
+	o, err := Observe(ctx, conn, env.Server.Name)
+	if err != nil || !last.Is(o.Leader) {
+		return Admit(ctx, env, conn, role)
+	}
+	return last, pinEpoch(ctx, conn, o, role)
+}
+
 // Observe asks a server that is out of recovery who it is and what it holds.
 func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o Observation, err error) {
 	if o.State, err = database.ReadState(ctx, q); err != nil {
@@ -74,13 +84,14 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 	o.Leader = store.Leader{Server: name, Incarnation: o.Incarnation}
 	err = q.QueryRow(ctx, `
 		SELECT system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
-		       coalesce(etcd_cluster, ''), highest_epoch
-		FROM pg_control_system(), tidemark.pins`).Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch)
+		       coalesce(etcd_cluster, ''), highest_epoch, vouched, coalesce(leased_incarnation::text = $1, false)
+		FROM pg_control_system(), tidemark.pins, tidemark.clock_ceiling`, o.Incarnation).
+		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch, &o.Vouched, &o.Leased)
 	return o, err
 }
 
-// PinEpoch makes the server remember the highest epoch that it has heard of, and refuses a record that is older.
-func PinEpoch(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
+// pinEpoch makes the server remember the highest epoch that it has heard of, and refuses a record that is older.
+func pinEpoch(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
 	if role.Epoch <= o.HighestEpoch {
 		return checkEpoch(o, role)
 	}
@@ -115,8 +126,8 @@ func judge(candidate Observation, incumbent store.Incumbent, listed bool) error 
 		return refusal.WithDetail("Its system identifier is %s, and the node's is %s.", me.System, incumbent.System)
 	case incumbent.Timeline > me.Timeline:
 		return refusal.WithDetail("It is on timeline %d, and the node had reached timeline %d.", me.Timeline, incumbent.Timeline)
-	case incumbent.Ceiling > candidate.BootCeiling:
-		return refusal.WithDetail("Its disk is %v older than the one that the node last showed.", incumbent.Ceiling.Sub(candidate.BootCeiling))
+	case incumbent.Ceiling > candidate.Vouched:
+		return refusal.WithDetail("Its disk is %v older than the one that the node last showed.", incumbent.Ceiling.Sub(candidate.Vouched))
 	}
 	return nil
 }

@@ -119,8 +119,10 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 }
 
 func (k *keeper) redeem(ctx context.Context, token int64, o Observation, etcd string, head fleet.Marker) (outcome, error) {
-	if o.Etcd == "" {
-		if _, err := k.conn.Exec(ctx, `UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL`, etcd); err != nil {
+	if o.Etcd == "" || !o.Leased {
+		if _, err := k.conn.Exec(ctx, `
+			WITH pinned AS (UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL)
+			UPDATE tidemark.clock_ceiling SET leased_incarnation = (tidemark.state()).incarnation`, etcd); err != nil {
 			return refused, err
 		}
 	}

@@ -23,6 +23,10 @@ type Observation struct {
 	Leader       store.Leader
 	Etcd         string // the etcd cluster that first allowed it a lease, if any has
 	HighestEpoch fleet.Epoch
+	// Vouched is the highest clock ceiling that the disk had while its server was allowed a lease. Leased says that this
+	// life of the server has been, so that Vouched is moving.
+	Vouched fleet.Timestamp
+	Leased  bool
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:
@@ -76,6 +80,8 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 		return withhold("node %q is not a member", r.node)
 	case o.Side != fleet.Primary || o.Reign != r.role.Reign:
 		return withhold("it is still the %s of reign %d", o.Side, o.Reign)
+	case o.Ceiling == 0:
+		return withhold("its first write has not reached its replica")
 	case r.rival.Revision != 0 && now.Before(r.rivalEnds):
 		return withhold("the lease of %q may not have ended", r.rival.Server)
 	}
@@ -86,7 +92,9 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 	if !holder.Is(o.Leader) && holder != r.rival {
 		holder = store.Holder{} // nobody has waited for this one, so etcd must find none
 	}
-	return store.Renewal{Role: r.role, Node: r.node, Leader: o.Leader, Holder: holder, Ceiling: o.Ceiling, Sealed: o.SealedEpoch >= r.role.Epoch}, nil
+	// The ceiling that the server shows is on its replica too, so every rightful successor has vouched at least this.
+	ceiling := min(o.Ceiling, o.Vouched)
+	return store.Renewal{Role: r.role, Node: r.node, Leader: o.Leader, Holder: holder, Ceiling: ceiling, Sealed: o.SealedEpoch >= r.role.Epoch}, nil
 }
 
 func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v store.Verdict) (outcome, error) {

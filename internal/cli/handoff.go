@@ -1,0 +1,293 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// The ways in which a handoff that has begun can fall short.
+const (
+	// aborted: the old primary is the primary again.
+	aborted problem.Code = "aborted"
+	// unfinished: the command has stopped waiting, and the agents and coordinators carry on.
+	unfinished problem.Code = "unfinished"
+)
+
+// consent holds the flags of a command that must not run by accident.
+type consent struct{ yes, dryRun bool }
+
+func (c *consent) addFlags(cmd *cobra.Command) {
+	cmd.Flags().BoolVarP(&c.yes, "yes", "y", false, "do not ask")
+	cmd.Flags().BoolVar(&c.dryRun, "dry-run", false, "check, say what would happen, and change nothing")
+}
+
+func (c consent) ask(cmd *cobra.Command) error {
+	if c.yes {
+		return nil
+	}
+	fmt.Fprint(cmd.ErrOrStderr(), "Go ahead? [y/N] ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-cmd.Context().Done():
+	}
+	return problem.New(problem.Refused, "cannot %s without a yes", cmd.Name()).WithDetail("Nothing was changed.").WithHint("In a script, pass --yes.")
+}
+
+// commentary is where a command tells a person what it is doing: standard output, unless that is taken by JSON.
+func (o *options) commentary() io.Writer {
+	if o.json {
+		return os.Stderr
+	}
+	return o.out
+}
+
+func switchoverCommand(o *options) *cobra.Command {
+	return handoffCommand(o, fleet.Switchover, &cobra.Command{
+		Use:   "switchover",
+		Short: "Make the standby the primary, and lose nothing",
+		Long: `Make the standby the primary, and lose nothing. Writes stop for about a second, and the old primary becomes the
+standby by itself.
+
+It is refused unless the standby is close behind and replication could run the other way. If it cannot finish within the
+deadline, it is aborted and the old primary opens again. If this command is stopped, a coordinator finishes the handoff.
+
+Without --to, each run swaps the clusters. With --to, it is safe to repeat.`,
+		Example: "  tidemark switchover --to west --dry-run\n  tidemark switchover --to west",
+	})
+}
+
+func failoverCommand(o *options) *cobra.Command {
+	return handoffCommand(o, fleet.Failover, &cobra.Command{
+		Use:   "failover",
+		Short: "Make the standby the primary, from the last sync point",
+		Long: `Make the standby the primary, from the last sync point. Commits after that point are lost to it; "tidemark rejoin" lists
+them later.
+
+It needs a quorum of etcd, and nothing from the primary's region. It revokes the epoch and waits until the last lease has
+run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
+cannot be called off. It is safe to repeat.`,
+		Example: "  tidemark failover --to west",
+	})
+}
+
+// handoffResult is the JSON of switchover and failover.
+type handoffResult struct {
+	Primary   fleet.ClusterName `json:"primary"`
+	Epoch     fleet.Epoch       `json:"epoch"`
+	Point     uint64            `json:"point"`
+	SyncPoint fleet.Marker      `json:"sync_point"`
+	Kind      fleet.HandoffKind `json:"kind"`
+	Timeline  []fleet.Entry     `json:"timeline,omitempty"`
+	DryRun    bool              `json:"dry_run,omitempty"`
+}
+
+func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
+	var c consent
+	c.addFlags(cmd)
+	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
+	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *deadline <= 0 {
+			return problem.New(problem.BadConfig, "cannot keep a deadline of %v", *deadline).WithHint("Give a time such as 60s.")
+		}
+		d, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		if err := d.transport.RequireOperator("run a " + string(kind)); err != nil && !c.dryRun {
+			return err
+		}
+		planner, started := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}, time.Now()
+		var plan handoff.Plan
+		if kind == fleet.Switchover {
+			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6)
+		} else {
+			plan, err = planner.Failover(cmd.Context(), fleet.ClusterName(*to))
+		}
+		if err != nil {
+			return err
+		}
+		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
+		describePlan(o.commentary(), kind, plan)
+		if plan.Needless || c.dryRun {
+			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
+			return o.print(now, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+		}
+		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name}
+		if !plan.Begun {
+			if err := c.ask(cmd); err != nil {
+				return err
+			}
+			machine.Request = handoff.Request{Kind: kind, Deadline: left}
+		}
+		return o.driveHandoff(cmd.Context(), d, machine, kind, left+lease.Outlast(plan.Role.Lease))
+	}
+	return cmd
+}
+
+func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan) {
+	switch role := plan.Role; {
+	case plan.Needless || plan.Epoch < role.Epoch:
+		fmt.Fprintf(w, "%s is the primary already, in epoch %d.\n", role.Primary, role.Epoch)
+	case plan.Begun:
+		fmt.Fprintf(w, "A handoff from %s to %s is under way. Joining it.\n", role.Primary, role.Standby)
+	case kind == fleet.Switchover:
+		fmt.Fprintf(w, "Switchover from %s to %s, ending epoch %d.\n", role.Primary, role.Standby, role.Epoch)
+		fmt.Fprintf(w, "All %d nodes are well on both sides, and %s is %v behind. Writes will stop briefly. None will be lost.\n",
+			len(role.Nodes), role.Standby, plan.Age.Round(time.Millisecond))
+	default:
+		fmt.Fprintf(w, "Failover from %s to %s, ending epoch %d.\n", role.Primary, role.Standby, role.Epoch)
+		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago). Later ones will be lost.\n",
+			plan.Head.Number, plan.Head.U.Time().Format(milliseconds), max(time.Since(plan.Head.U.Time()), 0).Round(time.Millisecond))
+	}
+}
+
+const milliseconds = "2006-01-02 15:04:05.000 MST"
+
+func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, asked fleet.HandoffKind, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	shown, waiting := 0, waitNotice{w: o.commentary()}
+	v, err := handoff.Drive(ctx, d.store, m, func(v handoff.View, waitingFor string) {
+		for ; shown < len(v.Handoff.Timeline); shown++ {
+			printStep(o.commentary(), v.Handoff, shown)
+		}
+		waiting.show(waitingFor)
+	})
+	h := v.Handoff
+	switch {
+	case err != nil && h.Step() == fleet.Unbegun:
+		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).
+			WithHint(`It may have begun all the same. "tidemark handoffs" will say, once etcd answers.`)
+	case err != nil:
+		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
+			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
+			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again.`, h.Kind, h.To)
+	case h.Step() == fleet.Aborted:
+		return problem.New(aborted, "could not switch over within the deadline: %s", h.Reason).
+			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
+	case h.Kind == fleet.Failover && asked == fleet.Switchover && v.Role.Epoch == h.Epoch+1 && m.Request.Kind != "":
+		return problem.New(problem.Superseded, "could not switch over: a failover took its place").
+			WithDetail("%s is the primary, from sync point %d. Later commits were lost.", h.To, h.Point.Number).WithHint(`Run "tidemark rejoin".`)
+	}
+	result := handoffResult{Primary: h.To, Epoch: h.Epoch + 1, Point: h.Point.Number, SyncPoint: h.Point, Kind: h.Kind, Timeline: h.Timeline}
+	return o.print(result, func(w io.Writer) {
+		p := h.Point
+		fmt.Fprintf(w, "%s is the primary in epoch %d, from sync point %d:\n", h.To, result.Epoch, p.Number)
+		fmt.Fprintf(w, "  U          %v  (%s)\n  D          %v\n  checksum   %v\n  published  %s\n",
+			p.U, p.U.Time().Format(milliseconds), p.D, p.Checksum, p.Time.Format(milliseconds))
+		if h.Kind == fleet.Failover {
+			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", h.From)
+		}
+	})
+}
+
+func printStep(w io.Writer, h fleet.Handoff, i int) {
+	entry := h.Timeline[i]
+	var meaning string
+	switch entry.Step {
+	case fleet.Announced:
+		meaning = fmt.Sprintf("%s still takes writes", h.From)
+	case fleet.Sealing:
+		meaning = fmt.Sprintf("%s refuses new writes and finishes the rest", h.From)
+	case fleet.Closed:
+		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)
+	case fleet.Swapped:
+		meaning = fmt.Sprintf("%s cannot write; epoch %d belongs to %s", h.From, h.Epoch+1, h.To)
+	case fleet.Done:
+		meaning = fmt.Sprintf("every node of %s takes writes", h.To)
+	case fleet.Aborting:
+		meaning = h.Reason
+	case fleet.Aborted:
+		meaning = fmt.Sprintf("every node of %s takes writes again", h.From)
+	}
+	fmt.Fprintf(w, "  %6.2fs  %-9s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, meaning)
+}
+
+// waitNotice says what a command is waiting for, once that has lasted long enough for a person to wonder.
+type waitNotice struct {
+	w     io.Writer
+	what  string
+	since time.Time
+	said  bool
+}
+
+func (n *waitNotice) show(what string) {
+	if what != n.what {
+		n.what, n.since, n.said = what, time.Now(), false
+	}
+	if what != "" && !n.said && time.Since(n.since) > time.Second {
+		n.said = true
+		fmt.Fprintf(n.w, "           waiting for %s\n", what)
+	}
+}
+
+// obstacles lays out why nodes are stuck.
+func obstacles(reports store.Reports, otherwise string) string {
+	var failures []error
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		if o := reports[node].Obstacle; o != nil {
+			failures = append(failures, fmt.Errorf("%s: %s. %s %s", node, o.Fact, o.Detail, o.Hint))
+		}
+	}
+	if len(failures) == 0 {
+		return otherwise
+	}
+	return errors.Join(failures...).Error()
+}
+
+func handoffsCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "handoffs",
+		Short: "List past and present handoffs, with who began them and the time of each step",
+		Args:  cobra.NoArgs,
+	}
+	last := cmd.Flags().Uint("last", 0, "only the newest `N` (default: all)")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		d, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		handoffs, err := d.store.Handoffs(cmd.Context(), int(*last))
+		if err == nil && len(handoffs) == 0 {
+			fmt.Fprintln(o.commentary(), "There has been no handoff.")
+		}
+		for _, h := range handoffs {
+			err = errors.Join(err, o.print(h, func(w io.Writer) {
+				fmt.Fprintf(w, "Epoch %d: %s from %s to %s, begun by %s at %s\n", h.Epoch, h.Kind, h.From, h.To, h.Timeline[0].By, h.Timeline[0].At.Format(milliseconds))
+				for i := range h.Timeline {
+					printStep(w, h, i)
+				}
+			}))
+		}
+		return err
+	}
+	return cmd
+}

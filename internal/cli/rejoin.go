@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// rejoinResult is the JSON of rejoin.
+type rejoinResult struct {
+	Standby          fleet.ClusterName         `json:"standby"`
+	Point            uint64                    `json:"point"`
+	SyncPoint        fleet.Marker              `json:"sync_point"`
+	LostTransactions int                       `json:"lost_transactions"`
+	Recopied         map[fleet.NodeName]string `json:"recopied,omitempty"` // with the reason
+	DryRun           bool                      `json:"dry_run,omitempty"`
+}
+
+func rejoinCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rejoin",
+		Short: "After a failover, list the lost writes and make the old primary the standby",
+		Long: `After a failover, list the lost writes and make the old primary the standby.
+
+Each of its nodes reads from its own log what it committed after the failover's sync point, saves that as a report, undoes
+it, and proves the result by a scan. No data is copied, unless a lost transaction changed the schema.
+
+The report stays in the table tidemark.lost_writes of each node, so this command is safe to repeat, and writes the same
+file each time. If it is stopped, the agents carry on.`,
+		Example: "  tidemark rejoin --lost-writes lost.jsonl",
+		Args:    cobra.NoArgs,
+	}
+	var c consent
+	c.addFlags(cmd)
+	file := cmd.Flags().String("lost-writes", "", "write the lost transactions to `FILE`, one JSON object a line")
+	discard := cmd.Flags().Bool("discard-unreported", false, "copy a node again even if its log cannot show all that it lost")
+	deadline := cmd.Flags().Duration("deadline", 10*time.Minute, "how long to wait; the agents carry on afterwards")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		d, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		if err := d.transport.RequireOperator("rejoin"); err != nil && !c.dryRun {
+			return err
+		}
+		role, err := d.store.Role(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if role.Reign == 1 || role.Phase == fleet.Revoked {
+			return problem.New(problem.Refused, "cannot rejoin: no handoff has ended, so there is no old primary").WithHint(`"tidemark handoffs" lists them.`)
+		}
+		result := rejoinResult{Standby: role.Standby, Point: role.Base.Number, SyncPoint: role.Base, DryRun: c.dryRun}
+		reports, err := d.store.Reports(cmd.Context(), role.Reign, store.Following)
+		if err != nil {
+			return err
+		}
+		missing := reports.Missing(role.Nodes)
+		if len(missing) == 0 {
+			fmt.Fprintf(o.commentary(), "%s follows %s already.\n", role.Standby, role.Primary)
+		} else {
+			fmt.Fprintf(o.commentary(), "Rejoin of %s. %d nodes will save, and then undo, what they committed after sync point %d (%s).\n",
+				role.Standby, len(missing), role.Base.Number, role.Base.U.Time().Format(milliseconds))
+		}
+		if c.dryRun {
+			return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+		}
+		var asked int64
+		if len(missing) > 0 {
+			if err := c.ask(cmd); err != nil {
+				return err
+			}
+			if asked, err = d.store.RequestRejoin(cmd.Context(), role.Reign, store.Rejoin{By: d.transport.Who().Name, Discard: *discard}); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *deadline)
+		defer cancel()
+		return o.followRejoin(ctx, d, role, asked, *file, result)
+	}
+	return cmd
+}
+
+func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Role, asked int64, file string, result rejoinResult) error {
+	started := time.Now()
+	step := func(name, format string, args ...any) {
+		fmt.Fprintf(o.commentary(), "  %6.2fs  %-9s  %s\n", time.Since(started).Seconds(), name, fmt.Sprintf(format, args...))
+	}
+	reports, err := o.awaitFollowing(ctx, d, role, asked)
+	if err != nil {
+		return err
+	}
+	result.Recopied = map[fleet.NodeName]string{}
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		if why := reports[node].Recopy; why != "" {
+			result.Recopied[node] = why
+			step("copying", "%s is copied again: %s", node, why)
+		}
+	}
+	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), role.Base.Number)
+
+	var nodes []config.Node
+	for _, name := range role.Nodes {
+		nodes = append(nodes, d.config.Cluster(role.Standby).Node(name))
+	}
+	if result.LostTransactions, err = saveLostWrites(ctx, file, nodes, role.Reign); err != nil {
+		return err
+	}
+	step("reported", "%d transactions were lost", result.LostTransactions)
+
+	for heads, head := d.store.WatchHead(ctx), role.Base; head.Number <= role.Base.Number; {
+		select {
+		case head = <-heads:
+		case <-ctx.Done():
+			return problem.New(unfinished, "could not see a new sync point in time").
+				WithDetail("The report is complete, and %s is catching up.", role.Standby).WithHint(`"tidemark status" shows how far it has come.`)
+		}
+	}
+	step("following", "sync points are published again")
+	return o.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s is the standby of %s.\n", role.Standby, role.Primary)
+		if file != "" {
+			fmt.Fprintf(w, "The lost transactions are in %s.\n", file)
+		} else if result.LostTransactions > 0 {
+			fmt.Fprintln(w, `To see the lost transactions, run this again with "--lost-writes FILE".`)
+		}
+	})
+}
+
+// awaitFollowing waits until every node follows, or has answered the consent given at revision asked by wanting more.
+func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.Role, asked int64) (reports store.Reports, err error) {
+	waiting := waitNotice{w: o.commentary()}
+	for news, ticks := d.store.WatchReports(ctx, role.Reign, store.Following), time.Tick(time.Second); ; {
+		missing := reports.Missing(role.Nodes)
+		working := slices.DeleteFunc(slices.Clone(missing), func(node fleet.NodeName) bool {
+			r := reports[node]
+			return r.Obstacle != nil && r.Obstacle.Code == rejoin.Unreported && r.Revision > asked
+		})
+		if len(missing) == 0 {
+			return reports, nil
+		} else if len(working) == 0 {
+			return nil, problem.New(rejoin.Unreported, "cannot rejoin %s", handoff.NameNodes(missing)).WithDetail("%s", obstacles(reports, ""))
+		}
+		waiting.show(handoff.NameNodes(working) + " to rewind")
+		select {
+		case reports = <-news:
+		case <-ticks:
+		case <-ctx.Done():
+			return nil, problem.New(unfinished, "could not see the rejoin to its end: it waits for %s", handoff.NameNodes(working)).
+				WithDetail("%s", obstacles(reports, "Their servers and agents must be up, and able to reach etcd and their twins.")).
+				WithHint("It goes on without this command. Run it again to follow it.")
+		}
+	}
+}
+
+// saveLostWrites counts them, and writes them to a file if one is named. The file appears only when it is whole.
+func saveLostWrites(ctx context.Context, file string, nodes []config.Node, reign fleet.Epoch) (int, error) {
+	if file == "" {
+		return rejoin.WriteReport(ctx, io.Discard, nodes, reign)
+	}
+	partial, err := os.OpenFile(file+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // it holds customers' rows
+	if err != nil {
+		return 0, problem.New(problem.BadConfig, "cannot write the lost writes: %w", err).WithHint("Run this again with another file. The nodes keep the report.")
+	}
+	defer os.Remove(partial.Name())
+	count, err := rejoin.WriteReport(ctx, partial, nodes, reign)
+	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
+		return 0, err
+	}
+	return count, os.Rename(partial.Name(), file)
+}

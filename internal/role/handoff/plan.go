@@ -1,0 +1,243 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+const (
+	// maxAge is the furthest that the standby may be behind when a switchover starts. Writes stop for about as long as it
+	// needs to catch up.
+	maxAge = 2 * time.Second
+	// checkTimeout bounds one look at a server or a coordinator.
+	checkTimeout   = 3 * time.Second
+	parallelChecks = 64
+)
+
+// Planner decides what a command should do, and changes nothing.
+type Planner struct {
+	Config    *config.Config
+	Store     *store.Store
+	Transport *transport.Transport
+}
+
+// Plan is the handoff to drive.
+type Plan struct {
+	Role fleet.Role
+	Head fleet.Marker
+	// Epoch is the one that the handoff ends.
+	Epoch fleet.Epoch
+	// Begun says that the handoff exists already: it is under way, or it has done what was asked.
+	Begun bool
+	// Needless says that the wanted cluster is the primary, and no handoff made it so.
+	Needless bool
+	// Age is how far the standby is behind. It is known only for a switchover.
+	Age time.Duration
+}
+
+// look finds the handoff that a request would be a repeat of, if there is one. to may be empty.
+func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, last fleet.Handoff, err error) {
+	if to != "" && p.Config.Cluster(to).Name == "" {
+		return plan, last, problem.New(problem.BadConfig, "cannot find cluster %q in %s", to, p.Config.Path).WithHint("Give --to one of its two clusters.")
+	}
+	if plan.Role, err = p.Store.Role(ctx); err != nil {
+		return plan, last, err
+	}
+	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
+	if err != nil {
+		return plan, last, err
+	}
+	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff
+	switch role := plan.Role; {
+	case to == role.Primary && role.Phase != fleet.Open:
+		err = problem.New(problem.Refused, "cannot hand over to %q: a handoff to %q is under way", to, role.Standby).
+			WithHint(`Wait for it to end. "tidemark handoffs" shows how far it has come.`)
+	case to == role.Primary && role.Reign == 1:
+		plan.Needless = true
+	case to == role.Primary:
+		plan.Epoch, plan.Begun = role.Reign-1, true
+	}
+	return plan, last, err
+}
+
+// Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.
+func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration) (Plan, error) {
+	plan, last, err := p.look(ctx, to)
+	switch {
+	case err != nil || plan.Begun || plan.Needless:
+		return plan, err
+	case plan.Role.Phase != fleet.Open:
+		plan.Begun = true
+		return plan, nil
+	case last.Step() == fleet.Swapped && last.Kind == fleet.Switchover && to == "":
+		plan.Epoch, plan.Begun = last.Epoch, true
+		return plan, nil
+	}
+	for giveUp := time.Now().Add(patience); ; {
+		plan.Age, err = p.fitness(ctx, plan.Role)
+		// Another operator's handoff makes the nodes look unfit. It is the one that this operator wanted, too.
+		now, readErr := p.Store.Standing(ctx, plan.Epoch)
+		if readErr != nil {
+			return plan, readErr
+		}
+		if plan.Head, plan.Begun = now.Head.Marker, now.Handoff.Step() != fleet.Unbegun; plan.Begun || err == nil {
+			return plan, nil
+		}
+		if time.Now().After(giveUp) {
+			refusal := problem.New(problem.Refused, "cannot switch over to %q: %w", plan.Role.Standby, err).WithDetail("Nothing was changed.")
+			if plan.Role.AwaitsRejoin(plan.Head) {
+				return plan, refusal.WithHint(`It was the primary before a failover. Run "tidemark rejoin" first.`)
+			}
+			return plan, refusal.WithHint(`"tidemark status" shows more. If the primary is lost, run "tidemark failover".`)
+		}
+		select {
+		case <-ctx.Done():
+			return plan, context.Cause(ctx)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// fitness checks that the standby is close behind, and that replication could run the other way.
+func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duration, err error) {
+	var mu sync.Mutex
+	var clock fleet.Timestamp
+	group, checks := errgroup.WithContext(ctx)
+	group.SetLimit(parallelChecks)
+	group.Go(func() error { return p.reachCoordinator(checks, role.Primary) })
+	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
+		for _, node := range role.Nodes {
+			group.Go(func() error {
+				state, err := p.checkNode(checks, role, cluster, node)
+				if mu.Lock(); cluster == role.Primary {
+					clock = max(clock, state.Clock)
+				}
+				mu.Unlock()
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	head, err := p.Store.Head(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if head.Epoch < role.Reign {
+		return 0, fmt.Errorf("it has published no sync point since %q became the primary", role.Primary)
+	}
+	if age = max(clock.Sub(head.U), 0); age > maxAge+time.Duration(role.Grid) {
+		return age, fmt.Errorf("it is %v behind", age.Round(100*time.Millisecond))
+	}
+	return age, nil
+}
+
+func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName) (state database.State, err error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	// The admitted leader, since a deposed one may still be up.
+	leader, err := p.Store.Leader(ctx, cluster, node)
+	if err != nil {
+		return state, err
+	}
+	server, err := p.Config.Server(leader.Server)
+	if err != nil {
+		return state, fmt.Errorf("node %s of %q has no leader", node, cluster)
+	}
+	conn, err := database.Connect(ctx, server, "switchover")
+	if err != nil {
+		return state, fmt.Errorf("server %q does not answer", server.Name)
+	}
+	defer database.Close(conn)
+	if state, err = database.ReadState(ctx, conn); err != nil {
+		return state, err
+	}
+	if cluster == role.Primary && !state.Writable {
+		return state, fmt.Errorf("server %q is not taking writes", server.Name)
+	}
+	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
+		return state, fmt.Errorf("server %q has no replication slot", server.Name)
+	}
+	return state, nil
+}
+
+// reachCoordinator finds one in the cluster that is about to become the standby.
+func (p Planner) reachCoordinator(ctx context.Context, cluster fleet.ClusterName) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	elected, err := p.Store.Coordinator(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	absent := fmt.Errorf("%q has no coordinator running, so it could not follow afterwards", cluster)
+	coordinator, err := p.Config.Coordinator(elected.Name)
+	if err != nil {
+		return absent
+	}
+	conn, err := p.Transport.Dial(coordinator.Address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	conn.Connect()
+	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
+		if state == connectivity.TransientFailure || !conn.WaitForStateChange(ctx, state) {
+			return absent
+		}
+	}
+	return nil
+}
+
+// Failover plans one, or refuses. It asks only etcd, so it needs nothing from the primary's region.
+func (p Planner) Failover(ctx context.Context, to fleet.ClusterName) (Plan, error) {
+	plan, _, err := p.look(ctx, to)
+	if problem.Has(err, problem.Unreachable) {
+		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).
+			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
+			WithHint("Bring back the witness, or the link to it. Do not force etcd to form a new cluster.")
+	}
+	role := plan.Role
+	if err != nil || plan.Begun || plan.Needless {
+		return plan, err
+	}
+	if plan.Begun = role.Phase == fleet.Revoked; plan.Begun || plan.Head.Epoch >= role.Reign {
+		return plan, nil
+	}
+
+	// The head is from an earlier reign, and the standby holds it only once every node has stepped down.
+	refusal := problem.New(problem.Refused, "cannot fail over to %q: it holds no sync point", role.Standby).WithHint("Bring %q back.", role.Primary)
+	if plan.Head.Number == 0 {
+		return plan, refusal.WithDetail("Its first copy has not finished.")
+	}
+	following, err := p.Store.Reports(ctx, role.Reign, store.Following)
+	if err != nil {
+		return plan, err
+	}
+	unready := following.Missing(role.Nodes)
+	for node, report := range following {
+		if report.Recopy != "" {
+			unready = append(unready, node)
+		}
+	}
+	switch {
+	case len(unready) == 0:
+		return plan, nil
+	case role.Diverged && to == "": // the same command again
+		plan.Epoch, plan.Begun = role.Reign-1, true
+		return plan, nil
+	}
+	return plan, refusal.WithDetail("%s had not become the standby yet.", NameNodes(unready))
+}

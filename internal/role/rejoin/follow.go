@@ -1,0 +1,220 @@
+// Package rejoin turns a node of the old primary into a standby of the new reign, with no copy.
+//
+// After a switchover the node is at the base already. After a failover it holds commits beyond the base, which clients
+// may have been told of, so it waits for an operator's consent and then works through these stages:
+//
+//	save    read the log, and store every commit above the base: as a report, and as history
+//	rewind  undo that history, and prove by a scan that the tables are the twin's at the base
+//	start   open the books at the base, from where the ordinary session takes over
+//	recopy  in place of the last two, if the log cannot take the node back
+//
+// Each stage names the next in the transaction that ends it, so any of them can be interrupted. Nothing is undone before
+// its report is durable, and no row is dropped without a report unless the operator has said so.
+package rejoin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// The stages, as tidemark.reigns stores them.
+const (
+	stageSave   = "save"
+	stageRewind = "rewind"
+	stageStart  = "start"
+	stageRecopy = "recopy"
+	stageNone   = ""
+)
+
+// Unreported is the code for a node that may hold lost writes that its log does not show. It waits for consent to
+// discard them.
+const Unreported problem.Code = "unreported_writes"
+
+// follower is one attempt, on the leader of one node.
+type follower struct {
+	lease.Env
+	conn    *pgx.Conn
+	role    fleet.Role
+	term    history.Term
+	consent store.Rejoin
+	// consents yields each consent that an operator gives.
+	consents <-chan store.Rejoin
+}
+
+// Follow returns once the leader of a node of role's standby cluster is ready to apply role's reign. If it has to wait
+// for an operator, it does.
+func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+	state, err := database.ReadState(ctx, conn)
+	if err != nil {
+		return err
+	}
+	stage, _, err := readStage(ctx, conn, role.Reign)
+	if err != nil || state.Side == fleet.Standby && state.Reign == role.Reign && stage == stageNone {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign)}
+	for {
+		err := reign.Explain(ctx, env, role.Reign, store.Following, f.run(ctx))
+		if !problem.Has(err, Unreported) {
+			return err
+		}
+		// Another scan would find the same.
+		env.Log.Error("cannot rejoin without an operator", "error", problem.Render(err))
+		if err := f.awaitConsent(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// Acknowledge reports that Follow has returned.
+func Acknowledge(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+	if role.Reign == 1 {
+		return nil
+	}
+	_, recopy, err := readStage(ctx, conn, role.Reign)
+	if err != nil {
+		return err
+	}
+	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
+}
+
+func readStage(ctx context.Context, q database.Querier, r fleet.Epoch) (stage, recopy string, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(todo, ''), coalesce(recopy, '') FROM tidemark.reigns WHERE reign = $1`, int64(r)).Scan(&stage, &recopy)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return stageNone, "it has a new disk, so nothing is known of what it held", nil
+	}
+	return stage, recopy, err
+}
+
+// awaitConsent waits for one that is newer than the last.
+func (f *follower) awaitConsent(ctx context.Context) error {
+	for known := f.consent.Revision; f.consent.Revision <= known; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case f.consent = <-f.consents:
+		}
+	}
+	return nil
+}
+
+func (f *follower) needConsent(ctx context.Context) error {
+	if f.consent.Revision != 0 {
+		return nil
+	}
+	f.Log.Warn(`this node may hold writes that the failover lost; it stays fenced until "tidemark rejoin"`, "point", f.role.Base.Number)
+	return f.awaitConsent(ctx)
+}
+
+func (f *follower) run(ctx context.Context) error {
+	if err := f.stepDown(ctx); err != nil {
+		return err
+	}
+	base, err := f.fetchBase(ctx)
+	if err != nil {
+		return err
+	}
+	if f.term, err = history.TakeTerm(ctx, f.conn); err != nil {
+		return err
+	}
+	for {
+		// Read under the term, so it cannot be a stage that another life of this agent has finished since.
+		stage, _, err := readStage(ctx, f.conn, f.role.Reign)
+		if err != nil || stage == stageNone {
+			return err
+		}
+		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", stage)
+		switch stage {
+		case stageSave:
+			err = f.save(ctx, base)
+		case stageRewind:
+			err = f.rewind(ctx, base)
+		case stageStart:
+			err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
+		case stageRecopy:
+			if err = seed.Reset(ctx, f.conn, f.term); err == nil {
+				err = f.moveTo(ctx, stageNone, "")
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// endStage runs work in a transaction that holds the term, and records there the stage that work names as the next.
+func (f *follower) endStage(ctx context.Context, work func(pgx.Tx) (next, recopy string, err error)) error {
+	return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error {
+		if err := tx.SendBatch(ctx, f.term.Statements()).Close(); err != nil {
+			return err
+		}
+		next, recopy, err := work(tx)
+		if err == nil {
+			_, err = tx.Exec(ctx, `UPDATE tidemark.reigns SET todo = nullif($2, ''), recopy = coalesce(nullif($3, ''), recopy) WHERE reign = $1`,
+				int64(f.role.Reign), next, recopy)
+		}
+		return err
+	})
+}
+
+func (f *follower) moveTo(ctx context.Context, next, recopy string) error {
+	return f.endStage(ctx, func(pgx.Tx) (string, string, error) { return next, recopy, nil })
+}
+
+// giveUp goes on to a new copy if the operator allows what that destroys, and else says what is at stake.
+func (f *follower) giveUp(ctx context.Context, why string) error {
+	if err := f.needConsent(ctx); err != nil {
+		return err
+	}
+	if f.consent.Discard {
+		return f.moveTo(ctx, stageRecopy, why+", so its report may be incomplete")
+	}
+	return f.unreported(why)
+}
+
+func (f *follower) unreported(why string) error {
+	return problem.New(Unreported, "cannot list all that server %q lost: %s", f.Server.Name, why).
+		WithDetail("Its tables may be the only record of some writes. A new copy would replace them.").
+		WithHint(`Save what you need with pg_dump, then run "tidemark rejoin --discard-unreported".`)
+}
+
+// fetchBase asks the twin's leader, and gives up when that changes.
+func (f *follower) fetchBase(ctx context.Context) (history.State, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	leaders := f.Store.WatchLeader(ctx, f.role.Primary, f.Server.Node)
+	var leader store.Leader
+	for leader.Term == 0 {
+		select {
+		case <-ctx.Done():
+			return history.State{}, context.Cause(ctx)
+		case leader = <-leaders:
+		}
+	}
+	go func() {
+		select {
+		case <-ctx.Done():
+		case next := <-leaders:
+			cancel(fmt.Errorf("%s has been admitted as the twin's leader", next.Server))
+		}
+	}()
+	twin, err := f.Config.Server(leader.Server)
+	if err != nil {
+		return history.State{}, err
+	}
+	return reign.FetchBase(ctx, f.Env, f.role, twin)
+}

@@ -1,0 +1,142 @@
+package rejoin
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Change is one thing that a lost transaction did.
+type Change struct {
+	Operation string `json:"op"` // insert, update, delete or schema
+	Schema    string `json:"schema,omitempty"`
+	Table     string `json:"table,omitempty"`
+	// Before and After give each column's text by its name, or null.
+	Before map[string]*string `json:"before,omitzero"`
+	After  map[string]*string `json:"after,omitzero"`
+	SQL    string             `json:"sql,omitempty"`
+}
+
+// describe loses nothing if the definition is unknown or out of date: ids stand in for the names.
+func describe(id change.TableID, d change.Definition, p change.Pair) Change {
+	c := Change{Operation: "update", Schema: d.Schema, Table: d.Name, Before: columns(d, p.Old), After: columns(d, p.New)}
+	if d.ID == 0 {
+		c.Table = fmt.Sprintf("#%d", id)
+	}
+	if p.Old == nil {
+		c.Operation = "insert"
+	} else if p.New == nil {
+		c.Operation = "delete"
+	}
+	return c
+}
+
+func columns(d change.Definition, image change.Image) map[string]*string {
+	if image == nil {
+		return nil
+	}
+	values := map[change.ColumnID]*string{}
+	for id, text := range image.Columns() {
+		values[id] = new(string(text))
+	}
+	row := make(map[string]*string, len(d.Columns))
+	for _, column := range d.Columns {
+		row[column.Name] = values[column.ID]
+		delete(values, column.ID)
+	}
+	for id, value := range values {
+		row[fmt.Sprintf("#%d", id)] = value
+	}
+	return row
+}
+
+// heading is the start of a line of the report. The changes follow it one by one, since there may be millions.
+type heading struct {
+	Node      fleet.NodeName  `json:"node"`
+	Timestamp fleet.Timestamp `json:"timestamp"`
+	Time      time.Time       `json:"time"`
+	LSN       string          `json:"lsn"`
+	XID       int64           `json:"xid"`
+}
+
+// source is one node's lost changes, by timestamp.
+type source struct {
+	rows   pgx.Rows
+	next   heading
+	change []byte
+}
+
+func (s *source) advance() (bool, error) {
+	if !s.rows.Next() {
+		return false, s.rows.Err()
+	}
+	var lsn fleet.LSN
+	err := s.rows.Scan(&s.next.Timestamp, &lsn, &s.next.XID, &s.change)
+	s.next.Time, s.next.LSN = s.next.Timestamp.Time(), lsn.String()
+	return err == nil, err
+}
+
+// WriteReport writes the transactions that some nodes lost at the start of a reign, one JSON object a line in order of
+// timestamp, and counts them. A transaction across nodes has a line for each node, all with the same timestamp.
+func WriteReport(ctx context.Context, w io.Writer, nodes []config.Node, reign fleet.Epoch) (count int, err error) {
+	var sources []*source
+	for _, node := range nodes {
+		conn, _, err := database.ConnectLeader(ctx, node, "rejoin")
+		if err != nil {
+			return 0, err
+		}
+		defer database.Close(conn)
+		s := &source{next: heading{Node: node.Name}}
+		s.rows, _ = conn.Query(ctx, `SELECT commit_ts, lsn, xid, change FROM tidemark.lost_writes WHERE reign = $1 ORDER BY commit_ts, position`, int64(reign))
+		if more, err := s.advance(); err != nil {
+			return 0, err
+		} else if more {
+			sources = append(sources, s)
+		}
+	}
+	out := bufio.NewWriter(w)
+	for ; len(sources) > 0; count++ {
+		first := 0
+		for i, s := range sources {
+			if s.next.Timestamp < sources[first].next.Timestamp {
+				first = i
+			}
+		}
+		more, err := sources[first].writeTransaction(out)
+		if err != nil {
+			return count, err
+		}
+		if !more {
+			sources = append(sources[:first], sources[first+1:]...)
+		}
+	}
+	return count, out.Flush()
+}
+
+// writeTransaction leaves errors of writing for Flush to give.
+func (s *source) writeTransaction(out *bufio.Writer) (more bool, err error) {
+	this := s.next
+	text, err := json.Marshal(this)
+	if err != nil {
+		return false, err
+	}
+	out.Write(text[:len(text)-1])
+	for separator := `,"changes":[`; ; separator = "," {
+		out.WriteString(separator)
+		out.Write(s.change)
+		if more, err = s.advance(); !more || s.next != this {
+			out.WriteString("]}\n")
+			return more, err
+		}
+	}
+}

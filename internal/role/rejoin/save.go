@@ -1,0 +1,128 @@
+package rejoin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+)
+
+const (
+	// Changes are stored at the end of a transaction once this many bytes have gathered. They are stored in the middle of
+	// one only at the higher bound, because the rows there may break a deferred constraint.
+	storeAt     = 2 << 20
+	storeAnyway = 32 << 20
+	// changeOverhead is roughly what a change takes in memory beside its bytes.
+	changeOverhead = 256
+)
+
+var errUnread = errors.New("the log cannot be read to its end")
+
+// save stores the lost commits in one transaction.
+func (f *follower) save(ctx context.Context, base history.State) error {
+	if err := f.needConsent(ctx); err != nil {
+		return err
+	}
+	var unread string
+	err := f.endStage(ctx, func(tx pgx.Tx) (next, recopy string, err error) {
+		s := &saver{tx: tx, reign: f.role.Reign, u: base.U + 1, definitions: maps.Clone(base.Definitions), pairs: map[change.TableID][]change.Pair{}}
+		found, err := f.readLog(ctx, func(r *change.Record) error { return s.add(ctx, r) })
+		switch e := database.ServerError(err); {
+		case e.Code == database.BrokenStream:
+			unread = e.Message
+		case err != nil:
+			return "", "", err
+		case !found:
+			unread = "its replication slot is gone"
+		}
+		switch {
+		case unread != "":
+			return "", "", errUnread // what was read so far must not be stored twice
+		case s.schemaChanged:
+			return stageRecopy, "a lost transaction changed the schema", s.store(ctx)
+		}
+		return stageRewind, "", s.store(ctx)
+	})
+	if err == errUnread {
+		return f.giveUp(ctx, unread)
+	}
+	return err
+}
+
+// saver turns lost changes into rows of the report and steps of history.
+//
+// Undoing only these, in reverse, is sound although commits that are kept lie between them in the log: a commit that
+// read or overwrote a lost one has a later timestamp, and so is lost too.
+type saver struct {
+	tx            pgx.Tx
+	reign         fleet.Epoch
+	u             fleet.Timestamp // the batch that the history is filed under
+	definitions   map[change.TableID]change.Definition
+	schemaChanged bool
+
+	commit         change.Commit
+	position, step int64
+	// Not stored yet.
+	report [][]any
+	pairs  map[change.TableID][]change.Pair
+	size   int
+}
+
+func (s *saver) add(ctx context.Context, r *change.Record) error {
+	if r.Commit != s.commit && s.size >= storeAt || s.size >= storeAnyway {
+		if err := s.store(ctx); err != nil {
+			return err
+		}
+	}
+	var lost Change
+	if r.Kind == change.KindSchema {
+		statement, err := change.ParseSchemaChange(r.Schema)
+		if err != nil {
+			return err
+		}
+		for _, d := range statement.Defined {
+			s.definitions[d.ID] = d
+		}
+		lost, s.schemaChanged = Change{Operation: "schema", SQL: statement.SQL}, true
+	} else {
+		lost = describe(r.Table, s.definitions[r.Table], r.Row)
+		s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+	}
+	text, err := json.Marshal(lost)
+	if err != nil {
+		return err
+	}
+	s.commit = r.Commit
+	s.position++
+	s.report = append(s.report, []any{int64(s.reign), s.position, int64(r.Commit.Timestamp), int64(r.Commit.LSN), int64(r.Commit.XID), text})
+	s.size += len(r.Raw) + len(text) + changeOverhead
+	return nil
+}
+
+func (s *saver) store(ctx context.Context) error {
+	if _, err := s.tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "lost_writes"},
+		[]string{"reign", "position", "commit_ts", "lsn", "xid", "change"}, pgx.CopyFromRows(s.report)); err != nil {
+		return fmt.Errorf("could not store the lost writes: %w", err)
+	}
+	s.step++
+	var steps [][]any
+	for table, pairs := range s.pairs {
+		if delta := apply.Fold(pairs); len(delta) > 0 {
+			steps = append(steps, []any{int64(s.u), s.step, int64(table), []byte(delta)})
+		}
+	}
+	s.report, s.size = nil, 0
+	clear(s.pairs)
+	_, err := s.tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "history"}, []string{"u", "step", "table_id", "delta"}, pgx.CopyFromRows(steps))
+	return err
+}
