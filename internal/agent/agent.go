@@ -5,6 +5,7 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
+	"github.com/tidemark-db/tidemark/internal/role/gossip"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -31,7 +35,11 @@ type Agent struct {
 	feed     *ship.Service
 	seeds    *seed.Service
 	audits   *verify.Service
+	clocks   *gossip.Service
 	sessions session.Monitor
+
+	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
+	admitted store.Leader
 }
 
 // New gives an agent that does nothing until Run.
@@ -39,6 +47,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a := &Agent{config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
+	a.clocks = gossip.NewService(cfg, server, t)
 	return a
 }
 
@@ -51,12 +60,26 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.feed.Register(server)
 	a.seeds.Register(server)
 	a.audits.Register(server)
+	a.clocks.Register(server)
+	reign.NewService(a.config, a.server).Register(server)
+	pages := http.NewServeMux()
+	pages.Handle("/primary", &health{server: a.server})
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
+	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })
+	group.Go(func() error {
+		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Log: a.log}, lease.Wards(a.config, a.server))
+	})
 	group.Go(func() error {
 		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
-			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error { return a.serve(ctx, role) })
+			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error {
+				err := a.serve(ctx, role)
+				if ctx.Err() == nil {
+					a.admitted = store.Leader{}
+				}
+				return err
+			})
 		})
 	})
 	return group.Wait()

@@ -17,6 +17,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -56,18 +58,48 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
+	a.admitted = leader
 
 	side := role.SideOf(a.server.Cluster)
 	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
-	group.Go(func() error { return waitUntil(ctx, conn, `SELECT false`) }) // fails when the server goes
-	if side == fleet.Primary {
-		d.startPrimary(ctx, group)
-	} else {
-		d.startStandby(ctx, group)
-	}
+	group.Go(func() error {
+		if err := d.takeSide(ctx, conn, side); err != nil {
+			return err
+		}
+		if side == fleet.Primary {
+			d.startPrimary(ctx, group)
+		} else if role.Phase != fleet.Revoked {
+			d.startStandby(ctx, group)
+		}
+		return waitUntil(ctx, conn, `SELECT false`) // fails when the server goes
+	})
 	return group.Wait()
+}
+
+// takeSide does what is left of the node's part in the last handoff.
+func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) error {
+	if side == fleet.Primary {
+		return reign.Open(ctx, d.leaseEnv(), conn, d.role)
+	}
+	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Phase != fleet.Revoked {
+		return err
+	}
+	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
+}
+
+// finish runs work until it has succeeded once, without ending the duty when it fails.
+func (d duty) finish(ctx context.Context, group *errgroup.Group, what string, work func(context.Context, lease.Env, fleet.Role) error) {
+	group.Go(func() error {
+		return supervise.Retry(ctx, d.log, what, func(ctx context.Context) error {
+			err := work(ctx, d.leaseEnv(), d.role)
+			if err == nil {
+				<-ctx.Done()
+			}
+			return err
+		})
+	})
 }
 
 // admit makes sure that the server is the one that should lead this node.
@@ -81,7 +113,7 @@ func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
 	if err != nil {
 		return store.Leader{}, err
 	}
-	return lease.Admit(ctx, d.leaseEnv(), conn, d.role)
+	return lease.Readmit(ctx, d.leaseEnv(), conn, d.role, d.admitted)
 }
 
 func (d duty) leaseEnv() lease.Env {
@@ -101,6 +133,8 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 			},
 		})
 	})
+	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", d.clocks.Run) })
+	d.finish(ctx, group, "the handoff", reign.Acknowledge)
 }
 
 // feedTwin waits for the first lease, which arms the fence. So no sync point exists, and no failover is possible, while
@@ -125,6 +159,7 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.Run(ctx, env, d.role) })
 	})
 	group.Go(func() error { return d.audits.Serve(ctx, d.config, d.role) })
+	d.finish(ctx, group, "the handoff", rejoin.Acknowledge)
 }
 
 // whileLeading fails once a later leader of this node has been admitted.

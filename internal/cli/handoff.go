@@ -1,15 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,42 +25,6 @@ const (
 	// unfinished: the command has stopped waiting, and the agents and coordinators carry on.
 	unfinished problem.Code = "unfinished"
 )
-
-// consent holds the flags of a command that must not run by accident.
-type consent struct{ yes, dryRun bool }
-
-func (c *consent) addFlags(cmd *cobra.Command) {
-	cmd.Flags().BoolVarP(&c.yes, "yes", "y", false, "do not ask")
-	cmd.Flags().BoolVar(&c.dryRun, "dry-run", false, "check, say what would happen, and change nothing")
-}
-
-func (c consent) ask(cmd *cobra.Command) error {
-	if c.yes {
-		return nil
-	}
-	fmt.Fprint(cmd.ErrOrStderr(), "Go ahead? [y/N] ")
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		answers <- strings.ToLower(strings.TrimSpace(line))
-	}()
-	select {
-	case answer := <-answers:
-		if answer == "y" || answer == "yes" {
-			return nil
-		}
-	case <-cmd.Context().Done():
-	}
-	return problem.New(problem.Refused, "cannot %s without a yes", cmd.Name()).WithDetail("Nothing was changed.").WithHint("In a script, pass --yes.")
-}
-
-// commentary is where a command tells a person what it is doing: standard output, unless that is taken by JSON.
-func (o *options) commentary() io.Writer {
-	if o.json {
-		return os.Stderr
-	}
-	return o.out
-}
 
 func switchoverCommand(o *options) *cobra.Command {
 	return handoffCommand(o, fleet.Switchover, &cobra.Command{

@@ -9,6 +9,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/agent"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/witness"
@@ -74,6 +76,10 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return c.Run(ctx) })
+		group.Go(func() error { return handoff.Assist(ctx, d.store, name, o.log) })
+		group.Go(func() error {
+			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Log: o.log}, cfg.Cluster(self.Cluster).Servers())
+		})
 		return group.Wait()
 	})
 }

@@ -59,6 +59,7 @@ func Main(version string, args []string) int {
 	root.AddCommand(pointsCommand(o))
 
 	// Handing over.
+	root.AddCommand(switchoverCommand(o), failoverCommand(o), rejoinCommand(o), handoffsCommand(o))
 
 	// Proving.
 	root.AddCommand(verifyCommand(o), repairCommand(o), recopyCommand(o))

@@ -81,10 +81,15 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role)
 }
 
 // Acknowledge reports that Follow has returned.
-func Acknowledge(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	if role.Reign == 1 {
 		return nil
 	}
+	conn, err := database.Connect(ctx, env.Server, "handoff")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
 	_, recopy, err := readStage(ctx, conn, role.Reign)
 	if err != nil {
 		return err

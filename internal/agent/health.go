@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+const healthTimeout = time.Second
+
+// health tells a load balancer whether to send writes to the server. It asks the server's own fence each time, so it
+// cannot outlive a lease, and it needs nothing from etcd.
+type health struct {
+	server config.Server
+
+	mu   sync.Mutex // so that no number of callers takes more than one connection
+	conn *pgx.Conn
+}
+
+func (h *health) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
+	defer cancel()
+	w.Header().Set("Cache-Control", "no-store")
+	switch state, err := h.read(ctx); {
+	case err != nil:
+		http.Error(w, "the server does not answer", http.StatusServiceUnavailable)
+	case !state.Enrolled || !state.Writable:
+		http.Error(w, "fenced", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintf(w, "writable in epoch %d\n", state.Epoch)
+	}
+}
+
+func (h *health) read(ctx context.Context) (state database.State, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn == nil || h.conn.IsClosed() {
+		if h.conn, err = database.Connect(ctx, h.server, "health"); err != nil {
+			return state, err
+		}
+	}
+	return database.ReadState(ctx, h.conn)
+}
