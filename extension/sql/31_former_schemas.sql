@@ -33,11 +33,13 @@ DECLARE
     until bigint;
 BEGIN
     FOR present IN SELECT jsonb_array_elements(change->'defined') LOOP
-        SELECT max(f.u) INTO until FROM tidemark.former_definitions f
-        WHERE f.name = (present->>'schema') || '.' || (present->>'name') AND f.table_id <> (present->>'id')::bigint
-           OR f.table_id = (present->>'id')::bigint AND EXISTS (
-               SELECT FROM jsonb_array_elements(f.definition->'columns') was, jsonb_array_elements(present->'columns') now
-               WHERE was->'name' = now->'name' AND was->'id' <> now->'id');
+        SELECT max(u) INTO until FROM (
+            SELECT u FROM tidemark.former_definitions
+            WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> (present->>'id')::bigint
+            UNION ALL
+            SELECT u FROM tidemark.former_definitions,
+                jsonb_array_elements(definition->'columns') was, jsonb_array_elements(present->'columns') now
+            WHERE table_id = (present->>'id')::bigint AND was->'name' = now->'name' AND was->'id' <> now->'id') reused;
         CONTINUE WHEN until IS NULL;
         INSERT INTO tidemark.regroupings AS r
         SELECT unnest(relid::oid || parents), until FROM tidemark.tables WHERE id = (present->>'id')::bigint
