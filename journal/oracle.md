@@ -24,8 +24,10 @@ the tests spoil one correct story in over thirty ways, and demand exactly the ex
 
 **What a stale write is.** "The old primary acknowledged after the new one did" is wrong, because a reply can be slow. The rule uses
 only the order that a client can prove: a transfer that was *sent* after the other side acknowledged one must not commit. It needs
-no server's clock. It cannot see a commit that was in flight during a pause and was acknowledged without a lease; a test of that
-must freeze the server with the statement still unsent or blocked.
+no server's clock. That was the whole rule at first, and it missed the case that matters most: a statement that is sent in time,
+waits in a frozen server, and runs when that wakes. Its commit timestamp shows when it ran, so that is now checked too, less the
+most that any clock is seen or known to have run ahead. What remains unseen is a commit that was stamped before the freeze and
+flushed after it. From outside that looks like a slow reply, so only a test inside the server can tell.
 
 **Routing by ranges that live in the shard.** With `account % shards` a split could not move rows without a second source of truth.
 Each shard states its range in a replicated table, so one transaction moves rows and ownership, the oracle can check at every sync

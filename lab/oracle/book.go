@@ -31,7 +31,7 @@ type sample struct {
 }
 
 func newBook(v *Verdict, h History, rs reigns) *book {
-	rs.judgeWriters(v, h.Transfers)
+	rs.judgeWriters(v, h.Transfers, h.ClockLead)
 	b := &book{
 		verdict: v, layout: h.Layout, reigns: rs, transfers: h.Transfers, index: make(map[int64]int, len(h.Transfers)),
 		absentAt: map[int64]*sample{}, presentAt: map[int64]*sample{},

@@ -53,6 +53,8 @@ type History struct {
 	FirstPrimary string          `json:"first_primary"`
 	Handoffs     []Handoff       `json:"handoffs"`
 	Listings     []Listing       `json:"listings"`
+	// ClockLead is the most by which a server's clock was put ahead on purpose, in microseconds.
+	ClockLead int64 `json:"clock_lead"`
 	// Transfers must be every transfer ever sent to the data.
 	Transfers []payments.Transfer `json:"-"`
 	// Snapshots come in rising order of U, one at a time, because together they may not fit in memory.

@@ -159,6 +159,12 @@ func TestEachRuleCanFail(t *testing.T) {
 		"the old side writes after the handoff": {func(s *story) {
 			s.Transfers[after].Ended, s.Transfers[lost].Sent, s.Transfers[lost].Ended = 480, 460, 465
 		}, []Rule{StaleWrite}},
+		"a paused primary wakes and commits what it had been sent": {func(s *story) {
+			s.Transfers[lost].Timestamp, s.Transfers[lost].Ended = 30_000_000, 30_000_003
+		}, []Rule{StaleWrite}},
+		"a slow reply with a timestamp from a fast clock is not a stale write": {func(s *story) {
+			s.ClockLead, s.Transfers[lost].Timestamp, s.Transfers[lost].Ended = 5_000_000, 5_000_252, 30_000_000
+		}, nil},
 		"the standby writes before any handoff": {func(s *story) { s.Transfers[lost].Cluster = "west" }, []Rule{StaleWrite}},
 		"a switchover loses a write":            {func(s *story) { s.Handoffs[0].Planned = true }, []Rule{LostWrite}},
 		"a failover keeps too much":             {func(s *story) { s.fill(3, local, cross, maybe, after, lost) }, []Rule{RevivedWrite, WrongBalance}},

@@ -20,6 +20,9 @@ type reign struct {
 
 type reigns []reign
 
+// promptReply, in microseconds, is a reply fast enough that its timestamp tells how its server's clock stood.
+const promptReply = 100_000
+
 // judgeHandoffs checks what handoffs reported against the ledger, and cuts the run into reigns.
 func judgeHandoffs(v *Verdict, h History, points map[int64]Point) reigns {
 	rs := reigns{{cluster: h.FirstPrimary, keptThrough: math.MaxInt64, over: math.MaxInt64}}
@@ -59,9 +62,17 @@ func (rs reigns) of(t *payments.Transfer) int {
 // A reply may be slow, so an old primary's acknowledgement may well arrive after the new one's. But a commit happens
 // after it is sent and before it is acknowledged. So one that was sent after a later reign had acknowledged a write, or
 // had been reported open, proves that both sides were writable.
-func (rs reigns) judgeWriters(v *Verdict, transfers []payments.Transfer) {
+//
+// That misses a transfer which was sent in time, waited in a paused server, and ran when that woke. Its timestamp gives
+// it away, once the most by which any clock ran ahead of the clients' is allowed for.
+func (rs reigns) judgeWriters(v *Verdict, transfers []payments.Transfer, clockLead int64) {
 	for i := range transfers {
 		if t := &transfers[i]; t.Outcome == payments.Acknowledged {
+			if t.Ended-t.Sent <= promptReply {
+				clockLead = max(clockLead, t.Timestamp-t.Sent)
+			} else {
+				clockLead = max(clockLead, t.Timestamp-t.Ended)
+			}
 			for earlier := range rs.of(t) {
 				rs[earlier].over = min(rs[earlier].over, t.Ended)
 			}
@@ -77,6 +88,8 @@ func (rs reigns) judgeWriters(v *Verdict, transfers []payments.Transfer) {
 			v.Add(StaleWrite, "%s: %s was not the primary", t, t.Cluster)
 		case t.Sent > rs[n].over:
 			v.Add(StaleWrite, "%s: the other side was open by %d", t, rs[n].over)
+		case t.Timestamp-clockLead > rs[n].over:
+			v.Add(StaleWrite, "%s: the other side was open by %d, and no clock was more than %d ahead", t, rs[n].over, clockLead)
 		case rs[n].endsAsPlanned && t.Timestamp > rs[n].keptThrough:
 			v.Add(LostWrite, "%s: the switchover kept only what lay at or below %d", t, rs[n].keptThrough)
 		}

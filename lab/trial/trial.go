@@ -39,6 +39,7 @@ type Trial struct {
 	loads    []*Load
 	handoffs []oracle.Handoff
 	listings []oracle.Listing
+	lead     time.Duration
 }
 
 // Populate is the hook that fills a new lab with the payments data.
@@ -125,6 +126,14 @@ func (t *Trial) AddHandoff(handoff oracle.Handoff) {
 	t.handoffs = append(t.handoffs, handoff)
 }
 
+// SetClock is the lab's, and tells the oracle, which would otherwise take a fast clock's timestamps for late writes.
+func (t *Trial) SetClock(ctx context.Context, offset time.Duration, targets ...string) error {
+	t.mu.Lock()
+	t.lead = max(t.lead, offset)
+	t.mu.Unlock()
+	return t.Lab.SetClock(ctx, offset, targets...)
+}
+
 // Reign is the last handoff, or a stand-in for it that names the first primary.
 func (t *Trial) Reign() oracle.Handoff {
 	t.mu.Lock()
@@ -149,7 +158,7 @@ func (t *Trial) Standby() string {
 // Judge saves the history, and has the oracle judge it from the saved files. The loads must have stopped.
 func (t *Trial) Judge() (oracle.Verdict, error) {
 	t.mu.Lock()
-	history := oracle.History{Layout: t.Layout, FirstPrimary: topology.East, Handoffs: t.handoffs, Listings: t.listings}
+	history := oracle.History{Layout: t.Layout, FirstPrimary: topology.East, Handoffs: t.handoffs, Listings: t.listings, ClockLead: t.lead.Microseconds()}
 	t.mu.Unlock()
 	if t.Points != nil {
 		history.Listings = append(t.Points.Listings(), history.Listings...)
