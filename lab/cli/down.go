@@ -9,9 +9,10 @@ import (
 func downCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "down",
-		Short: "Stop all that was started in a folder, and nothing else; data and logs stay",
-		Args:  cobra.NoArgs,
+		Use:     "down",
+		Short:   "Stop all that was started in a folder, and nothing else; data and logs stay",
+		Example: "  tidemark-lab down --dir lab",
+		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			lab, err := rig.Open(dir)
 			if err != nil {

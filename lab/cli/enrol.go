@@ -15,10 +15,11 @@ func enrolCommand() *cobra.Command {
 	var data dataFlags
 	var attach bool
 	cmd := &cobra.Command{
-		Use:   "enrol",
-		Short: "Wait for all hosts of a topology, fill the primary, and wait for a sync point",
-		Long:  `Run this once, on any machine, with a folder of its own. That folder then serves "load" and "tidemark -c".`,
-		Args:  cobra.NoArgs,
+		Use:     "enrol",
+		Short:   "Wait for all hosts of a topology, fill the primary, and wait for a sync point",
+		Long:    `Run this once, on any machine, with a folder of its own. That folder then serves "load" and "tidemark -c".`,
+		Example: "  tidemark-lab enrol --topology topology.json --dir desk",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)
 			if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,8 @@ type faults struct {
 }
 
 func (f *faults) add(use, short string, args cobra.PositionalArgs, action faultAction) *cobra.Command {
-	cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
+	example := "  tidemark-lab fault --dir lab " + strings.NewReplacer("TARGET...", "east-n0", "NODE", "east-n0").Replace(use)
+	cmd := &cobra.Command{Use: use, Short: short, Example: example, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 		lab, err := rig.Open(f.dir)
 		if err != nil {
 			return err
@@ -42,9 +44,10 @@ func (f *faults) addForTargets(name, short string, action faultAction) *cobra.Co
 
 func faultCommand() *cobra.Command {
 	f := &faults{parent: &cobra.Command{
-		Use:   "fault",
-		Short: "Break or mend a running lab",
-		Long:  "Break or mend a running lab.\n\n" + rig.TargetHelp,
+		Use:     "fault",
+		Short:   "Break or mend a running lab",
+		Long:    "Break or mend a running lab.\n\n" + rig.TargetHelp,
+		Example: "  tidemark-lab fault --dir lab kill agent:west-n1\n  tidemark-lab fault --dir lab mend",
 		// With no action, or an unknown one, fail: a script must not take a misspelt fault for one that happened.
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

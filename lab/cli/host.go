@@ -13,9 +13,10 @@ func hostCommand() *cobra.Command {
 	var start startFlags
 	var file, name string
 	cmd := &cobra.Command{
-		Use:   "host",
-		Short: `Start this machine's part of a topology; "down" and "fault" then act on that part`,
-		Args:  cobra.NoArgs,
+		Use:     "host",
+		Short:   `Start this machine's part of a topology; "down" and "fault" then act on that part`,
+		Example: "  tidemark-lab host --topology topology.json --name e1 --dir /data/lab",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)
 			if err != nil {

@@ -13,9 +13,10 @@ func psCommand() *cobra.Command {
 	var dir string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:   "ps",
-		Short: "List a lab's processes and partitions",
-		Args:  cobra.NoArgs,
+		Use:     "ps",
+		Short:   "List a lab's processes and partitions",
+		Example: "  tidemark-lab ps --dir lab",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			lab, err := rig.Open(dir)
 			if err != nil {

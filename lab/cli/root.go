@@ -26,6 +26,7 @@ func Main(version string) int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		demoCommand(),
 		upCommand(),
 		downCommand(),
 		psCommand(),

@@ -11,9 +11,10 @@ import (
 func spareCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use:   "spare NAME",
-		Short: `Start an empty cluster beside a lab, and print the file for "tidemark restore --into"`,
-		Args:  cobra.ExactArgs(1),
+		Use:     "spare NAME",
+		Short:   `Start an empty cluster beside a lab, and print the file for "tidemark restore --into"`,
+		Example: "  tidemark-lab spare --dir lab audit",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			lab, err := rig.Open(dir)
 			if err != nil {

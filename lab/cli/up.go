@@ -20,9 +20,10 @@ func upCommand() *cobra.Command {
 	var data dataFlags
 	o := &start.options
 	cmd := &cobra.Command{
-		Use:   "up",
-		Short: "Start the clusters east and west on this machine, and wait for a sync point",
-		Args:  cobra.NoArgs,
+		Use:     "up",
+		Short:   "Start the clusters east and west on this machine, and wait for a sync point",
+		Example: "  tidemark-lab up --dir lab --nodes 4 --shards 160\n  tidemark-lab up --dir lab --replicas 1 --rtt 20ms --empty",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("shards") {
 				o.Shards = shardsPerNode * o.Nodes

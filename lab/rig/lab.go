@@ -130,6 +130,11 @@ func (l *Lab) Tidemark(ctx context.Context, args ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, l.program("tidemark"), append([]string{"-c", l.ConfigPath()}, args...)...)
 }
 
+// PostgresTool prepares one of PostgreSQL's client programs, such as psql, from the servers' own installation.
+func (l *Lab) PostgresTool(ctx context.Context, name string, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, filepath.Join(l.setup.PostgresDir, name), args...)
+}
+
 // Output runs a command of the product, and returns what it printed. An error carries what it said on stderr.
 func (l *Lab) Output(ctx context.Context, args ...string) ([]byte, error) {
 	out, err := l.Tidemark(ctx, args...).Output()

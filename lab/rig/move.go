@@ -72,7 +72,8 @@ func (l *Lab) move(ctx context.Context, old topology.Process, replicas []topolog
 	for _, replica := range replicas {
 		// Any one of them may be the only one with the last acknowledged commit.
 		if !l.running(replica) {
-			return problem.New(problem.Refused, "cannot move the leader of %s while %s is down or paused", old.Place(), replica.Name)
+			return problem.New(problem.Refused, "cannot move the leader of %s while %s is down or paused", old.Place(), replica.Name).
+				WithHint("Start or resume it first.")
 		}
 		if err := until(ctx, replica.Name+" has the slot", func() error { return l.tend(ctx, replica) }); err != nil {
 			return err

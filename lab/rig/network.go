@@ -126,7 +126,8 @@ func (l *Lab) cuts(place string, others []string) ([]link.Cut, error) {
 		if otherSite, err := l.siteOf(other); err != nil {
 			return nil, err
 		} else if otherSite == site {
-			return nil, problem.New(problem.BadConfig, "cannot cut %s from %s: the link carries only what crosses sites", place, other)
+			return nil, problem.New(problem.BadConfig, "cannot cut %s from %s: the link carries only what crosses sites", place, other).
+				WithHint("Name places at different sites, or pause a process instead.")
 		}
 		cuts = append(cuts, link.Cut{From: place, To: other})
 	}

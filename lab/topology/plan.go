@@ -56,7 +56,8 @@ func OneMachine(shape Shape) (*Topology, error) {
 // may mean one machine.
 func Spread(shape Shape, east, west Hosts, witness string, firstPort int) (*Topology, error) {
 	if len(east.Servers) == 0 || len(west.Servers) == 0 || witness == "" {
-		return nil, problem.New(problem.BadConfig, "cannot plan a lab without a host in each of east, west and witness")
+		return nil, problem.New(problem.BadConfig, "cannot plan a lab without a host in each of east, west and witness").
+			WithHint("Give --east, --west and --witness.")
 	}
 	t, err := plan(shape, east, west, witness)
 	if err != nil {
@@ -64,7 +65,8 @@ func Spread(shape Shape, east, west Hosts, witness string, firstPort int) (*Topo
 	}
 	t.Listen, t.Password = "0.0.0.0", rand.Text()
 	if count := t.PortCount(); firstPort < 1024 || firstPort+count > PortLimit {
-		return nil, problem.New(problem.BadConfig, "cannot fit %d ports from %d on between 1024 and %d", count, firstPort, PortLimit)
+		return nil, problem.New(problem.BadConfig, "cannot fit %d ports from %d on between 1024 and %d", count, firstPort, PortLimit).
+			WithHint("Choose another --first-port.")
 	}
 	t.AssignPorts(firstPort)
 	return t, nil
