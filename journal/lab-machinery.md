@@ -45,7 +45,6 @@ So the keeper copies those files too. To see whether that matters, we took it ou
 committed row never came through the slot. With the files copied, no run has lost one.
 
 This matters outside the lab too: a failover tool that copies only `state` can open such a gap, if it promotes soon after the copy.
-It is one reason why Tidemark chains its marks and does not trust a slot's position.
 
 The recipe also says to hold back the consumer's confirms while the copy is made. A tool outside Tidemark cannot do that. The keeper
 takes a temporary copy of the slot on the leader instead, and drops it once the replica's feedback protects the catalogs.
