@@ -124,6 +124,9 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return lease.Keep(ctx, d.leaseEnv(), d.role) })
 	group.Go(func() error { return d.feedTwin(ctx) })
 	group.Go(func() error {
+		if d.role.Phase == fleet.Revoked {
+			return nil // no home has a lease to answer with
+		}
 		return resolver.Run(ctx, resolver.Env{
 			Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
 			Draining: d.role.Phase == fleet.Draining,

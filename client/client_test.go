@@ -1,0 +1,57 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/client"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func insert(shard string, key int) client.Part {
+	batch := &pgx.Batch{}
+	batch.Queue("INSERT INTO "+shard+".t VALUES ($1)", key)
+	return client.Part{Shard: shard, Batch: batch}
+}
+
+func TestCommitsAcrossNodesAndFollowsThePrimary(t *testing.T) {
+	t.Parallel()
+	const grant = `SELECT tidemark.grant_lease(tidemark.begin_lease(), $1, 600000, 20000)`
+	var config client.Config
+	start := func(cluster, node, side string) *pgtest.Server {
+		s := pgtest.Start(t)
+		s.Exec("CREATE SCHEMA shard_" + node + "; CREATE TABLE shard_" + node + ".t (a int PRIMARY KEY)")
+		s.Exec(`SELECT tidemark.enrol('d', $1, $2, $3, 1, 'shard_*', '{}')`, cluster, node, side)
+		s.Exec(grant, 1)
+		config.Servers = append(config.Servers, client.Server{Node: node, Cluster: cluster, Conninfo: s.Conninfo("postgres")})
+		return s
+	}
+	a, west, b := start("east", "a", "primary"), start("west", "a", "standby"), start("east", "b", "primary")
+	c, err := client.New(config)
+	pgtest.Must(t, err)
+	defer c.Close()
+
+	first, err := c.Commit(t.Context(), insert("shard_a", 1), insert("shard_b", 1))
+	pgtest.Must(t, err)
+	if _, err := c.Commit(t.Context(), insert("shard_a", 2), insert("shard_b", 1)); !errors.Is(err, client.ErrRefused) {
+		t.Fatalf("a duplicate on the home gave %v", err)
+	}
+	var ahead client.Timestamp
+	pgtest.Must(t, b.Connect("postgres").QueryRow(t.Context(), `SELECT tidemark.advance_clock(tidemark.clock() + 5000000)`).Scan(&ahead))
+	var rows int
+	_, err = c.Transact(t.Context(), []string{"shard_a", "shard_b"}, pgx.TxOptions{AccessMode: pgx.ReadOnly}, func(tx client.Tx) error {
+		return tx.On("shard_a").QueryRow(t.Context(), `SELECT count(*) + (SELECT count(*) FROM pg_prepared_xacts) FROM shard_a.t`).Scan(&rows)
+	})
+	if err != nil || rows != 1 || first.Timestamp == 0 {
+		t.Fatalf("%d rows or prepared transactions after %+v: %v", rows, first, err)
+	}
+
+	a.Exec(`SELECT tidemark.drain(1)`)
+	west.Exec(`SELECT tidemark.take_side('primary', 2)`)
+	west.Exec(grant, 2)
+	if got, err := c.Commit(t.Context(), insert("shard_a", 3)); err != nil || got.Cluster != "west" || got.Timestamp <= ahead {
+		t.Fatalf("want a commit in the west above %d, got %+v: %v", ahead, got, err)
+	}
+}
