@@ -58,10 +58,7 @@ func (s *stage) stockTools(ctx context.Context) error {
 	if got, err := s.psql(ctx, standby, query); err != nil || got != want {
 		return fmt.Errorf("the standby does not have what pgbench wrote (%v)", err)
 	}
-	if out, err := s.psql(ctx, standby, "DELETE FROM pgbench_history"); err == nil || !strings.Contains(out, "ERROR") {
-		return fmt.Errorf("the standby did not refuse a write (%v)", err)
-	}
-	return nil
+	return s.refused(ctx, standby, "DELETE FROM pgbench_history")
 }
 
 // awaitReadable waits until a published sync point has reached the table of every standby node.

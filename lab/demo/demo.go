@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -40,6 +42,8 @@ func story() []act {
 		{"Sync points advance under load", (*stage).load},
 		{"One sync point, read and proved", (*stage).prove},
 		{"Crashes and a cut link cost time, and nothing else", (*stage).breakThings},
+		{"A planned switchover", (*stage).switchover},
+		{"A region is lost, and comes back", (*stage).failover},
 		{"An independent judge", (*stage).judge},
 	}
 }
@@ -84,13 +88,28 @@ func (s *stage) show(typed string, cmd *exec.Cmd) (string, error) {
 
 // tidemark shows one of the product's commands.
 func (s *stage) tidemark(ctx context.Context, args ...string) error {
-	_, err := s.show("tidemark "+strings.Join(args, " "), s.Lab.Tidemark(ctx, args...))
+	cmd := s.Lab.Tidemark(ctx, args...)
+	cmd.Dir = s.Lab.Dir
+	_, err := s.show("tidemark "+strings.Join(args, " "), cmd)
 	return err
 }
 
 // psql shows a statement that the application's role sends to a server.
 func (s *stage) psql(ctx context.Context, server rig.Server, sql string) (string, error) {
 	return s.show(fmt.Sprintf("psql %s -c %q", server.Name, sql), s.Lab.PostgresTool(ctx, "psql", "-X", "-c", sql, server.Conninfo))
+}
+
+// refused shows a write that the fence must stop.
+func (s *stage) refused(ctx context.Context, server rig.Server, sql string) error {
+	if _, err := s.psql(ctx, server, sql); err == nil {
+		return fmt.Errorf("%s took the write %q", server.Name, sql)
+	}
+	// psql does not print the code, and any other error would prove nothing.
+	err := trial.Exec(ctx, server.Conninfo, sql)
+	if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != "25006" {
+		return fmt.Errorf("%s did not refuse the write as fenced: %v", server.Name, err)
+	}
+	return nil
 }
 
 // fault shows a fault as the lab's command would give it.
