@@ -53,7 +53,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := setup{Mode: o.Mode, RTT: o.RTT, Host: host, OnlyEast: o.onlyEast, Tethered: o.Tethered}
+	s := setup{Mode: o.Mode, RTT: o.RTT, Host: host, OnlyEast: o.onlyEast}
 	if s.BinDir, err = findPrograms(o); err != nil {
 		return nil, err
 	}
@@ -88,6 +88,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.tethered = o.Tethered
 	return l, l.writeConfigs(o.Tune)
 }
 

@@ -53,7 +53,6 @@ type setup struct {
 	// Host is the part of the topology that runs from this folder.
 	Host        string `json:"host"`
 	OnlyEast    bool   `json:"only_east"`
-	Tethered    bool   `json:"tethered"`
 	PostgresDir string `json:"postgres_dir"`
 	// ServersDir is outside the lab's folder if the servers' user cannot reach that.
 	ServersDir string   `json:"servers_dir"`
@@ -68,6 +67,7 @@ type Lab struct {
 	setup    setup
 	table    process.Table
 	postgres *pgserver.Install
+	tethered bool // to this process
 }
 
 // Open finds the lab that was started in a folder.
