@@ -17,8 +17,8 @@ func randomScenarios() []Scenario {
 
 // Draw gives a scenario that plays rounds of one to three faults, and waits for the lab to recover after each.
 //
-// Half of the faults come at once after a restart, before the lab has recovered, because recovery is the code that
-// runs least.
+// Half of a round's later faults come just after a restart, before the lab has recovered, because recovery is the code
+// that runs least.
 func Draw(faults []Fault) func(context.Context, *Run) error {
 	var urn []Fault
 	for _, fault := range faults {

@@ -120,6 +120,9 @@ func (r *Run) play(ctx context.Context, scenario Scenario) error {
 }
 
 func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified error) error {
+	if err := r.Load.LastError(); err != nil {
+		r.Logf("the last transfer that failed did so with: %v", err)
+	}
 	r.Logf("judging the record")
 	verdict, err := r.Judge()
 	if err != nil {

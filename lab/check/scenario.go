@@ -48,6 +48,7 @@ func Scenarios() []Scenario {
 		steadyScenarios(),
 		killScenarios(),
 		tamperScenarios(),
+		handoffScenarios(),
 		migrationScenarios(),
 	)
 }
@@ -68,5 +69,24 @@ func Faults() []Fault {
 		killFaults(),
 		outageFaults(),
 		linkFaults(),
+		handoffFaults(),
 	)
+}
+
+// repeat gives a scenario that does one thing again and again, and lets the lab recover in between.
+func repeat(inject func(context.Context, *Run) error) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
+		for r.More() {
+			if err := r.Linger(ctx, time.Second, 3*time.Second); err != nil {
+				return err
+			}
+			if err := inject(ctx, r); err != nil {
+				return err
+			}
+			if err := r.Recover(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }

@@ -14,15 +14,8 @@ import (
 func tamperScenarios() []Scenario {
 	return []Scenario{{
 		Name: "tamper", Summary: "a row changed on the standby stops publication when it is next touched, and status names its shard",
-		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
-		Play: func(ctx context.Context, r *Run) error {
-			for round := 0; r.More(); round++ {
-				if err := tamper(ctx, r, tamperings[round%len(tamperings)]); err != nil {
-					return err
-				}
-			}
-			return nil
-		},
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 3},
+		Play: repeat(tamper),
 	}}
 }
 
@@ -35,7 +28,8 @@ var tamperings = [...]tampering{
 	{"id = -id - 1", "id = -id - 1"},                        // the row cannot be found
 }
 
-func tamper(ctx context.Context, r *Run, change tampering) error {
+func tamper(ctx context.Context, r *Run) error {
+	change := tamperings[r.faultCount()%len(tamperings)]
 	node := r.Random.IntN(r.Layout.Nodes)
 	first, end := r.Layout.ShardsOf(node)
 	number := first + r.Random.IntN(end-first)
@@ -45,11 +39,7 @@ func tamper(ctx context.Context, r *Run, change tampering) error {
 		return trial.Exec(ctx, r.Lab.Leaders(r.Standby())[node].AdminConninfo, "SET tidemark.internal = on",
 			fmt.Sprintf("UPDATE %s.accounts SET %s WHERE id IN (%d, %d)", shard, set, account, -account-1))
 	}
-	if err := r.Linger(ctx, 500*time.Millisecond, 2*time.Second); err != nil {
-		return err
-	}
-	release := r.HoldReads()
-	defer release()
+	defer r.HoldReads()()
 	r.Fault("tamper", fmt.Sprintf("%s.accounts %d: %s", shard, account, change.do))
 	if err := behindItsBack(change.do); err != nil {
 		return err
@@ -78,9 +68,5 @@ func tamper(ctx context.Context, r *Run, change tampering) error {
 	if newest := r.Points.Newest(); newest.U >= touch.Timestamp {
 		return fmt.Errorf("sync point %d was published although it covers %s, which touched a row that was tampered with", newest.Number, &touch)
 	}
-	if err := behindItsBack(change.undo); err != nil {
-		return err
-	}
-	release()
-	return r.Recover(ctx)
+	return behindItsBack(change.undo)
 }

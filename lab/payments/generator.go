@@ -25,6 +25,8 @@ type Load struct {
 	Count  int64 // if not 0, the generator stops after this many
 	Hot    bool  // half of all transfers stay on the first shard
 	Seed   uint64
+	// Cluster, if set, is the only one that the generator is told of, as if it were cut off with it.
+	Cluster string
 	// Workers is how many transfers may be in flight for each node.
 	Workers int
 	// Patience is how long a transfer may wait for a worker, and again for its outcome. The default is 10 s.

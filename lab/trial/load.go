@@ -25,7 +25,7 @@ type Load struct {
 // StartLoad starts a generator on a lab. It records to a file, unless the path is empty.
 func StartLoad(ctx context.Context, lab *rig.Lab, load payments.Load, recordPath string) (*Load, error) {
 	// A transfer across nodes holds a connection to each, and a quarter of the workers send those.
-	fleet, err := openFleet(ctx, lab, load.Layout, load.Workers*3/2+1)
+	fleet, err := openFleet(ctx, lab, load, load.Workers*3/2+1)
 	if err != nil {
 		return nil, err
 	}
@@ -51,6 +51,12 @@ func StartLoad(ctx context.Context, lab *rig.Lab, load payments.Load, recordPath
 	return l, nil
 }
 
+// Abort is Finish without the wait for transfers in flight, whose outcome may then be unknown.
+func (l *Load) Abort() error {
+	l.abort()
+	return l.Finish()
+}
+
 // Send commits one transfer of the caller's choice, between two accounts that started on one node, and records it.
 func (l *Load) Send(ctx context.Context, debit, credit int64) (payments.Transfer, error) {
 	t := payments.Transfer{ID: payments.FreshID(), Debit: debit, Credit: credit, Amount: 1, Due: Now()}
@@ -59,11 +65,12 @@ func (l *Load) Send(ctx context.Context, debit, credit int64) (payments.Transfer
 	return t, err
 }
 
-func openFleet(ctx context.Context, lab *rig.Lab, layout payments.Layout, connections int) (payments.Fleet, error) {
+func openFleet(ctx context.Context, lab *rig.Lab, load payments.Load, connections int) (payments.Fleet, error) {
 	if lab.Mode() != rig.Replicated {
-		return payments.OpenPlain(ctx, layout, addresses(lab.Leaders(topology.East)), connections)
+		return payments.OpenPlain(ctx, load.Layout, addresses(lab.Leaders(topology.East)), connections)
 	}
-	return payments.OpenClient(addresses(lab.Servers()), connections)
+	servers := slices.DeleteFunc(lab.Servers(), func(s rig.Server) bool { return load.Cluster != "" && s.Cluster != load.Cluster })
+	return payments.OpenClient(addresses(servers), connections)
 }
 
 // planOnce spares each connection from planning each of its statements five times before it settles on a plan.

@@ -1,0 +1,141 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func handoffScenarios() []Scenario {
+	return []Scenario{{
+		Name: "switchover", Summary: "the primary role goes back and forth under load, and no acknowledged write is lost",
+		Full: Extent{Faults: 20}, Short: Extent{Faults: 2},
+		Play: repeat(switchover),
+	}, {
+		Name: "failover", Summary: "the primary's region is killed, the standby takes over at the reported point, and the region rejoins",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
+		Play: repeat(regionLoss),
+	}, {
+		Name: "frozen-primary", Summary: "the primary is frozen with commits in flight, is replaced, and wakes while still cut off",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
+		Play: repeat(frozenPrimary),
+	}}
+}
+
+func handoffFaults() []Fault {
+	return []Fault{
+		{Name: "switchover", Weight: 2, Alone: true, Inject: switchover},
+		{Name: "failover", Weight: 1, Alone: true, Inject: regionLoss},
+		{Name: "frozen-primary", Weight: 1, Alone: true, Inject: frozenPrimary},
+	}
+}
+
+// Handoff runs "switchover" or "failover" from the standby's site until it succeeds, and tells the oracle what it reported.
+// A refusal is allowed, because a handoff may be delayed; one that is refused for good is not.
+func (r *Run) Handoff(ctx context.Context, command string) (oracle.Handoff, error) {
+	handoff, to := oracle.Handoff{Planned: command == "switchover", Started: trial.Now()}, r.Standby()
+	var told struct {
+		Primary      string
+		Epoch, Point int64
+	}
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		err := r.Tidemark(ctx, to, &told, command, "--yes", "--to", to)
+		if err != nil {
+			r.Logf("%v", err)
+		}
+		return err
+	}); err != nil {
+		return handoff, err
+	}
+	handoff.Primary, handoff.Epoch, handoff.Point, handoff.Finished = told.Primary, told.Epoch, told.Point, trial.Now()
+	r.AddHandoff(handoff)
+	r.Logf("%s is the primary in epoch %d, from sync point %d, after %.1f s", told.Primary, told.Epoch, told.Point, float64(handoff.Finished-handoff.Started)/1e6)
+	if told.Primary != to {
+		return handoff, fmt.Errorf("%s to %s reported that %s is the primary", command, to, told.Primary)
+	}
+	return handoff, nil
+}
+
+// Rejoin brings the side that lost a failover back as the standby.
+func (r *Run) Rejoin(ctx context.Context, failover oracle.Handoff) error {
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	var told struct {
+		Point int64
+		Lost  int64 `json:"lost_transactions"`
+	}
+	report := fmt.Sprintf("%s/lost-writes-%d.json", r.Record, failover.Epoch)
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.Tidemark(ctx, r.Primary(), &told, "rejoin", "--yes", "--lost-writes", report)
+	}); err != nil {
+		return err
+	}
+	r.Logf("%s rejoined, and had lost %d transactions", r.Standby(), told.Lost)
+	if told.Point != failover.Point {
+		return fmt.Errorf("the failover reported sync point %d, but the rejoin %d", failover.Point, told.Point)
+	}
+	return nil
+}
+
+func switchover(ctx context.Context, r *Run) error {
+	r.Fault("switchover", "to "+r.Standby())
+	_, err := r.Handoff(ctx, "switchover")
+	return err
+}
+
+func regionLoss(ctx context.Context, r *Run) error {
+	r.Fault("failover", "from "+r.Primary())
+	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, time.Second, 3*time.Second); err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
+}
+
+func frozenPrimary(ctx context.Context, r *Run) error {
+	old := r.Primary()
+	// These clients never hear of the new primary, and wait for as long as it takes.
+	loyal, err := r.StartLoad(ctx, payments.Load{Rate: 300, Workers: 8, Patience: trial.Patience, Cluster: old})
+	if err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, time.Second, 2*time.Second); err != nil {
+		return err
+	}
+	r.Fault("frozen-primary", old)
+	if err := r.Lab.Pause(ctx, old); err != nil {
+		return err
+	}
+	if err := r.Lab.Partition(ctx, old); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, time.Second, 30*time.Second); err != nil {
+		return err
+	}
+	if err := r.Lab.Resume(ctx, old); err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, 3*time.Second, 4*time.Second); err != nil {
+		return err
+	}
+	if err := loyal.Abort(); err != nil {
+		return err
+	}
+	r.Logf("the old primary's own clients: %+v", loyal.Counts())
+	return r.Rejoin(ctx, failover)
+}
