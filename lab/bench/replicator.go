@@ -118,7 +118,7 @@ func (t tidemark) conclude(ctx context.Context, from, to int64) error {
 
 type none struct{ *trial.Trial }
 
-func (n none) start(ctx context.Context) error       { return n.Lab.Kill(ctx, "server:"+topology.West) }
+func (none) start(context.Context) error             { return nil }
 func (none) stop()                                   {}
 func (none) progress() map[string][]measure.Progress { return nil }
 func (none) catchUp(context.Context) error           { return nil }
