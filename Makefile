@@ -10,7 +10,7 @@ export PG_CONFIG
 build: extension programs
 
 programs:
-	go build -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
+	go build -ldflags '-X main.version=$(VERSION) -X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
 
 # The lab and the tests load the extension from bin/extension, so nothing is installed system-wide.
 extension: deps-build

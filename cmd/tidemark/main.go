@@ -7,7 +7,4 @@ import (
 	"github.com/tidemark-db/tidemark/internal/cli"
 )
 
-// version is set by the Makefile.
-var version = "unknown"
-
-func main() { os.Exit(cli.Main(version, os.Args[1:])) }
+func main() { os.Exit(cli.Main(os.Args[1:])) }

@@ -13,6 +13,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/metrics"
+	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
@@ -37,6 +39,8 @@ type Agent struct {
 	audits   *verify.Service
 	clocks   *gossip.Service
 	sessions session.Monitor
+	database *probe.Server
+	standing standing
 
 	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
 	admitted store.Leader
@@ -48,6 +52,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.clocks = gossip.NewService(cfg, server, t)
+	a.database = probe.NewServer(server)
 	return a
 }
 
@@ -64,8 +69,12 @@ func (a *Agent) Run(ctx context.Context) error {
 	reign.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
 	pages.Handle("/primary", &health{server: a.server})
+	status := probe.New(a.transport, a.describe)
+	status.Register(server)
+	metrics.MountAgent(pages, a.config.Deployment, a.server, status)
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return status.Run(ctx, a.store) })
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })
 	group.Go(func() error {
@@ -77,6 +86,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				err := a.serve(ctx, role)
 				if ctx.Err() == nil {
 					a.admitted = store.Leader{}
+					a.standing.set(err)
 				}
 				return err
 			})

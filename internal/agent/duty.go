@@ -61,6 +61,7 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 	a.admitted = leader
 
 	side := role.SideOf(a.server.Cluster)
+	a.standing.set(nil)
 	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })

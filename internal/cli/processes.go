@@ -74,6 +74,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		server := d.transport.NewServer()
 		c.Register(server)
 		group, ctx := errgroup.WithContext(ctx)
+		d.showCoordinator(ctx, group, server, self, c)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return c.Run(ctx) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, name, o.log) })

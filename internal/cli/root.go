@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -33,12 +34,12 @@ type options struct {
 }
 
 // Main runs a command line and gives its exit code.
-func Main(version string, args []string) int {
+func Main(args []string) int {
 	o := &options{out: os.Stdout, log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
 	root := &cobra.Command{
 		Use:           "tidemark",
 		Short:         "Provable sync points and fenced handoff between two sharded PostgreSQL clusters",
-		Version:       version,
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -50,13 +51,13 @@ func Main(version string, args []string) int {
 
 	// Setting up.
 	root.AddCommand(initCommand(o))
-	root.AddCommand(certsCommand(o))
+	root.AddCommand(certsCommand(o), doctorCommand(o))
 
 	// Processes.
 	root.AddCommand(agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 
 	// Looking.
-	root.AddCommand(pointsCommand(o))
+	root.AddCommand(statusCommand(o), pointsCommand(o))
 
 	// Handing over.
 	root.AddCommand(switchoverCommand(o), failoverCommand(o), rejoinCommand(o), handoffsCommand(o))

@@ -12,6 +12,8 @@ const (
 	Forbidden Code = "forbidden"
 	// Incompatible: the other end runs a release that this one cannot work with.
 	Incompatible Code = "incompatible"
+	// Unhealthy: a check that was asked for found something wrong.
+	Unhealthy Code = "unhealthy"
 	// Superseded: another process has taken over this work.
 	Superseded Code = "superseded"
 	// WrongPeer: the other end is not the server or twin that the configuration names.

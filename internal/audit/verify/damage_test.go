@@ -265,7 +265,9 @@ func TestTheBackgroundScanRecordsWhatItFinds(t *testing.T) {
 	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Verify.Every, c.Retention.History = time.Second, 5*time.Second }})
 	recorded := func(what, condition string, args ...any) {
 		t.Helper()
-		pgtest.Eventually(t, what, func() bool { return ask[bool](s, "west", `SELECT EXISTS (SELECT FROM tidemark.scans WHERE `+condition+`)`, args...) })
+		pgtest.Eventually(t, what, func() bool {
+			return ask[bool](s, "west", `SELECT EXISTS (SELECT FROM tidemark.scans WHERE `+condition+`)`, args...)
+		})
 	}
 	recorded("a sync point is verified", `good_point >= $1`, int64(s.fresh().Number))
 	s.tamper(`DELETE FROM shard_0000.cold WHERE id = 8`)

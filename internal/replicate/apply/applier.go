@@ -81,7 +81,7 @@ func (a *Applier) Position() fleet.Position { return a.state.Position }
 type Sealed struct {
 	fleet.Position
 	Digest  fleet.Digest
-	Changes int // rows, before folding
+	Changes map[string]int64 // rows before folding, by schema
 	// Held says that the batch changed the schema and is only prepared. Release must come before the next batch.
 	Held bool
 }
@@ -89,7 +89,7 @@ type Sealed struct {
 // Through applies and seals everything up to u.
 func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	b := &batch{Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}}
+	b := &batch{Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{}}
 	b.end.U = u
 	defer func() {
 		cancel()

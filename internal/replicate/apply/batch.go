@@ -23,7 +23,7 @@ type batch struct {
 	end       fleet.Position
 	expected  map[change.TableID]checksum.Tag // the primary's, as of end
 	sequences []change.TableID                // those that moved
-	changes   int
+	changes   map[string]int64
 
 	message []byte // being put together from frames
 	chunk   chunk
@@ -88,7 +88,6 @@ func (b *batch) addMessage(ctx context.Context) error {
 		case at <= b.state.U || at > b.end.U:
 		case r.Kind == change.KindRow:
 			b.chunk.add(r.Table, r.Row)
-			b.changes++
 		case r.Kind == change.KindSchema:
 			return b.changeSchema(ctx, r.Schema)
 		}
@@ -102,6 +101,9 @@ func (b *batch) addMessage(ctx context.Context) error {
 
 // take empties the chunk into shares, and waits until they may be applied.
 func (b *batch) take(lanes int) ([]share, error) {
+	for id, f := range b.chunk.tables {
+		b.changes[b.state.Definitions[id].Schema] += f.changes
+	}
 	shares := b.chunk.divide(lanes, b.state.Definitions)
 	b.chunk = chunk{}
 	b.step++

@@ -32,6 +32,7 @@ func (c *chunk) add(table change.TableID, p change.Pair) {
 		c.tables[table] = f
 	}
 	f.add(p)
+	f.changes++
 	c.bytes += len(p.Old) + len(p.New)
 	c.memory += rowOverhead
 }

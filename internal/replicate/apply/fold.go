@@ -14,7 +14,8 @@ import (
 // It needs no keys. A change whose old image is the new image of an earlier one continues that row's story. In a table
 // with no key several rows may have that image, and then any of them will do.
 type fold struct {
-	rows []foldedRow
+	changes int64 // that went into it
+	rows    []foldedRow
 	// byImage gives, for each image that some row now has, that row's index.
 	byImage map[string]int32
 }

@@ -75,16 +75,10 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 }
 
 func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Spool, u fleet.Timestamp) (apply.Sealed, error) {
-	start := time.Now()
-	s.Monitor.update(func(m *Progress) { m.Target = u })
+	s.Monitor.update(func(m *Progress) { m.BatchBegan = time.Now() })
 	sealed, err := applier.Through(ctx, frames, u)
 	if err == nil {
-		s.Monitor.update(func(m *Progress) {
-			m.Applied, m.Err = u, nil
-			m.Batches++
-			m.Changes += int64(sealed.Changes)
-			m.ApplyTime += time.Since(start)
-		})
+		s.Monitor.sealed(sealed)
 	}
 	return sealed, err
 }

@@ -3,11 +3,13 @@ package session
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 )
 
@@ -31,15 +33,20 @@ type Progress struct {
 	Copy       seed.Progress
 	Heard      time.Time       // when the twin's last frame came
 	Received   fleet.Timestamp // the newest cut in the spool
-	Target     fleet.Timestamp // being applied, if above Applied
 	Applied    fleet.Timestamp // the newest seal
 	Point      fleet.Marker    // the newest marker in the node's table
 	SpoolBytes int64
+	SpoolFull  bool      // so the twin is being made to wait
+	BatchBegan time.Time // zero between batches
+	// LastBatch has the changes to each schema in the last batch.
+	LastBatch     map[string]int64
+	LastBatchTook time.Duration
 	// Err ended the last session. It is cleared by the next seal.
 	Err error
 
-	Sessions, Batches, Changes int64
-	ApplyTime                  time.Duration
+	Sessions, Batches int64
+	Changes           map[string]int64 // by schema
+	ApplyTime         time.Duration
 }
 
 // Monitor lets others watch an agent's sessions. The zero Monitor is ready.
@@ -52,7 +59,9 @@ type Monitor struct {
 func (m *Monitor) Progress() Progress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.progress
+	p := m.progress
+	p.Changes = maps.Clone(p.Changes)
+	return p
 }
 
 func (m *Monitor) update(change func(*Progress)) {
@@ -63,10 +72,25 @@ func (m *Monitor) update(change func(*Progress)) {
 
 func (m *Monitor) enter(stage Stage) { m.update(func(p *Progress) { p.Stage = stage }) }
 
+func (m *Monitor) sealed(batch apply.Sealed) {
+	m.update(func(p *Progress) {
+		p.Applied, p.Err = batch.U, nil
+		p.LastBatch, p.LastBatchTook, p.BatchBegan = batch.Changes, time.Since(p.BatchBegan), time.Time{}
+		p.Batches++
+		p.ApplyTime += p.LastBatchTook
+		if p.Changes == nil {
+			p.Changes = map[string]int64{}
+		}
+		for schema, n := range batch.Changes {
+			p.Changes[schema] += n
+		}
+	})
+}
+
 func (m *Monitor) ended(err error) {
 	m.update(func(p *Progress) {
 		p.Sessions++
-		p.Stage, p.SpoolBytes = Starting, 0
+		p.Stage, p.SpoolBytes, p.SpoolFull, p.BatchBegan = Starting, 0, false, time.Time{}
 		// A divergence is what an operator must hear of, whatever else goes wrong while it lasts.
 		if !errors.Is(err, context.Canceled) && (problem.Has(err, problem.Diverged) || !problem.Has(p.Err, problem.Diverged)) {
 			p.Err = err

@@ -64,6 +64,9 @@ func (s *session) receive(ctx context.Context, from fleet.Position, frames *spoo
 				WithHint("Nothing is lost: the primary sends it again. If this repeats, check what lies on the link.")
 		}
 		if frame.RecordsSize > 0 || len(frame.Cuts) > 0 {
+			if frames.Full() {
+				s.Monitor.update(func(m *Progress) { m.SpoolFull = true })
+			}
 			if err := frames.Append(ctx, frame); err != nil {
 				return err
 			}
@@ -73,7 +76,7 @@ func (s *session) receive(ctx context.Context, from fleet.Position, frames *spoo
 		}
 		s.Monitor.update(func(m *Progress) {
 			m.Stage, m.Heard, m.Received = Streaming, time.Now(), max(m.Received, frame.LastCut())
-			m.SpoolBytes = frames.Size()
+			m.SpoolBytes, m.SpoolFull = frames.Size(), false
 		})
 	}
 }

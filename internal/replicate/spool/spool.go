@@ -68,12 +68,21 @@ func (s *Spool) Size() int64 {
 	return s.bytes
 }
 
+// Full reports whether Append may have to wait.
+func (s *Spool) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.full()
+}
+
+func (s *Spool) full() bool { return s.bytes >= s.limit || len(s.index) >= maxFrames }
+
 // Append adds a frame. It waits for room, also when the disk is full and the reader can free some.
 func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	needed := func() bool { return s.starved || s.received <= s.read }
-	if err := s.waitUntil(ctx, func() bool { return s.bytes < s.limit && len(s.index) < maxFrames || needed() }); err != nil {
+	if err := s.waitUntil(ctx, func() bool { return !s.full() || needed() }); err != nil {
 		return err
 	}
 	at, err := s.files.write(frame)

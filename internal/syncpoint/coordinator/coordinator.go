@@ -16,7 +16,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -24,6 +23,9 @@ import (
 // Coordinator stands for election in its cluster. While it is elected and its cluster is the standby, it publishes.
 type Coordinator struct {
 	wire.UnimplementedBarrierServer
+	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
+	OnPublish func(fleet.Marker)
+
 	self  config.Coordinator
 	store *store.Store
 	log   *slog.Logger
@@ -32,7 +34,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(fleet.Marker) {}, self: self, store: s, log: log}
 }
 
 // Register adds the Barrier service to a gRPC server.
@@ -60,6 +62,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
+		r.onPublish = c.OnPublish
 		c.round.Store(r)
 		defer c.round.Store(nil)
 		go c.keepEtcdNear(ctx)
@@ -85,30 +88,8 @@ func (c *Coordinator) keepEtcdNear(ctx context.Context) {
 	})
 }
 
-// Progress is what the barrier knows.
-type Progress struct {
-	Head    fleet.Marker
-	Targets []fleet.Timestamp
-	Members []barrier.Member
-}
-
-// Progress fails unless this coordinator is publishing.
-func (c *Coordinator) Progress(ctx context.Context) (Progress, error) {
-	r := c.round.Load()
-	if r == nil {
-		return Progress{}, c.idle()
-	}
-	reply := make(chan Progress, 1)
-	r.post(func() { reply <- Progress{r.head, r.barrier.Standing().Targets, r.barrier.Members()} })
-	select {
-	case p := <-reply:
-		return p, nil
-	case <-r.ctx.Done():
-		return Progress{}, c.idle()
-	case <-ctx.Done():
-		return Progress{}, ctx.Err()
-	}
-}
+// Publishing reports whether this coordinator is running the barrier.
+func (c *Coordinator) Publishing() bool { return c.round.Load() != nil }
 
 func (c *Coordinator) idle() error {
 	return problem.New(problem.Unreachable, "could not use coordinator %q: it is not running the barrier", c.self.Name).

@@ -34,6 +34,7 @@ type round struct {
 	log       *slog.Logger
 	authority store.Authority
 	inbox     chan func()
+	onPublish func(fleet.Marker)
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
@@ -138,6 +139,7 @@ func (r *round) append(m fleet.Marker) {
 		r.fail(err)
 		return
 	}
+	r.onPublish(m)
 	r.post(func() {
 		r.head = m
 		r.broadcast(&wire.Directive{Published: []*wire.Marker{wire.NewMarker(m)}})

@@ -1,0 +1,39 @@
+package agent
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// standing is why the agent has no duty, if it has none. It is safe for concurrent use.
+type standing struct {
+	mu  sync.Mutex
+	err error
+}
+
+func (s *standing) set(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = err
+}
+
+func (s *standing) get() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// describe is the agent's part of the answer to "tidemark status".
+func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
+	a.database.Describe(ctx, status)
+	if !status.Database.Replica {
+		status.DutyFailure = probe.Failure(a.standing.get())
+	}
+	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
+	status.Shipping = probe.Shipping(a.feed.Progress())
+	applying := a.sessions.Progress()
+	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
+}

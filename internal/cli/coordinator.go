@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/metrics"
+	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs.
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator) {
+	var newest atomic.Pointer[wire.Marker]
+	service := probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
+		status.Publishing, status.Point = c.Publishing(), newest.Load()
+	})
+	service.Register(server)
+	pages := http.NewServeMux()
+	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
+	c.OnPublish = func(m fleet.Marker) {
+		newest.Store(wire.NewMarker(m))
+		observe(m)
+	}
+	group.Go(func() error { return service.Run(ctx, d.store) })
+	group.Go(func() error { return transport.ServeHTTP(ctx, pages, self.HTTP) })
+}

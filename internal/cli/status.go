@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+func statusCommand(o *options) *cobra.Command {
+	var watch, all, check bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say who is primary, how fresh the standby is, and what holds it back",
+		Long: `Ask etcd, every agent and every coordinator, and open with a verdict. The answer comes within two seconds, whatever is
+down. It exits with 0 whenever it has a verdict on the deployment, good or bad, unless --check is given.`,
+		Example: `  tidemark status
+  tidemark status --watch
+  tidemark status --json | jq .holding_back`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			if watch {
+				return o.watchStatus(cmd.Context(), d, all)
+			}
+			survey := status.Take(cmd.Context(), d.sources(), status.Patience)
+			report := status.Diagnose(survey)
+			switch err := o.print(report, func(w io.Writer) { report.Print(w, all) }); {
+			case err != nil:
+				return err
+			case report.Verdict == status.Unknown:
+				return survey.EtcdErr
+			case report.Verdict == status.Uninitialised:
+				return problem.New(store.NotInitialised, "cannot find this deployment in etcd").WithHint(`Run "tidemark init" first.`)
+			case check && report.Verdict != status.Healthy:
+				return problem.New(problem.Unhealthy, "the verdict is %s", report.Verdict).WithHint("Follow the hints above.")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "report again every second")
+	cmd.Flags().BoolVar(&all, "all", false, "list every node, cause and warning")
+	cmd.Flags().BoolVar(&check, "check", false, "fail unless the verdict is healthy")
+	cmd.MarkFlagsMutuallyExclusive("watch", "check")
+	return cmd
+}
+
+func (d *deployment) sources() status.Sources {
+	return status.Sources{Config: d.config, Store: d.store, Transport: d.transport}
+}
+
+func (o *options) watchStatus(ctx context.Context, d *deployment, all bool) error {
+	before, after := "", "\n"
+	if o.onTerminal() {
+		before, after = "\x1b[H\x1b[2J", ""
+	}
+	err := supervise.Every(ctx, time.Second, func(ctx context.Context) error {
+		report := status.Diagnose(status.Take(ctx, d.sources(), status.Patience))
+		if ctx.Err() != nil {
+			return nil
+		}
+		return o.print(report, func(w io.Writer) {
+			var screen bytes.Buffer // one write, so that it does not flicker
+			report.Print(&screen, all)
+			fmt.Fprint(w, before, screen.String(), after)
+		})
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (o *options) onTerminal() bool {
+	f, ok := o.out.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}

@@ -1,0 +1,116 @@
+package doctor
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+var inlinePassword = regexp.MustCompile(`\bpassword\s*=|://[^/@:]*:[^/@]+@`)
+
+func (r *Report) checkSecurity(cfg *config.Config, noCertificate error) {
+	if cfg.TLS.Disabled {
+		r.add(Security, Warning, cfg.Path, "TLS is disabled, so anyone who can connect may read rows and force a failover",
+			`Run "tidemark certs", and remove tls.disabled.`)
+	} else if p := problem.From(noCertificate); p != nil {
+		r.add(Security, Failure, cfg.TLS.Dir, p.Error(), p.Hint)
+	} else {
+		r.checkCertificates(cfg)
+	}
+	servers := append(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()...)
+	if readableByAll(cfg.Path) && slices.ContainsFunc(servers, func(s config.Server) bool { return inlinePassword.MatchString(s.Conninfo) }) {
+		r.add(Security, Warning, cfg.Path, "the file holds a superuser's password, and everyone may read it",
+			"Move the password to a file of its own, and name that with passfile= in the conninfo.")
+	}
+}
+
+func readableByAll(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().Perm()&0o004 != 0
+}
+
+func (r *Report) checkCertificates(cfg *config.Config) {
+	holders, _ := identity.List(cfg.TLS.Dir) // other people's files may be closed to the caller
+	for _, holder := range holders {
+		if !holder.Revoked && time.Until(holder.Expires) < status.RenewWithin {
+			r.add(Security, Warning, holder.Name, "the certificate expires within 30 days", `Run "tidemark certs renew", and hand out the new files.`)
+		}
+		if path := identity.File(cfg.TLS.Dir, holder.Name); readableByAll(path) {
+			r.add(Security, Warning, path, "everyone may read the private key", "chmod 600 it.")
+		}
+	}
+}
+
+func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
+	bySite := map[string]int{}
+	for _, member := range cfg.Etcd {
+		bySite[member.Site]++
+	}
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		if 2*bySite[site] >= len(cfg.Etcd) {
+			r.add(Etcd, Failure, "site "+site, "etcd has no quorum without this site, so its loss would stop writes and prevent a failover",
+				"Spread etcd over three sites: both regions and a witness.")
+		}
+	}
+	if all.fleet == nil {
+		r.Unchecked = append(r.Unchecked, Processes)
+		return
+	}
+	answering := 0
+	for _, member := range all.fleet.Etcd {
+		if member.Err == nil {
+			answering++
+		}
+	}
+	for _, member := range all.fleet.Etcd {
+		switch {
+		case member.Err != nil && 2*answering > len(cfg.Etcd):
+			r.add(Etcd, Warning, member.Name, "the member does not answer, so one more loss would stop writes", `Start it: "tidemark witness --name NAME".`)
+		case member.Err != nil:
+			r.add(Etcd, Failure, member.Name, "the member does not answer, and etcd has no quorum: "+status.Reason(member.Err),
+				`Start it: "tidemark witness --name NAME".`)
+		case strings.HasPrefix(member.Version, "3.4."), strings.HasPrefix(member.Version, "3.3."):
+			r.add(Etcd, Warning, member.Name, "Tidemark has not been tested with etcd "+member.Version, "Upgrade to etcd 3.7.")
+		}
+	}
+}
+
+func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
+	if cfg.Archive.URL == "" {
+		r.add(Processes, Warning, cfg.Path, fmt.Sprintf("there is no archive, so sync points older than %v cannot be restored", cfg.Retention.History),
+			"Set archive.url.")
+	}
+	for _, cluster := range cfg.Clusters {
+		if len(cluster.Coordinators) < 2 {
+			r.add(Processes, Warning, string(cluster.Name), "the cluster has one coordinator, whose loss would stop sync points", "List a second.")
+		}
+	}
+	if all.fleet == nil {
+		return
+	}
+	level := Failure
+	if all.fleet.Role.Epoch == 0 { // before "tidemark init" they need not run
+		level = Warning
+	}
+	for _, cluster := range cfg.Clusters {
+		for _, server := range cluster.Servers() {
+			if err := all.fleet.Agents[server.Name].Err; err != nil {
+				r.add(Processes, level, string(server.Name), "the agent does not answer: "+status.Reason(err), `Start it: "tidemark agent --server NAME".`)
+			}
+		}
+		for _, coordinator := range cluster.Coordinators {
+			if err := all.fleet.Coordinators[coordinator.Name].Err; err != nil {
+				r.add(Processes, level, coordinator.Name, "the coordinator does not answer: "+status.Reason(err), `Start it: "tidemark coordinator --name NAME".`)
+			}
+		}
+	}
+}

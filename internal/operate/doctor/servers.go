@@ -1,0 +1,225 @@
+package doctor
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// maxSkew is where a wrong clock starts to show in the age of sync points. No promise depends on it.
+const maxSkew = 250 * time.Millisecond
+
+// serverCheck judges one server.
+type serverCheck struct {
+	*serverFacts
+	report *Report
+	cfg    *config.Config
+	server config.Server
+}
+
+func (c serverCheck) fail(area Area, fact, fix string) {
+	c.report.add(area, Failure, string(c.server.Name), fact, fix)
+}
+
+func (c serverCheck) warn(area Area, fact, fix string) {
+	c.report.add(area, Warning, string(c.server.Name), fact, fix)
+}
+
+func (r *Report) checkServers(cfg *config.Config, all *facts) {
+	var reached []serverCheck
+	for _, cluster := range cfg.Clusters {
+		for _, server := range cluster.Servers() {
+			switch c := (serverCheck{all.servers[server.Name], r, cfg, server}); {
+			case c.err != nil:
+				c.fail(Privileges, fmt.Sprintf("could not connect: %v", strings.Join(strings.Fields(c.err.Error()), " ")),
+					"Start the server, and check its conninfo, its pg_hba.conf and the password file.")
+			case !c.Superuser:
+				c.fail(Privileges, fmt.Sprintf("role %q is not a superuser", c.User), fmt.Sprintf("ALTER ROLE %s SUPERUSER;", c.User))
+			default:
+				reached = append(reached, c)
+			}
+		}
+	}
+	if len(reached) == 0 {
+		r.Unchecked = append(r.Unchecked, Extension, Settings, Tables, Clocks, Disks)
+	}
+	for _, c := range reached {
+		c.checkExtension()
+		c.checkSettings()
+		c.checkReplicas()
+		c.checkClock(reached)
+		c.checkDisks(all)
+		if !c.Encrypted && !c.Local {
+			c.warn(Security, "the connection to PostgreSQL is not encrypted", "Turn on ssl in PostgreSQL, and add sslmode=verify-full to the conninfo.")
+		}
+		if c.Replica {
+			continue
+		}
+		c.checkTables()
+		for _, twin := range reached {
+			if twin.server.Node == c.server.Node && twin.server.Cluster != c.server.Cluster && !twin.Replica {
+				c.checkAsStandbyOf(twin, all)
+			}
+		}
+	}
+}
+
+func (c serverCheck) enrolled() bool { return c.identity == nil }
+
+func (c serverCheck) number(setting string) int {
+	n, _ := strconv.Atoi(c.Settings[setting])
+	return n
+}
+
+// list splits a setting that holds names.
+func (c serverCheck) list(setting string) []string {
+	return strings.FieldsFunc(c.Settings[setting], func(r rune) bool { return r == ',' || r == ' ' || r == '"' })
+}
+
+func set(setting, value, then string) string {
+	return fmt.Sprintf("ALTER SYSTEM SET %s = %s; then %s.", setting, value, then)
+}
+
+// extend is the fix that adds Tidemark to a list. Each name is quoted by itself, or ALTER SYSTEM would make them one.
+func (c serverCheck) extend(setting, then string) string {
+	return set(setting, "'"+strings.Join(append(c.list(setting), "tidemark"), "', '")+"'", then)
+}
+
+func (c serverCheck) checkExtension() {
+	switch major := c.Version / 10000; {
+	case major < 15:
+		c.fail(Extension, fmt.Sprintf("PostgreSQL %d is too old", major), "Upgrade to PostgreSQL 15.")
+	case major > 15:
+		c.warn(Extension, fmt.Sprintf("Tidemark has not been tested on PostgreSQL %d", major), `Run "make test" with PG_CONFIG set to this version first.`)
+	}
+	if !c.Available {
+		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
+	}
+	if _, loaded := c.Settings["tidemark.database"]; !loaded {
+		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
+	}
+	if served := c.Settings["tidemark.database"]; served != c.Database && (served != "" || c.Database != "postgres") {
+		c.fail(Extension, fmt.Sprintf("tidemark.database is not %q, the database in the conninfo", c.Database),
+			fmt.Sprintf("Add tidemark.database = '%s' to postgresql.conf; then restart.", c.Database))
+	}
+	if _, limited := c.Settings["output_plugin_libraries"]; limited && !slices.Contains(c.list("output_plugin_libraries"), "tidemark") {
+		c.fail(Extension, "the output plugin is not allowed", c.extend("output_plugin_libraries", "reload"))
+	}
+	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled {
+		c.fail(Extension, p.Detail, p.Hint)
+	}
+}
+
+func (c serverCheck) checkSettings() {
+	for _, need := range []struct{ setting, value, why, then string }{
+		{"wal_level", "logical", "changes cannot be decoded", "restart"},
+		{"fsync", "on", "a crash can lose published sync points", "reload"},
+	} {
+		if have := c.Settings[need.setting]; have != need.value {
+			c.fail(Settings, fmt.Sprintf("%s is %s, so %s", need.setting, have, need.why), set(need.setting, need.value, need.then))
+		}
+	}
+	agent := c.cfg.Agent
+	for _, need := range []struct {
+		setting       string
+		least, advise int
+		why           string
+	}{
+		{"max_prepared_transactions", 1, c.number("max_connections"), "commits across nodes and schema changes are prepared first"},
+		{"max_replication_slots", c.OtherSlots + 1, c.OtherSlots + 4, "Tidemark needs a slot"},
+		{"max_wal_senders", c.OtherSlots + 2, c.OtherSlots + 6, "Tidemark needs two senders"},
+		{"max_worker_processes", 2, 8, "the extension runs a worker"},
+		{"max_connections", agent.ApplyWorkers + 2*agent.CopyWorkers + 16, 100, "the agent alone may need that many"},
+	} {
+		if c.number(need.setting) < need.least {
+			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.setting, need.least, need.why),
+				set(need.setting, strconv.Itoa(max(need.least, need.advise)), "restart"))
+		}
+	}
+	if c.number("max_slot_wal_keep_size") < 0 {
+		c.warn(Settings, "max_slot_wal_keep_size has no limit, so a stuck standby can fill the primary's disk and stop writes",
+			set("max_slot_wal_keep_size", "'100GB'", "reload")+" Choose what the WAL's disk can spare.")
+	}
+	// The first copy locks every table and its indexes in one transaction.
+	if locks := c.number("max_locks_per_transaction") * (c.number("max_connections") + c.number("max_prepared_transactions")); 2*c.Tables > locks {
+		c.warn(Settings, "the lock table may be too small to copy this many tables",
+			set("max_locks_per_transaction", strconv.Itoa(4*c.Tables/max(1, c.number("max_connections"))), "restart"))
+	}
+}
+
+func (c serverCheck) checkReplicas() {
+	standbys := c.Settings["synchronous_standby_names"]
+	if strings.Contains(standbys, "*") {
+		c.fail(Settings, "synchronous_standby_names has *, which would count Tidemark's stream as a replica", "Name each replica in it; then reload.")
+	}
+	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
+		return
+	}
+	if standbys == "" && !c.Replica {
+		c.fail(Settings, "the node has replicas but none is synchronous, so a leader move could lose published commits",
+			"Name the replicas in synchronous_standby_names; then reload. With Patroni, set synchronous_mode_strict.")
+	}
+	if c.Settings["hot_standby_feedback"] != "on" {
+		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))
+	}
+}
+
+func (c serverCheck) checkTables() {
+	for _, kind := range []struct {
+		names     []string
+		fact, fix string
+	}{
+		{c.Unlogged, "unlogged tables are not replicated", "ALTER TABLE ... SET LOGGED, if their rows matter."},
+		{c.Keyless, "each update or delete scans a table that has no unique index", "Add a primary key, unless they are only inserted into."},
+		{c.Views, "the contents of materialized views are not replicated", "Refresh them after a handoff."},
+		{c.Databases, "other databases are not replicated", "Move what must survive the loss of a region into the replicated one."},
+	} {
+		if len(kind.names) > 0 {
+			c.warn(Tables, kind.fact+": "+some(kind.names, 3), kind.fix)
+		}
+	}
+	if c.LargeObjects {
+		c.warn(Tables, "large objects are not replicated", "Keep their contents in bytea columns.")
+	}
+	if len(c.Prepared) > 0 {
+		c.fail(Tables, "transactions that were prepared outside Tidemark's protocol block the slot: "+some(c.Prepared, 3),
+			"End each with COMMIT PREPARED or ROLLBACK PREPARED.")
+	}
+}
+
+// checkAsStandbyOf judges a server as the receiver of its twin's data. Either may come to be that.
+func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
+	if c.Locale != twin.Locale && c.server.Cluster == c.cfg.Clusters[1].Name {
+		c.fail(Tables, fmt.Sprintf("the database is %q, but its twin's is %q", c.Locale, twin.Locale),
+			"Create the standby's database with the primary's encoding and locale.")
+	}
+	if missing := slices.DeleteFunc(slices.Clone(twin.Extensions), func(e string) bool { return slices.Contains(c.Installable, e) }); len(missing) > 0 {
+		c.fail(Extension, "the twin uses extensions that are not installed here: "+some(missing, 5), "Install their packages.")
+	}
+	if c.enrolled() || twin.Tables == 0 {
+		return
+	}
+	if c.Tables > 0 && c.server.Cluster == c.cfg.Clusters[1].Name {
+		c.fail(Tables, "both twins hold tables, but the standby must start empty", "Give the standby an empty database.")
+	}
+	if disk, known := c.dataDisk(all); c.Tables == 0 && known && disk.GetFreeBytes() < uint64(twin.Bytes+twin.Bytes/5) {
+		c.fail(Disks, fmt.Sprintf("%s are free, but the twin's database takes %s", size(disk.GetFreeBytes()), size(uint64(twin.Bytes))),
+			"Give it room for the copy and a fifth more, for history.")
+	}
+}
+
+// checkClock compares with the median, because the operator's own clock may be the wrong one.
+func (c serverCheck) checkClock(all []serverCheck) {
+	sorted := slices.SortedFunc(slices.Values(all), func(a, b serverCheck) int { return int(a.skew - b.skew) })
+	median := sorted[len(sorted)/2]
+	if off := (c.skew - median.skew).Abs(); off-c.doubt-median.doubt > maxSkew {
+		c.warn(Clocks, fmt.Sprintf("the clock is %v from the fleet's, which makes sync points that much older", off.Round(10*time.Millisecond)),
+			"Run chrony or another NTP client.")
+	}
+}

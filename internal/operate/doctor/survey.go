@@ -1,0 +1,150 @@
+package doctor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+const (
+	surveyPatience = time.Minute
+	// askPatience is longer than that of "tidemark status", because a doctor is asked for once and may take its time.
+	askPatience = 3 * time.Second
+)
+
+// facts is all that was learned about a deployment.
+type facts struct {
+	servers map[fleet.ServerName]*serverFacts
+	// fleet is what etcd, the agents and the coordinators said. It is nil if the caller has no certificate.
+	fleet *status.Survey
+}
+
+type serverFacts struct {
+	err error
+
+	Version      int               `json:"version"`
+	Database     string            `json:"database"`
+	User         string            `json:"user"`
+	Superuser    bool              `json:"superuser"`
+	Replica      bool              `json:"replica"`
+	Encrypted    bool              `json:"encrypted"` // or on this machine
+	Local        bool              `json:"local"`
+	Locale       string            `json:"locale"`
+	Available    bool              `json:"available"`
+	Created      bool              `json:"created"`
+	Settings     map[string]string `json:"settings"`
+	OtherSlots   int               `json:"other_slots"`
+	Bytes        int64             `json:"bytes"`
+	Tables       int               `json:"tables"`
+	Unlogged     []string          `json:"unlogged"`
+	Keyless      []string          `json:"keyless"`
+	Views        []string          `json:"views"`
+	LargeObjects bool              `json:"large_objects"`
+	Prepared     []string          `json:"prepared"`
+	Databases    []string          `json:"databases"`
+	Extensions   []string          `json:"extensions"`
+	Installable  []string          `json:"installable"`
+
+	// identity is nil for a server that is enrolled as the node that the configuration takes it for.
+	identity error
+	// The server's clock is ahead of ours by skew, give or take doubt.
+	skew, doubt time.Duration
+}
+
+const surveySQL = `
+WITH replicated AS (
+    SELECT c.* FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE n.nspname !~ '^pg_' AND n.nspname <> ALL ($1::text[] || '{information_schema,tidemark}')
+      AND NOT EXISTS (SELECT FROM pg_depend d WHERE (d.classid, d.objid, d.deptype) = ('pg_class'::regclass, c.oid, 'e'))
+)
+SELECT json_build_object(
+    'version', current_setting('server_version_num')::int,
+    'database', current_database(),
+    'user', current_user,
+    'superuser', current_setting('is_superuser')::boolean,
+    'replica', pg_is_in_recovery(),
+    'encrypted', (SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()),
+    'local', coalesce(inet_server_addr() << '127.0.0.0/8' OR inet_server_addr() = '::1', true),
+    'locale', (SELECT concat_ws(' ', pg_encoding_to_char(encoding), datcollate, datctype) FROM pg_database WHERE datname = current_database()),
+    'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
+    'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
+    'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
+    'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> 'tidemark'),
+    'bytes', pg_database_size(current_database()),
+    'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),
+    'unlogged', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'r' AND relpersistence = 'u' ORDER BY 1),
+    'keyless', ARRAY(SELECT oid::regclass::text FROM replicated c WHERE relkind = 'r' AND relpersistence = 'p'
+                     AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique) ORDER BY 1),
+    'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
+    'large_objects', EXISTS (SELECT FROM pg_largeobject_metadata),
+    'prepared', ARRAY(SELECT gid FROM pg_prepared_xacts WHERE gid NOT LIKE 'tidemark%' ORDER BY 1),
+    'databases', ARRAY(SELECT datname FROM pg_database WHERE NOT datistemplate AND datname NOT IN ('postgres', current_database()) ORDER BY 1),
+    'extensions', ARRAY(SELECT extname FROM pg_extension WHERE extname <> 'tidemark' ORDER BY 1),
+    'installable', ARRAY(SELECT name FROM pg_available_extensions))`
+
+func survey(ctx context.Context, cfg *config.Config, t *transport.Transport) *facts {
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	all := &facts{servers: map[fleet.ServerName]*serverFacts{}}
+	var wg sync.WaitGroup
+	for _, cluster := range cfg.Clusters {
+		for _, server := range cluster.Servers() {
+			f := &serverFacts{}
+			all.servers[server.Name] = f
+			wg.Go(func() { f.err = f.gather(ctx, cfg, server) })
+		}
+	}
+	if t != nil {
+		if s, err := store.Open(cfg, "", t); err == nil {
+			defer s.Close()
+			all.fleet = status.Take(ctx, status.Sources{Config: cfg, Store: s, Transport: t}, askPatience)
+		}
+	}
+	wg.Wait()
+	return all
+}
+
+func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server config.Server) error {
+	settings, err := database.Settings(server, "doctor")
+	if err != nil {
+		return err
+	}
+	// Only a superuser may set this, and a role that is not one should hear so from the report.
+	delete(settings.RuntimeParams, "tidemark.internal")
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := conn.QueryRow(ctx, surveySQL, append([]string{}, cfg.ExcludeSchemas...)).Scan(f); err != nil {
+		return err
+	}
+	if f.Superuser {
+		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
+	}
+	return f.readClock(ctx, conn)
+}
+
+// readClock keeps the quickest of a few readings, since that bounds the skew most tightly.
+func (f *serverFacts) readClock(ctx context.Context, conn *pgx.Conn) error {
+	for i := range 4 {
+		var theirs time.Time
+		before := time.Now()
+		if err := conn.QueryRow(ctx, `SELECT clock_timestamp()`).Scan(&theirs); err != nil {
+			return err
+		}
+		if doubt := time.Since(before) / 2; i == 0 || doubt < f.doubt {
+			f.skew, f.doubt = theirs.Sub(before.Add(doubt)), doubt
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
+)
+
+// maxHoldups bounds the series that name a node or a shard.
+const maxHoldups = 10
+
+// MountCoordinator adds a coordinator's metrics to its handlers. It gives a function to call with each marker that the
+// coordinator publishes.
+//
+// The standby's coordinators speak for the whole deployment, elected or not, so that an alert can name the cause even
+// when that is the loss of the elected one.
+func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(fleet.Marker) {
+	ages := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published.",
+		Buckets: []float64{.05, .075, .1, .15, .2, .3, .5, 1, 2, 5, 15, 60, 300},
+	})
+	labels := prometheus.Labels{"deployment": from.Config.Deployment, "cluster": string(coordinator.Cluster), "coordinator": coordinator.Name}
+	mount(mux, labels, ages, collector(func(s scrape) {
+		p, _ := self.Describe(context.Background(), nil)
+		s.process(p)
+		s.flag("tidemark_coordinator_publishing", "Whether this coordinator is running the barrier.", p.Publishing)
+		if self.Role().Primary != coordinator.Cluster {
+			s.deployment(status.Diagnose(status.Take(context.Background(), from.Reloaded(), status.Patience)))
+		}
+	}))
+	return func(m fleet.Marker) { ages.Observe(time.Since(m.U.Time()).Seconds()) }
+}
+
+func (s scrape) deployment(r *status.Report) {
+	s.gauge("tidemark_verdict", `Always 1. The label is the verdict of "tidemark status".`, 1, "verdict", string(r.Verdict))
+	s.gauge("tidemark_etcd_members", "The members of etcd in the configuration.", float64(r.EtcdMembers))
+	s.gauge("tidemark_etcd_members_up", "Those that answer and are in touch with a quorum.", float64(r.EtcdAnswering))
+	s.gauge("tidemark_epoch", "The present epoch. The label is the primary cluster.", float64(r.Epoch), "primary", string(r.Primary))
+	if r.Point != 0 {
+		s.gauge("tidemark_sync_point", "The number of the newest sync point.", float64(r.Point))
+		s.gauge("tidemark_sync_point_age_seconds", "How old its U is: the work that a failover would lose now.", r.Age().Seconds())
+	}
+	named := 0
+	for _, h := range r.HoldingBack {
+		shards := []string{""}
+		if h.Pinpointed {
+			shards = h.Shards
+		}
+		for _, shard := range shards {
+			if named++; named <= maxHoldups {
+				s.gauge("tidemark_holding_back", "1 for each of the first ten things that hold sync points back.", 1,
+					"node", string(h.Node), "shard", shard, "stage", string(h.Stage), "code", h.Code)
+			}
+		}
+	}
+	warnings := map[string]int{}
+	for _, w := range r.Warnings {
+		warnings[w.Code] += len(w.Subjects)
+	}
+	for code, n := range warnings {
+		s.gauge("tidemark_warnings", "How many processes or shards have each kind of warning.", float64(n), "code", code)
+	}
+}

@@ -1,0 +1,100 @@
+// Package probe answers for one process when someone asks how it is.
+//
+// An answer never waits long for anything that may be stuck, since that is when it is needed. It costs nothing while
+// nobody asks.
+package probe
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Service is a process's Status service.
+type Service struct {
+	wire.UnimplementedStatusServer
+	transport *transport.Transport
+	describe  func(context.Context, *wire.ProcessStatus)
+	role      atomic.Pointer[fleet.Role]
+}
+
+// New gives a service that answers with what every process has, and whatever describe adds.
+func New(t *transport.Transport, describe func(context.Context, *wire.ProcessStatus)) *Service {
+	s := &Service{transport: t, describe: describe}
+	s.role.Store(&fleet.Role{})
+	return s
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterStatusServer(server, s) }
+
+// Run keeps the role record in mind until ctx ends.
+func (s *Service) Run(ctx context.Context, from *store.Store) error {
+	for roles := from.WatchRole(ctx); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case role := <-roles:
+			s.role.Store(&role)
+		}
+	}
+}
+
+// Role is the role record as it was last heard.
+func (s *Service) Role() fleet.Role { return *s.role.Load() }
+
+// Describe implements wire.StatusServer.
+func (s *Service) Describe(ctx context.Context, _ *wire.StatusRequest) (*wire.ProcessStatus, error) {
+	role := s.Role()
+	text, err := json.Marshal(role)
+	status := &wire.ProcessStatus{Release: release.Version(), Role: text, RoleRevision: role.Revision}
+	if expires := s.transport.Expires(); !expires.IsZero() {
+		status.CertificateExpiresUnix = expires.Unix()
+	}
+	s.describe(ctx, status)
+	return status, err
+}
+
+// Failure describes an error, or nil. It leaves out the detail, which may quote a row or a statement.
+func Failure(err error) *wire.Failure {
+	if err == nil {
+		return nil
+	}
+	f := &wire.Failure{Fact: err.Error()}
+	if p := problem.From(err); p != nil {
+		f.Code, f.Hint = string(p.Code), p.Hint
+	}
+	if d, ok := errors.AsType[*apply.Divergence](err); ok {
+		f.Shard, f.Table = d.Shard, d.Table
+	}
+	return f
+}
+
+// MeasureDisk describes the file system that holds a path on this machine, or gives nil.
+func MeasureDisk(path string) *wire.Disk {
+	var fs syscall.Statfs_t
+	if syscall.Statfs(path, &fs) != nil {
+		return nil
+	}
+	return &wire.Disk{FreeBytes: fs.Bavail * uint64(fs.Bsize), TotalBytes: fs.Blocks * uint64(fs.Bsize)}
+}
+
+func millisSince(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return time.Since(t).Milliseconds()
+}

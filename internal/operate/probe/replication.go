@@ -1,0 +1,33 @@
+package probe
+
+import (
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/replicate/ship"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Shipping describes the primary's side of the stream.
+func Shipping(p ship.Progress) *wire.Shipping {
+	return &wire.Shipping{Connected: p.Connected, Shipped: int64(p.Shipped), DecodedBytes: p.DecodedBytes, SentBytes: p.SentBytes}
+}
+
+// Applying describes the standby's side.
+func Applying(p session.Progress) *wire.Applying {
+	a := &wire.Applying{
+		Stage: string(p.Stage), Failure: Failure(p.Err), SilentMs: millisSince(p.Heard),
+		Received: int64(p.Received), Applied: int64(p.Applied), SpoolBytes: p.SpoolBytes, SpoolFull: p.SpoolFull,
+		BatchMs: millisSince(p.BatchBegan), LastBatchMs: p.LastBatchTook.Milliseconds(), Changes: p.Changes,
+		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(),
+	}
+	if p.Stage == session.Copying {
+		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes}
+	}
+	var all, most int64
+	for schema, changes := range p.LastBatch {
+		if all += changes; changes > most {
+			a.BusiestShard, most = schema, changes
+		}
+	}
+	a.BusiestShare = float32(most) / float32(max(all, 1))
+	return a
+}

@@ -1,0 +1,149 @@
+package probe
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// patience is how long an answer waits for the server. It is well within what callers give the agent.
+	patience = 700 * time.Millisecond
+	// One look serves all callers for freshFor, so that any number of viewers cost the server a few queries a second.
+	freshFor = 200 * time.Millisecond
+	// giveUpAfter replaces a connection whose server has vanished in silence.
+	giveUpAfter = 10 * time.Second
+)
+
+// Server looks into an agent's PostgreSQL server, on one connection. It is safe for concurrent use.
+type Server struct {
+	server config.Server
+	conn   *pgx.Conn // belongs to the look in progress
+
+	mu      sync.Mutex
+	newest  *look
+	shards  []string // kept for when the server is down
+	dataDir string
+}
+
+type look struct {
+	began  time.Time
+	done   chan struct{}
+	result *wire.Database // set before done is closed
+}
+
+// NewServer connects when it is first asked.
+func NewServer(server config.Server) *Server { return &Server{server: server} }
+
+// Describe fills in the database and its disk.
+func (s *Server) Describe(ctx context.Context, status *wire.ProcessStatus) {
+	l := s.join()
+	select {
+	case <-l.done:
+		status.Database = l.result
+	case <-ctx.Done():
+	case <-time.After(patience - time.Since(l.began)):
+	}
+	s.mu.Lock()
+	shards, dataDir := s.shards, s.dataDir
+	s.mu.Unlock()
+	if status.Database == nil {
+		status.Database = &wire.Database{Shards: shards, Failure: Failure(
+			problem.New(problem.Unreachable, "server %q has not answered for %v", s.server.Name, time.Since(l.began).Round(100*time.Millisecond)).
+				WithHint("Check whether it is paused or overloaded, or its disk is stuck."))}
+	}
+	status.DataDisk = MeasureDisk(dataDir)
+}
+
+// join gives the look that is in progress or still fresh, or else begins one.
+func (s *Server) join() *look {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l := s.newest; l != nil && (l.result == nil || time.Since(l.began) < freshFor) {
+		return l
+	}
+	l := &look{began: time.Now(), done: make(chan struct{})}
+	s.newest = l
+	go func() {
+		defer close(l.done)
+		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+		defer cancel()
+		result, dataDir, err := s.query(ctx)
+		if err != nil && s.conn != nil && s.conn.IsClosed() { // the server may have restarted since the last look
+			result, dataDir, err = s.query(ctx)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if err != nil {
+			result = &wire.Database{Shards: s.shards, Failure: Failure(err)}
+		}
+		if dataDir != "" {
+			s.dataDir = dataDir
+		}
+		l.result, s.shards = result, result.Shards
+	}()
+	return l
+}
+
+// describeSQL gives a wire.Database. It reads pg_locks, which is costly, only when something has been waiting.
+const describeSQL = `
+WITH log AS (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END AS flushed)
+SELECT json_build_object(
+    'shards', ARRAY(SELECT name FROM tidemark.shards ORDER BY name),
+    'replica', pg_is_in_recovery(),
+    'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
+    'clock_ahead_ms', greatest(0, s.clock / 1000 - (extract(epoch FROM clock_timestamp()) * 1000)::bigint),
+    'retained_wal_bytes', greatest(0, flushed - slot.restart_lsn),
+    'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
+    'undecoded_wal_bytes', greatest(0, flushed - (SELECT sent_lsn FROM pg_stat_replication WHERE pid = slot.active_pid)),
+    'lacks_replica', current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery() AND (
+        NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
+        OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start < now() - interval '0.5 s')
+           AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= flushed)),
+    'prepared', (
+        SELECT json_build_object('name', gid, 'age_ms', (extract(epoch FROM now() - prepared) * 1000)::bigint, 'shards', ARRAY(
+            WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)
+            SELECT DISTINCT n.nspname FROM locks own JOIN locks held USING (virtualtransaction)
+              JOIN pg_class c ON c.oid = held.relation JOIN pg_namespace n ON n.oid = c.relnamespace
+             WHERE own.transactionid = p.transaction AND held.mode <> 'AccessShareLock' AND n.nspname IN (TABLE tidemark.shards)))
+        FROM (SELECT * FROM pg_prepared_xacts WHERE database = current_database() AND prepared < now() - interval '0.3 s'
+               ORDER BY prepared LIMIT 1) p),
+    'blocker', (
+        SELECT json_build_object('pid', blocker, 'shards', array_remove(ARRAY[n.nspname], NULL), 'table', c.relname,
+                                 'age_ms', (extract(epoch FROM now() - w.query_start) * 1000)::bigint,
+                                 'name', (SELECT concat_ws(', ', usename, nullif(application_name, '')) FROM pg_stat_activity WHERE pid = blocker))
+        FROM (SELECT pid, query_start, (pg_blocking_pids(pid))[1] AS blocker,
+                     (SELECT relation FROM pg_locks l WHERE l.pid = a.pid AND relation IS NOT NULL AND (NOT granted OR locktype = 'tuple') LIMIT 1)
+                FROM pg_stat_activity a
+               WHERE application_name IN ('tidemark apply', 'tidemark seal') AND wait_event_type = 'Lock' AND query_start < now() - interval '0.3 s'
+               ORDER BY query_start LIMIT 1) w
+          LEFT JOIN pg_class c ON c.oid = w.relation LEFT JOIN pg_namespace n ON n.oid = c.relnamespace)
+), current_setting('data_directory')
+FROM log, tidemark.state() s LEFT JOIN pg_replication_slots slot ON slot.slot_name = $1`
+
+func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir string, err error) {
+	if s.conn == nil || s.conn.IsClosed() {
+		if s.conn, err = database.Connect(ctx, s.server, "status"); err != nil {
+			return nil, "", err
+		}
+	}
+	var text []byte
+	err = s.conn.QueryRow(ctx, describeSQL, database.SlotName).Scan(&text, &dataDir)
+	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
+		_ = s.conn.QueryRow(ctx, `SHOW data_directory`).Scan(&dataDir)
+		err = problem.New(database.NotEnrolled, "server %q is not enrolled", s.server.Name).WithHint(`Run "tidemark init".`)
+	}
+	if err != nil {
+		return nil, dataDir, err
+	}
+	result = &wire.Database{}
+	return result, dataDir, protojson.Unmarshal(text, result)
+}

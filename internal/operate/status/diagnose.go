@@ -1,0 +1,241 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// LateAfter is the age at which a sync point is late, and a report has to say why.
+func LateAfter(role fleet.Role) time.Duration { return time.Second + 2*time.Duration(role.Grid) }
+
+// Age is how old a marker is. A hybrid clock may run ahead, so U alone could make a marker look new for ever.
+func Age(m fleet.Marker, now time.Time) time.Duration {
+	if m.Number == 0 {
+		return 0
+	}
+	return max(now.Sub(m.U.Time()), now.Sub(m.Time), 0)
+}
+
+type diagnosis struct {
+	*Survey
+	report *Report
+	pairs  []pair
+}
+
+// Diagnose judges a survey.
+func Diagnose(s *Survey) *Report {
+	r := &Report{
+		Deployment: s.Config.Deployment, Primary: s.Role.Primary, Standby: s.Role.Standby, Epoch: s.Role.Epoch, Phase: s.Role.Phase,
+		AgeMillis: Age(s.Head, s.At).Milliseconds(), Point: s.Head.Number, Marker: s.Head, Hearsay: s.EtcdErr != nil,
+		HoldingBack: []Holdup{}, Warnings: []Warning{}, Nodes: []Node{}, EtcdMembers: len(s.Etcd), At: s.At.UTC(),
+	}
+	d := &diagnosis{Survey: s, report: r}
+	for _, member := range s.Etcd {
+		if member.Err == nil {
+			r.EtcdAnswering++
+		}
+	}
+	for _, c := range s.Config.Cluster(s.Role.Standby).Coordinators {
+		if s.Coordinators[c.Name].Status.GetPublishing() {
+			r.Coordinator = c.Name
+		}
+	}
+	for _, node := range s.Config.Cluster(s.Role.Primary).Nodes {
+		if slices.Contains(s.Role.Nodes, node.Name) {
+			d.pairs = append(d.pairs, d.pairUp(node))
+		}
+	}
+	d.findHoldups()
+	for _, p := range d.pairs {
+		r.Nodes = append(r.Nodes, p.describe(r))
+	}
+	d.findWarnings()
+	r.Verdict, r.Summary = d.conclude()
+	return r
+}
+
+func (d *diagnosis) pairUp(node config.Node) pair {
+	return pair{
+		name: node.Name, late: LateAfter(d.Role),
+		primary: d.leader(d.Role.Primary, node), standby: d.leader(d.Role.Standby, d.Config.Cluster(d.Role.Standby).Node(node.Name)),
+	}
+}
+
+// leader takes etcd's word. Without that it takes a server that is out of recovery, or else one that is silent.
+func (d *diagnosis) leader(cluster fleet.ClusterName, node config.Node) side {
+	name := d.Leader(cluster, node.Name)
+	rank := func(s config.Server) int {
+		switch db := d.Agents[s.Name].Status.GetDatabase(); {
+		case s.Name == name:
+			return 0
+		case db == nil || db.Failure != nil:
+			return 2
+		case db.Replica:
+			return 3
+		}
+		return 1
+	}
+	best := slices.MinFunc(node.Servers, func(a, b config.Server) int { return rank(a) - rank(b) })
+	return side{best.Name, d.Agents[best.Name]}
+}
+
+func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() > LateAfter(d.Role) }
+
+// findHoldups looks for one cause that is common to all nodes first, because it makes every node look stuck.
+func (d *diagnosis) findHoldups() {
+	r := d.report
+	common, found := d.commonHoldup()
+	if found {
+		r.HoldingBack = append(r.HoldingBack, common)
+	}
+	if d.Role.Phase != fleet.Open || d.awaitsRejoin() {
+		return
+	}
+	for _, p := range d.pairs {
+		h, stuck := p.broken()
+		if !stuck && !found {
+			h, stuck = p.slow()
+		}
+		if stuck && (d.isLate() || h.Code == string(problem.Diverged)) {
+			r.HoldingBack = append(r.HoldingBack, h)
+		}
+	}
+	if len(r.HoldingBack) == 0 && d.isLate() && len(d.pairs) > 0 {
+		r.HoldingBack = append(r.HoldingBack, d.leastPrompt())
+	}
+	// What is certain comes first.
+	slices.SortStableFunc(r.HoldingBack, func(a, b Holdup) int { return cmp.Compare(a.vagueness(), b.vagueness()) })
+}
+
+func (h Holdup) vagueness() int {
+	switch {
+	case h.Code == string(problem.Diverged):
+		return 0
+	case h.Node == "":
+		return 1
+	case h.Pinpointed:
+		return 2
+	}
+	return 3
+}
+
+func (d *diagnosis) awaitsRejoin() bool { return d.Role.AwaitsRejoin(d.Head) }
+
+func (d *diagnosis) commonHoldup() (Holdup, bool) {
+	publish := func(server, code, cause, hint string) (Holdup, bool) {
+		return Holdup{Server: server, Shards: []string{}, Stage: StagePublish, Code: code, Cause: cause, Hint: hint}, true
+	}
+	switch {
+	case d.EtcdErr != nil && d.isLate():
+		if p := problem.From(d.EtcdErr); p != nil && p.Code != problem.Unreachable {
+			return publish("etcd", string(p.Code), p.Error(), p.Hint)
+		}
+		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
+			"Bring a majority of etcd's members back in touch. Writes stop when the leases run out.")
+	case d.Role.Epoch == 0 || !d.isLate():
+		return Holdup{}, false
+	case d.Role.Phase == fleet.Revoked:
+		return publish("", "handoff", fmt.Sprintf("epoch %d is closed, for a handoff to %s", d.Role.Epoch, d.Role.Standby),
+			"It ends by itself. If it does not, run the same command again.")
+	case d.awaitsRejoin():
+		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
+	case d.report.Coordinator == "":
+		return publish(d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, "no_coordinator", fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby),
+			"Start one, and check that it can reach a quorum of etcd. An election takes about 2s.")
+	}
+	return Holdup{}, false
+}
+
+// leastPrompt names the likeliest cause when nothing stands out, as when a backlog is being worked off.
+func (d *diagnosis) leastPrompt() Holdup {
+	busiest := slices.MaxFunc(d.pairs, func(a, b pair) int { return cmp.Compare(a.batchTime(), b.batchTime()) })
+	stalest := slices.MaxFunc(d.pairs, func(a, b pair) int { return cmp.Compare(a.receiveLag(), b.receiveLag()) })
+	switch {
+	case 2*stalest.receiveLag() > d.report.Age() && d.Head.Number > 0:
+		return stalest.upstream()
+	case d.Head.Number == 0:
+		return stalest.holdup(stalest.standby, StageApply, "starting", "the nodes are meeting for their first sync point", "This passes by itself.")
+	case 4*busiest.batchTime() < d.At.Sub(d.Head.Time):
+		return Holdup{
+			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: "publish_slow",
+			Cause: "every node is ready, but no marker has been written",
+			Hint:  "Check the coordinator's log, and its way to the agents and to etcd. After a restart this passes by itself.",
+		}
+	}
+	return busiest.applying()
+}
+
+func (d *diagnosis) conclude() (Verdict, string) {
+	r := d.report
+	var fenced []string
+	for _, node := range r.Nodes {
+		if node.Writable != nil && !*node.Writable {
+			fenced = append(fenced, string(node.Name))
+		}
+	}
+	first := Holdup{}
+	if len(r.HoldingBack) > 0 {
+		first = r.HoldingBack[0]
+	}
+	switch {
+	case d.Role.Epoch == 0 && d.EtcdErr != nil:
+		return Unknown, "neither etcd nor any process that knows the role record answers"
+	case d.Role.Epoch == 0:
+		return Uninitialised, `run "tidemark init"`
+	case first.Code == string(problem.Diverged):
+		return Diverged, first.Who() + " differs from the primary"
+	case slices.ContainsFunc(r.Warnings, func(w Warning) bool { return w.Code == string(problem.Diverged) }):
+		return Diverged, "a scan found rows that differ from the primary's"
+	case d.Role.Phase != fleet.Open:
+		return HandingOver, fmt.Sprintf("epoch %d is %s", d.Role.Epoch, d.Role.Phase)
+	case len(fenced) > 0:
+		return Fenced, fmt.Sprintf("writes are refused on %s", count(fenced, "node"))
+	case d.awaitsRejoin():
+		return NoStandby, fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby)
+	case len(r.HoldingBack) > 0 && !slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Code != codeCopying && h.Code != "starting" }):
+		return Copying, "waiting for the copy of " + d.culprits()
+	case d.isLate() && d.At.Sub(d.Head.Time) > LateAfter(d.Role):
+		return Stalled, "sync points are held back by " + d.culprits()
+	case d.isLate():
+		return Lagging, "sync points are held back by " + d.culprits()
+	case len(r.Warnings) > 0:
+		return Degraded, r.Warnings[0].Fact
+	}
+	return Healthy, "the standby is in step"
+}
+
+func (d *diagnosis) culprits() string {
+	holdups := d.report.HoldingBack
+	if len(holdups) == 0 {
+		return "nodes that this configuration does not list"
+	}
+	if len(holdups) == 1 || holdups[0].Node == "" {
+		return holdups[0].Who()
+	}
+	var nodes []string
+	for _, h := range holdups {
+		nodes = append(nodes, string(h.Node))
+	}
+	return count(nodes, "node")
+}
+
+// Who names what is at fault, as narrowly as is known.
+func (h Holdup) Who() string {
+	switch {
+	case h.Pinpointed:
+		return fmt.Sprintf("%s on node %s", some(h.Shards, 3), h.Node)
+	case h.Node != "":
+		return "node " + string(h.Node)
+	case h.Server == "etcd":
+		return h.Server
+	case h.Server != "":
+		return "the coordinator"
+	}
+	return "a handoff"
+}

@@ -1,0 +1,228 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	codeCopying = "copying"
+	// hotShare is the part of a slow batch from which one shard takes the blame for it.
+	hotShare = 0.4
+)
+
+// pair is the two leaders of one node.
+//
+// The barrier makes every node wait for the slowest, so how far a node has applied says nothing about who that is. A
+// node is at fault only if it has not received what it should have, or is still busy with a batch.
+type pair struct {
+	name             fleet.NodeName
+	primary, standby side
+	late             time.Duration
+}
+
+type side struct {
+	server fleet.ServerName
+	Answer
+}
+
+func (s side) database() *wire.Database { return s.Status.GetDatabase() }
+
+// behind is how old a timestamp was when this side answered.
+func (s side) behind(ts int64) time.Duration { return max(0, s.At.Sub(fleet.Timestamp(ts).Time())) }
+
+func millis(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func (p pair) progress() *wire.Applying { return p.standby.Status.GetApplying() }
+
+// receiveLag is 0 while the spool is full: the node then has more than it can use.
+func (p pair) receiveLag() time.Duration {
+	if a := p.progress(); a.GetReceived() != 0 && !a.GetSpoolFull() {
+		return p.standby.behind(a.Received)
+	}
+	return 0
+}
+
+func (p pair) batchTime() time.Duration {
+	return millis(max(p.progress().GetBatchMs(), p.progress().GetLastBatchMs()))
+}
+
+// shards asks the twin too, so that they can be named when their own node is down.
+func (p pair) shards() []string {
+	if shards := p.primary.database().GetShards(); len(shards) > 0 {
+		return shards
+	}
+	return append([]string{}, p.standby.database().GetShards()...)
+}
+
+func (p pair) holdup(at side, stage Stage, code, cause, hint string, shards ...string) Holdup {
+	h := Holdup{Node: p.name, Server: string(at.server), Stage: stage, Code: code, Cause: cause, Hint: hint}
+	if h.Shards = slices.DeleteFunc(slices.Clone(shards), func(s string) bool { return s == "" }); len(h.Shards) > 0 {
+		h.Pinpointed = true
+	} else {
+		h.Shards = p.shards()
+	}
+	return h
+}
+
+func (p pair) failed(at side, stage Stage, f *wire.Failure) Holdup {
+	return p.holdup(at, stage, cmp.Or(f.Code, "failing"), strings.Join(strings.Fields(f.Fact), " "),
+		cmp.Or(f.Hint, "Read the agent's log. It keeps trying."), f.Shard)
+}
+
+// down says why one side cannot work at all.
+func (p pair) down(s side, agentStage, serverStage Stage) (Holdup, bool) {
+	switch f := s.database().GetFailure(); {
+	case s.Err != nil:
+		return p.holdup(s, agentStage, "agent_down", "the agent does not answer: "+Reason(s.Err),
+			"Start or resume the agent, or mend the way to it. It goes on where it stopped."), true
+	case f.GetCode() == string(problem.Unreachable):
+		return p.holdup(s, serverStage, "server_down", "PostgreSQL does not answer its agent", "Start or resume the server, or promote its replica."), true
+	case f != nil:
+		return p.failed(s, serverStage, f), true
+	case s.database().GetReplica():
+		return p.holdup(s, serverStage, "no_leader", "every server of the node is a replica", "Promote one."), true
+	case s.Status.GetDutyFailure() != nil:
+		return p.failed(s, agentStage, s.Status.DutyFailure), true
+	}
+	return Holdup{}, false
+}
+
+// broken finds a fault of the node's own, which would stop it whatever the rest of the fleet did.
+func (p pair) broken() (Holdup, bool) {
+	a := p.progress()
+	if f := a.GetFailure(); f.GetCode() == string(problem.Diverged) {
+		h := p.failed(p.standby, StageApply, f)
+		if f.Table != "" {
+			h.Cause = fmt.Sprintf("table %s.%s differs from the primary", f.Shard, f.Table)
+		}
+		return h, true
+	}
+	if h, down := p.down(p.standby, StageApply, StageApply); down {
+		return h, true
+	}
+	// A primary that we cannot reach, but that its twin still hears, holds nothing back.
+	if h, down := p.down(p.primary, StageShip, StageMark); down && (a.GetStage() != string(session.Streaming) || p.receiveLag() > p.late/4 || p.primary.Err != nil && !p.heardLately()) {
+		return h, true
+	}
+	if c := a.GetCopy(); c != nil && (c.Stage != "" || a.GetFailure() == nil) {
+		return p.holdup(p.standby, StageCopy, codeCopying, fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent()),
+			`Wait. "tidemark init --wait" shows the progress.`), true
+	}
+	return Holdup{}, false
+}
+
+// heardLately is false for a twin that fell silent just before the survey, and has kept it waiting since.
+func (p pair) heardLately() bool {
+	return millis(p.progress().GetSilentMs()) < p.late/2 && p.primary.At.Sub(p.standby.At) < p.late
+}
+
+// slow finds what keeps a node that is up from keeping up.
+func (p pair) slow() (Holdup, bool) {
+	a := p.progress()
+	switch stage := session.Stage(a.GetStage()); {
+	case p.standby.database().GetBlocker() != nil || millis(a.GetBatchMs()) > p.late/2 && p.receiveLag() < p.late/2:
+		return p.applying(), true
+	case a.GetFailure() != nil && !p.passing(a.Failure):
+		return p.failed(p.standby, StageApply, a.Failure), true
+	case stage == session.Settling:
+		return p.holdup(p.standby, StageApply, "settling", "it is returning to the last sync point after a restart", "This passes by itself."), true
+	case stage == session.FindingCoordinator:
+		return p.holdup(p.standby, StagePublish, "not_attending", "the agent has not joined the coordinator", "Check its way to the coordinators and to etcd."), true
+	case stage != session.Streaming || p.receiveLag() > p.late/2:
+		return p.upstream(), true
+	}
+	return Holdup{}, false
+}
+
+// passing reports whether a session ended over something that its present state explains better.
+func (pair) passing(f *wire.Failure) bool {
+	if f.Code == "" {
+		return !strings.Contains(f.Fact, "SQLSTATE") && !strings.Contains(f.Fact, "no space left")
+	}
+	return f.Code == string(problem.Unreachable) || f.Code == string(problem.Superseded)
+}
+
+func (p pair) applying() Holdup {
+	a := p.progress()
+	if b := p.standby.database().GetBlocker(); b != nil {
+		return p.holdup(p.standby, StageApply, "lock_wait",
+			fmt.Sprintf("apply has waited %s for a lock on %s, held by pid %d (%s)", span(millis(b.AgeMs)), cmp.Or(b.Table, "a row"), b.Pid, b.Name),
+			fmt.Sprintf("End that transaction on %s: SELECT pg_terminate_backend(%d).", p.standby.server, b.Pid), b.Shards...)
+	}
+	if p.standby.database().GetLacksReplica() {
+		return p.lacksReplica(p.standby, StageApply)
+	}
+	cause, hint := "a batch takes "+span(p.batchTime()), "Check the standby server's CPU and disk, or raise agent.apply_workers. A backlog clears by itself."
+	if a.GetBusiestShare() >= hotShare && len(p.shards()) > 2 && a.GetBatchMs() <= 2*a.GetLastBatchMs() {
+		return p.holdup(p.standby, StageApply, "hot_shard", fmt.Sprintf("%s, and %.0f%% of it is this shard's", cause, 100*a.BusiestShare), hint, a.BusiestShard)
+	}
+	return p.holdup(p.standby, StageApply, "apply_slow", cause, hint)
+}
+
+func (p pair) lacksReplica(s side, stage Stage) Holdup {
+	return p.holdup(s, stage, "no_replica", "commits are waiting for a synchronous replica", "Start or resume a replica of this node.")
+}
+
+// upstream follows the stream back to the first stage that is behind.
+func (p pair) upstream() Holdup {
+	a, db, shipping := p.progress(), p.primary.database(), p.primary.Status.GetShipping()
+	lag := max(p.receiveLag(), p.late/2)
+	marksAreLate := p.primary.behind(db.GetResolved()) > lag/2
+	switch {
+	case db.GetLacksReplica():
+		return p.lacksReplica(p.primary, StageMark)
+	case marksAreLate && db.GetPrepared() != nil:
+		return p.holdup(p.primary, StageMark, "prepared",
+			fmt.Sprintf("transaction %s has been prepared for %s", db.Prepared.Name, span(millis(db.Prepared.AgeMs))),
+			"The agent ends it once its home node answers. Check that node; do not end it by hand.", db.Prepared.Shards...)
+	case marksAreLate && db.GetResolved() != 0 && db.GetResolved() < db.GetClock()-(lag/2).Microseconds():
+		return p.holdup(p.primary, StageMark, "commit_in_flight", "a commit has been in flight for "+span(p.primary.behind(db.Resolved)),
+			"Check the primary server's disk.")
+	case marksAreLate && db.GetResolved() != 0:
+		return p.holdup(p.primary, StageMark, "clock_behind", "the server's clock is "+span(p.primary.behind(db.Resolved))+" behind this machine's",
+			"Check NTP on both.")
+	case a.GetStage() != string(session.Streaming) || millis(a.GetSilentMs()) > lag/2:
+		cause := fmt.Sprintf("both agents are up, but %s does not hear %s", p.standby.server, p.primary.server)
+		if f := a.GetFailure(); f != nil && f.Code == "" {
+			cause += ": " + Reason(fmt.Errorf("%s", f.Fact))
+		}
+		return p.holdup(p.standby, StageLink, "link_down", cause, "Check the link between the regions.")
+	case p.primary.behind(shipping.GetShipped()) > lag/2:
+		return p.holdup(p.primary, StageShip, "ship_behind", size(db.GetUndecodedWalBytes())+" of WAL is waiting to be decoded and sent",
+			"A backlog clears by itself. If it grows, check the primary server's CPU and the link's bandwidth.")
+	}
+	return p.holdup(p.standby, StageLink, "link_slow", "changes take "+span(lag)+" to arrive", "Check the link's delay and bandwidth.")
+}
+
+func (p pair) copy() *Copy {
+	c := p.progress().GetCopy()
+	if c == nil {
+		return nil
+	}
+	return &Copy{c.Stage, c.Done, c.Total, c.Rows, c.Bytes}
+}
+
+func (p pair) describe(r *Report) Node {
+	db, a := p.primary.database(), p.progress()
+	n := Node{
+		Name: p.name, Primary: p.primary.server, Standby: p.standby.server, Shards: p.shards(), LeaseMillis: db.GetLeaseMs(),
+		LagMillis: min(r.AgeMillis, (p.receiveLag() + p.batchTime()).Milliseconds()), Activity: cmp.Or(a.GetStage(), "unknown"),
+		RetainedWALBytes: db.GetRetainedWalBytes(), SpoolBytes: a.GetSpoolBytes(), Copy: p.copy(), Release: p.standby.Status.GetRelease(),
+	}
+	if db != nil && db.Failure == nil {
+		n.Writable = &db.Writable
+	}
+	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Node == p.name }) {
+		n.LagMillis = r.AgeMillis
+	}
+	return n
+}

@@ -1,0 +1,156 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// These bounds keep a report to 24 lines for a fleet of any size, with one thing wrong or with everything.
+const (
+	shownHoldups  = 2
+	shownWarnings = 2
+	shownNodes    = 6
+)
+
+// Print lays the report out for people. With all, nothing is left out.
+func (r *Report) Print(w io.Writer, all bool) {
+	if r.Epoch == 0 {
+		fmt.Fprintf(w, "%s: %s, %s\n", r.Deployment, strings.ToUpper(string(r.Verdict)), r.Summary)
+	} else {
+		fmt.Fprintf(w, "%s -> %s: %s, %s\n", r.Primary, r.Standby, strings.ToUpper(string(r.Verdict)), r.Summary)
+		r.printFacts(w)
+	}
+	limit := func(n int) int {
+		if all {
+			return 1 << 30
+		}
+		return n
+	}
+	r.printHoldups(w, limit(shownHoldups))
+	r.printNodes(w, limit(shownNodes))
+	r.printWarnings(w, limit(shownWarnings), limit(4))
+}
+
+func (r *Report) printFacts(w io.Writer) {
+	point := fmt.Sprintf("Consistent through sync point %d (%s old)", r.Point, span(r.Age()))
+	if r.Point == 0 {
+		point = "No sync point yet"
+	}
+	if fmt.Fprintf(w, "%s, epoch %d", point, r.Epoch); r.Hearsay {
+		fmt.Fprint(w, ", as last heard without etcd")
+	}
+	shards, writable := 0, 0
+	for _, node := range r.Nodes {
+		if shards += len(node.Shards); node.Writable != nil && *node.Writable {
+			writable++
+		}
+	}
+	fmt.Fprintf(w, "\n%s shards, %d of %d nodes writable, %d of %d etcd members up, coordinator %s\n",
+		humanize.Comma(int64(shards)), writable, len(r.Nodes), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
+}
+
+// printHoldups tells a cause that many nodes share once.
+func (r *Report) printHoldups(w io.Writer, limit int) {
+	var groups [][]Holdup
+	for _, h := range r.HoldingBack {
+		i := slices.IndexFunc(groups, func(g []Holdup) bool { return g[0].Code == h.Code && g[0].Stage == h.Stage })
+		if i < 0 || limit >= len(r.HoldingBack) {
+			groups = append(groups, []Holdup{h})
+		} else {
+			groups[i] = append(groups[i], h)
+		}
+	}
+	if len(groups) > 0 {
+		fmt.Fprintln(w)
+	}
+	for _, group := range groups[:min(limit, len(groups))] {
+		h := group[0]
+		where := h.Who()
+		if h.Node != "" && !h.Pinpointed && len(h.Shards) > 0 {
+			where += " (" + some(h.Shards, 2) + ")"
+		}
+		if len(group) > 1 {
+			where += fmt.Sprintf(", and %d more nodes likewise", len(group)-1)
+		}
+		fmt.Fprintf(w, "held at %s: %s\n  cause: %s\n  hint:  %s\n", h.Stage, where, strings.TrimPrefix(h.Server+": "+h.Cause, ": "), h.Hint)
+	}
+}
+
+func (r *Report) printNodes(w io.Writer, limit int) {
+	nodes := slices.Clone(r.Nodes)
+	if len(nodes) == 0 {
+		return
+	}
+	if len(nodes) > limit {
+		slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(b.LagMillis, a.LagMillis) })
+	}
+	fmt.Fprintln(w)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tSHARDS\tLEASE\tSTANDBY\tLAG\tWAL HELD\tSPOOL")
+	for _, n := range nodes[:min(limit, len(nodes))] {
+		lease, wal, activity := "unknown", "unknown", n.Activity
+		if n.Writable != nil {
+			if lease, wal = "fenced", size(n.RetainedWALBytes); *n.Writable {
+				lease = span(millis(n.LeaseMillis))
+			}
+		}
+		if n.Copy != nil {
+			activity = fmt.Sprintf("copying %s %d%%", n.Copy.Stage, n.Copy.Percent())
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", n.Name, len(n.Shards), lease, activity, span(millis(n.LagMillis)), wal, size(n.SpoolBytes))
+	}
+	table.Flush()
+	if len(nodes) > limit {
+		fmt.Fprintf(w, "and %d more, none over %s behind; --all lists them\n", len(nodes)-limit, span(millis(nodes[limit].LagMillis)))
+	}
+}
+
+func (r *Report) printWarnings(w io.Writer, limit, subjects int) {
+	if len(r.Warnings) > 0 {
+		fmt.Fprintln(w)
+	}
+	for i, warning := range r.Warnings[:min(limit, len(r.Warnings))] {
+		more := ""
+		if i == limit-1 && len(r.Warnings) > limit {
+			more = fmt.Sprintf(" (--all shows %d more warnings)", len(r.Warnings)-limit)
+		}
+		fmt.Fprintf(w, "warning: %s: %s\n  hint:  %s%s\n", warning.Fact, some(warning.Subjects, subjects), warning.Hint, more)
+	}
+}
+
+// span rounds a duration to what a person cares about.
+func span(d time.Duration) string {
+	switch {
+	case d < time.Second:
+		return fmt.Sprintf("%dms", d.Milliseconds())
+	case d < time.Minute:
+		return fmt.Sprintf("%.1fs", d.Seconds())
+	}
+	return d.Round(time.Second).String()
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+
+func some(names []string, most int) string {
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+}
+
+func count(names []string, noun string) string {
+	switch {
+	case len(names) == 1:
+		return noun + " " + names[0]
+	case len(names) <= 3:
+		return noun + "s " + strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%d %ss", len(names), noun)
+}

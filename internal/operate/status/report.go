@@ -1,0 +1,118 @@
+package status
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Verdict is the one word with which a report opens.
+type Verdict string
+
+// The verdicts. A report has the first that applies.
+const (
+	Unknown       Verdict = "unknown"         // nothing that knows the role record answered
+	Uninitialised Verdict = "not initialised" // "tidemark init" has not been run
+	Diverged      Verdict = "diverged"        // the standby's rows are not the primary's
+	HandingOver   Verdict = "handing over"    // a switchover or a failover is under way
+	Fenced        Verdict = "fenced"          // a node of the primary refuses writes
+	NoStandby     Verdict = "no standby"      // the old primary has not rejoined after a failover
+	Copying       Verdict = "copying"         // a node is making its copy
+	Stalled       Verdict = "stalled"         // no sync point has been published lately
+	Lagging       Verdict = "lagging"         // sync points are published, but they are old
+	Degraded      Verdict = "degraded"        // sync points are fresh, but something needs attention
+	Healthy       Verdict = "healthy"
+)
+
+// Stage is a step on the path of a change. Reports, metrics and runbooks use the same names.
+type Stage string
+
+// The stages, in the order in which a change passes them.
+const (
+	StageMark    Stage = "mark"    // the primary's server promises that nothing older will commit
+	StageShip    Stage = "ship"    // its agent decodes and sends
+	StageLink    Stage = "link"    // the changes cross to the twin
+	StageCopy    Stage = "copy"    // the twin makes its copy first
+	StageApply   Stage = "apply"   // the twin stores and seals them
+	StagePublish Stage = "publish" // the coordinator writes the marker to etcd
+)
+
+// Report is what "tidemark status --json" prints. Fields may be added, but none is renamed or removed.
+type Report struct {
+	Verdict    Verdict           `json:"verdict"`
+	Summary    string            `json:"summary"`
+	Deployment string            `json:"deployment"`
+	Primary    fleet.ClusterName `json:"primary"`
+	Standby    fleet.ClusterName `json:"standby"`
+	Epoch      fleet.Epoch       `json:"epoch"`
+	Phase      fleet.Phase       `json:"phase"`
+	// AgeMillis is how far the newest sync point's U lies in the past: the work that a failover would now lose. It is 0
+	// while Point is.
+	AgeMillis int64        `json:"age_ms"`
+	Point     uint64       `json:"point"`
+	Marker    fleet.Marker `json:"marker,omitzero"`
+	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.
+	Hearsay     bool      `json:"hearsay,omitempty"`
+	HoldingBack []Holdup  `json:"holding_back"`
+	Warnings    []Warning `json:"warnings"`
+
+	Coordinator   string    `json:"coordinator"` // the one that is publishing
+	EtcdMembers   int       `json:"etcd_members"`
+	EtcdAnswering int       `json:"etcd_answering"`
+	Nodes         []Node    `json:"nodes"`
+	At            time.Time `json:"at"`
+}
+
+// Holdup is one reason why the newest sync point is not newer. If it is not one node's, Node is empty.
+type Holdup struct {
+	Node   fleet.NodeName `json:"node"`
+	Server string         `json:"server"` // the process to look at
+	// Shards are those at fault if Pinpointed, and otherwise all of the node's.
+	Shards     []string `json:"shards"`
+	Pinpointed bool     `json:"pinpointed"`
+	Stage      Stage    `json:"stage"`
+	Code       string   `json:"code"`
+	Cause      string   `json:"cause"`
+	Hint       string   `json:"hint"`
+}
+
+// Warning is something that needs attention, but holds no sync point back.
+type Warning struct {
+	Code     string   `json:"code"`
+	Subjects []string `json:"subjects"`
+	Fact     string   `json:"fact"`
+	Hint     string   `json:"hint"`
+}
+
+// Node is a pair of twins.
+type Node struct {
+	Name    fleet.NodeName   `json:"name"`
+	Primary fleet.ServerName `json:"primary"` // the leader on each side
+	Standby fleet.ServerName `json:"standby"`
+	Shards  []string         `json:"shards"`
+	// Writable is null if the primary's leader did not answer.
+	Writable    *bool `json:"writable"`
+	LeaseMillis int64 `json:"lease_ms"`
+	// LagMillis is how old a sync point would be if it waited for this node alone.
+	LagMillis        int64  `json:"lag_ms"`
+	Activity         string `json:"activity"` // of the standby's agent
+	RetainedWALBytes int64  `json:"retained_wal_bytes"`
+	SpoolBytes       int64  `json:"spool_bytes"`
+	Copy             *Copy  `json:"copy,omitempty"`
+	Release          string `json:"release"` // of the standby's agent
+}
+
+// Copy is how far a node's copy has come in its present stage.
+type Copy struct {
+	Stage string `json:"stage"`
+	Done  int64  `json:"done"`
+	Total int64  `json:"total"`
+	Rows  int64  `json:"rows"`
+	Bytes int64  `json:"bytes"`
+}
+
+// Percent is of the present stage.
+func (c Copy) Percent() int64 { return min(100, 100*c.Done/max(c.Total, 1)) }
+
+// Age is AgeMillis as a duration.
+func (r *Report) Age() time.Duration { return time.Duration(r.AgeMillis) * time.Millisecond }

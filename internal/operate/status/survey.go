@@ -1,0 +1,168 @@
+// Package status tells how a deployment is, and what holds its sync points back.
+//
+// Take asks etcd and every process at once, and waits for none of them beyond one short deadline. Diagnose turns the
+// answers, and the silences, into a Report. It is a pure function, and the command, the console and the alerts all use
+// it, so they cannot disagree.
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Patience lets a report come within two seconds, whatever is down. It leaves time for a TLS handshake across an ocean.
+const Patience = 1500 * time.Millisecond
+
+// Sources are the ways to a deployment.
+type Sources struct {
+	Config    *config.Config
+	Store     *store.Store
+	Transport *transport.Transport
+}
+
+// Reloaded is for those who survey for a long time, while servers may be added. If the file cannot be read, the
+// configuration stays as it was.
+func (s Sources) Reloaded() Sources {
+	if fresh, err := config.Load(s.Config.Path); err == nil {
+		s.Config = fresh
+	}
+	return s
+}
+
+// Answer is what a process said, or why it said nothing.
+type Answer struct {
+	Status *wire.ProcessStatus
+	Err    error
+	At     time.Time
+}
+
+// Survey is everything that was heard.
+type Survey struct {
+	Config *config.Config
+	// Overview is etcd's, as of At. If EtcdErr is set, it is the newest that any process has heard, and has no leaders.
+	store.Overview
+	At      time.Time
+	EtcdErr error
+
+	Etcd         []store.MemberHealth
+	Agents       map[fleet.ServerName]Answer
+	Coordinators map[string]Answer
+}
+
+// Take surveys a deployment. It returns as soon as all have answered, or else after patience.
+func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s := &Survey{Config: from.Config, Agents: map[fleet.ServerName]Answer{}, Coordinators: map[string]Answer{}}
+	var all sync.WaitGroup
+	var mu sync.Mutex
+	for _, cluster := range from.Config.Clusters {
+		for _, server := range cluster.Servers() {
+			all.Go(func() {
+				answer := ask(ctx, from.Transport, server.Address)
+				mu.Lock()
+				defer mu.Unlock()
+				s.Agents[server.Name] = answer
+			})
+		}
+		for _, coordinator := range cluster.Coordinators {
+			all.Go(func() {
+				answer := ask(ctx, from.Transport, coordinator.Address)
+				mu.Lock()
+				defer mu.Unlock()
+				s.Coordinators[coordinator.Name] = answer
+			})
+		}
+	}
+	all.Go(func() { s.Etcd = from.Store.Members(ctx) })
+	heard := make(chan struct{})
+	go func() {
+		all.Wait()
+		close(heard)
+	}()
+	s.readEtcd(ctx, from.Store, heard)
+	<-heard
+	if s.EtcdErr != nil {
+		s.recall()
+	}
+	return s
+}
+
+// readEtcd reads again while it waits for a silent process, so that the age shows whether that process matters.
+func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan struct{}) {
+	for {
+		overview, err := from.Overview(ctx)
+		if err != nil {
+			if s.At.IsZero() {
+				s.At, s.EtcdErr = time.Now(), err
+			}
+			return
+		}
+		s.Overview, s.At = overview, time.Now()
+		select {
+		case <-heard:
+			return
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}
+
+// recall stands in for etcd.
+func (s *Survey) recall() {
+	hear := func(a Answer) {
+		if revision := a.Status.GetRoleRevision(); revision > s.Role.Revision {
+			role := fleet.Role{Revision: revision}
+			if json.Unmarshal(a.Status.Role, &role) == nil {
+				s.Role = role
+			}
+		}
+		if a.Status.GetPoint().GetNumber() > s.Head.Number {
+			s.Head = a.Status.Point.Value()
+		}
+	}
+	for _, a := range s.Agents {
+		hear(a)
+	}
+	for _, a := range s.Coordinators {
+		hear(a)
+	}
+}
+
+func ask(ctx context.Context, t *transport.Transport, address string) (a Answer) {
+	conn, err := t.Shared(address)
+	if err == nil {
+		a.Status, err = wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+	}
+	a.Err, a.At = wire.FromStatus(err), time.Now()
+	return a
+}
+
+// Reason puts a failure to reach a process in a few words.
+func Reason(err error) string {
+	text := err.Error()
+	if errors.Is(err, context.DeadlineExceeded) || grpcstatus.Code(err) == codes.DeadlineExceeded {
+		return "no answer in time"
+	}
+	if strings.Contains(text, "connection refused") {
+		return "connection refused"
+	}
+	for _, lead := range []string{"handshake failed: ", "remote error: ", "desc = "} {
+		if i := strings.LastIndex(text, lead); i >= 0 {
+			return strings.ReplaceAll(strings.Trim(text[i+len(lead):], `"`), `\"`, `"`)
+		}
+	}
+	return strings.Join(strings.Fields(text), " ")
+}

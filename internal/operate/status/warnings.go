@@ -1,0 +1,120 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// RenewWithin is how long before a certificate expires that operators are told.
+	RenewWithin = 30 * 24 * time.Hour
+	// clockAheadBy is far more than a restart or a handoff puts a node's clock ahead.
+	clockAheadBy = 10 * time.Second
+)
+
+// warn merges warnings that differ only in their subject.
+func (d *diagnosis) warn(code, subject, fact, hint string) {
+	for i, w := range d.report.Warnings {
+		if w.Fact == fact {
+			d.report.Warnings[i].Subjects = append(w.Subjects, subject)
+			return
+		}
+	}
+	d.report.Warnings = append(d.report.Warnings, Warning{code, []string{subject}, fact, hint})
+}
+
+func (d *diagnosis) findWarnings() {
+	for _, node := range d.report.Nodes {
+		if node.Writable != nil && !*node.Writable && d.Role.Phase == fleet.Open {
+			d.warn("fenced", string(node.Primary), "the server has no lease, so it refuses writes",
+				"Check that an agent of its region can reach a quorum of etcd. The agent's log says why it got no lease.")
+		}
+	}
+	d.checkShards()
+	for _, member := range d.Etcd {
+		if member.Err != nil {
+			d.warn("etcd_member_down", member.Name, "a member of etcd is down or cut off", "Bring it back. Writes stop if a majority is lost.")
+		}
+	}
+	for _, node := range d.Role.Nodes {
+		if d.Config.Cluster(d.Role.Primary).Node(node).Name == "" {
+			d.warn("unlisted_node", string(node), "a member is missing from this configuration", "Use the deployment's current file.")
+		}
+	}
+	for _, cluster := range d.Config.Clusters {
+		for _, c := range cluster.Coordinators {
+			d.checkProcess("a coordinator", c.Name, d.Coordinators[c.Name])
+		}
+		for _, server := range cluster.Servers() {
+			d.checkProcess("an agent", string(server.Name), d.Agents[server.Name])
+			d.checkServer(string(server.Name), d.Agents[server.Name].Status)
+		}
+	}
+}
+
+func (d *diagnosis) blamed(process string) bool {
+	return slices.ContainsFunc(d.report.HoldingBack, func(h Holdup) bool { return h.Server == process && h.Node != "" })
+}
+
+func (d *diagnosis) checkProcess(kind, name string, a Answer) {
+	if a.Err != nil && !d.blamed(name) {
+		d.warn("process_down", name, kind+" does not answer: "+Reason(a.Err), "Start or resume it, or mend the way to it.")
+	}
+	if expires := a.Status.GetCertificateExpiresUnix(); expires != 0 && time.Unix(expires, 0).Sub(d.At) < RenewWithin {
+		d.warn("certificate_expiring", name, "a certificate expires within 30 days", `Run "tidemark certs renew", and hand out the new files.`)
+	}
+}
+
+func (d *diagnosis) checkServer(name string, s *wire.ProcessStatus) {
+	db := s.GetDatabase()
+	switch f := s.GetDutyFailure(); {
+	case d.blamed(name) || d.Role.Epoch == 0:
+	case db.GetFailure() != nil:
+		d.warn("server_down", name, "a server does not answer its agent", "Start or resume it.")
+	case f != nil:
+		d.warn(cmp.Or(f.Code, "failing"), name, f.Fact, cmp.Or(f.Hint, "Read the agent's log."))
+	}
+	if limit := db.GetRetainedWalLimit(); limit > 0 && db.RetainedWalBytes > limit/2 {
+		d.warn("wal_retained", name, "the slot holds over half of max_slot_wal_keep_size",
+			"Mend what holds sync points back, or raise the limit. At the limit the node has to be copied again.")
+	}
+	if millis(db.GetClockAheadMs()) > clockAheadBy {
+		d.warn("clock_ahead", name, "timestamps run ahead of the wall clock, so the age may read too low", "Find the server whose clock is or was fast.")
+	}
+	for _, disk := range []*wire.Disk{s.GetDataDisk(), s.GetStateDisk()} {
+		if disk.GetFreeBytes() < disk.GetTotalBytes()/20 {
+			d.warn("disk_full", name, "a disk is over 95% full", "Add room.")
+			break
+		}
+	}
+	for _, chore := range s.GetChores() {
+		if f := chore.Failure; f != nil {
+			d.warn(cmp.Or(f.Code, "failing"), name, chore.Name+": "+f.Fact, cmp.Or(f.Hint, "Read the agent's log."))
+		}
+	}
+}
+
+// checkShards may see a shard twice in the instant of its move, since the nodes are not asked in one snapshot.
+func (d *diagnosis) checkShards() {
+	owners := map[string][]string{}
+	for _, p := range d.pairs {
+		if db := p.primary.database(); db.GetFailure() == nil {
+			for _, shard := range db.GetShards() {
+				owners[shard] = append(owners[shard], string(p.name))
+			}
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(owners)) {
+		if nodes := owners[shard]; len(nodes) > 1 {
+			d.warn("shard_owned_twice", fmt.Sprintf("%s (%s)", shard, strings.Join(nodes, ", ")), "a shard exists on more than one node",
+				"Clients may write to either. Finish or undo its move, and give a copy in the making a name that is not a shard's.")
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Overview is the deployment at one instant, for people who look at it.
+type Overview struct {
+	Role fleet.Role // zero before "tidemark init"
+	Head fleet.Marker
+	// Leaders has the admitted leader of each node, by cluster and node.
+	Leaders map[[2]string]fleet.ServerName
+}
+
+// Overview reads it all in one request.
+func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
+	leaders := s.prefix + "leaders/"
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix())})
+	if err != nil {
+		return o, err
+	}
+	if o.Role.Revision, err = decodeReply(reply, 0, &o.Role); err != nil {
+		return o, err
+	}
+	if _, err = decodeReply(reply, 1, &o.Head); err != nil {
+		return o, err
+	}
+	o.Leaders = map[[2]string]fleet.ServerName{}
+	for _, kv := range reply.Responses[2].GetResponseRange().GetKvs() {
+		var leader Leader
+		if err := decode(kv.Key, kv.Value, &leader); err != nil {
+			return o, err
+		}
+		cluster, node, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), leaders), "/")
+		o.Leaders[[2]string{cluster, node}] = leader.Server
+	}
+	return o, nil
+}
+
+// Leader is the server that was last admitted for a node, if any was.
+func (o Overview) Leader(cluster fleet.ClusterName, node fleet.NodeName) fleet.ServerName {
+	return o.Leaders[[2]string{string(cluster), string(node)}]
+}
+
+// MemberHealth is what one member of etcd says of itself.
+type MemberHealth struct {
+	Name, Site, Version string
+	// Err is set if it does not answer, or is cut off from the quorum.
+	Err error
+}
+
+// Members asks every member by itself, and waits for all of them.
+func (s *Store) Members(ctx context.Context) []MemberHealth {
+	all := make([]MemberHealth, len(s.members))
+	done := make(chan struct{})
+	for i, m := range s.members {
+		go func() {
+			// Client.Status would make a new connection each time.
+			status, err := pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(clientv3.WithRequireLeader(ctx), &pb.StatusRequest{})
+			if all[i] = (MemberHealth{Name: m.Name, Site: m.Site, Err: err}); err == nil {
+				all[i].Version = status.Version
+			}
+			done <- struct{}{}
+		}()
+	}
+	for range all {
+		<-done
+	}
+	return all
+}
