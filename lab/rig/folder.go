@@ -19,7 +19,7 @@ import (
 
 // ownEntries is all that a lab puts in its folder. setup.json is last, because it marks the rest as a lab's.
 func ownEntries() []string {
-	return []string{"lab.json", "tidemark.yaml", "sites", "servers", "state", "archive", "log", "spares", "run", "topology.json", "setup.json"}
+	return []string{"lab.json", "tidemark.yaml", "sites", "tls", "servers", "state", "archive", "log", "spares", "run", "topology.json", "setup.json"}
 }
 
 // clearFolder makes room for a lab. It removes a stopped lab's files, and nobody else's.
@@ -156,12 +156,15 @@ func (l *Lab) writeConfigs(tune func(*config.Config)) error {
 	for site, path := range paths {
 		c := l.Topology.View(site)
 		c.StateDir = l.path("state")
-		c.TLS.Disabled = true
+		c.TLS.Dir = l.TLSDir()
 		if c.Archive.URL == "" && l.linked() {
 			c.Archive.URL = (&url.URL{Scheme: "file", Path: l.path("archive")}).String()
 		}
 		if tune != nil {
 			tune(c)
+		}
+		if err := l.certify(c); err != nil {
+			return err
 		}
 		var text bytes.Buffer
 		fmt.Fprintf(&text, "# Written by tidemark-lab: the deployment as seen from %s.\n", cmp.Or(site, "the operator's desk"))

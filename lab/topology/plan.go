@@ -3,7 +3,10 @@ package topology
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
 
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -69,7 +72,25 @@ func Spread(shape Shape, east, west Hosts, witness string, firstPort int) (*Topo
 			WithHint("Choose another --first-port.")
 	}
 	t.AssignPorts(firstPort)
-	return t, nil
+	return t, t.makeAuthority()
+}
+
+func (t *Topology) makeAuthority() error {
+	dir, err := os.MkdirTemp("", "tidemark-authority-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if _, err := identity.OpenAuthority(dir, t.Deployment); err != nil {
+		return err
+	}
+	t.Authority = map[string][]byte{}
+	for _, name := range []string{identity.AuthorityFile, identity.TrustFile, identity.RevokedFile} {
+		if t.Authority[name], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func plan(shape Shape, east, west Hosts, witness string) (*Topology, error) {

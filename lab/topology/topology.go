@@ -87,6 +87,8 @@ type Topology struct {
 	Listen string `json:"listen"`
 	// Password protects PostgreSQL's roles when the servers can be reached from other machines.
 	Password string `json:"password,omitempty"`
+	// Authority is the files of the TLS authority, by name, when several machines must share one.
+	Authority map[string][]byte `json:"authority,omitempty"`
 	// Archive is the archive's URL. A lab on one machine uses a folder of its own when this is empty.
 	Archive   string    `json:"archive,omitempty"`
 	Processes []Process `json:"processes"`
