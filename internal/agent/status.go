@@ -36,4 +36,5 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
+	status.Chores = append(status.Chores, probe.Scanning(a.audits.Scans()))
 }

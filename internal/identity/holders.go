@@ -97,8 +97,10 @@ func Processes(cfg *config.Config) []Applicant {
 		for _, coordinator := range cluster.Coordinators {
 			all = append(all, Applicant{Coordinator, coordinator.Name, "", coordinator.Address})
 		}
-		for _, server := range cluster.Servers() {
-			all = append(all, Applicant{Agent, string(server.Name), server.Node, server.Address})
+		for _, node := range cluster.Nodes {
+			for _, server := range node.Servers {
+				all = append(all, Applicant{Agent, string(server.Name), node.Name, server.Address})
+			}
 		}
 	}
 	return all

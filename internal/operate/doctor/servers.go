@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -37,7 +39,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		for _, server := range cluster.Servers() {
 			switch c := (serverCheck{all.servers[server.Name], r, cfg, server}); {
 			case c.err != nil:
-				c.fail(Privileges, fmt.Sprintf("could not connect: %v", strings.Join(strings.Fields(c.err.Error()), " ")),
+				c.fail(Privileges, "could not connect: "+cmp.Or(database.ServerError(c.err).Message, status.Reason(c.err)),
 					"Start the server, and check its conninfo, its pg_hba.conf and the password file.")
 			case !c.Superuser:
 				c.fail(Privileges, fmt.Sprintf("role %q is not a superuser", c.User), fmt.Sprintf("ALTER ROLE %s SUPERUSER;", c.User))
@@ -98,7 +100,7 @@ func (c serverCheck) checkExtension() {
 	case major > 15:
 		c.warn(Extension, fmt.Sprintf("Tidemark has not been tested on PostgreSQL %d", major), `Run "make test" with PG_CONFIG set to this version first.`)
 	}
-	if !c.Available {
+	if _, loaded := c.Settings["tidemark.database"]; !c.Available && !loaded {
 		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
 	}
 	if _, loaded := c.Settings["tidemark.database"]; !loaded {
@@ -132,9 +134,9 @@ func (c serverCheck) checkSettings() {
 		why           string
 	}{
 		{"max_prepared_transactions", 1, c.number("max_connections"), "commits across nodes and schema changes are prepared first"},
-		{"max_replication_slots", c.OtherSlots + 1, c.OtherSlots + 4, "Tidemark needs a slot"},
-		{"max_wal_senders", c.OtherSlots + 2, c.OtherSlots + 6, "Tidemark needs two senders"},
-		{"max_worker_processes", 2, 8, "the extension runs a worker"},
+		{"max_replication_slots", c.OtherSlots + 2, c.OtherSlots + 4, "the stream needs a slot, and a deep verification another"},
+		{"max_wal_senders", c.OtherSlots + 3, c.OtherSlots + 6, "Tidemark needs three senders"},
+		{"max_worker_processes", 3, 8, "the extension runs two workers"},
 		{"max_connections", agent.ApplyWorkers + 2*agent.CopyWorkers + 16, 100, "the agent alone may need that many"},
 	} {
 		if c.number(need.setting) < need.least {
@@ -175,7 +177,7 @@ func (c serverCheck) checkTables() {
 		names     []string
 		fact, fix string
 	}{
-		{c.Unlogged, "unlogged tables are not replicated", "ALTER TABLE ... SET LOGGED, if their rows matter."},
+		{c.Unlogged, "unlogged tables cannot be replicated", "ALTER TABLE ... SET LOGGED, or move them to a schema in exclude_schemas."},
 		{c.Keyless, "each update or delete scans a table that has no unique index", "Add a primary key, unless they are only inserted into."},
 		{c.Views, "the contents of materialized views are not replicated", "Refresh them after a handoff."},
 		{c.Databases, "other databases are not replicated", "Move what must survive the loss of a region into the replicated one."},

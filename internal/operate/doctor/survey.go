@@ -78,7 +78,7 @@ SELECT json_build_object(
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
-    'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> 'tidemark'),
+    'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name !~ '^tidemark'),
     'bytes', pg_database_size(current_database()),
     'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),
     'unlogged', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'r' AND relpersistence = 'u' ORDER BY 1),

@@ -1,6 +1,8 @@
 package probe
 
 import (
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -30,4 +32,14 @@ func Applying(p session.Progress) *wire.Applying {
 	}
 	a.BusiestShare = float32(most) / float32(max(all, 1))
 	return a
+}
+
+// Scanning describes the verification of stored rows.
+func Scanning(s verify.Scans) *wire.Chore {
+	chore := &wire.Chore{Name: wire.ChoreVerify, Point: s.Point, Failure: Failure(s.Err)}
+	if len(s.Mismatches) > 0 {
+		m := s.Mismatches[0]
+		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: m.Subject() + " is damaged", Hint: m.Hint(), Shard: m.Shard, Table: m.Table}
+	}
+	return chore
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // LateAfter is the age at which a sync point is late, and a report has to say why.
@@ -55,6 +56,7 @@ func Diagnose(s *Survey) *Report {
 	for _, p := range d.pairs {
 		r.Nodes = append(r.Nodes, p.describe(r))
 	}
+	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
 	d.findWarnings()
 	r.Verdict, r.Summary = d.conclude()
 	return r
@@ -83,6 +85,22 @@ func (d *diagnosis) leader(cluster fleet.ClusterName, node config.Node) side {
 	}
 	best := slices.MinFunc(node.Servers, func(a, b config.Server) int { return rank(a) - rank(b) })
 	return side{best.Name, d.Agents[best.Name]}
+}
+
+// doneThrough is how far a chore has come on every node of the standby.
+func (d *diagnosis) doneThrough(name string) (point uint64) {
+	for i, p := range d.pairs {
+		var own uint64
+		for _, chore := range p.standby.Status.GetChores() {
+			if chore.Name == name {
+				own = chore.Point
+			}
+		}
+		if i == 0 || own < point {
+			point = own
+		}
+	}
+	return point
 }
 
 func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() > LateAfter(d.Role) }

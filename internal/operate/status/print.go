@@ -43,7 +43,14 @@ func (r *Report) printFacts(w io.Writer) {
 	if r.Point == 0 {
 		point = "No sync point yet"
 	}
-	if fmt.Fprintf(w, "%s, epoch %d", point, r.Epoch); r.Hearsay {
+	fmt.Fprintf(w, "%s, epoch %d", point, r.Epoch)
+	if r.Verified > 0 {
+		fmt.Fprintf(w, ", scanned at %d", r.Verified)
+	}
+	if r.Archived > 0 {
+		fmt.Fprintf(w, ", archived to %d", r.Archived)
+	}
+	if r.Hearsay {
 		fmt.Fprint(w, ", as last heard without etcd")
 	}
 	shards, writable := 0, 0
@@ -72,14 +79,17 @@ func (r *Report) printHoldups(w io.Writer, limit int) {
 	}
 	for _, group := range groups[:min(limit, len(groups))] {
 		h := group[0]
-		where := h.Who()
+		where, cause := h.Who(), h.Cause
+		if h.Node != "" {
+			cause = h.Server + ": " + cause
+		}
 		if h.Node != "" && !h.Pinpointed && len(h.Shards) > 0 {
 			where += " (" + some(h.Shards, 2) + ")"
 		}
 		if len(group) > 1 {
 			where += fmt.Sprintf(", and %d more nodes likewise", len(group)-1)
 		}
-		fmt.Fprintf(w, "held at %s: %s\n  cause: %s\n  hint:  %s\n", h.Stage, where, strings.TrimPrefix(h.Server+": "+h.Cause, ": "), h.Hint)
+		fmt.Fprintf(w, "held at %s: %s\n  cause: %s\n  hint:  %s\n", h.Stage, where, cause, h.Hint)
 	}
 }
 

@@ -56,6 +56,10 @@ type Report struct {
 	HoldingBack []Holdup  `json:"holding_back"`
 	Warnings    []Warning `json:"warnings"`
 
+	// Verified and Archived are the newest sync points that every node has scanned its stored rows at, and has archived.
+	Verified uint64 `json:"verified_point"`
+	Archived uint64 `json:"archived_point"`
+
 	Coordinator   string    `json:"coordinator"` // the one that is publishing
 	EtcdMembers   int       `json:"etcd_members"`
 	EtcdAnswering int       `json:"etcd_answering"`

@@ -54,7 +54,7 @@ func (d *diagnosis) findWarnings() {
 		}
 		for _, server := range cluster.Servers() {
 			d.checkProcess("an agent", string(server.Name), d.Agents[server.Name])
-			d.checkServer(string(server.Name), d.Agents[server.Name].Status)
+			d.checkServer(string(server.Name), cluster.Name == d.Role.Standby, d.Agents[server.Name].Status)
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (d *diagnosis) checkProcess(kind, name string, a Answer) {
 	}
 }
 
-func (d *diagnosis) checkServer(name string, s *wire.ProcessStatus) {
+func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStatus) {
 	db := s.GetDatabase()
 	switch f := s.GetDutyFailure(); {
 	case d.blamed(name) || d.Role.Epoch == 0:
@@ -95,7 +95,7 @@ func (d *diagnosis) checkServer(name string, s *wire.ProcessStatus) {
 		}
 	}
 	for _, chore := range s.GetChores() {
-		if f := chore.Failure; f != nil {
+		if f := chore.Failure; f != nil && (onStandby || chore.Name != wire.ChoreVerify) {
 			d.warn(cmp.Or(f.Code, "failing"), name, chore.Name+": "+f.Fact, cmp.Or(f.Hint, "Read the agent's log."))
 		}
 	}

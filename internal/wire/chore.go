@@ -1,0 +1,7 @@
+package wire
+
+// The names of chores.
+const (
+	ChoreVerify  = "verify"
+	ChoreArchive = "archive"
+)
