@@ -21,6 +21,8 @@ type Report struct {
 	RecoveryP50  float64 `json:"recovery_p50_ms"`
 	RecoveryMax  float64 `json:"recovery_max_ms"`
 	AgentPeakMiB float64 `json:"agent_peak_mib"`
+	// Figures are the scenario's own.
+	Figures map[string]float64 `json:"figures,omitempty"`
 }
 
 func (r Report) String() string {
@@ -31,6 +33,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "age       %v\n", r.Age)
 	fmt.Fprintf(&b, "recovery  p50 %.0f ms, max %.0f ms\n", r.RecoveryP50, r.RecoveryMax)
 	fmt.Fprintf(&b, "memory    %.0f MiB at most in any agent\n", r.AgentPeakMiB)
+	if len(r.Figures) > 0 {
+		fmt.Fprintf(&b, "figures   %s\n", strings.TrimPrefix(fmt.Sprint(r.Figures), "map"))
+	}
 	fmt.Fprintf(&b, "checked   %v", r.Findings)
 	return b.String()
 }

@@ -36,6 +36,8 @@ type Options struct {
 	Seed   uint64
 	Extent Extent
 	Log    io.Writer
+	// Resize, if there is one, has the last word on the lab and the load.
+	Resize func(*Setup)
 }
 
 // Run is a scenario in play: a lab under load, and the means to harm it.
@@ -49,10 +51,12 @@ type Run struct {
 	options Options
 	started time.Time
 	sampler *sampler
+	brief   bool // it is the short form
 
 	mu         sync.Mutex
 	faults     map[string]int
 	recoveries []time.Duration
+	figures    map[string]float64
 	crashes    map[string]string // the end of each one's log
 }
 
@@ -66,7 +70,11 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	if scenario.Setup != nil {
 		scenario.Setup(&setup)
 	}
+	if options.Resize != nil {
+		options.Resize(&setup)
+	}
 	r := &Run{Random: rand.New(rand.NewPCG(options.Seed, 0)), setup: setup, options: options, started: time.Now()}
+	r.brief, r.figures = options.Extent == scenario.Short, map[string]float64{}
 	r.faults, r.crashes = map[string]int{}, map[string]string{}
 	r.Logf("starting %d nodes a region in %s, for the scenario %s with seed %d", setup.Layout.Nodes, options.Dir, scenario.Name, options.Seed)
 	if r.Trial, err = trial.Start(ctx, setup.Lab, setup.Layout); err != nil {
@@ -146,6 +154,7 @@ func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified e
 		verdict.Add(Crashed, "%s ended by itself:\n%s", id, log)
 	}
 	report.Faults, report.FaultsByKind = r.faultCount(), r.faults
+	report.Figures = r.figures
 	report.Findings = trial.FindingsOf(verdict)
 	if slices.Sort(r.recoveries); len(r.recoveries) > 0 {
 		report.RecoveryP50 = measure.Milliseconds(r.recoveries[len(r.recoveries)/2])
@@ -177,6 +186,21 @@ func (r *Run) faultCount() int {
 		total += n
 	}
 	return total
+}
+
+// Figure adds a measured time to the report. Of several with one name, the longest stays.
+func (r *Run) Figure(name string, took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.figures[name+"_ms"] = max(r.figures[name+"_ms"], measure.Milliseconds(took))
+}
+
+// Within is Figure for a time that has a limit. The short form only reports it, because tests run on any machine.
+func (r *Run) Within(name string, took, limit time.Duration) error {
+	if r.Figure(name, took); took > limit && !r.brief {
+		return fmt.Errorf("%s is %v, and the limit is %v", name, took, limit)
+	}
+	return nil
 }
 
 // More reports whether the scenario has not gone far enough yet.

@@ -49,6 +49,8 @@ func Scenarios() []Scenario {
 		killScenarios(),
 		tamperScenarios(),
 		handoffScenarios(),
+		roleScenarios(),
+		leaseScenarios(),
 		migrationScenarios(),
 	)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ func checkCommand() *cobra.Command {
 	var name string
 	var length time.Duration
 	var short bool
+	var nodes, shards int
+	var rate int64
 	cmd := &cobra.Command{
 		Use:     "check",
 		Short:   "Run faults under load on a new lab, and judge the record by the promises",
@@ -41,8 +44,12 @@ func checkCommand() *cobra.Command {
 			} else if short {
 				extent = scenarios[i].Short
 			}
+			resize := func(s *check.Setup) {
+				s.Layout.Nodes, s.Layout.Shards = cmp.Or(nodes, s.Layout.Nodes), cmp.Or(shards, s.Layout.Shards)
+				s.Load.Rate = cmp.Or(rate, s.Load.Rate)
+			}
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
-				report, err := check.Play(cmd.Context(), scenarios[i], check.Options{Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr()})
+				report, err := check.Play(cmd.Context(), scenarios[i], check.Options{Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Resize: resize})
 				return report, report.Violations, err
 			})
 		},
@@ -50,6 +57,9 @@ func checkCommand() *cobra.Command {
 	judged.add(cmd)
 	cmd.Flags().StringVar(&name, "scenario", scenarios[0].Name, "what to do to the lab")
 	cmd.Flags().DurationVar(&length, "for", 0, "go on for this long (default: as far as the scenario says)")
+	cmd.Flags().IntVar(&nodes, "nodes", 0, "nodes a region (default: the scenario's)")
+	cmd.Flags().IntVar(&shards, "shards", 0, "shards in all (default: the scenario's)")
+	cmd.Flags().Int64Var(&rate, "rate", 0, "transfers a second (default: the scenario's)")
 	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
 	return cmd
 }

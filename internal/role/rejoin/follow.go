@@ -80,7 +80,7 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role)
 	}
 }
 
-// Acknowledge reports that Follow has returned.
+// Acknowledge reports that Follow has returned, and then fills in the markers that the node missed as the primary.
 func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	if role.Reign == 1 {
 		return nil
@@ -94,7 +94,11 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
-	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
+	err = env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
+	if err != nil || recopy != "" {
+		return err
+	}
+	return fillMarkers(ctx, env, conn, role)
 }
 
 func readStage(ctx context.Context, q database.Querier, r fleet.Epoch) (stage, recopy string, err error) {

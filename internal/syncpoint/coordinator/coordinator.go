@@ -65,7 +65,9 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		r.onPublish = c.OnPublish
 		c.round.Store(r)
 		defer c.round.Store(nil)
-		go c.keepEtcdNear(ctx)
+		if authority.Role.Phase == fleet.Open {
+			go c.keepEtcdNear(ctx)
+		}
 		err = r.run()
 	}
 	if problem.Has(err, problem.Superseded) {
@@ -80,6 +82,12 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 
 func (c *Coordinator) keepEtcdNear(ctx context.Context) {
 	const every = 5 * time.Second
+	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases.
+	select {
+	case <-ctx.Done():
+		return
+	case <-time.After(2 * time.Second):
+	}
 	_ = supervise.Every(ctx, every, func(ctx context.Context) error {
 		if err := c.store.DrawLeadership(ctx, c.self.Cluster); err != nil {
 			c.log.Debug("could not move etcd's leader to this site", "error", err)

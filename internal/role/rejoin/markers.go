@@ -1,0 +1,41 @@
+package rejoin
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
+)
+
+const markersPerCommit = 1000
+
+// fillMarkers makes the node's copy of the ledger whole. etcd has only the newest markers, so a long reign's come from
+// the other cluster's tables. There may be millions, which is why replication does not wait for this.
+func fillMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+	var filled uint64
+	if err := conn.QueryRow(ctx, `SELECT marker FROM tidemark.reigns WHERE reign = $1`, int64(role.Reign)).Scan(&filled); err != nil || filled >= role.Base.Number {
+		return err
+	}
+	var page []fleet.Marker
+	err := ledger.NewCursor(env.Store, ledger.NewTables(env.Config), filled+1).ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
+		if page = append(page, m); len(page) < markersPerCommit && m.Number < role.Base.Number {
+			return nil
+		}
+		if err := history.SaveMarkers(ctx, conn, page); err != nil {
+			return err
+		}
+		page = nil
+		_, err := conn.Exec(ctx, `UPDATE tidemark.reigns SET marker = $2 WHERE reign = $1`, int64(role.Reign), int64(m.Number))
+		return err
+	})
+	if problem.Has(err, problem.NoSuchPoint) {
+		env.Log.Warn("this node's table of sync points has a gap, because no server holds what it missed", "error", err)
+		return nil
+	}
+	return err
+}
