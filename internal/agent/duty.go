@@ -69,6 +69,10 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 		if err := d.takeSide(ctx, conn, side); err != nil {
 			return err
 		}
+		// Whoever takes the next apply term ends the connection that still holds the last.
+		if _, err := conn.Exec(ctx, `SELECT pg_advisory_unlock_all()`); err != nil {
+			return err
+		}
 		if side == fleet.Primary {
 			d.startPrimary(ctx, group)
 		} else if role.Phase != fleet.Revoked {

@@ -95,7 +95,7 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 		return err
 	}
 	err = env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
-	if err != nil || recopy != "" {
+	if err != nil {
 		return err
 	}
 	return fillMarkers(ctx, env, conn, role)
@@ -156,7 +156,10 @@ func (f *follower) run(ctx context.Context) error {
 			err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
 		case stageRecopy:
 			if err = seed.Reset(ctx, f.conn, f.term); err == nil {
-				err = f.moveTo(ctx, stageNone, "")
+				err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) {
+					_, err := tx.Exec(ctx, `UPDATE tidemark.reigns SET marker = 0 WHERE reign = $1`, int64(f.role.Reign)) // they went too
+					return stageNone, "", err
+				})
 			}
 		}
 		if err != nil {

@@ -18,7 +18,7 @@ const markersPerCommit = 1000
 // the other cluster's tables. There may be millions, which is why replication does not wait for this.
 func fillMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
 	var filled uint64
-	if err := conn.QueryRow(ctx, `SELECT marker FROM tidemark.reigns WHERE reign = $1`, int64(role.Reign)).Scan(&filled); err != nil || filled >= role.Base.Number {
+	if err := conn.QueryRow(ctx, `SELECT coalesce(max(marker), 0) FROM tidemark.reigns WHERE reign = $1`, int64(role.Reign)).Scan(&filled); err != nil || filled >= role.Base.Number {
 		return err
 	}
 	var page []fleet.Marker
