@@ -12,15 +12,18 @@ INSERT INTO tidemark.pins DEFAULT VALUES;
 -- with the time as soon as a server starts. "vouched" follows it only in an incarnation that etcd has allowed a lease.
 ALTER TABLE tidemark.clock_ceiling ADD leased_incarnation bigint, ADD vouched bigint NOT NULL DEFAULT 1;
 
+CREATE FUNCTION tidemark.incarnation() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_incarnation';
+
 CREATE FUNCTION tidemark.vouch() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NEW.leased_incarnation = (tidemark.state()).incarnation THEN
+    IF NEW.leased_incarnation = tidemark.incarnation() THEN
         NEW.vouched := greatest(NEW.vouched, NEW.ceiling);
     END IF;
     RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.vouch FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.incarnation, tidemark.vouch FROM PUBLIC;
 
 CREATE TRIGGER vouch BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.vouch();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;

@@ -212,3 +212,11 @@ tm_seal(PG_FUNCTION_ARGS)
 	LWLockRelease(tm_shared->lock);
 	PG_RETURN_VOID();
 }
+
+/* Unlike state(), this never waits for the keeper, so the keeper may call it. */
+PG_FUNCTION_INFO_V1(tm_incarnation);
+Datum
+tm_incarnation(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(tm_shared->incarnation);
+}

@@ -122,7 +122,7 @@ func (k *keeper) redeem(ctx context.Context, token int64, o Observation, etcd st
 	if o.Etcd == "" || !o.Leased {
 		if _, err := k.conn.Exec(ctx, `
 			WITH pinned AS (UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL)
-			UPDATE tidemark.clock_ceiling SET leased_incarnation = (tidemark.state()).incarnation`, etcd); err != nil {
+			UPDATE tidemark.clock_ceiling SET leased_incarnation = tidemark.incarnation()`, etcd); err != nil {
 			return refused, err
 		}
 	}

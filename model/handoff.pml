@@ -1,0 +1,212 @@
+/*
+ * Leases, publication and handoff, for Spin. The moves have the names that they have in internal/role/handoff.
+ *
+ * Every action is one atomic step, and any may follow any other. So a pause, a partition or a slow message is simply a
+ * step that is not taken for a while, and needs no code. What does need code is a crash, and each gap between reading
+ * something and acting on it.
+ *
+ * Time is what is left of each lease, token and wait. One tick takes a unit from all of them.
+ *
+ * Each WITHOUT_ switch removes one safeguard. model_test.go checks that Spin then finds the failure.
+ */
+#ifndef NODES
+#define NODES 2
+#endif
+#ifndef EPOCHS
+#define EPOCHS 3	/* two handoffs */
+#endif
+#ifndef COMMITS
+#define COMMITS 2
+#endif
+#ifndef LEASE
+#define LEASE 1
+#endif
+
+mtype = { unbegun, announced, sealing, closed, idle, checked, durable };
+
+/* etcd. "step" stands for the role's phase too, since they change together. */
+byte epoch = 1, reign = 1, head, base;
+bit primary, failover, diverged, published;
+mtype step = unbegun;
+byte seal[NODES];		/* a node's clock when it sealed, plus one; 0 for none */
+
+typedef Server {
+	bit leads;			/* its side is "primary" */
+	byte reign_;
+	byte epoch_;		/* of its lease */
+	byte sealed;		/* the last epoch that it sealed */
+	byte lease;
+	byte token;			/* what a lease from its token would have left */
+	byte allowed;		/* the epoch for which etcd allowed that token, or 0 */
+	mtype commit = idle;
+	bit late;			/* the commit became durable after its reign had ended */
+	byte stamp;			/* of the commit in flight */
+	byte acked;			/* the newest timestamp that a client was told of */
+	byte applied;		/* as a standby */
+}
+Server server[2 * NODES];
+
+byte clock;				/* one clock stands for all: marks make a cut by timestamp exact */
+byte proposal;			/* the marker that a coordinator has sent, plus one; 0 for none */
+bit deposed;			/* the role record has changed since */
+byte wait;				/* what is left of the driver's wait */
+bit stale_write;		/* acknowledged, though not durable before the other side took over */
+bit lost_write;			/* acknowledged, and beyond a switchover's point */
+bit point_undone;		/* published, and missing from a node that opens */
+
+#define CLUSTER(s)	((s) / NODES)
+#define OF(c, n)	server[(c) * NODES + (n)]
+#define WRITABLE(x)	(x.leads && x.lease > 0 && x.sealed < x.epoch_)
+#define FOLLOWS(x)	(!x.leads && x.reign_ == reign)
+#if NODES == 1
+#define ALL(P)		(P(0))
+#else
+#define ALL(P)		(P(0) && P(1))
+#endif
+#define HAS_APPLIED(n)	(FOLLOWS(OF(1 - primary, n)) && OF(1 - primary, n).applied >= clock)
+#define IS_FOLLOWING(n)	FOLLOWS(OF(1 - primary, n))
+#define CAUGHT_UP(n)	(seal[n] > 0 && head + 1 >= seal[n])
+#define SEALED(n)		(seal[n] > 0)
+#define EAST_FENCED(n)	!WRITABLE(OF(0, n))
+#define WEST_FENCED(n)	!WRITABLE(OF(1, n))
+
+hidden byte i;
+
+inline next_epoch() {
+	epoch++; step = unbegun; failover = 0; deposed = proposal > 0;
+	for (i : 0 .. NODES - 1) { seal[i] = 0 };
+	i = 0
+}
+
+/* A server, its clients, its agent, and whoever else renews its lease. */
+#define me server[s]
+proctype node(byte s) {
+end:
+	do
+	/* The three steps of a renewal. The last may come arbitrarily late. */
+	:: d_step { me.leads && me.token == 0 && me.allowed == 0 && me.reign_ == reign -> me.token = LEASE }
+	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && step != closed -> me.allowed = epoch }
+	:: d_step { me.allowed > 0 ->
+#ifdef WITHOUT_TOKEN
+		me.token = LEASE;
+#endif
+		if
+		:: me.allowed >= me.epoch_ && me.allowed >= me.sealed -> me.epoch_ = me.allowed; me.lease = (me.token > me.lease -> me.token : me.lease)
+		:: else
+		fi;
+		me.token = 0; me.allowed = 0 }
+
+	/* A commit: the fence, the flush, and the fence again. */
+	:: d_step { me.commit == idle && WRITABLE(me) && clock < COMMITS -> me.commit = checked }
+	:: d_step { me.commit == checked && clock < COMMITS -> clock++; me.stamp = clock; me.late = me.reign_ != reign; me.commit = durable }
+	:: d_step { me.commit == durable ->
+		if
+#ifndef WITHOUT_SECOND_CHECK
+		:: me.lease == 0	/* the connection is closed */
+#endif
+		:: else -> stale_write = me.late; me.acked = me.stamp
+		fi;
+		me.commit = idle; me.stamp = 0; me.late = 0 }
+
+	/* A crash loses the lease, the token and the commit in flight. */
+	:: d_step { me.leads -> me.lease = 0; me.token = 0; me.allowed = 0; me.commit = idle; me.stamp = 0; me.late = 0 }
+
+	/* reign.Acknowledge */
+	:: d_step { step == sealing && CLUSTER(s) == primary && me.reign_ == reign && me.sealed < epoch -> me.sealed = epoch; me.token = 0; me.allowed = 0 }
+	:: d_step { CLUSTER(s) == primary && me.sealed == epoch && me.commit == idle && seal[s % NODES] == 0 -> seal[s % NODES] = clock + 1 }
+
+	/* A session applies, and reign.Settle undoes what lies beyond a closed ledger. */
+	:: d_step { FOLLOWS(me) && step != closed -> me.applied = clock }
+	:: d_step { FOLLOWS(me) && step == closed && me.applied > head -> me.applied = head }
+
+	/* reign.Open */
+	:: d_step { CLUSTER(s) == primary && me.reign_ < reign ->
+		point_undone = me.applied < base;
+		me.leads = 1; me.reign_ = reign; me.applied = 0 }
+
+	/* rejoin.Follow */
+	:: d_step { CLUSTER(s) != primary && me.leads && me.commit == idle ->
+		lost_write = !diverged && me.acked > base;
+		me.leads = 0; me.reign_ = reign; me.applied = base;
+		me.lease = 0; me.token = 0; me.allowed = 0; me.acked = 0; me.sealed = 0; me.epoch_ = 0 }
+	od
+}
+
+proctype coordinator() {
+end:
+	do
+	:: d_step { proposal == 0 && step != closed && clock > head && ALL(HAS_APPLIED) -> proposal = clock + 1 }
+	:: d_step { proposal > 0 ->
+		if
+#ifndef WITHOUT_ROLE_COMPARE
+		:: deposed
+#endif
+		:: else -> head = proposal - 1; published = 1
+		fi;
+		proposal = 0; deposed = 0 }
+	od
+}
+
+/* Any number of commands and coordinators. Each move is one compare-and-swap, so they act as one. */
+proctype driver() {
+end:
+	do
+	/* announce */
+	:: d_step { step == unbegun && epoch < EPOCHS -> step = announced; deposed = proposal > 0 }
+	/* seal */
+	:: d_step { step == announced -> step = sealing }
+	/* close */
+#ifdef WITHOUT_CATCHING_UP
+	:: d_step { step == sealing && ALL(SEALED) -> step = closed; deposed = proposal > 0 }
+#else
+	:: d_step { step == sealing && ALL(CAUGHT_UP) && (published || ALL(IS_FOLLOWING)) -> step = closed; deposed = proposal > 0 }
+#endif
+	/* abort */
+	:: d_step { step == announced || step == sealing -> next_epoch() }
+	/* revoke */
+	:: d_step { step != closed && epoch < EPOCHS && (published || ALL(IS_FOLLOWING)) ->
+		step = closed; failover = 1; deposed = proposal > 0;
+#ifndef WITHOUT_LEASE_WAIT
+		wait = LEASE
+#endif
+	}
+	/* The driver dies, and its successor starts the wait again. */
+	:: d_step { wait > 0 -> wait = LEASE }
+	/* swap */
+	:: d_step { step == closed && wait == 0 ->
+		base = head; diverged = failover; published = 0; primary = 1 - primary;
+		next_epoch(); reign = epoch }
+	od
+}
+
+proctype time() {
+end:
+	do
+	:: d_step {
+		for (i : 0 .. 2 * NODES - 1) {
+			server[i].lease = (server[i].lease > 0 -> server[i].lease - 1 : 0);
+			server[i].token = (server[i].token > 0 -> server[i].token - 1 : 0)
+		}
+		wait = (wait > 0 -> wait - 1 : 0) }
+	od
+}
+
+#define two_primaries	(!ALL(EAST_FENCED) && !ALL(WEST_FENCED))
+
+/* ONLY names the one failure to look for. */
+#ifndef ONLY
+#define ONLY	(two_primaries || stale_write || lost_write || point_undone)
+#endif
+
+proctype promises() {
+end:
+	atomic { ONLY -> assert(false) }
+}
+
+init {
+	atomic {
+		byte s;
+		for (s : 0 .. 2 * NODES - 1) { server[s].leads = CLUSTER(s) == 0; server[s].reign_ = 1; run node(s) }
+		run coordinator(); run driver(); run time(); run promises()
+	}
+}

@@ -1,0 +1,73 @@
+// Package model checks handoff.pml with Spin.
+package model
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// verify searches the model, and gives the verifier's report.
+func verify(t *testing.T, switches ...string) string {
+	t.Helper()
+	source, err := os.ReadFile("handoff.pml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "handoff.pml"), source, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	var out []byte
+	for _, line := range [][]string{
+		append(append([]string{"spin"}, switches...), "-a", "handoff.pml"),
+		{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=3000", "-o", "pan", "pan.c"},
+		{"./pan", "-m100000", "-w24", "-n"},
+	} {
+		cmd := exec.CommandContext(t.Context(), line[0], line[1:]...)
+		cmd.Dir = dir
+		if out, err = cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", line, err, out)
+		}
+	}
+	return string(out)
+}
+
+func TestThePromisesHoldInEveryState(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string][]string{
+		"two nodes, one handoff":   {"-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1"},
+		"one node, three handoffs": {"-DNODES=1", "-DEPOCHS=4", "-DLEASE=2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := verify(t, size...)
+			if !strings.Contains(report, "errors: 0") || regexp.MustCompile(`not completed|too small|out of memory|MEMLIM`).MatchString(report) {
+				t.Fatal(report)
+			}
+			t.Log(regexp.MustCompile(`\S+ states, stored`).FindString(report))
+		})
+	}
+}
+
+func TestEverySafeguardIsNeeded(t *testing.T) {
+	t.Parallel()
+	for without, failure := range map[string]string{
+		"LEASE_WAIT":   "two_primaries",
+		"TOKEN":        "two_primaries",
+		"SECOND_CHECK": "stale_write",
+		"CATCHING_UP":  "lost_write",
+		"ROLE_COMPARE": "point_undone",
+	} {
+		t.Run(without, func(t *testing.T) {
+			t.Parallel()
+			report := verify(t, "-DWITHOUT_"+without, "-DNODES=1", "-DONLY="+failure)
+			if !strings.Contains(report, "assertion violated") {
+				t.Fatalf("Spin did not find %s:\n%s", failure, report)
+			}
+		})
+	}
+}
