@@ -84,7 +84,7 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 	var done atomic.Bool
 	var steps, succeeded atomic.Int64
 	var sessions errgroup.Group
-	for node := range r.Layout.Nodes {
+	for _, server := range r.Lab.Leaders(r.Primary()) {
 		for session := range sessionsPerNode + 1 {
 			seed := r.Random.Uint64()
 			generator := migrate.NewGenerator(migrationPrefix, seed)
@@ -98,7 +98,7 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 				step = r.migrateShard(rand.New(rand.NewPCG(seed, 0)))
 			}
 			sessions.Go(func() error {
-				return r.keepStepping(ctx, node, step, func() bool { return !done.Load() })
+				return migrate.Persist(ctx, server.Conninfo, step, func() bool { return !done.Load() })
 			})
 		}
 	}
@@ -115,29 +115,6 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 	err = errors.Join(sessions.Wait(), err)
 	r.Logf("%d of %d random statements succeeded", succeeded.Load(), steps.Load())
 	return err
-}
-
-// keepStepping repeats a step on a node of the primary, through any outage. It stops for a violation.
-func (r *Run) keepStepping(ctx context.Context, node int, step func(context.Context, *pgx.Conn) error, more func() bool) error {
-	session := func() error {
-		conn, err := pgx.Connect(ctx, r.Lab.Leaders(r.Primary())[node].Conninfo+" connect_timeout=5 lock_timeout=300ms")
-		if err != nil {
-			return err
-		}
-		defer conn.Close(ctx)
-		for primary := r.Primary(); err == nil && more() && primary == r.Primary(); {
-			err = errors.Join(step(ctx, conn), trial.Sleep(ctx, 10*time.Millisecond))
-		}
-		return err
-	}
-	for more() && ctx.Err() == nil {
-		if err := session(); errors.As(err, new(*migrate.Violation)) {
-			return err
-		} else if err != nil {
-			_ = trial.Sleep(ctx, 100*time.Millisecond)
-		}
-	}
-	return nil
 }
 
 // migrateShard gives a step that migrates the tables under load, in ways that leave the oracle's columns alone.

@@ -1,0 +1,183 @@
+package migrate_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/migrate"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+const prefix = "shard_"
+
+// fleet is a lab whose schemas are all random.
+type fleet struct {
+	*rig.Lab
+	t                *testing.T
+	primary, standby string
+}
+
+func start(t *testing.T) *fleet {
+	t.Parallel()
+	return &fleet{Lab: labtest.Start(t, rig.Options{RTT: 20 * time.Millisecond}), t: t, primary: "east", standby: "west"}
+}
+
+func (f *fleet) tidemark(args ...string) {
+	f.t.Helper()
+	pgtest.Must(f.t, trial.Until(f.t.Context(), 40*time.Second, func(ctx context.Context) error {
+		_, err := f.Output(ctx, args...)
+		return err
+	}))
+}
+
+func (f *fleet) connect(conninfo string) *pgx.Conn {
+	f.t.Helper()
+	conn, err := pgx.Connect(f.t.Context(), conninfo)
+	pgtest.Must(f.t, err)
+	f.t.Cleanup(func() { conn.Close(context.Background()) })
+	return conn
+}
+
+// migrating runs random statements on the primary, lets some succeed, and goes on with them until work is done.
+func (f *fleet) migrating(statements int64, work func()) {
+	f.t.Helper()
+	var done atomic.Bool
+	var succeeded atomic.Int64
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer done.Store(true)
+	for _, server := range append(f.Leaders(f.primary), f.Leaders(f.primary)...) {
+		generator := migrate.NewGenerator(prefix, rand.Uint64())
+		generator.Trace = func(_ string, err error) {
+			if err == nil {
+				succeeded.Add(1)
+			}
+		}
+		sessions.Go(func() {
+			if err := migrate.Persist(f.t.Context(), server.Conninfo, generator.Step, func() bool { return !done.Load() }); err != nil {
+				f.t.Error(err)
+			}
+		})
+	}
+	pgtest.Eventually(f.t, "statements succeed", func() bool { return succeeded.Load() >= statements })
+	work()
+}
+
+// catchUp waits until every node of the standby can be read at a sync point that covers all that has been committed.
+func (f *fleet) catchUp() {
+	f.t.Helper()
+	var clock int64
+	for _, server := range f.Leaders(f.primary) {
+		now, err := trial.Ask[int64](f.t.Context(), server.Conninfo, "SELECT tidemark.clock()")
+		pgtest.Must(f.t, err)
+		clock = max(clock, now)
+	}
+	for _, server := range f.Leaders(f.standby) {
+		pgtest.Must(f.t, trial.Until(f.t.Context(), 40*time.Second, func(ctx context.Context) error {
+			_, err := trial.Ask[int64](ctx, server.AdminConninfo,
+				"SELECT (SELECT count(*) FROM tidemark.tables_at(d)) FROM tidemark.sync_points WHERE u >= $1 ORDER BY u DESC LIMIT 1", clock)
+			return err
+		}))
+	}
+}
+
+func (f *fleet) describe(cluster string) (lines []string) {
+	f.t.Helper()
+	for _, server := range f.Leaders(cluster) {
+		node, err := migrate.Describe(f.t.Context(), f.connect(server.AdminConninfo), prefix)
+		pgtest.Must(f.t, err)
+		lines = append(lines, node...)
+	}
+	return lines
+}
+
+func (f *fleet) expect(want []string, cluster string) {
+	f.t.Helper()
+	if difference := migrate.Difference(want, f.describe(cluster)); difference != "" {
+		f.t.Fatal(difference)
+	}
+}
+
+func (f *fleet) compare() {
+	f.t.Helper()
+	f.catchUp()
+	f.expect(f.describe(f.primary), f.standby)
+	if out, err := f.Output(f.t.Context(), "verify", "--deep"); err != nil {
+		f.t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func (f *fleet) handOff(command string) {
+	f.t.Helper()
+	f.tidemark(command, "--yes", "--to", f.standby)
+	f.primary, f.standby = f.standby, f.primary
+}
+
+func TestSwitchoversDuringMigrations(t *testing.T) {
+	f := start(t)
+	for range 2 {
+		f.migrating(500, func() { f.handOff("switchover") })
+		f.expect(f.describe(f.standby), f.primary)
+	}
+	f.migrating(300, func() {})
+	f.compare()
+}
+
+func TestFailoverLosesExactlyTheUnpublishedMigrations(t *testing.T) {
+	f := start(t)
+	f.migrating(500, func() {})
+	f.catchUp()
+	published := f.describe(f.primary)
+	pgtest.Must(t, f.Partition(t.Context(), f.primary, f.standby))
+	f.migrating(200, func() {})
+	pgtest.Must(t, f.Kill(t.Context(), f.primary))
+	pgtest.Must(t, f.Heal(t.Context()))
+	f.handOff("failover")
+	f.expect(published, f.primary)
+
+	pgtest.Must(t, f.Mend(t.Context()))
+	f.migrating(200, func() { f.tidemark("rejoin", "--yes") })
+	f.compare()
+}
+
+func TestFailoverDuringMigrations(t *testing.T) {
+	f := start(t)
+	f.migrating(600, func() { f.handOff("failover") })
+	f.migrating(200, func() { f.tidemark("rejoin", "--yes") })
+	f.migrating(200, func() {})
+	f.compare()
+}
+
+func TestCopyDuringMigrations(t *testing.T) {
+	f := start(t)
+	f.migrating(800, func() {
+		f.tidemark("recopy", "--yes", "--node", f.Leaders(f.standby)[0].Node)
+		f.catchUp()
+	})
+	f.migrating(400, func() {})
+	f.compare()
+}
+
+func TestReaderCannotHoldUpAMigration(t *testing.T) {
+	f := start(t)
+	app := f.Leaders(f.primary)[0].Conninfo
+	pgtest.Must(t, trial.Exec(t.Context(), app, "CREATE SCHEMA shard_1 CREATE TABLE t (i int)"))
+	f.catchUp()
+	reader := f.connect(f.Leaders(f.standby)[0].Conninfo)
+	_, err := reader.Exec(t.Context(), "BEGIN; SELECT FROM shard_1.t")
+	pgtest.Must(t, err)
+	pgtest.Must(t, trial.Exec(t.Context(), app, "ALTER TABLE shard_1.t ADD j int"))
+	f.compare()
+	if reader.Ping(t.Context()) == nil {
+		t.Fatal("the reader's session outlived a change to its table")
+	}
+}
