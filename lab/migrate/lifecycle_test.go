@@ -33,7 +33,7 @@ func start(t *testing.T) *fleet {
 
 func (f *fleet) tidemark(args ...string) {
 	f.t.Helper()
-	pgtest.Must(f.t, trial.Until(f.t.Context(), 40*time.Second, func(ctx context.Context) error {
+	pgtest.Must(f.t, trial.Until(f.t.Context(), pgtest.Patience, func(ctx context.Context) error {
 		_, err := f.Output(ctx, args...)
 		return err
 	}))
@@ -82,7 +82,7 @@ func (f *fleet) catchUp() {
 		clock = max(clock, now)
 	}
 	for _, server := range f.Leaders(f.standby) {
-		pgtest.Must(f.t, trial.Until(f.t.Context(), 40*time.Second, func(ctx context.Context) error {
+		pgtest.Must(f.t, trial.Until(f.t.Context(), pgtest.Patience, func(ctx context.Context) error {
 			_, err := trial.Ask[int64](ctx, server.AdminConninfo,
 				"SELECT (SELECT count(*) FROM tidemark.tables_at(d)) FROM tidemark.sync_points WHERE u >= $1 ORDER BY u DESC LIMIT 1", clock)
 			return err

@@ -3,19 +3,23 @@ package seed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // linger is how long a snapshot outlives its last use. It holds back vacuum, so a twin that is gone must not keep it.
 const linger = 10 * time.Minute
+
+// spoilsBeforeShield is how often migrations may spoil a copy before they are made to wait a little. Else a node whose
+// schema changes all the time would never be copied.
+const spoilsBeforeShield = 2
 
 // SnapshotLost is the code for rows that can no longer be read under the snapshot. The copy goes on under a new one.
 const SnapshotLost problem.Code = "snapshot_lost"
@@ -28,6 +32,7 @@ type Service struct {
 	admit  func(*wire.Twin) error
 
 	opening chan struct{} // holds a token while a snapshot is being taken
+	spoiled atomic.Int32  // snapshots lost since a copy last ended
 
 	mu      sync.Mutex
 	current *snapshot
@@ -63,7 +68,7 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 	if snap == nil || !snap.usable(ctx, s.server) {
 		s.replace(nil)
 		var err error
-		if snap, err = takeSnapshot(ctx, s.server); err != nil {
+		if snap, err = takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield); err != nil {
 			return err
 		}
 		s.replace(snap)
@@ -87,7 +92,9 @@ func (s *Service) Read(request *wire.SeedRead, stream grpc.ServerStreamingServer
 	}
 	err := snap.read(stream.Context(), s.server, request.Pieces, newPacker(stream.Send))
 	if problem.Has(err, SnapshotLost) {
-		s.drop(request.Handle)
+		if s.drop(request.Handle) {
+			s.spoiled.Add(1)
+		}
 	}
 	return err
 }
@@ -98,6 +105,7 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 		return nil, err
 	}
 	s.drop(request.Handle)
+	s.spoiled.Store(0)
 	return &wire.SeedReleased{}, nil
 }
 
@@ -124,20 +132,21 @@ func (s *Service) unuse() {
 	}
 }
 
-func (s *Service) drop(handle string) {
+func (s *Service) drop(handle string) (found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current != nil && s.current.plan.Handle == handle {
-		database.Close(s.current.holder)
+	if found = s.current != nil && s.current.plan.Handle == handle; found {
+		s.current.close()
 		s.current = nil
 	}
+	return found
 }
 
 func (s *Service) replace(next *snapshot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current != nil {
-		database.Close(s.current.holder)
+		s.current.close()
 	}
 	s.current = next
 }

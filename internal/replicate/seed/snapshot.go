@@ -23,6 +23,7 @@ import (
 // wait behind it. A reader locks its table for one piece, and checks that the table is still as the snapshot saw it.
 type snapshot struct {
 	holder *pgx.Conn // the snapshot lives as long as this connection's transaction
+	shield *pgx.Conn // keeps schema changes out, while it lasts
 	export string
 	plan   *wire.CopyPlan
 	tables map[change.TableID]storedTable
@@ -33,7 +34,11 @@ type storedTable struct {
 	file uint32
 }
 
-func takeSnapshot(ctx context.Context, server config.Server) (_ *snapshot, err error) {
+// shieldLimit is the longest that a snapshot keeps migrations waiting once it is taken. The server enforces it.
+const shieldLimit = "15s"
+
+// takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while.
+func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *snapshot, err error) {
 	guard, err := database.Connect(ctx, server, "copy guard")
 	if err != nil {
 		return nil, err
@@ -52,20 +57,32 @@ func takeSnapshot(ctx context.Context, server config.Server) (_ *snapshot, err e
 	if s.holder, err = database.Connect(ctx, server, "copy snapshot"); err != nil {
 		return nil, err
 	}
+	if s.shield, err = database.Connect(ctx, server, "copy shield"); err != nil {
+		database.Close(s.holder)
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
-			database.Close(s.holder)
+			s.close()
 		}
 	}()
 
 	// pg_dump and the definitions read parts of the catalog as they are now, not as the snapshot saw them.
-	if err := pgx.BeginFunc(ctx, guard, func(tx pgx.Tx) error {
-		if err := database.HoldSchema(ctx, tx); err != nil {
-			return err
-		}
-		return s.describe(ctx, server)
-	}); err != nil {
+	tx, err := s.shield.Begin(ctx)
+	if err != nil {
 		return nil, err
+	}
+	if err := database.HoldSchema(ctx, tx); err != nil {
+		return nil, err
+	}
+	if err := s.describe(ctx, server); err != nil {
+		return nil, err
+	}
+	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = '`+shieldLimit+`'`); err != nil {
+		return nil, err
+	}
+	if !shielded {
+		database.Close(s.shield)
 	}
 	if s.plan.Sequences, err = collectPairs(ctx, guard, `SELECT id, value FROM tidemark.sequence_values()`); err != nil {
 		return nil, err
@@ -81,6 +98,11 @@ func takeSnapshot(ctx context.Context, server config.Server) (_ *snapshot, err e
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.
 	return s, database.MakeDurable(ctx, guard)
+}
+
+func (s *snapshot) close() {
+	database.Close(s.holder)
+	database.Close(s.shield)
 }
 
 // describe exports the snapshot and reads the schema under it.
