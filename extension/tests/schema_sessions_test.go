@@ -105,6 +105,38 @@ func TestSchemaDropThatWouldReachFurtherIsCaught(t *testing.T) {
 	}
 }
 
+// A copy creates indexes in another order than the primary did.
+func TestSchemaChoosesThePrimarysIndex(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE p (i int NOT NULL) PARTITION BY LIST (i); CREATE UNIQUE INDEX ON p (i);
+		CREATE TABLE t (i int NOT NULL); CREATE UNIQUE INDEX a ON t (i); CREATE UNIQUE INDEX b ON t (i); INSERT INTO t VALUES (1), (2)`)
+	w.exec(w.applier, "DROP INDEX s.a; CREATE UNIQUE INDEX a ON s.t (i)")
+	w.replicates("CREATE TABLE u (i int REFERENCES t (i))",
+		"DELETE FROM t WHERE i = 1; ALTER TABLE t ADD j int REFERENCES t (i), ALTER i SET STATISTICS 5, ADD r float8 DEFAULT random()")
+	w.replicates("ALTER TABLE t DROP j, DROP r; ALTER TABLE p ATTACH PARTITION t DEFAULT")
+	w.exec(w.applier, "CREATE EXTENSION amcheck; SELECT bt_index_check('s.a', true), bt_index_check('s.b', true); DROP EXTENSION amcheck")
+	w.replicates("DROP INDEX b")
+
+	w.fails(w.app, "CREATE INDEX CONCURRENTLY ON t ((1 / (i - 2)))", "22012")
+	w.refuses(w.app, "CREATE INDEX ON p ((1 / (i - 2)))")
+}
+
+// What a former primary does before it takes its twin's rows.
+func TestSchemaInterruptedChangesAreFinished(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE t (i int UNIQUE)")
+	w.exec(w.app, "CREATE UNIQUE INDEX going ON t (i)")
+	reader := w.primary.Connect("app")
+	w.exec(reader, "BEGIN; SELECT FROM p; DELETE FROM t")
+	w.interrupts("ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY")
+	w.interrupts("CREATE UNIQUE INDEX CONCURRENTLY ON t (i)")
+	w.interrupts("DROP INDEX CONCURRENTLY going")
+	w.exec(w.primary.Connect("postgres"), "SET tidemark.internal = on; SELECT tidemark.finish_interrupted_changes()")
+	w.replicates()
+	const indexes = "SELECT count(*) FROM pg_index"
+	w.expect(w.admin, indexes, w.text(w.reader, indexes))
+}
+
 func TestSchemaConcurrentDetach(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE p (i int PRIMARY KEY) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1);
@@ -155,6 +187,6 @@ func TestSchemaRandomStatementsFromSeveralSessions(t *testing.T) {
 		})
 	}
 	sessions.Wait()
-	w.exec(w.admin, "CHECKPOINT")
+	pgtest.Must(t, migrate.FinishDetaches(t.Context(), w.app))
 	w.replicates()
 }

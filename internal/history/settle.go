@@ -54,6 +54,11 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 	if err := finishHeld(ctx, conn, u); err != nil {
 		return b, false, err
 	}
+	statements := term.Statements()
+	statements.Queue(`SELECT tidemark.finish_interrupted_changes()`)
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		return b, false, fmt.Errorf("could not clear away interrupted schema changes: %w", err)
+	}
 	if b, found, err = Newest(ctx, conn, u); !found {
 		return b, false, err
 	}

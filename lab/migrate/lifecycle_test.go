@@ -126,6 +126,7 @@ func TestSwitchoversDuringMigrations(t *testing.T) {
 	f := start(t)
 	for range 2 {
 		f.migrating(500, func() { f.handOff("switchover") })
+		f.catchUp()
 		f.expect(f.describe(f.standby), f.primary)
 	}
 	f.migrating(300, func() {})

@@ -24,7 +24,9 @@ func Persist(ctx context.Context, conninfo string, step func(context.Context, *p
 		}
 		defer conn.Close(ctx)
 		for ; err == nil && more(); time.Sleep(betweenSteps) {
-			err = step(ctx, conn)
+			if err = step(ctx, conn); err == nil {
+				err = FinishDetaches(ctx, conn)
+			}
 		}
 		return err
 	}
@@ -33,5 +35,22 @@ func Persist(ctx context.Context, conninfo string, step func(context.Context, *p
 			return err
 		}
 	}
+	if conn, err := pgx.Connect(ctx, conninfo+" connect_timeout=5"); err == nil {
+		defer conn.Close(ctx)
+		_ = FinishDetaches(ctx, conn) // it fails on a server that is no longer the primary, which then sees to them itself
+	}
 	return nil
+}
+
+// FinishDetaches does what an operator must after DETACH PARTITION CONCURRENTLY was interrupted. Until then pg_dump shows
+// the partition as attached, though no query sees it so.
+func FinishDetaches(ctx context.Context, conn *pgx.Conn) error {
+	statements, err := texts(ctx, conn, `SELECT format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
+		FROM pg_inherits WHERE inhdetachpending`)
+	for _, sql := range statements {
+		if _, failure := conn.Exec(ctx, sql); failure != nil {
+			err = errors.Join(err, Judge(sql, failure))
+		}
+	}
+	return err
 }

@@ -258,6 +258,17 @@ record_text(TmStatement *statement)
 	return json;
 }
 
+static void
+put_taken_indexes(StringInfo json, TmStatement *statement)
+{
+	List	   *objects = list_concat_copy(statement->created, statement->altered);
+	TmArgument	args[] = {tm_address_array(objects, true), tm_address_array(objects, false)};
+	Datum		taken = tm_query("SELECT tidemark.taken_indexes($1, $2)::text", true, lengthof(args), args);
+
+	if (taken != 0)
+		appendStringInfo(json, ",\"taken_indexes\":%s", TextDatumGetCString(taken));
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -294,6 +305,8 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		if (comment != NULL)
 			statement->records = lappend(statement->records, record_derived(comment, GetUserId()));
 	}
+	if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
+		put_taken_indexes(json, statement);
 	if (IsA(tree, DropStmt))
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))

@@ -249,10 +249,18 @@ static void
 replay(JsonbContainer *record)
 {
 	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
+	TmArgument	indexes = {JSONBOID};
 	List	   *created;
 
 	error_context_stack = &context;
+	if (member(record, "taken_indexes") != NULL)
+	{
+		indexes.value = PointerGetDatum(JsonbValueToJsonb(member(record, "taken_indexes")));
+		indexes.value = tm_query("SELECT tidemark.hide_rivals($1)", false, 1, &indexes);
+	}
 	created = elements(record, "names") != NIL ? run_with_second_try(record) : run_as_role(record, false);
+	if (indexes.value != 0)
+		tm_query("SELECT tidemark.reveal_rivals($1)", false, 1, &indexes);
 	if (elements(record, "names") != NIL)
 	{
 		TmArgument	args[] = {

@@ -110,17 +110,23 @@ func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
 		return err
 	}
-	var untracked []string
+	var untracked, detaching []string
 	schema := s.plan.Schema
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
-		       ARRAY(SELECT r::text FROM tidemark.untracked() r LIMIT 5), (`+readRoles+`)`).
-		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &untracked, &schema.Roles); err != nil {
+		       ARRAY(SELECT r::text FROM tidemark.untracked() r LIMIT 5),
+		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`).
+		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &untracked, &detaching, &schema.Roles); err != nil {
 		return err
 	}
 	if len(untracked) > 0 {
 		return problem.New(problem.Refused, "cannot copy server %q: it has tables with no identity", server.Name).
 			WithDetail("Among them are %q.", untracked).WithHint(`Run "tidemark init" again.`)
+	}
+	// The detach is in the log already, but pg_dump would show the partition as attached.
+	if len(detaching) > 0 {
+		return problem.New(problem.Refused, "could not copy server %q: a partition is being detached", server.Name).
+			WithDetail("It is one of %q.", detaching).WithHint("If the statement was interrupted, run ALTER TABLE ... DETACH PARTITION ... FINALIZE.")
 	}
 	if _, err := s.holder.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
 		return err

@@ -1,0 +1,84 @@
+# Replicating schema changes
+
+## The problem
+
+Logical decoding carries no DDL. Worse, several statements change rows and log nothing: a type change, a new column with a
+default, `TRUNCATE`, a drop. Our checksums hash the text of rows, so even renaming an enum label changes them. And a failover must be
+able to take back whatever the standby applied beyond the last sync point.
+
+## One rule for rows
+
+The options, of which only the last was built:
+
+- **Refuse what alters rows.** That refuses `ADD COLUMN ... DEFAULT`, which is in every second migration.
+- **Run it on both sides, and hash both tables again.** `random()` and `now()` would differ, history could not show the table at
+  an earlier D, and the archive would need a case of its own.
+- **Log the table as deleted before the statement, and as inserted after it.** The standby runs the statement on an empty table.
+  History, checksums, the archive and rejoin see only rows.
+
+The price, on a table of a million rows. Single runs, on a machine with a load of 110 on 32 cores, so trust the bytes and not the times:
+
+| Statement | Plain: time, WAL | Captured: time, WAL |
+|---|---|---|
+| `ADD a int` | 43 ms, 1 kB | 11 ms, 2 kB |
+| `ADD b int DEFAULT 1` | 3 ms, 2 kB | 626 ms, 102 MB |
+| `DROP a` (all NULL) | 1 ms, 1 kB | 306 ms, 16 kB |
+| `DROP b` | 1 ms, 1 kB | 302 ms, 100 MB |
+| `ALTER id TYPE bigint` | 3.2 s, 119 MB | 1.0 s, 119 MB |
+| `TRUNCATE` | 44 ms, 4 kB | 293 ms, 50 MB |
+
+Three statements that were instant now read or log the table. That is the worst thing about this design, and the docs say so.
+The rule paid back once: `TRUNCATE` needs no replay at all, so a failover can undo it like any other write.
+
+## Finding out what a statement touches
+
+We meant to use the object access hook for everything. It serves for drops and `TRUNCATE`, cascades included, with one trap: a
+table's TOAST table is dropped before the table, so the rows must be read on that event. It does not serve for `ALTER TABLE`. With two
+type changes in one statement, the hook for the second runs when the catalog already describes rows that have not been rewritten.
+So that is judged from the parse tree. And `REPLICA IDENTITY` calls no hook at all. The first test that tried it broke the stream.
+
+## Text, and where it is not enough
+
+We replay text. Deparsing every kind of statement would be far more C, to be redone for each release. Text goes wrong where
+PostgreSQL makes a choice of its own. Each of these is now steered, or caught:
+
+| Choice | How we knew | Now |
+|---|---|---|
+| Generated names avoid names that only one side has | Reasoned: a failed concurrent build leaves one | The primary lists them, and the standby renames. |
+| `'now'` and computed partition bounds | Reasoned | The standby takes the primary's time, and the bound as constants. |
+| `LIKE` copies an invalid index as a valid one | Random statements from four sessions | Copied indexes are logged one by one. |
+| `ATTACH` and foreign keys take the first suitable index by OID, and a copy changes that order | `pg_dump` differed after a rejoin | The primary names its choice, and the standby hides the rivals. |
+| A rewrite makes an invalid index valid | Reading the source | It is logged as a new index. Our first version logged it twice when a concurrent build ended meanwhile. |
+| A former primary keeps an invalid unique index, which still refuses rows | Sync points stopped after a switchover during random migrations | Settling drops such indexes. |
+
+## One lock for all schema changes
+
+Replay in commit order is right only if each statement saw all that commit before it. PostgreSQL does not promise that: a schema can
+be renamed under an uncommitted `CREATE TABLE`. We reasoned about finer locks. Shared for additions and exclusive for the rest
+deadlocks two ordinary migrations that each create a table and then grant on it. A lock for each schema is known only after names
+are resolved, which is too late. So there is one lock for the node, and migrations of different shards take turns. A concurrent index
+build does not take it, or it would hold up the next partition for hours.
+
+## A whole batch in one transaction
+
+A schema change cannot be undone from history, so its batch is prepared until the marker is published. Statements that were in
+different transactions on the primary then share one, which has two effects that we did not expect at first:
+
+- An index build also indexes rows that its own transaction deleted. "Delete the bad rows, then index `v::int`" works on the primary
+  and would fail on the standby for ever. On such an error the standby rewrites the table without them and tries again.
+- PostgreSQL forbids using a new enum label in the transaction that added it. Lifting the ban is one call, but the ban has a reason:
+  after a rollback an index would hold a label that does not exist. So an index that may take in a new label is first rebuilt into a
+  new file. That happens only if the label's text occurs in the batch's rows.
+
+## The application's code on the standby
+
+Checks and index expressions run there, in a session that passes the fence. A test tries thirteen attacks from inside such a
+function. Replay withstood them. Applying rows did not: an index expression could insert into its owner's tables, unseen by any
+checksum until a deep verification. Apply now runs read-only as far as SQL is concerned.
+
+## Copies
+
+A copy starts over when a table that it has not read is altered. With random migrations from two sessions a node, a rejoin
+had not finished after 40 s, though its tables held only hundreds of rows. Locking the tables, as `pg_dump` does, would queue
+payments behind the waiting migration. Now a copy that was spoiled twice holds the lock for schema changes, for 15 s at most. The
+same two tests then took 25 and 27 s from start to end. A large node still needs a pause in its migrations.
