@@ -27,6 +27,13 @@ func (s *Store) WatchHead(ctx context.Context) <-chan fleet.Marker {
 	return watch(ctx, s, s.headKey(), func(*fleet.Marker, int64) {})
 }
 
+// WatchMarkers yields the newest marker and then each one after it. A reader who falls far behind, or a lost connection,
+// skips some. Filling such a gap takes longer than a marker does, so a follower that used WatchHead would never catch up.
+func (s *Store) WatchMarkers(ctx context.Context) <-chan fleet.Marker {
+	const backlog = 1024
+	return watchQueued(ctx, s, s.headKey(), backlog, func(*fleet.Marker, int64) {})
+}
+
 // Authority is what a coordinator acts on. It lapses when the role record changes or another coordinator is elected.
 type Authority struct {
 	Role fleet.Role

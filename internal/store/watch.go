@@ -17,7 +17,12 @@ const rewatchAfter = 200 * time.Millisecond
 // It listens to every member and takes whichever speaks first, so that no single member can hide a change. Values only
 // move forward, but may be stale: a decision that needs the present value must compare revisions in a transaction.
 func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T, int64)) <-chan T {
-	values := make(chan T, 1)
+	return watchQueued(ctx, s, key, 1, setRevision)
+}
+
+// watchQueued is watch for a reader who wants every value. It sees the newest few if it is slow.
+func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setRevision func(*T, int64)) <-chan T {
+	values := make(chan T, few)
 	var mu sync.Mutex
 	var asOf int64
 	delivered := int64(-1)
@@ -34,9 +39,11 @@ func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T
 		}
 		delivered = keyRevision
 		setRevision(&value, keyRevision)
-		select {
-		case <-values:
-		default:
+		if len(values) == few {
+			select {
+			case <-values:
+			default:
+			}
 		}
 		values <- value
 	}

@@ -28,7 +28,7 @@ type Source interface {
 // Recent is the source that also knows the head: a store.Store.
 type Recent interface {
 	Source
-	WatchHead(ctx context.Context) <-chan fleet.Marker
+	WatchMarkers(ctx context.Context) <-chan fleet.Marker
 }
 
 // Cursor walks the ledger forwards. It belongs to one goroutine.
@@ -102,7 +102,7 @@ func unbroken(markers []fleet.Marker) []fleet.Marker {
 func (c *Cursor) Follow(ctx context.Context, each func(fleet.Marker) error, delayed func(error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	heads := c.recent.WatchHead(ctx)
+	heads := c.recent.WatchMarkers(ctx)
 	var head fleet.Marker
 	var retry <-chan time.Time
 	for {

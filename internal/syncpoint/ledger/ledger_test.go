@@ -29,7 +29,7 @@ type shelf struct {
 	heads   chan fleet.Marker
 }
 
-func (s *shelf) WatchHead(context.Context) <-chan fleet.Marker { return s.heads }
+func (s *shelf) WatchMarkers(context.Context) <-chan fleet.Marker { return s.heads }
 
 func (s *shelf) Markers(_ context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	if s.away != nil && s.away() {
