@@ -36,3 +36,23 @@ point that each account has exactly one owner, and a client that is behind gets 
 **No deadlock between nodes.** Locking the lower account first is not enough. A transfer that has prepared on one node and waits for
 a pooled connection to another can be blocked by transfers that hold all of those and wait for its lock. So both connections are
 taken before any lock.
+
+## Does it catch real bugs?
+
+Two bugs were planted in a scratch copy of the extension, one at a time.
+
+| Planted | Scenario | Result |
+|---|---|---|
+| A lease that does not run out | `frozen-primary` | 7,295 `stale-write`. The first were sent before the freeze, so only the rule on timestamps saw them. |
+| A mark that ignores prepared transactions | `steady` | Publication stopped at sync point 8, which fails the scenario. No wrong sync point was read. |
+
+## First runs
+
+On a machine that other work kept busy, so the times mean little. None had a violation.
+
+| Scenario | Seed | Faults | Sync points read | Unknown outcomes | Longest recovery |
+|---|---|---|---|---|---|
+| `steady` | 3784445131 | 0 | 208 | 0 | |
+| `kills` | 1 | 117 | 205 | 261 | 3.2 s |
+| `random`, before it had handoffs | 1 | 32 | 133 | 28 | 3.8 s |
+| `random`, for 3 minutes | 5 | 30 | 126 | 59 | 7.1 s |
