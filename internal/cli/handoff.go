@@ -225,9 +225,10 @@ func obstacles(reports store.Reports, otherwise string) string {
 
 func handoffsCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "handoffs",
-		Short: "List past and present handoffs, with who began them and the time of each step",
-		Args:  cobra.NoArgs,
+		Use:     "handoffs",
+		Short:   "List past and present handoffs, with who began them and the time of each step",
+		Example: "  tidemark handoffs --last 3",
+		Args:    cobra.NoArgs,
 	}
 	last := cmd.Flags().Uint("last", 0, "only the newest `N` (default: all)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -1,39 +1,160 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"sync/atomic"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 func initCommand(o *options) *cobra.Command {
 	var primary string
+	var dryRun, wait bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Enrol the servers and start replication",
-		Long: `Creates the extension and the slot on every node that is not a member yet, and records the nodes in etcd.
-The agents then copy the primary. It is safe to repeat, and is also how a new pair of nodes is added.`,
-		Example: "  tidemark init --primary east",
+		Long: `Create the extension and the slot on every node that is not a member yet, and record the nodes in etcd.
+The agents then copy the primary, which takes writes throughout. It is safe to repeat, and is also how a new pair of
+nodes is added. Run "tidemark doctor" first.`,
+		Example: "  tidemark init --primary east --dry-run\n  tidemark init --primary east --wait",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
 			d, err := o.connect()
 			if err != nil {
 				return err
 			}
 			defer d.close()
-			role, added, err := enrol.Deployment(cmd.Context(), d.config, d.store, fleet.ClusterName(primary))
+			if dryRun {
+				return o.rehearseInit(ctx, d, fleet.ClusterName(primary))
+			}
+			if err := d.transport.RequireOperator("enrol servers"); err != nil {
+				return err
+			}
+			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary))
 			if err != nil {
 				return err
 			}
-			return o.print(map[string]any{"primary": role.Primary, "epoch": role.Epoch, "nodes": len(role.Nodes), "added": len(added)}, func(w io.Writer) {
-				fmt.Fprintf(w, "%s -> %s, epoch %d: %d nodes, %d of them new\n", role.Primary, role.Standby, role.Epoch, len(role.Nodes), len(added))
-			})
+			fmt.Fprintf(o.commentary(), "%s -> %s, epoch %d: %d nodes, %d of them new\n", role.Primary, role.Standby, role.Epoch, len(role.Nodes), len(added))
+			result := map[string]any{"primary": role.Primary, "epoch": role.Epoch, "nodes": len(role.Nodes), "added": len(added)}
+			if !wait {
+				return o.print(result, func(io.Writer) {})
+			}
+			if result["point"], err = awaitCopy(ctx, d); err != nil {
+				return err
+			}
+			return o.print(result, func(w io.Writer) { fmt.Fprintf(w, "Every node is in sync point %d.\n", result["point"]) })
 		},
 	}
-	cmd.Flags().StringVar(&primary, "primary", "", "the cluster that holds the data (default: the first in the configuration)")
+	cmd.Flags().StringVar(&primary, "primary", "", "the `CLUSTER` that holds the data (default: the first in the configuration)")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "check, say what would happen, and change nothing")
+	cmd.Flags().BoolVar(&wait, "wait", false, "show the copy's progress until a sync point covers every node")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return cmd
+}
+
+func (o *options) rehearseInit(ctx context.Context, d *deployment, primary fleet.ClusterName) error {
+	role, added, err := enrol.Plan(ctx, d.config, d.store, primary)
+	if err != nil {
+		return err
+	}
+	steps, err := enrol.Rehearse(ctx, d.config, role, added)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"primary": role.Primary, "epoch": role.Epoch, "nodes": len(role.Nodes), "added": len(added), "dry_run": true, "steps": steps}
+	return o.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s -> %s, epoch %d: %d nodes, %d of them new\n", role.Primary, role.Standby, role.Epoch, len(role.Nodes), len(added))
+		for _, step := range steps {
+			fmt.Fprintf(w, "  would %s\n", step)
+		}
+		fmt.Fprintln(w, "Nothing was changed.")
+	})
+}
+
+// awaitCopy returns the first sync point that it sees with every node in it. The copy goes on without it.
+func awaitCopy(ctx context.Context, d *deployment) (point uint64, err error) {
+	show, finish := logProgress(os.Stderr)
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		show, finish = drawProgress(os.Stderr)
+	}
+	defer finish()
+	covered := errors.New("covered")
+	err = supervise.Every(ctx, 250*time.Millisecond, func(ctx context.Context) error {
+		r := status.Diagnose(status.Take(ctx, d.sources(), status.Patience))
+		copied := r.Copied()
+		if show(r, copied); r.Point == 0 || r.Marker.Nodes != len(r.Nodes) || copied < 1 {
+			return nil
+		}
+		point = r.Point
+		return covered
+	})
+	if err == covered {
+		err = nil
+	}
+	return point, err
+}
+
+func describeCopy(r *status.Report) string {
+	var rows, bytes int64
+	for _, node := range r.Nodes {
+		if node.Copy != nil {
+			rows, bytes = rows+node.Copy.Rows, bytes+node.Copy.Bytes
+		}
+	}
+	doing := "done"
+	if len(r.HoldingBack) > 0 {
+		doing = r.HoldingBack[0].Who() + ": " + r.HoldingBack[0].Cause
+	}
+	if rows == 0 {
+		return doing
+	}
+	return fmt.Sprintf("%s rows, %s; %s", humanize.Comma(rows), humanize.IBytes(uint64(bytes)), doing)
+}
+
+// drawProgress keeps one bar for the whole fleet, with the node that it waits for beside it.
+func drawProgress(w io.Writer) (show func(*status.Report, float64), finish func()) {
+	const steps = 1000
+	var caption atomic.Value
+	screen := mpb.New(mpb.WithOutput(w), mpb.WithWidth(30))
+	bar := screen.AddBar(0,
+		mpb.PrependDecorators(decor.Name("copying "), decor.Percentage(decor.WC{W: 5})),
+		mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO, decor.WCSyncSpaceR), decor.Any(func(decor.Statistics) string {
+			text, _ := caption.Load().(string)
+			return cmp.Or(text, "starting")
+		})))
+	bar.SetTotal(steps, false)
+	return func(r *status.Report, copied float64) {
+			caption.Store(describeCopy(r))
+			bar.SetCurrent(int64(copied * steps))
+		}, func() {
+			bar.Abort(false)
+			screen.Wait()
+		}
+}
+
+// logProgress is for a log file: a line now and then.
+func logProgress(w io.Writer) (show func(*status.Report, float64), finish func()) {
+	var last time.Time
+	return func(r *status.Report, copied float64) {
+		if time.Since(last) > 5*time.Second {
+			last = time.Now()
+			fmt.Fprintf(w, "copying %3.0f%%  %s\n", 100*copied, describeCopy(r))
+		}
+	}, func() {}
 }

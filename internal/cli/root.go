@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -35,44 +36,80 @@ type options struct {
 
 // Main runs a command line and gives its exit code.
 func Main(args []string) int {
-	o := &options{out: os.Stdout, log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	return run(ctx, args, os.Stdout, os.Stderr)
+}
+
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	o := &options{out: stdout}
+	root := newRoot(o)
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	failure := explain(cmd, o.log != nil, err)
+	fmt.Fprint(stderr, problem.Render(failure))
+	return exitCode(failure.Code)
+}
+
+func newRoot(o *options) *cobra.Command {
+	var logFormat, logLevel string
 	root := &cobra.Command{
 		Use:           "tidemark",
 		Short:         "Provable sync points and fenced handoff between two sharded PostgreSQL clusters",
+		Long:          "Provable sync points and fenced handoff between two sharded PostgreSQL clusters.\n\n" + exitCodesHelp,
+		Example:       "  tidemark -c tidemark.yaml status",
 		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) (err error) {
+			// Cobra checks these only later, when its errors could no longer be told from a command's own.
+			if err = errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err == nil {
+				o.log, err = newLogger(cmd.ErrOrStderr(), logFormat, logLevel)
+			}
+			return err
+		},
 	}
-	root.PersistentFlags().StringVarP(&o.configPath, "config", "c",
-		cmp.Or(os.Getenv("TIDEMARK_CONFIG"), "/etc/tidemark/tidemark.yaml"), "the deployment's configuration file")
-	root.PersistentFlags().StringVar(&o.person, "as", os.Getenv("TIDEMARK_USER"),
-		"use the certificate `NAME`.pem (default: operator if it can be read, else viewer)")
-	root.PersistentFlags().BoolVar(&o.json, "json", false, "print JSON")
+	flags := root.PersistentFlags()
+	flags.StringVarP(&o.configPath, "config", "c",
+		cmp.Or(os.Getenv("TIDEMARK_CONFIG"), "/etc/tidemark/tidemark.yaml"), "the deployment's configuration `FILE`")
+	flags.StringVar(&o.person, "as", os.Getenv("TIDEMARK_USER"), "use the certificate `NAME`.pem (default: operator if it can be read, else viewer)")
+	flags.BoolVar(&o.json, "json", false, "print JSON")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 
-	// Setting up.
-	root.AddCommand(initCommand(o))
-	root.AddCommand(certsCommand(o), doctorCommand(o))
-
-	// Processes.
-	root.AddCommand(agentCommand(o), coordinatorCommand(o), witnessCommand(o))
-
-	// Looking.
-	root.AddCommand(statusCommand(o), pointsCommand(o))
-
-	// Handing over.
-	root.AddCommand(switchoverCommand(o), failoverCommand(o), rejoinCommand(o), handoffsCommand(o))
-
-	// Proving.
-	root.AddCommand(verifyCommand(o), repairCommand(o), recopyCommand(o))
-
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	root.SetArgs(args)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprint(os.Stderr, problem.Render(err))
-		return 1
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
 	}
-	return 0
+	group("Looking", statusCommand(o), consoleCommand(o), pointsCommand(o), handoffsCommand(o))
+	group("Handing over", switchoverCommand(o), failoverCommand(o), rejoinCommand(o))
+	group("Proving and mending", verifyCommand(o), repairCommand(o), recopyCommand(o))
+	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), removeCommand(o))
+	group("Processes", agentCommand(o), coordinatorCommand(o), witnessCommand(o))
+	o.completeNames(root)
+	return root
+}
+
+func newLogger(w io.Writer, format, level string) (*slog.Logger, error) {
+	var least slog.Level
+	if err := least.UnmarshalText([]byte(level)); err != nil {
+		return nil, fmt.Errorf("cannot use --log-level %q", level)
+	}
+	switch settings := (&slog.HandlerOptions{Level: least}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, settings)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, settings)), nil
+	}
+	return nil, fmt.Errorf("cannot use --log-format %q", format)
 }
 
 // print writes a result as one line of JSON, or else for people.

@@ -29,16 +29,22 @@ func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
 	if lsn, err := SlotPosition(ctx, q); lsn != 0 || err != nil {
 		return lsn, err
 	}
-	if err := FreeSlot(ctx, q); err != nil {
-		return 0, err
-	}
-	if _, err := q.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, SlotName); err != nil {
+	if err := DropSlot(ctx, q); err != nil {
 		return 0, err
 	}
 	if _, err := q.Exec(ctx, `SELECT pg_create_logical_replication_slot($1, $1)`, SlotName); err != nil {
 		return 0, err
 	}
 	return SlotPosition(ctx, q)
+}
+
+// DropSlot drops the slot, if there is one.
+func DropSlot(ctx context.Context, q Querier) error {
+	if err := FreeSlot(ctx, q); err != nil {
+		return err
+	}
+	_, err := q.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, SlotName)
+	return err
 }
 
 // FreeSlot ends the backend that holds the slot, which may be serving an agent that is long gone.

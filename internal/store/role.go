@@ -39,3 +39,14 @@ func (s *Store) SwapRole(ctx context.Context, next fleet.Role) (role fleet.Role,
 	role.Revision, err = decodeReply(reply, len(reply.Responses)-1, &role)
 	return role, err
 }
+
+// Erase removes all that etcd has of the deployment, if the role record is still at this revision.
+func (s *Store) Erase(ctx context.Context, revision int64) error {
+	reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(s.roleKey(), revision)},
+		[]clientv3.Op{clientv3.OpDelete(s.prefix, clientv3.WithPrefix())}, clientv3.OpGet(s.roleKey()))
+	if err == nil && !reply.Succeeded && len(reply.Responses[0].GetResponseRange().GetKvs()) > 0 {
+		err = problem.New(problem.Superseded, "could not erase the deployment: the role record changed meanwhile").
+			WithHint(`Look at "tidemark status", and run this again.`)
+	}
+	return err
+}

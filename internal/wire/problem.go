@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"context"
+	"errors"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -33,4 +36,10 @@ func FromStatus(err error) error {
 		}
 	}
 	return err
+}
+
+// Unanswered reports whether a call failed because the other end could not be reached in time.
+func Unanswered(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded)
 }

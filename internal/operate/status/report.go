@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
 )
 
 // Verdict is the one word with which a report opens.
@@ -120,3 +121,18 @@ func (c Copy) Percent() int64 { return min(100, 100*c.Done/max(c.Total, 1)) }
 
 // Age is AgeMillis as a duration.
 func (r *Report) Age() time.Duration { return time.Duration(r.AgeMillis) * time.Millisecond }
+
+// Copied estimates how much of the fleet's copy is done, from 0 to 1. Rows count for most, and indexes for the rest.
+func (r *Report) Copied() (done float64) {
+	for _, node := range r.Nodes {
+		switch c := node.Copy; {
+		case c == nil && (r.Point > 0 || node.Activity == string(session.Streaming)), c != nil && c.Stage == "done":
+			done++
+		case c != nil && c.Stage == "rows":
+			done += 0.8 * float64(c.Percent()) / 100
+		case c != nil && c.Stage == "indexes":
+			done += 0.8 + 0.19*float64(c.Percent())/100
+		}
+	}
+	return done / float64(max(1, len(r.Nodes)))
+}

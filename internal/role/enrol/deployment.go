@@ -55,6 +55,9 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 	if err != nil {
 		return role, nil, err
 	}
+	if role.Revision != 0 && len(role.Nodes) == 0 {
+		return role, nil, problem.New(problem.Refused, "cannot add nodes: the deployment is half removed").WithHint(`Run "tidemark remove" again.`)
+	}
 	for _, node := range cfg.Cluster(role.Primary).Nodes {
 		if !slices.Contains(role.Nodes, node.Name) {
 			added = append(added, node.Name)

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/role/enrol"
+)
+
+func removeCommand(o *options) *cobra.Command {
+	var c consent
+	cmd := &cobra.Command{
+		Use:   "remove",
+		Short: "Take Tidemark out, and leave the primary as plain PostgreSQL",
+		Long: `End replication, lift the primary's fence, drop the slots, and erase the deployment from etcd. Writes go on meanwhile.
+The standby stays read-only at the last sync point, and can no longer be promoted. No row of yours is deleted, nor is
+the archive. If it is interrupted, run it again at once.
+
+Stop applications from committing across nodes first: nothing finishes their abandoned transactions afterwards.`,
+		Example: "  tidemark remove --dry-run\n  tidemark remove",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			if err := d.transport.RequireOperator("remove Tidemark"); err != nil {
+				return err
+			}
+			removal, err := enrol.PlanRemoval(cmd.Context(), d.config, d.store)
+			if err != nil {
+				return err
+			}
+			defer removal.Close()
+			role := removal.Role
+			fmt.Fprintf(o.commentary(), "This ends replication from %s to %s for good, and erases the ledger's head and the record of handoffs.\n", role.Primary, role.Standby)
+			if c.dryRun {
+				return o.print(map[string]any{"primary": role.Primary, "dry_run": true}, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+			}
+			if err := c.ask(cmd); err != nil {
+				return err
+			}
+			head, leftovers, err := removal.Run(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if leftovers != nil {
+				o.log.Warn("part of the standby is not at the last sync point, or still has its slot", "error", leftovers)
+			}
+			return o.print(map[string]any{"primary": role.Primary, "point": head.Number, "standby_settled": leftovers == nil}, func(w io.Writer) {
+				fmt.Fprintf(w, "%s has no fence and no slot. %s is read-only. The last sync point was %d.\n", role.Primary, role.Standby, head.Number)
+				fmt.Fprintf(w, "Stop Tidemark's processes. Then, on each node of %s: DROP EXTENSION tidemark;\n", role.Primary)
+			})
+		},
+	}
+	c.addFlags(cmd)
+	return cmd
+}

@@ -1,0 +1,59 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
+)
+
+// The chart has one value for each step, and reaches back five minutes.
+const (
+	step      = 250 * time.Millisecond
+	keptSteps = 1200
+)
+
+// ages keeps the highest age in each step. Age peaks just before a marker arrives, so it is measured then: a sample on a
+// timer would flatter it.
+type ages struct {
+	mu     sync.Mutex
+	millis []int64
+}
+
+type series struct {
+	StepMillis int64   `json:"step_ms"`
+	Millis     []int64 `json:"ms"` // oldest first
+}
+
+func (a *ages) follow(ctx context.Context, heads <-chan fleet.Marker) {
+	var head fleet.Marker
+	var peak time.Duration
+	for tick := time.Tick(step); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-heads:
+			peak, head = max(peak, status.Age(head, time.Now())), next
+		case <-tick:
+			if head.Number != 0 {
+				a.add(max(peak, status.Age(head, time.Now())))
+			}
+			peak = 0
+		}
+	}
+}
+
+func (a *ages) add(age time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.millis = append(a.millis[max(0, len(a.millis)+1-keptSteps):], age.Milliseconds())
+}
+
+func (a *ages) series() series {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return series{step.Milliseconds(), slices.Clone(a.millis)}
+}

@@ -1,0 +1,89 @@
+// The map of all shards, and the panel that explains the chosen node. With none chosen, that is the first laggard.
+import { byId, counted, el, facts, number, show, size, span } from "./dom.js";
+
+const tiles = new Map(); // by node; kept between updates, so that hover and focus stay
+let layout = "";
+
+function chosen(report) {
+  const name = decodeURIComponent(location.hash.slice(1));
+  return report.nodes.find((node) => node.name === name || node.shards.includes(name));
+}
+
+function layOut(nodes) {
+  const next = JSON.stringify(nodes.map((node) => [node.name, node.shards]));
+  if (next === layout) return;
+  layout = next;
+  tiles.clear();
+  byId("map").style.setProperty("--node-width", nodes.length > 24 ? "88px" : nodes.length > 4 ? "170px" : "400px");
+  byId("map").replaceChildren(...nodes.map((node) => {
+    const lag = el("span"), cells = node.shards.map((shard) => el("i", { "data-shard": shard }));
+    const choose = () => { location.hash = location.hash === `#${node.name}` ? "" : node.name; };
+    const button = el("button", { class: "node", onclick: choose }, el("span", {}, node.name, lag), el("div", { class: "cells" }, cells));
+    tiles.set(node.name, { button, lag, cells });
+    return button;
+  }));
+}
+
+export function drawMap({ report, rates, rates_are_old }) {
+  layOut(report.nodes);
+  rates ??= {};
+  const all = Object.values(rates).flat(), busiest = all.reduce((a, b) => Math.max(a, b), 0), picked = chosen(report);
+  for (const node of report.nodes) {
+    const { button, lag, cells } = tiles.get(node.name);
+    const holdup = report.holding_back.find((h) => h.node === node.name);
+    button.classList.toggle("late", Boolean(holdup));
+    button.classList.toggle("chosen", node === picked);
+    lag.textContent = span(node.lag_ms);
+    node.shards.forEach((shard, i) => {
+      const rate = rates[node.name]?.[i] ?? 0;
+      cells[i].className = !holdup ? "" : holdup.pinpointed && holdup.shards.includes(shard) ? "culprit" : "slow";
+      cells[i].style.setProperty("--heat", `${Math.round(100 * Math.sqrt(rate / Math.max(busiest, 1)))}%`);
+      cells[i].title = `${shard}: ${number(rate)} changes/s`;
+    });
+  }
+  const shards = report.nodes.reduce((n, node) => n + node.shards.length, 0);
+  show("shard-count", `${number(shards)} on ${counted(report.nodes.length, "node")}, applying ${number(all.reduce((a, b) => a + b, 0))} changes/s${rates_are_old ? " when last seen moving" : ""}`);
+  show("ramp-range", busiest ? `up to ${number(busiest)} changes/s` : "changes/s");
+}
+
+function explain(holdup) {
+  const stages = ["mark", "ship", "link", holdup.stage === "copy" ? "copy" : "apply", "publish"];
+  const who = holdup.pinpointed ? `${holdup.shards.slice(0, 3).join(", ")} on ${holdup.node}` : holdup.node ? `Node ${holdup.node}` : holdup.server || "A handoff";
+  return [
+    el("p", { class: "who bad" }, who),
+    el("ol", { class: "path", "aria-label": `held at ${holdup.stage}` }, stages.map((stage) => el("li", { class: stage === holdup.stage ? "held" : "" }, stage))),
+    el("p", {}, holdup.node ? `${holdup.server}: ${holdup.cause}.` : `${holdup.cause}.`),
+    el("p", { class: "hint" }, holdup.hint),
+  ];
+}
+
+function describe(node) {
+  const lease = node.writable === null ? "unknown" : node.writable ? `${span(node.lease_ms)} left` : el("b", { class: "bad" }, "fenced");
+  return facts([
+    ["Leaders", `${node.primary} → ${node.standby}`],
+    ["Lease", lease],
+    ["Standby", node.copy ? `copying ${node.copy.stage}, ${number(node.copy.done)} of ${number(node.copy.total)}` : node.activity],
+    ["Lag", span(node.lag_ms)],
+    ["WAL held", size(node.retained_wal_bytes)],
+    ["Spool", size(node.spool_bytes)],
+  ]);
+}
+
+export function drawFocus({ report }) {
+  const picked = chosen(report);
+  const holdup = picked ? report.holding_back.find((h) => h.node === picked.name) : report.holding_back[0];
+  const slowest = report.nodes.reduce((a, b) => (b.lag_ms > a.lag_ms ? b : a), report.nodes[0]);
+  const node = picked ?? (holdup ? report.nodes.find((n) => n.name === holdup.node) : slowest);
+  const others = report.holding_back.filter((h) => h !== holdup && h.node);
+  show("focus-title", picked ? `Node ${picked.name}` : "Holding back", picked && el("a", { class: "aside", href: "#" }, "back"));
+  show("focus",
+    holdup ? explain(holdup) : node && [
+      el("p", { class: "who good" }, picked ? "Keeping up" : "Nothing"),
+      el("p", { class: "faint" }, picked ? counted(node.shards.length, "shard") : `The slowest node just now is ${node.name}.`),
+    ],
+    node && describe(node),
+    others.length > 0 && el("p", { class: "warning" }, "Also late: ", others.flatMap((h) => [el("a", { href: `#${h.node}` }, h.node), " "])),
+    report.warnings.slice(0, 4).map((w) => el("div", { class: "warning" },
+      el("p", {}, el("b", { class: "warn" }, "Warning: "), `${w.fact}: ${w.subjects.slice(0, 4).join(", ")}${w.subjects.length > 4 ? ` and ${w.subjects.length - 4} more` : ""}`),
+      el("p", { class: "hint" }, w.hint))));
+}

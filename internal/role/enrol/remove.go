@@ -1,0 +1,162 @@
+package enrol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// Removal takes a deployment out of service, and leaves its primary as plain PostgreSQL.
+//
+// A primary without a fence can be written to for ever, so no standby may be able to open afterwards. Hence the order:
+//
+//  1. The role record is emptied of members. From then on no node gets a lease, whatever handoff is tried.
+//  2. The primary's nodes are released, well within the leases that they still hold, so writes do not stop.
+//  3. The standby's nodes settle at the last sync point, and stay fenced.
+//  4. The deployment is erased from etcd.
+//
+// If it stops half way, it can be run again.
+type Removal struct {
+	Role fleet.Role
+
+	config    *config.Config
+	store     *store.Store
+	primaries []*pgx.Conn
+}
+
+// PlanRemoval connects to every node of the primary, and changes nothing. The caller closes the result.
+func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Removal, error) {
+	role, err := s.Role(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if role.Phase != fleet.Open {
+		return nil, problem.New(problem.Refused, "cannot remove Tidemark during a handoff").WithHint("Try again when it has ended.")
+	}
+	nodes := cfg.Cluster(role.Primary).Nodes
+	if i := slices.IndexFunc(role.Nodes, func(n fleet.NodeName) bool { return cfg.Cluster(role.Primary).Node(n).Name == "" }); i >= 0 {
+		return nil, problem.New(problem.BadConfig, "cannot find node %q in %s, so it would stay fenced", role.Nodes[i], cfg.Path).
+			WithHint("Use the deployment's current file.")
+	}
+	r := &Removal{Role: role, config: cfg, store: s, primaries: make([]*pgx.Conn, len(nodes))}
+	if err := each(nodes, func(i int, node config.Node) (err error) {
+		r.primaries[i], err = r.connectPrimary(ctx, node)
+		return err
+	}); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// connectPrimary takes the leader that etcd has admitted. A deposed one must keep its fence.
+func (r *Removal) connectPrimary(ctx context.Context, node config.Node) (*pgx.Conn, error) {
+	leader, err := r.store.Leader(ctx, r.Role.Primary, node.Name)
+	if err != nil {
+		return nil, err
+	}
+	if admitted := slices.DeleteFunc(slices.Clone(node.Servers), func(s config.Server) bool { return s.Name != leader.Server }); len(admitted) > 0 {
+		node.Servers = admitted
+	}
+	conn, server, err := database.ConnectLeader(ctx, node, "remove")
+	if err != nil {
+		return nil, err
+	}
+	if err = database.CheckIdentity(ctx, conn, r.config.Deployment, server); problem.Has(err, database.NotEnrolled) {
+		return conn, nil
+	} else if err != nil {
+		return conn, err
+	}
+	state, err := database.ReadState(ctx, conn)
+	if err == nil && (state.Side != fleet.Primary || state.Reign != r.Role.Reign) {
+		err = problem.New(problem.Refused, "cannot release %q: it has not finished the last handoff", server.Name).
+			WithHint(`Start its agent, and wait until "tidemark status" shows it writable.`)
+	}
+	return conn, err
+}
+
+// Close drops the connections.
+func (r *Removal) Close() {
+	for _, conn := range r.primaries {
+		if conn != nil {
+			database.Close(conn)
+		}
+	}
+}
+
+// Run carries the removal out. A standby that is gone does not stop it: leftovers says what could not be done there.
+func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
+	emptied := r.Role
+	emptied.Nodes = nil
+	now, err := r.store.SwapRole(ctx, emptied)
+	if err != nil {
+		return head, nil, err
+	}
+	if len(now.Nodes) > 0 || now.Epoch != r.Role.Epoch || now.Phase != fleet.Open {
+		return head, nil, problem.New(problem.Superseded, "could not remove Tidemark: the role record changed meanwhile").
+			WithHint(`Look at "tidemark status", and run this again.`)
+	}
+	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return release(ctx, conn) }); err != nil {
+		return head, nil, problem.New(problem.Unreachable, "could not release every node of %s: %w", r.Role.Primary, err).
+			WithHint("Run this again at once: those nodes refuse writes until then.")
+	}
+	if head, err = r.store.Head(ctx); err != nil {
+		return head, nil, err
+	}
+	leftovers = each(r.config.Cluster(r.Role.Standby).Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
+	return head, leftovers, r.store.Erase(ctx, now.Revision)
+}
+
+func release(ctx context.Context, conn *pgx.Conn) error {
+	if _, err := conn.Exec(ctx, `DELETE FROM tidemark.node`); err != nil && database.ServerError(err).Code != "42P01" {
+		return err
+	}
+	return database.DropSlot(ctx, conn)
+}
+
+func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marker) error {
+	conn, server, err := database.ConnectLeader(ctx, node, "remove")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := database.CheckIdentity(ctx, conn, r.config.Deployment, server); err != nil {
+		return err
+	}
+	if r.Role.AwaitsRejoin(head) {
+		return fmt.Errorf("%s was left as it is: its slot holds the writes that the failover lost", server.Name)
+	}
+	term, err := history.TakeTerm(ctx, conn)
+	if err == nil && head.Number > 0 {
+		_, _, err = history.Settle(ctx, conn, term, head.U)
+	}
+	if err == nil {
+		err = database.DropSlot(ctx, conn)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", server.Name, err)
+	}
+	return nil
+}
+
+// each works on all items at once, and lets every one finish.
+func each[T any](items []T, work func(int, T) error) error {
+	failures := make([]error, len(items))
+	var all sync.WaitGroup
+	for i, item := range items {
+		all.Go(func() { failures[i] = work(i, item) })
+	}
+	all.Wait()
+	return errors.Join(failures...)
+}
