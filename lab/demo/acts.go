@@ -28,7 +28,7 @@ func (s *stage) start(ctx context.Context) (err error) {
 		return err
 	}
 	s.Follow(ctx, topology.Clusters()...)
-	return s.tidemark(ctx, "points", "--last", "1")
+	return s.tidemark(ctx, "status")
 }
 
 func (s *stage) stockTools(ctx context.Context) error {
