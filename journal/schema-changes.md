@@ -78,6 +78,9 @@ checksum until a deep verification. Apply now runs read-only as far as SQL is co
 
 ## Copies
 
+`pg_dump` puts a child's inherited columns first, even if its parent gained them later. Comparing rows after a copy showed it; the
+two dumps were equal. The copy now creates such a child with a throwaway first parent that has the columns in their real order.
+
 A copy starts over when a table that it has not read is altered. With random migrations from two sessions a node, a rejoin
 had not finished after 40 s, though its tables held only hundreds of rows. Locking the tables, as `pg_dump` does, would queue
 payments behind the waiting migration. Now a copy that was spoiled twice holds the lock for schema changes, for 15 s at most. The

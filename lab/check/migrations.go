@@ -35,6 +35,11 @@ func migrationScenarios() []Scenario {
 		Full: Extent{For: 3 * time.Minute}, Short: Extent{Faults: 6},
 		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 8, 300 },
 		Play:  playMigrations(killFaults()),
+	}, {
+		Name: "migrations-any-fault", Summary: "the same with every kind of fault, handoffs among them",
+		Full: Extent{For: 5 * time.Minute}, Short: Extent{Faults: 3},
+		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 8, 300 },
+		Play:  playMigrations(Faults()),
 	}}
 }
 

@@ -122,6 +122,20 @@ func (f *fleet) handOff(command string) {
 	f.primary, f.standby = f.standby, f.primary
 }
 
+// recopy has the standby's first node copied again, and waits until that copy is in use.
+func (f *fleet) recopy() {
+	f.t.Helper()
+	node := f.Leaders(f.standby)[0]
+	publicSchema := func() uint32 {
+		oid, _ := trial.Ask[uint32](f.t.Context(), node.AdminConninfo, "SELECT 'public'::regnamespace::oid")
+		return oid
+	}
+	before := publicSchema()
+	f.tidemark("recopy", "--yes", "--node", node.Node)
+	pgtest.Eventually(f.t, "the copy begins", func() bool { return publicSchema() != before })
+	f.catchUp()
+}
+
 func TestSwitchoversDuringMigrations(t *testing.T) {
 	f := start(t)
 	for range 2 {
@@ -160,11 +174,22 @@ func TestFailoverDuringMigrations(t *testing.T) {
 
 func TestCopyDuringMigrations(t *testing.T) {
 	f := start(t)
-	f.migrating(800, func() {
-		f.tidemark("recopy", "--yes", "--node", f.Leaders(f.standby)[0].Node)
-		f.catchUp()
-	})
+	f.migrating(800, f.recopy)
 	f.migrating(400, func() {})
+	f.compare()
+}
+
+// pg_dump puts a child's inherited columns first, whatever their order was.
+func TestCopyKeepsTheOrderOfColumns(t *testing.T) {
+	f := start(t)
+	pgtest.Must(t, trial.Exec(t.Context(), f.Leaders(f.primary)[0].Conninfo, `CREATE SCHEMA shard_1; SET search_path = shard_1;
+		CREATE TABLE parent (a int NOT NULL DEFAULT 1, t text COLLATE "POSIX"); ALTER TABLE parent ALTER t SET STORAGE MAIN;
+		CREATE TABLE child (b text DEFAULT E'\nINHERITS (', own int GENERATED ALWAYS AS (a + 5) STORED) INHERITS (parent);
+		CREATE TABLE grandchild (c int DEFAULT 3) INHERITS (child);
+		ALTER TABLE parent ADD late int DEFAULT 4, ADD twice int GENERATED ALWAYS AS (a * 2) STORED;
+		INSERT INTO child DEFAULT VALUES; INSERT INTO grandchild DEFAULT VALUES`))
+	f.catchUp()
+	f.recopy()
 	f.compare()
 }
 

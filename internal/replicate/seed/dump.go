@@ -70,6 +70,9 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
 	steps, err := splitScript(string(script))
+	if err == nil {
+		err = keepColumnOrder(ctx, q, steps)
+	}
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
 		return s.Kind == "EXTENSION" && s.Name == "tidemark" || s.Kind == "COMMENT" && s.Name == "EXTENSION tidemark"
 	}), err

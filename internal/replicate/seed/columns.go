@@ -1,0 +1,70 @@
+package seed
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// reorderedChildren finds each inheritance child whose columns are not in the order that INHERITS gives, which happens
+// when its parent gains a column. For each it writes an empty table, a mould, with the child's columns in their real order.
+// An inherited column must have the same storage and generation in the mould as in the parent.
+const reorderedChildren = `
+	WITH child_column AS (
+		SELECT c.oid, nspname || '.' || relname AS step, format('%I.tidemark_mould', nspname) AS mould, a.attname, a.attnum,
+		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod))
+		           || coalesce(' COLLATE ' || nullif(a.attcollation, 0)::regcollation, '')
+		           || coalesce(' GENERATED ALWAYS AS (' || p.generation || ') STORED', '') AS definition,
+		       CASE p.attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'x' THEN 'EXTENDED' END AS storage,
+		       row_number() OVER (PARTITION BY c.oid ORDER BY p.inhseqno, p.attnum, a.attnum)
+		           <> row_number() OVER (PARTITION BY c.oid ORDER BY a.attnum) AS moved
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+		LEFT JOIN LATERAL (
+			SELECT inhseqno, attnum, attstorage,
+			       (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '') AS generation
+			FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent AND attname = a.attname
+			WHERE inhrelid = c.oid ORDER BY inhseqno LIMIT 1) p ON true
+		WHERE relkind = 'r' AND NOT relispartition AND c.oid IN (SELECT inhrelid FROM pg_inherits))
+	SELECT step, oid::regclass::text, mould,
+	       format('CREATE TABLE %s (%s);', mould, string_agg(definition, ', ' ORDER BY attnum))
+	           || coalesce(string_agg(format('ALTER TABLE %s ALTER %I SET STORAGE ', mould, attname) || storage || ';', '' ORDER BY attnum), '')
+	FROM child_column GROUP BY oid, step, mould HAVING bool_or(moved)`
+
+// keepColumnOrder mends a known flaw of pg_dump, which would change what "SELECT *" and a bare INSERT mean on the standby.
+// A table takes its order from its first parent, so the mould is made that for a moment.
+func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := map[string]*wire.CopyStep{}
+	for _, step := range steps {
+		if step.Kind == "TABLE" {
+			tables[step.Name] = step
+		}
+	}
+	var name, child, mould, create string
+	rows, _ := q.Query(ctx, reorderedChildren)
+	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create}, func() error {
+		if step := tables[name]; step != nil {
+			if at := firstParent(step.Sql); at >= 0 {
+				step.Sql = fmt.Sprintf("%s\n%s%s, %s\nALTER TABLE %s NO INHERIT %[3]s; DROP TABLE %[3]s;", create, step.Sql[:at], mould, step.Sql[at:], child)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// firstParent is where the list of a CREATE TABLE's parents starts, or -1.
+func firstParent(sql string) int {
+	const clause = "\nINHERITS ("
+	for at := 0; at < len(sql) && tokenLength(sql[at:]) > 0; at += tokenLength(sql[at:]) {
+		if strings.HasPrefix(sql[at:], clause) {
+			return at + len(clause)
+		}
+	}
+	return -1
+}
