@@ -46,6 +46,9 @@ extern int64 tm_clock_tick(void);
 /* Is this the replicated database of an enrolled node on the primary side? */
 extern bool tm_is_primary(void);
 
+/* Is this another database of such a server? */
+extern bool tm_is_beside_primary(void);
+
 /* The secret prefix of our logical messages, or NULL if not enrolled. */
 extern const char *tm_message_prefix(void);
 

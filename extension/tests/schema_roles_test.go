@@ -3,6 +3,10 @@ package extension_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 const schemaRoles = `SELECT string_agg(r::text, E'\n' ORDER BY r::text) FROM (
@@ -21,6 +25,11 @@ func TestSchemaRolesAndPasswords(t *testing.T) {
 		"ALTER ROLE bob RENAME TO rob; ALTER ROLE rob IN DATABASE postgres SET work_mem = '9MB'; GRANT readers TO rob",
 		"CREATE TABLE s.t (); ALTER TABLE s.t OWNER TO rob; GRANT SELECT ON s.t TO readers; GRANT CREATE ON DATABASE postgres TO rob",
 		"CREATE DATABASE other OWNER app", "GRANT ALL ON DATABASE other TO app; ALTER DATABASE other SET work_mem = '9MB'")
+	elsewhere, err := pgx.Connect(t.Context(), w.primary.Conninfo("postgres")+" dbname=other")
+	pgtest.Must(t, err)
+	defer elsewhere.Close(t.Context())
+	w.refuses(elsewhere, "ALTER ROLE ann PASSWORD 'unseen'")
+	w.exec(elsewhere, "CREATE UNLOGGED TABLE t (); SELECT lo_create(0); ALTER ROLE ann IN DATABASE other RESET ALL")
 	w.exec(w.app, "ALTER ROLE SESSION_USER PASSWORD 'hunter2'")
 	w.read()
 	for _, record := range w.pending {

@@ -88,6 +88,12 @@ tm_is_primary(void)
 	return tm_node_here() && tm_mode_is_primary(tm_mode());
 }
 
+bool
+tm_is_beside_primary(void)
+{
+	return !tm_node_here() && pg_atomic_read_u32(&tm_shared->database) != InvalidOid && tm_mode_is_primary(tm_mode());
+}
+
 const char *
 tm_message_prefix(void)
 {

@@ -239,7 +239,7 @@ adapt_alter_table(AlterTableStmt *alter, const char *bound)
 	if (partition != NULL)
 	{
 		partition->concurrent = false;
-		if (bound != NULL)
+		if (bound != NULL && partition->bound != NULL)
 			partition->bound = parse_bound(bound);
 	}
 	foreach(cell, alter->cmds)
@@ -278,7 +278,7 @@ tm_adapt_statement(Node *tree, const char *bound)
 			break;
 		case T_CreateStmt:
 		case T_CreateForeignTableStmt:
-			if (bound != NULL)
+			if (bound != NULL && ((CreateStmt *) tree)->partbound != NULL)
 				((CreateStmt *) tree)->partbound = parse_bound(bound);
 			break;
 		case T_CreateTableAsStmt:

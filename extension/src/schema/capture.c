@@ -436,6 +436,9 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	Node	   *tree = plan->utilityStmt;
 	bool		maintains = rebuilds_indexes(tree);
 
+	if (!tm_internal)
+		tm_check_other_database(tree);
+
 	/* A read-only transaction is about to refuse it, and should not wait first. */
 	if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
 		(XactReadOnly && !maintains))

@@ -3,7 +3,8 @@
  *		Capturing schema changes on the primary, and replaying them.
  *
  * capture.c	the hooks, which follow each statement
- * scope.c		which statements and objects are replicated, and refusals
+ * scope.c		which statements and objects are replicated
+ * refuse.c		those that the standby could not repeat exactly
  * images.c		logs the rows that a statement adds, removes or alters
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
@@ -72,6 +73,11 @@ extern bool tm_names_only_local_relations(Node *tree);
 extern int	tm_statement_scope(Node *tree);
 extern int	tm_object_scope(Oid class, Oid object);
 extern Oid	tm_owner_of(Oid class, Oid object, Oid *owner_class);
+extern int	tm_name_scope(RangeVar *name);
+extern List *tm_dependencies_of(Oid class, Oid object);
+
+/* refuse.c */
+extern void tm_check_other_database(Node *tree);
 extern void tm_check_before(TmStatement *statement);
 extern void tm_check_after(TmStatement *statement);
 extern void tm_refuse(const char *what, const char *detail, const char *hint) pg_attribute_noreturn();

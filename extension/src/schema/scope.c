@@ -1,10 +1,9 @@
 /*
  * scope.c
- *		Which statements and objects are replicated, and what is refused.
+ *		Which statements and objects are replicated.
  *
  * An object is local if it is temporary, lies in an excluded schema, or
- * belongs to one that does.  The standby need not have it, so a replicated
- * object may neither depend on it nor share a statement with it.
+ * belongs to one that does.  The standby need not have it.
  */
 #include "postgres.h"
 
@@ -16,18 +15,14 @@
 #include "catalog/dependency.h"
 #include "catalog/index.h"
 #include "catalog/namespace.h"
-#include "catalog/pg_attrdef.h"
 #include "catalog/pg_depend.h"
 #include "catalog/pg_extension.h"
-#include "catalog/pg_inherits.h"
 #include "catalog/pg_largeobject.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_publication.h"
 #include "catalog/pg_subscription.h"
 #include "catalog/pg_tablespace.h"
 #include "commands/dbcommands.h"
-#include "commands/extension.h"
-#include "commands/trigger.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "storage/lmgr.h"
@@ -39,16 +34,6 @@
 
 #include "rows/rows.h"
 #include "schema/schema.h"
-
-void
-tm_refuse(const char *what, const char *detail, const char *hint)
-{
-	ereport(ERROR,
-			(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-			 errmsg("cannot replicate %s", what),
-			 errdetail_internal("%s", detail),
-			 errhint("%s", hint)));
-}
 
 /* Does it change something that the standby may have a copy of? */
 bool
@@ -123,8 +108,8 @@ namespace_scope(Oid namespace)
 }
 
 /* Copies of the rows of pg_depend that say what an object needs. */
-static List *
-dependencies_of(Oid class, Oid object)
+List *
+tm_dependencies_of(Oid class, Oid object)
 {
 	Relation	depend = table_open(DependRelationId, AccessShareLock);
 	ScanKeyData keys[2];
@@ -148,7 +133,7 @@ tm_owner_of(Oid class, Oid object, Oid *owner_class)
 {
 	ListCell   *cell;
 
-	foreach(cell, dependencies_of(class, object))
+	foreach(cell, tm_dependencies_of(class, object))
 	{
 		Form_pg_depend link = lfirst(cell);
 
@@ -210,8 +195,8 @@ tm_object_scope(Oid class, Oid object)
 }
 
 /* An index that is still being built is about to become a replicated one. */
-static int
-name_scope(RangeVar *name)
+int
+tm_name_scope(RangeVar *name)
 {
 	Oid			relid = RangeVarGetRelid(name, NoLock, true);
 
@@ -244,7 +229,7 @@ address_scope(ObjectType type, Node *object)
 	if (type == OBJECT_INDEX && IsA(object, List))
 		object = (Node *) makeRangeVarFromNameList((List *) object);
 	if (IsA(object, RangeVar))
-		return name_scope((RangeVar *) object);
+		return tm_name_scope((RangeVar *) object);
 	if (IsA(object, List) && (type == OBJECT_TYPE || type == OBJECT_DOMAIN))
 		object = (Node *) makeTypeNameFromNameList((List *) object);
 	address = get_object_address(type, object, &rel, AccessShareLock, true);
@@ -339,7 +324,7 @@ relations_scope(Node *tree)
 	if (created != NULL && created->schemaname != NULL)
 		return namespace_scope(LookupNamespaceNoError(created->schemaname)) & TM_LOCAL;
 	foreach(cell, target_relations(tree))
-		scope |= name_scope(lfirst(cell));
+		scope |= tm_name_scope(lfirst(cell));
 	return scope;
 }
 
@@ -418,126 +403,5 @@ tm_statement_scope(Node *tree)
 			return TM_REPLICATED;
 		default:
 			return relations_scope(tree);
-	}
-}
-
-static void
-refuse_mixture(void)
-{
-	tm_refuse("a statement that mixes replicated objects with local ones",
-			  "Temporary objects and excluded schemas do not exist on the standby.",
-			  "Use one statement for each kind. To cross between them, create a new object and copy the rows.");
-}
-
-void
-tm_check_before(TmStatement *statement)
-{
-	Node	   *tree = statement->tree;
-
-	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
-		refuse_mixture();
-	if (IsA(tree, AlterEventTrigStmt) &&
-		(((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ALWAYS ||
-		 ((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ON_REPLICA))
-		tm_refuse("an event trigger that fires on replicas",
-				  "What it does on the primary is replicated, so the standby would do it twice.",
-				  "Use ENABLE without ALWAYS or REPLICA.");
-}
-
-static void
-check_dependencies(ObjectAddress *address)
-{
-	Oid			class = address->classId == InheritsRelationId ? RelationRelationId : address->classId;
-	Oid			object = address->objectId;
-	ListCell   *cell;
-
-	/* The hook names a default by its column. */
-	if (class == AttrDefaultRelationId)
-		object = GetAttrDefaultOid(object, address->objectSubId);
-	if (tm_object_scope(class, object) == TM_LOCAL)
-		return;
-	foreach(cell, dependencies_of(class, object))
-	{
-		Form_pg_depend link = lfirst(cell);
-		ObjectAddress needed = {link->refclassid, link->refobjid, 0};
-
-		/* Tidemark's own objects are local, but every server has them. */
-		if (tm_object_scope(link->refclassid, link->refobjid) == TM_LOCAL &&
-			getExtensionOfObject(link->refclassid, link->refobjid) != get_extension_oid("tidemark", false))
-			tm_refuse(psprintf("an object that depends on %s", getObjectDescription(&needed, false)),
-					  "Temporary objects and excluded schemas do not exist on the standby.",
-					  "Create both in replicated schemas, or both in excluded ones.");
-	}
-}
-
-/* CREATE TABLE can draw on a table without depending on it, or the reverse. */
-static void
-check_sources(CreateStmt *create, int scope)
-{
-	ListCell   *cell;
-
-	if (create->partbound != NULL && name_scope(linitial(create->inhRelations)) != scope)
-		refuse_mixture();
-	foreach(cell, create->tableElts)
-		if (scope == TM_REPLICATED && IsA(lfirst(cell), TableLikeClause) &&
-			name_scope(((TableLikeClause *) lfirst(cell))->relation) == TM_LOCAL)
-			refuse_mixture();
-}
-
-static bool
-borrows_local_type(TypeName *type)
-{
-	return type != NULL && type->pct_type &&
-		name_scope(makeRangeVarFromNameList(list_truncate(list_copy(type->names), list_length(type->names) - 1))) == TM_LOCAL;
-}
-
-/* So can a function, with %TYPE. */
-static void
-check_signature(CreateFunctionStmt *create)
-{
-	ListCell   *cell;
-
-	if (borrows_local_type(create->returnType))
-		refuse_mixture();
-	foreach(cell, create->parameters)
-		if (borrows_local_type(lfirst_node(FunctionParameter, cell)->argType))
-			refuse_mixture();
-}
-
-/* Settles the statement's scope, now that its objects are visible. */
-void
-tm_check_after(TmStatement *statement)
-{
-	List	   *objects = list_concat_copy(statement->created, statement->altered);
-	ListCell   *cell;
-	int			scope = statement->touched_scope;
-
-	foreach(cell, objects)
-		scope |= tm_object_scope(((ObjectAddress *) lfirst(cell))->classId, ((ObjectAddress *) lfirst(cell))->objectId);
-
-	/* A change to a replicated object may cascade to local ones. */
-	if (statement->scope == 0)
-		statement->scope = scope == TM_LOCAL ? TM_LOCAL : TM_REPLICATED;
-	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
-		refuse_mixture();
-	if (IsA(statement->tree, CreateStmt))
-		check_sources((CreateStmt *) statement->tree, statement->scope);
-	if (statement->scope == TM_LOCAL)
-		return;
-	if (IsA(statement->tree, CreateFunctionStmt))
-		check_signature((CreateFunctionStmt *) statement->tree);
-
-	foreach(cell, objects)
-	{
-		ObjectAddress *address = lfirst(cell);
-		Oid			relid = address->objectId;
-
-		check_dependencies(address);
-		if (address->classId == RelationRelationId && relation_scope(relid) == TM_REPLICATED &&
-			get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED && get_rel_relkind(relid) != RELKIND_INDEX &&
-			(list_member_ptr(statement->created, address) || tm_table_id(relid) != 0))
-			tm_refuse(psprintf("unlogged relation \"%s\"", get_rel_name(relid)),
-					  "Its contents never reach the log, so a switchover would lose them.",
-					  "Leave out UNLOGGED, or use a temporary table or an excluded schema.");
 	}
 }

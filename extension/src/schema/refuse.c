@@ -1,0 +1,166 @@
+/*
+ * refuse.c
+ *		Statements that the standby could not repeat exactly.
+ *
+ * Most of them mix the two scopes: a replicated object may neither depend on a
+ * local one nor share a statement with it.
+ */
+#include "postgres.h"
+
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_attrdef.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_inherits.h"
+#include "commands/extension.h"
+#include "commands/trigger.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+#include "tidemark.h"
+
+void
+tm_refuse(const char *what, const char *detail, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+			 errmsg("cannot replicate %s", what),
+			 errdetail_internal("%s", detail),
+			 errhint("%s", hint)));
+}
+
+/* Roles belong to the whole server, but only one database's log is read. */
+void
+tm_check_other_database(Node *tree)
+{
+	if ((IsA(tree, CreateRoleStmt) || IsA(tree, AlterRoleStmt) || IsA(tree, DropRoleStmt) || IsA(tree, GrantRoleStmt) ||
+		 (IsA(tree, AlterRoleSetStmt) && ((AlterRoleSetStmt *) tree)->database == NULL) ||
+		 (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_ROLE)) && tm_is_beside_primary())
+		tm_refuse("a change to a role that is made in another database",
+				  "The standby would not learn of it.",
+				  psprintf("Connect to database \"%s\" and run it there.", GetConfigOption("tidemark.database", false, false)));
+}
+
+static void
+refuse_mixture(void)
+{
+	tm_refuse("a statement that mixes replicated objects with local ones",
+			  "Temporary objects and excluded schemas do not exist on the standby.",
+			  "Use one statement for each kind. To cross between them, create a new object and copy the rows.");
+}
+
+void
+tm_check_before(TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+
+	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
+		refuse_mixture();
+	if (IsA(tree, AlterEventTrigStmt) &&
+		(((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ALWAYS ||
+		 ((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ON_REPLICA))
+		tm_refuse("an event trigger that fires on replicas",
+				  "What it does on the primary is replicated, so the standby would do it twice.",
+				  "Use ENABLE without ALWAYS or REPLICA.");
+}
+
+static void
+check_dependencies(ObjectAddress *address)
+{
+	Oid			class = address->classId == InheritsRelationId ? RelationRelationId : address->classId;
+	Oid			object = address->objectId;
+	ListCell   *cell;
+
+	/* The hook names a default by its column. */
+	if (class == AttrDefaultRelationId)
+		object = GetAttrDefaultOid(object, address->objectSubId);
+	if (tm_object_scope(class, object) == TM_LOCAL)
+		return;
+	foreach(cell, tm_dependencies_of(class, object))
+	{
+		Form_pg_depend link = lfirst(cell);
+		ObjectAddress needed = {link->refclassid, link->refobjid, 0};
+
+		/* Tidemark's own objects are local, but every server has them. */
+		if (tm_object_scope(link->refclassid, link->refobjid) == TM_LOCAL &&
+			getExtensionOfObject(link->refclassid, link->refobjid) != get_extension_oid("tidemark", false))
+			tm_refuse(psprintf("an object that depends on %s", getObjectDescription(&needed, false)),
+					  "Temporary objects and excluded schemas do not exist on the standby.",
+					  "Create both in replicated schemas, or both in excluded ones.");
+	}
+}
+
+/* CREATE TABLE can draw on a table without depending on it, or the reverse. */
+static void
+check_sources(CreateStmt *create, int scope)
+{
+	ListCell   *cell;
+
+	if (create->partbound != NULL && tm_name_scope(linitial(create->inhRelations)) != scope)
+		refuse_mixture();
+	foreach(cell, create->tableElts)
+		if (scope == TM_REPLICATED && IsA(lfirst(cell), TableLikeClause) &&
+			tm_name_scope(((TableLikeClause *) lfirst(cell))->relation) == TM_LOCAL)
+			refuse_mixture();
+}
+
+static bool
+borrows_local_type(TypeName *type)
+{
+	return type != NULL && type->pct_type &&
+		tm_name_scope(makeRangeVarFromNameList(list_truncate(list_copy(type->names), list_length(type->names) - 1))) == TM_LOCAL;
+}
+
+/* So can a function, with %TYPE. */
+static void
+check_signature(CreateFunctionStmt *create)
+{
+	ListCell   *cell;
+
+	if (borrows_local_type(create->returnType))
+		refuse_mixture();
+	foreach(cell, create->parameters)
+		if (borrows_local_type(lfirst_node(FunctionParameter, cell)->argType))
+			refuse_mixture();
+}
+
+/* Settles the statement's scope, now that its objects are visible. */
+void
+tm_check_after(TmStatement *statement)
+{
+	List	   *objects = list_concat_copy(statement->created, statement->altered);
+	ListCell   *cell;
+	int			scope = statement->touched_scope;
+
+	foreach(cell, objects)
+		scope |= tm_object_scope(((ObjectAddress *) lfirst(cell))->classId, ((ObjectAddress *) lfirst(cell))->objectId);
+
+	/* A change to a replicated object may cascade to local ones. */
+	if (statement->scope == 0)
+		statement->scope = scope == TM_LOCAL ? TM_LOCAL : TM_REPLICATED;
+	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
+		refuse_mixture();
+	if (IsA(statement->tree, CreateStmt))
+		check_sources((CreateStmt *) statement->tree, statement->scope);
+	if (statement->scope == TM_LOCAL)
+		return;
+	if (IsA(statement->tree, CreateFunctionStmt))
+		check_signature((CreateFunctionStmt *) statement->tree);
+
+	foreach(cell, objects)
+	{
+		ObjectAddress *address = lfirst(cell);
+		Oid			relid = address->objectId;
+
+		check_dependencies(address);
+		if (address->classId == RelationRelationId && tm_object_scope(RelationRelationId, relid) == TM_REPLICATED &&
+			get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED && get_rel_relkind(relid) != RELKIND_INDEX &&
+			(list_member_ptr(statement->created, address) || tm_table_id(relid) != 0))
+			tm_refuse(psprintf("unlogged relation \"%s\"", get_rel_name(relid)),
+					  "Its contents never reach the log, so a switchover would lose them.",
+					  "Leave out UNLOGGED, or use a temporary table or an excluded schema.");
+	}
+}
