@@ -107,7 +107,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left}
 		}
-		return o.driveHandoff(cmd.Context(), d, machine, kind, left+lease.Outlast(plan.Role.Lease))
+		return o.driveHandoff(cmd.Context(), d, machine, kind, plan.Epoch < plan.Role.Epoch, left+lease.Outlast(plan.Role.Lease))
 	}
 	return cmd
 }
@@ -131,7 +131,8 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan) {
 
 const milliseconds = "2006-01-02 15:04:05.000 MST"
 
-func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, asked fleet.HandoffKind, patience time.Duration) error {
+// driveHandoff fails unless the handoff does what was asked, or had already swapped the clusters before the asking.
+func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, asked fleet.HandoffKind, past bool, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
@@ -150,10 +151,12 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
 			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
 			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again.`, h.Kind, h.To)
+	case h.Step() == fleet.Aborted && asked == fleet.Failover:
+		return problem.New(problem.Superseded, "could not fail over: an aborted switchover ended epoch %d first", h.Epoch).WithHint("Run it again.")
 	case h.Step() == fleet.Aborted:
 		return problem.New(aborted, "could not switch over within the deadline: %s", h.Reason).
 			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
-	case h.Kind == fleet.Failover && asked == fleet.Switchover && v.Role.Epoch == h.Epoch+1 && m.Request.Kind != "":
+	case h.Kind == fleet.Failover && asked == fleet.Switchover && !past:
 		return problem.New(problem.Superseded, "could not switch over: a failover took its place").
 			WithDetail("%s is the primary, from sync point %d. Later commits were lost.", h.To, h.Point.Number).WithHint(`Run "tidemark rejoin".`)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
@@ -102,33 +103,42 @@ func switchovers(ctx context.Context, r *Run) error {
 }
 
 // measureGaps finds, for each handoff, the longest that any shard went without an acknowledged write. That includes the
-// time for which the load happened to send the shard nothing, so it is an upper bound.
+// time for which the load happened to send the shard nothing, so it is an upper bound. A node is sent far more, so its
+// figure is close to the time for which it was closed.
 func (r *Run) measureGaps(spans [][2]int64) error {
-	acknowledged := make([][]int64, r.Layout.Shards)
+	shards, nodes := map[string][]int64{}, map[string][]int64{}
 	if err := r.eachAcknowledged(func(t *payments.Transfer) {
-		shard := t.Debit / int64(r.Layout.Accounts)
-		acknowledged[shard] = append(acknowledged[shard], t.Ended)
+		shard := payments.ShardName(int(t.Debit) / r.Layout.Accounts)
+		shards[shard] = append(shards[shard], t.Ended)
+		if node := strings.TrimPrefix(t.Server, t.Cluster); !t.Cross {
+			nodes[node] = append(nodes[node], t.Ended)
+		}
 	}); err != nil {
 		return err
 	}
-	gaps := make([]time.Duration, len(spans))
-	for shard, times := range acknowledged {
-		slices.Sort(times)
-		for i, span := range spans {
-			first, _ := slices.BinarySearch(times, span[0])
-			last, _ := slices.BinarySearch(times, span[1])
-			if last == len(times) && !r.brief {
-				return fmt.Errorf("%s took no write after switchover %d", payments.ShardName(shard), i+1)
-			}
-			for j := max(first, 1); j <= min(last, len(times)-1); j++ {
-				gaps[i] = max(gaps[i], time.Duration(times[j]-times[j-1])*time.Microsecond)
+	for name, acknowledged := range map[string]map[string][]int64{"shard_gap": shards, "node_gap": nodes} {
+		gaps := make([]time.Duration, len(spans))
+		for part, times := range acknowledged {
+			slices.Sort(times)
+			for i, span := range spans {
+				first, _ := slices.BinarySearch(times, span[0])
+				last, _ := slices.BinarySearch(times, span[1])
+				if last == len(times) && !r.brief {
+					return fmt.Errorf("%s took no write after switchover %d", part, i+1)
+				}
+				for j := max(first, 1); j <= min(last, len(times)-1); j++ {
+					gaps[i] = max(gaps[i], time.Duration(times[j]-times[j-1])*time.Microsecond)
+				}
 			}
 		}
+		r.Logf("%s at each switchover: %v", name, gaps)
+		slices.Sort(gaps)
+		r.Figure(name+"_p50", gaps[len(gaps)/2])
+		if err := r.Within(name+"_max", gaps[len(gaps)-1], 5*time.Second); err != nil {
+			return err
+		}
 	}
-	r.Logf("the gap in writes at each switchover: %v", gaps)
-	slices.Sort(gaps)
-	r.Figure("write_gap_p50", gaps[len(gaps)/2])
-	return r.Within("write_gap_max", gaps[len(gaps)-1], 5*time.Second)
+	return nil
 }
 
 // eachAcknowledged stops the loads, and reads their records.

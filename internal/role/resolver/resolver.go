@@ -40,7 +40,7 @@ type Env struct {
 	// Server is a leader on the primary side, and Cluster is its cluster.
 	Server  config.Server
 	Cluster config.Cluster
-	// Draining makes it finish every prepared transaction at once.
+	// Draining makes it finish every prepared transaction at once, as soon as the server refuses new writes.
 	Draining bool
 	// Published gives the U of a sync point that has been published, or 0.
 	Published func(context.Context) (fleet.Timestamp, error)
@@ -65,7 +65,7 @@ func (env Env) watch(ctx context.Context) error {
 
 	period, grace := listEvery, abandonedAfter
 	if env.Draining {
-		period, grace = drainEvery, 0
+		period = drainEvery
 	}
 	var workers errgroup.Group
 	defer workers.Wait()
@@ -74,6 +74,12 @@ func (env Env) watch(ctx context.Context) error {
 	queues := map[fleet.NodeName]chan []string{}
 	var waiting ages
 	return supervise.Every(ctx, period, func(ctx context.Context) error {
+		// Until then, clients are still at work, and asking their homes would refuse them.
+		if env.Draining && grace != 0 {
+			if state, err := database.ReadState(ctx, conn); err == nil && !state.Writable {
+				grace = 0
+			}
+		}
 		rows, _ := conn.Query(ctx, `
 			SELECT gid, clock_timestamp() - prepared FROM pg_prepared_xacts
 			WHERE database = current_database() AND gid ~ '^tidemark:[^:@]+:[^@]+$' ORDER BY gid`)

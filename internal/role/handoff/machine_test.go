@@ -1,0 +1,95 @@
+package handoff
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// Each file in testdata tells one story. Run with -rewrite to record a new one.
+//
+//	step by=NAME [ask=KIND] [stale]   a process looks, and makes at most one move; "stale" keeps its last view
+//	publish u=N                       a sync point
+//	sealed node=A clock=N, opened node=A
+//	wait DURATION
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		now, revision := time.Unix(0, 0), int64(2)
+		etcd := View{Sealed: store.Reports{}, Opened: store.Reports{}, Standing: store.Standing{
+			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Lease: 6 * time.Second, Revision: 1},
+			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100}, Revision: 2},
+		}}
+		machines, views := map[string]*Machine{}, map[string]View{}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			var out strings.Builder
+			for line := range strings.Lines(d.Input) {
+				cmd, args, err := datadriven.ParseLine(strings.TrimSpace(line))
+				if err != nil {
+					t.Fatal(err)
+				}
+				event := datadriven.TestData{CmdArgs: args}
+				var name, node, kind string
+				var number int64
+				_ = event.MaybeScanArgs(t, "u", &number) || event.MaybeScanArgs(t, "clock", &number)
+				event.MaybeScanArgs(t, "node", &node)
+				revision++
+				switch cmd {
+				case "wait":
+					span, _ := time.ParseDuration(args[0].Key)
+					now = now.Add(span)
+				case "publish":
+					etcd.Head = store.Tip{Marker: fleet.Marker{Number: etcd.Head.Number + 1, Epoch: 1, U: fleet.Timestamp(number)}, Revision: revision}
+				case "sealed":
+					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
+				case "opened":
+					etcd.Opened[fleet.NodeName(node)] = store.Report{}
+				case "step":
+					if event.ScanArgs(t, "by", &name); machines[name] == nil {
+						event.MaybeScanArgs(t, "ask", &kind)
+						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{fleet.HandoffKind(kind), time.Minute}}
+					}
+					if !event.HasArg("stale") {
+						views[name] = etcd
+					}
+					fmt.Fprintf(&out, "%s: %s\n", name, advance(&etcd.Standing, machines[name].Step(now, views[name]), revision))
+				case "look":
+					event.ScanArgs(t, "by", &name)
+					views[name] = etcd
+				default:
+					t.Fatalf("unknown event %q", cmd)
+				}
+			}
+			return out.String()
+		})
+	})
+}
+
+// advance makes the comparisons of store.Advance.
+func advance(etcd *store.Standing, d Decision, revision int64) string {
+	m := d.Move
+	switch {
+	case d.Name == "" && d.WaitingFor == "":
+		return "nothing to do"
+	case d.Name == "":
+		return "waits for " + d.WaitingFor
+	case m.Role.Revision != etcd.Role.Revision || m.Handoff.Revision != etcd.Handoff.Revision ||
+		m.ChangesRole && m.Role.Reign > m.Handoff.Epoch && m.Role.Base.Number != etcd.Head.Number:
+		return d.Name + " is refused by etcd"
+	}
+	etcd.Handoff, etcd.Handoff.Revision = m.Handoff, revision
+	text := fmt.Sprintf("%s -> %s", d.Name, m.Handoff.Step())
+	if r := m.Role; m.ChangesRole {
+		etcd.Role, etcd.Role.Revision = r, revision
+		text += fmt.Sprintf("; %s is %s in epoch %d of reign %d, base %d, diverged %t", r.Primary, r.Phase, r.Epoch, r.Reign, r.Base.Number, r.Diverged)
+	}
+	if d.Name == "abort" {
+		text += "; " + m.Handoff.Reason
+	}
+	return text
+}
