@@ -32,7 +32,7 @@ func Await(ctx context.Context, condition func() (bool, error)) error {
 // Acknowledge tells a handoff what a primary node has done under one role record: that it is open, or that it is sealed.
 // It returns once it has.
 func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
-	if role.Phase == fleet.Revoked || role.Phase == fleet.Open && role.Epoch == 1 {
+	if role.Phase == fleet.Open && role.Epoch == 1 {
 		return nil
 	}
 	conn, err := database.Connect(ctx, env.Server, "handoff")
@@ -40,8 +40,13 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 		return err
 	}
 	defer database.Close(conn)
-	if role.Phase == fleet.Draining {
+	switch role.Phase {
+	case fleet.Draining:
 		return seal(ctx, env, conn, role)
+	case fleet.Revoked:
+		// Nobody waits for this. But all that the node acknowledged with the rest of its lease would be lost.
+		_, err := conn.Exec(ctx, `SELECT tidemark.drain($1)`, int64(role.Epoch))
+		return err
 	}
 	if err := Await(ctx, func() (bool, error) {
 		state, err := database.ReadState(ctx, conn)
