@@ -80,6 +80,36 @@ func lossBeyondPoint(ctx context.Context, r *Run) error {
 	return nil
 }
 
+// cutOff leaves the verdict to the oracle: no write that was sent after the new primary's first may have succeeded.
+func cutOff(ctx context.Context, r *Run) error {
+	for r.More() {
+		old := r.Primary()
+		loyal, err := r.StartLoad(ctx, payments.Load{Rate: 500, Workers: 8, Patience: time.Second, Cluster: old})
+		if err != nil {
+			return err
+		}
+		// Over a whole period of renewal.
+		if err := r.Linger(ctx, time.Second, 2*time.Second); err != nil {
+			return err
+		}
+		r.Fault("cut-off", old)
+		if err := r.Lab.Partition(ctx, old); err != nil {
+			return err
+		}
+		result, err := r.handOver(ctx, "failover")
+		if err == nil {
+			err = errors.Join(expectFenced(ctx, r.Lab.Leaders(old)), trial.Sleep(ctx, time.Second), loyal.Finish())
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.rejoinAndReturn(ctx, result, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // rejoinAndReturn mends the lab, rejoins the old primary, checks its report, and may switch back to it.
 func (r *Run) rejoinAndReturn(ctx context.Context, failover handed, back bool) (err error) {
 	if err := r.Mend(ctx); err != nil {

@@ -30,6 +30,10 @@ func roleScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.FakeClocks = true },
 		Play:  zombie,
 	}, {
+		Name: "cut-off", Summary: "the primary is cut off and goes on serving its own clients while it is replaced; only its lease stops it",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
+		Play: cutOff,
+	}, {
 		Name: "region-loss", Summary: "the primary's region is killed while standby nodes are beyond the last sync point; failover, rejoin, and back",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
 		Setup: impatient, Play: lossBeyondPoint,

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/bench"
 	"github.com/tidemark-db/tidemark/lab/check"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -46,7 +47,9 @@ func checkCommand() *cobra.Command {
 			}
 			resize := func(s *check.Setup) {
 				s.Layout.Nodes, s.Layout.Shards = cmp.Or(nodes, s.Layout.Nodes), cmp.Or(shards, s.Layout.Shards)
-				s.Load.Rate = cmp.Or(rate, s.Load.Rate)
+				if rate != 0 {
+					s.Load.Rate, s.Load.Workers = rate, max(s.Load.Workers, bench.Workers(rate, s.Layout.Nodes))
+				}
 			}
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				report, err := check.Play(cmd.Context(), scenarios[i], check.Options{Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Resize: resize})
