@@ -1,0 +1,87 @@
+// Package archive keeps every sync point for longer than the standby's live history, in a folder or an object store.
+//
+// Each node has base snapshots, and segments of its history from one marker to a later one. A sync point can be restored
+// if, for each node, segments lead to it from a base. Objects never change, and hold only what is published, so it does
+// no harm if two agents write the same thing, or if one dies at any moment. There is no index to keep in step: the
+// names of the objects say what they cover.
+//
+// docs/reference/archive.md gives the layout and the bytes. Package archiver writes, and package restore reads.
+package archive
+
+import (
+	"context"
+	"path"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive/bucket"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// The codes of this package.
+const (
+	// Unavailable: the folder or the store did not answer.
+	Unavailable problem.Code = "archive_unavailable"
+	// Damaged: an object is missing or is not what was written.
+	Damaged problem.Code = "archive_damaged"
+	// NotYet: the archive ends before the sync point.
+	NotYet problem.Code = "not_archived_yet"
+	// Gap: no segments lead to the sync point from a base.
+	Gap problem.Code = "archive_gap"
+)
+
+// Archive is one deployment's. It is safe for concurrent use.
+type Archive struct {
+	bucket bucket.Bucket
+	root   string
+	codec  codec
+}
+
+// Open does no I/O.
+func Open(cfg *config.Config) (*Archive, error) {
+	if cfg.Archive.URL == "" {
+		return nil, problem.New(problem.BadConfig, "cannot use the archive: %s names none", cfg.Path).
+			WithHint("Set archive.url. Sync points can be restored from then on.")
+	}
+	b, err := bucket.Open(cfg.Archive.URL)
+	if err != nil {
+		return nil, err
+	}
+	return New(b, cfg.Deployment), nil
+}
+
+// New gives a deployment's archive in a bucket, which others may share.
+func New(b bucket.Bucket, deployment string) *Archive {
+	return &Archive{bucket: b, root: deployment, codec: newCodec()}
+}
+
+// Nodes lists the nodes that have anything in the archive.
+func (a *Archive) Nodes(ctx context.Context) (nodes []fleet.NodeName, err error) {
+	entries, err := a.list(ctx, "nodes")
+	for _, e := range entries {
+		nodes = append(nodes, fleet.NodeName(e.Name))
+	}
+	return nodes, err
+}
+
+func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, error) {
+	entries, err := a.bucket.List(ctx, path.Join(a.root, folder))
+	return entries, unavailable("list", err)
+}
+
+func (a *Archive) delete(ctx context.Context, key string) error {
+	return unavailable("delete from", a.bucket.Delete(ctx, path.Join(a.root, key)))
+}
+
+func unavailable(verb string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return problem.New(Unavailable, "could not %s the archive: %w", verb, err).
+		WithHint("Check that the folder or bucket in archive.url exists, and that this process may use it.")
+}
+
+func damaged(key, format string, args ...any) error {
+	return problem.New(Damaged, "cannot trust the archive's object %s", key).WithDetail(format, args...).
+		WithHint(`Put it back from a copy of the archive. "tidemark archive check" says which sync points need it.`)
+}

@@ -1,0 +1,49 @@
+// Package bucket stores named, immutable objects in a folder or in an S3-compatible store.
+//
+// An object appears whole or not at all, and is durable once Put has returned.
+package bucket
+
+import (
+	"context"
+	"io"
+	"net/url"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes.
+type Bucket interface {
+	// Put stores an object, unless the key has one already. That is no error.
+	Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error
+	// Get fails with fs.ErrNotExist if there is no such object.
+	Get(ctx context.Context, key string) (io.ReadCloser, error)
+	// List gives the objects and the folders directly under a folder, sorted by name.
+	List(ctx context.Context, folder string) ([]Entry, error)
+	// Delete removes an object, if it is there.
+	Delete(ctx context.Context, key string) error
+}
+
+// Entry is an object or a folder. A folder's size is 0.
+type Entry struct {
+	Name string
+	Size int64
+}
+
+// Open understands file:///path and s3://bucket/prefix. It does no I/O.
+func Open(address string) (Bucket, error) {
+	u, err := url.Parse(address)
+	switch {
+	case err != nil || u.User != nil:
+	case u.Scheme == "file" && u.Host == "" && u.Path != "":
+		return folder(u.Path), nil
+	case u.Scheme == "s3" && u.Host != "":
+		return openS3(u)
+	}
+	return nil, badURL()
+}
+
+// badURL does not repeat the URL, in case someone has put a secret in it.
+func badURL() *problem.Error {
+	return problem.New(problem.BadConfig, "cannot use archive.url").
+		WithHint("Use file:///some/folder, or s3://bucket/prefix?endpoint=https://host&region=name with credentials in the environment.")
+}

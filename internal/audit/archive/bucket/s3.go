@@ -1,0 +1,86 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// s3Attempts is low because every caller retries, and should be able to say meanwhile what is wrong.
+const s3Attempts = 4
+
+// s3 is a bucket in an object store.
+type s3 struct {
+	client       minio.Core
+	name, prefix string
+}
+
+func openS3(u *url.URL) (Bucket, error) {
+	query := u.Query()
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, badURL().WithDetail("Its endpoint must start with http:// or https://.")
+	}
+	for key := range query {
+		if key != "endpoint" && key != "region" {
+			return nil, badURL().WithDetail("It has the unknown parameter %q.", key)
+		}
+	}
+	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if !query.Has("endpoint") { // only Amazon's own store knows the role of one of its machines
+		providers = append(providers, &credentials.IAM{})
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Creds: credentials.NewChainCredentials(providers), MaxRetries: s3Attempts,
+	})
+	if err != nil {
+		return nil, badURL().WithDetail("%v", err)
+	}
+	return s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, nil
+}
+
+func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error {
+	// The objects carry their own checksums, so signing the payload would hash it twice.
+	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := s.client.Client.PutObject(ctx, s.name, path.Join(s.prefix, key), content, size, options)
+	if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return nil
+	}
+	return err
+}
+
+func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	content, _, _, err := s.client.GetObject(ctx, s.name, path.Join(s.prefix, key), minio.GetObjectOptions{})
+	if err != nil && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+	}
+	return content, err
+}
+
+func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
+	var entries []Entry
+	prefix := path.Join(s.prefix, dir) + "/"
+	for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"), object.Size})
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, ctx.Err() // a listing that is cancelled just ends
+}
+
+func (s s3) Delete(ctx context.Context, key string) error {
+	return s.client.RemoveObject(ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{})
+}

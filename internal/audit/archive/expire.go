@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// lapseGrace keeps a lapsed hold for a while, in case its owner's clock is behind ours.
+const lapseGrace = time.Minute
+
+// Surplus gives the objects that no sync point at or above the horizon needs, nor any that is held.
+//
+// All is kept from the newest base at or below the horizon, because the sync point that --at would choose for the
+// horizon lies between the two.
+func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, segments []Segment) {
+	var oldest uint64
+	for _, b := range c.Bases {
+		if b.At.U <= horizon {
+			oldest = b.At.Number
+		}
+	}
+	var held []Run
+	for _, h := range holds {
+		if b, found := c.BaseFor(h.Point.Number); found {
+			held = append(held, Run{b.At, h.Point})
+		}
+	}
+	for _, b := range c.Bases {
+		if b.At.Number < oldest && !slices.ContainsFunc(held, func(r Run) bool { return r.From.Number <= b.At.Number && b.At.Number <= r.To.Number }) {
+			bases = append(bases, b)
+		}
+	}
+	for _, s := range c.Segments {
+		if s.To.Number <= oldest && !slices.ContainsFunc(held, func(r Run) bool { return s.To.Number > r.From.Number && s.From.Number < r.To.Number }) {
+			segments = append(segments, s)
+		}
+	}
+	return bases, segments
+}
+
+// Expire deletes a node's objects that are past retention, and counts them. It can be interrupted anywhere.
+func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention time.Duration, now time.Time) (deleted int, err error) {
+	c, err := a.Catalog(ctx, node)
+	if err != nil {
+		return 0, err
+	}
+	// Either clock may have jumped ahead, so both must agree that a point is old.
+	horizon := min(fleet.TimestampAt(now), c.Span().To.U) - fleet.Timestamp(retention.Microseconds())
+	holds, err := a.liveHolds(ctx, now)
+	if err != nil {
+		return 0, err
+	}
+	bases, segments := c.Surplus(horizon, holds)
+	if len(bases)+len(segments) > 0 {
+		if err := a.moveHorizon(ctx, c, horizon); err != nil {
+			return 0, err
+		}
+		// Again, for those that were placed before the horizon moved.
+		if holds, err = a.liveHolds(ctx, now); err != nil {
+			return 0, err
+		}
+		bases, segments = c.Surplus(horizon, holds)
+	}
+	for _, b := range bases {
+		if err := a.delete(ctx, b.Key()); err != nil {
+			return deleted, err
+		}
+		deleted++
+	}
+	for _, s := range segments {
+		if err := a.delete(ctx, s.Key()); err != nil {
+			return deleted, err
+		}
+		deleted++
+	}
+	return deleted, a.sweep(ctx, node, horizon)
+}
+
+func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) {
+	holds, err := a.Holds(ctx)
+	return slices.DeleteFunc(holds, func(h Hold) bool {
+		return h.Lapsed(now.Add(-lapseGrace)) && a.Release(ctx, h) == nil
+	}), err
+}
+
+func (a *Archive) moveHorizon(ctx context.Context, c *Catalog, horizon fleet.Timestamp) error {
+	key := func(u fleet.Timestamp) string { return nodeKey(c.Node, "horizon", fmt.Sprintf(horizonName, int64(u))) }
+	if err := a.bucket.Put(ctx, path.Join(a.root, key(horizon)), bytes.NewReader(nil), 0); err != nil {
+		return unavailable("write to", err)
+	}
+	// The one before stays too, so that a listing that runs meanwhile cannot miss both.
+	horizons, err := a.horizons(ctx, c.Node)
+	for i := 0; err == nil && i < len(horizons)-2; i++ {
+		err = a.delete(ctx, key(horizons[i]))
+	}
+	return err
+}
+
+// sweep deletes the parts that no manifest names: those of expired bases, and of attempts that died. An attempt above the
+// horizon may still be running.
+func (a *Archive) sweep(ctx context.Context, node fleet.NodeName, horizon fleet.Timestamp) error {
+	attempts, err := a.bases(ctx, node, "rows")
+	if err != nil {
+		return err
+	}
+	finished, err := a.bases(ctx, node, "bases")
+	for _, b := range attempts {
+		if err == nil && b.At.U < horizon && !slices.Contains(finished, b) {
+			err = a.DiscardParts(ctx, b)
+		}
+	}
+	return err
+}
+
+// DiscardParts deletes the parts of a base that has no manifest.
+func (a *Archive) DiscardParts(ctx context.Context, b Base) error {
+	parts, err := a.list(ctx, b.PartKey(""))
+	for i := 0; err == nil && i < len(parts); i++ {
+		err = a.delete(ctx, b.PartKey(parts[i].Name))
+	}
+	if err == nil {
+		_ = a.delete(ctx, b.PartKey("")) // the folder, where there is such a thing
+	}
+	return err
+}
+
+// PartSizes lists the parts of a base that are stored.
+func (a *Archive) PartSizes(ctx context.Context, b Base) (map[string]int64, error) {
+	parts, err := a.list(ctx, b.PartKey(""))
+	sizes := make(map[string]int64, len(parts))
+	for _, p := range parts {
+		sizes[p.Name] = p.Size
+	}
+	return sizes, err
+}

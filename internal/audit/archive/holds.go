@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const maxHoldBytes = 64 << 10
+
+// Hold keeps a sync point restorable, however old it gets.
+type Hold struct {
+	Point  Point     `json:"point"`
+	Name   string    `json:"name"`
+	Reason string    `json:"reason,omitempty"`
+	By     string    `json:"by,omitempty"`
+	Placed time.Time `json:"placed"`
+	// Until is when the hold lapses by itself, or zero for never.
+	Until time.Time `json:"until,omitzero"`
+}
+
+func (h Hold) key() string { return fmt.Sprintf("holds/%020d-%s", h.Point.Number, h.Name) }
+
+// Lapsed reports whether the hold no longer counts.
+func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After(h.Until) }
+
+// Holds lists the holds, by sync point. One that cannot be read is an error, so that nothing expires on a guess.
+func (a *Archive) Holds(ctx context.Context) ([]Hold, error) {
+	entries, err := a.list(ctx, "holds")
+	if err != nil {
+		return nil, err
+	}
+	holds := []Hold{}
+	for _, e := range entries {
+		key := "holds/" + e.Name
+		content, err := a.bucket.Get(ctx, path.Join(a.root, key))
+		if errors.Is(err, fs.ErrNotExist) {
+			// A hold is renewed by placing another and releasing the first. The listing may have missed the other.
+			return a.Holds(ctx)
+		} else if err != nil {
+			return nil, unavailable("read from", err)
+		}
+		text, err := io.ReadAll(io.LimitReader(content, maxHoldBytes))
+		if content.Close(); err != nil {
+			return nil, unavailable("read from", err)
+		}
+		var h Hold
+		if json.Unmarshal(text, &h) != nil || h.key() != key {
+			return nil, damaged(key, "It is not a hold. Nothing expires while it is there.")
+		}
+		holds = append(holds, h)
+	}
+	return holds, nil
+}
+
+// Place stores a hold, and fails unless it is certain to be honoured.
+//
+// Expiry moves its horizon and then reads the holds; this writes the hold and then reads the horizons. So either expiry
+// sees the hold, or we see that the point may be going.
+func (a *Archive) Place(ctx context.Context, h Hold) error {
+	text, err := json.Marshal(h)
+	if err != nil || !config.ValidName(h.Name) || len(text) > maxHoldBytes {
+		return problem.New(problem.BadConfig, "cannot name a hold %q", h.Name).
+			WithHint("Use up to 63 letters, digits, '_', '.' and '-', and a short reason.")
+	}
+	before, err := a.Holds(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(before, func(other Hold) bool { return other.key() == h.key() }) {
+		return problem.New(problem.Refused, "cannot hold sync point %d as %q: there is such a hold already", h.Point.Number, h.Name).
+			WithHint("Choose another name, or release that one afterwards.")
+	}
+	if err := a.bucket.Put(ctx, path.Join(a.root, h.key()), bytes.NewReader(text), int64(len(text))); err != nil {
+		return unavailable("write to", err)
+	}
+	after, err := a.Holds(ctx)
+	if err == nil {
+		// Only a hold that was there all along has kept the point for us.
+		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool {
+			return !slices.ContainsFunc(after, func(other Hold) bool { return other.key() == b.key() })
+		}))
+	}
+	if err != nil {
+		_ = a.Release(ctx, h) // if this fails, the hold only keeps what may be of no use
+	}
+	return err
+}
+
+// RequireKept fails if a sync point is past retention and has no hold.
+func (a *Archive) RequireKept(ctx context.Context, p Point) error {
+	holds, err := a.Holds(ctx)
+	if err != nil {
+		return err
+	}
+	return a.requireKept(ctx, p, holds)
+}
+
+func (a *Archive) requireKept(ctx context.Context, p Point, holds []Hold) error {
+	if slices.ContainsFunc(holds, func(h Hold) bool { return h.Point == p && !h.Lapsed(time.Now()) }) {
+		return nil
+	}
+	nodes, err := a.Nodes(ctx)
+	for _, node := range nodes {
+		if horizons, err := a.horizons(ctx, node); err != nil {
+			return err
+		} else if len(horizons) > 0 && p.U < slices.Max(horizons) {
+			return (&Catalog{Node: node}).notKept(p.Number)
+		}
+	}
+	return err
+}
+
+// Release removes a hold.
+func (a *Archive) Release(ctx context.Context, h Hold) error { return a.delete(ctx, h.key()) }

@@ -1,0 +1,157 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// View is one listing of the whole archive.
+type View struct {
+	*Archive
+	Catalogs []*Catalog // by node
+}
+
+// View lists every node.
+func (a *Archive) View(ctx context.Context) (*View, error) {
+	nodes, err := a.Nodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{a, make([]*Catalog, len(nodes))}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for i, node := range nodes {
+		group.Go(func() (err error) {
+			v.Catalogs[i], err = a.Catalog(ctx, node)
+			return err
+		})
+	}
+	return v, group.Wait()
+}
+
+// Markers gives up to limit markers in a row, from the first at or after from that any node has. Every node has its own
+// copy of the ledger, so one that is damaged is passed over if another will do.
+func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
+	var best []fleet.Marker
+	var failure error
+	for _, c := range v.Catalogs {
+		markers, err := v.markersOf(ctx, c, from)
+		if err != nil {
+			failure = err
+		} else if len(markers) > 0 && (best == nil || markers[0].Number < best[0].Number) {
+			best = markers[:min(len(markers), limit)]
+		}
+		if best != nil && best[0].Number == from {
+			return best, nil
+		}
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return best, nil
+}
+
+// markersOf reads the object that has the node's first marker at or after from.
+func (v *View) markersOf(ctx context.Context, c *Catalog, from uint64) ([]fleet.Marker, error) {
+	later := c.Segments[c.endingFrom(from):]
+	i := max(0, slices.IndexFunc(later, func(s Segment) bool { return s.From.Number <= from && s.To.Number > from }))
+	if len(later) > 0 && later[i].From.Number <= from {
+		index, err := v.Index(ctx, later[i])
+		if err != nil {
+			return nil, err
+		}
+		return index.Markers[from-index.From.Number:], nil
+	}
+	for _, b := range c.Bases {
+		if b.At.Number >= from && (len(later) == 0 || b.At.Number < later[0].From.Number) {
+			manifest, err := v.Manifest(ctx, b)
+			return []fleet.Marker{manifest.GetMarker().Value()}, err
+		}
+	}
+	if len(later) == 0 {
+		return nil, nil
+	}
+	return v.markersOf(ctx, c, later[0].From.Number)
+}
+
+// Marker finds one sync point.
+func (v *View) Marker(ctx context.Context, number uint64) (fleet.Marker, error) {
+	markers, err := v.Markers(ctx, number, 1)
+	switch {
+	case err != nil:
+		return fleet.Marker{}, err
+	case len(markers) == 0:
+		return fleet.Marker{}, problem.New(NotYet, "could not find sync point %d in the archive, which ends at %d", number, v.Span().To.Number).
+			WithHint(`"tidemark points --last 1" gives the newest sync point, and "tidemark status" says what holds the archive back.`)
+	case markers[0].Number != number:
+		return fleet.Marker{}, problem.New(problem.NoSuchPoint, "cannot find sync point %d in the archive: the next that it has is %d", number, markers[0].Number).
+			WithDetail("It is past retention.archive, or was never archived.").
+			WithHint(`"tidemark archive list" shows the sync points that are kept.`)
+	}
+	return markers[0], nil
+}
+
+// Span is from the oldest sync point of any node to the newest of any.
+func (v *View) Span() (span Run) {
+	for _, c := range v.Catalogs {
+		s := c.Span()
+		if s.To.Number > span.To.Number {
+			span.To = s.To
+		}
+		if s.From.Number != 0 && (span.From.Number == 0 || s.From.Number < span.From.Number) {
+			span.From = s.From
+		}
+	}
+	return span
+}
+
+// MarkerAt finds the archive's newest sync point whose U is at or before a time. It is certain to be the ledger's newest
+// such point only if the archive has the next one too.
+func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certain bool, err error) {
+	u := fleet.TimestampAt(t)
+	var from uint64
+	see := func(p Point) {
+		if p.U <= u {
+			from = max(from, p.Number)
+		}
+	}
+	for _, c := range v.Catalogs {
+		for _, s := range c.Segments {
+			see(s.From)
+			see(s.To)
+		}
+		for _, b := range c.Bases {
+			see(b.At)
+		}
+	}
+	for next := from; next > 0; next = m.Number + 1 {
+		markers, err := v.Markers(ctx, next, MaxSegmentMarkers)
+		if err != nil || len(markers) == 0 {
+			return m, false, err
+		} else if markers[0].Number != next {
+			break
+		}
+		for _, candidate := range markers {
+			if candidate.U > u {
+				return m, true, nil
+			}
+			m = candidate
+		}
+	}
+	code := problem.NoSuchPoint
+	if v.Span().To.Number == 0 {
+		code = NotYet
+	}
+	return m, false, problem.New(code, "cannot find a sync point for %s in the archive", t.UTC().Format(time.RFC3339Nano)).
+		WithDetail("That time is past retention.archive, or was never archived.").
+		WithHint(`"tidemark archive list" shows the times that are kept.`)
+}
+
+// MaxSegmentMarkers bounds the markers in one segment.
+const MaxSegmentMarkers = 2000

@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// readers is how many indexes are fetched at once. They are small, so a store's latency is what counts.
+const readers = 16
+
+// Route is the objects that lead to one sync point of one node.
+type Route struct {
+	Point    uint64    `json:"point"`
+	Base     Base      `json:"base"`
+	Segments []Segment `json:"segments"` // oldest first; each takes over from the next one's From
+}
+
+// RouteTo finds a route by names alone.
+func (c *Catalog) RouteTo(number uint64) (Route, error) {
+	span := c.Span()
+	if number > span.To.Number {
+		return Route{}, problem.New(NotYet, "could not find sync point %d in the archive: node %q has reached %d", number, c.Node, span.To.Number).
+			WithHint(`"tidemark status" says what holds the archive back, and "tidemark archive list" what it has.`)
+	}
+	base, found := c.BaseFor(number)
+	if len(c.Bases) == 0 {
+		return Route{}, problem.New(NotYet, "could not find a base snapshot of node %q in the archive", c.Node).
+			WithHint(`The first one may still be under way. "tidemark status" says how far it is.`)
+	} else if !found {
+		return Route{}, c.notKept(number)
+	}
+	route := Route{Point: number, Base: base}
+	for at := number; at > base.At.Number; {
+		later := c.Segments[c.endingFrom(at):]
+		i := slices.IndexFunc(later, func(s Segment) bool { return s.From.Number < at })
+		if i < 0 {
+			return Route{}, c.gap(number, at)
+		}
+		route.Segments, at = append(route.Segments, later[i]), later[i].From.Number
+	}
+	slices.Reverse(route.Segments)
+	return route, nil
+}
+
+func (c *Catalog) notKept(number uint64) error {
+	return problem.New(problem.NoSuchPoint, "cannot restore sync point %d: the archive does not keep it for node %q", number, c.Node).
+		WithDetail("It is past retention.archive, or from before the node's first base snapshot.").
+		WithHint(`"tidemark archive list" shows the sync points that are kept. "tidemark hold" keeps one for longer.`)
+}
+
+func (c *Catalog) gap(number, end uint64) error {
+	var start Point
+	if i := c.endingFrom(end); i > 0 {
+		start = c.Segments[i-1].To
+	}
+	if base, _ := c.BaseFor(number); base.At.Number > start.Number {
+		start = base.At
+	}
+	if start.U < c.Horizon {
+		return c.notKept(number)
+	}
+	return problem.New(Gap, "cannot restore sync point %d: the archive lacks node %q from sync point %d to %d", number, c.Node, start.Number, end).
+		WithDetail("A segment has been removed or has yet to be written, or the node lost its history before that was archived.").
+		WithHint(`"tidemark archive list" shows the sync points that can be restored.`)
+}
+
+// Leg is the part of a segment that a route uses: the changes above one U, through another.
+type Leg struct {
+	Segment
+	Above, Through fleet.Timestamp
+}
+
+// Itinerary is a route whose manifest and indexes have been read and checked against each other.
+type Itinerary struct {
+	Route
+	Manifest Manifest
+	Legs     []Leg
+	// SchemaChanges lead from the manifest's schema to the sync point's.
+	SchemaChanges [][]byte
+	Marker        fleet.Marker
+	Contents      history.Contents // at the sync point
+}
+
+// Follow reads a route's metadata. The markers from the base to the end of the last segment must be one chain.
+func (a *Archive) Follow(ctx context.Context, route Route) (*Itinerary, error) {
+	manifest, err := a.Manifest(ctx, route.Base)
+	if err != nil {
+		return nil, err
+	}
+	it := &Itinerary{Route: route, Manifest: manifest, Marker: manifest.Marker.Value(), Contents: manifest.Contents}
+	for _, c := range manifest.SchemaChanges {
+		it.SchemaChanges = append(it.SchemaChanges, c.Delta)
+	}
+	rest := route.Segments
+	err = a.eachIndex(ctx, route.Segments, func(index *Index) error {
+		end := route.Point
+		if rest = rest[1:]; len(rest) > 0 {
+			end = rest[0].From.Number
+		}
+		return it.extend(index, end)
+	})
+	if err == nil && len(it.Legs) > 0 {
+		it.Contents, err = a.ContentsAt(ctx, it.Legs[len(it.Legs)-1].Segment, it.Marker.U)
+	}
+	return it, err
+}
+
+func (it *Itinerary) extend(index *Index, end uint64) error {
+	start := it.Marker
+	if start.Number < index.From.Number || end < start.Number || end > index.To.Number {
+		return damaged(index.Key(), "It does not lead from sync point %d to %d.", start.Number, end)
+	}
+	if index.Marker(start.Number).Hash() != start.Hash() {
+		return damaged(index.Key(), "Its sync point %d is not the one in the object before it. One of them was altered.", start.Number)
+	}
+	if !index.Stops(start.Number) || !index.Stops(end) {
+		return problem.New(Gap, "cannot restore sync point %d: node %q had fallen back, and passed over it", it.Point, index.Node).
+			WithHint("Choose a sync point a few seconds later.")
+	}
+	it.Marker = index.Marker(end)
+	it.Legs = append(it.Legs, Leg{index.Segment, start.U, it.Marker.U})
+	for _, c := range index.SchemaChanges {
+		if it.Legs[len(it.Legs)-1].Has(c) {
+			it.SchemaChanges = append(it.SchemaChanges, c.Delta)
+		}
+	}
+	return nil
+}
+
+// Has reports whether one of the segment's changes is on the route.
+func (l Leg) Has(c *wire.ArchivedChange) bool { return c.U > int64(l.Above) && c.U <= int64(l.Through) }
+
+// eachIndex visits the segments' indexes in order.
+func (a *Archive) eachIndex(ctx context.Context, segments []Segment, visit func(*Index) error) error {
+	for some := range slices.Chunk(segments, readers) {
+		indexes := make([]*Index, len(some))
+		group, ctx := errgroup.WithContext(ctx)
+		for i, s := range some {
+			group.Go(func() (err error) {
+				indexes[i], err = a.Index(ctx, s)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for _, index := range indexes {
+			if err := visit(index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
