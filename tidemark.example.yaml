@@ -33,9 +33,14 @@ retention:
   history: 1h   # in SQL on the standby, with tidemark.at
   archive: 840h # with "tidemark restore"
 
-# Optional. A folder that every standby server shares, or an object store. By default there is no archive.
+# Optional. Where sync points are kept for "tidemark restore". By default there is no archive.
 archive:
+  # A folder that the agents of both clusters share, or s3://bucket/prefix?endpoint=https://host&region=name, with
+  # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment. The folder or the bucket must exist.
   url: file:///mnt/tidemark-archive
+  every: 5s       # optional; each node writes a segment this often
+  base_every: 24h # optional; and a snapshot of all its rows this often, from which a restore starts
+  rate_mib: 64    # optional; read a second for such a snapshot
 
 # Optional. The scan of both clusters' stored rows that runs in the background.
 verify:

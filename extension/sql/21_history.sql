@@ -23,7 +23,8 @@ CREATE TABLE tidemark.batches (
     mark_lsn   pg_lsn  NOT NULL,
     digest     bytea,
     is_full    boolean NOT NULL DEFAULT false,
-    summary    bytea
+    summary    bytea,
+    opens      boolean NOT NULL DEFAULT false -- no history leads to it from the batch before
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
 -- The ledger.
@@ -36,7 +37,7 @@ CREATE TABLE tidemark.markers (
     nodes    int         NOT NULL,
     checksum bytea       NOT NULL,
     previous bytea       NOT NULL
-);
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 
 -- A checkpoint of each table's LtHash.

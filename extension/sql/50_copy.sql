@@ -7,6 +7,7 @@ CREATE TABLE tidemark.copy (
     slot_lsn    pg_lsn,
     fingerprint bytea,  -- of the schema that is being copied
     summary     bytea,  -- its definitions and sequences
+    schema      bytea,  -- its roles and statements, for the archive's first base snapshot
     first_point bigint, -- the first sync point that it had a part in
     wanted_in   bigint  -- the reign in which an operator has asked for another
 );

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archiver"
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -37,6 +38,7 @@ type Agent struct {
 	feed     *ship.Service
 	seeds    *seed.Service
 	audits   *verify.Service
+	archiver *archiver.Archiver
 	clocks   *gossip.Service
 	sessions session.Monitor
 	database *probe.Server
@@ -51,6 +53,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a := &Agent{config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
+	a.archiver = archiver.New(cfg, server, s, log)
 	a.clocks = gossip.NewService(cfg, server, t)
 	a.database = probe.NewServer(server)
 	return a

@@ -65,6 +65,7 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
+	group.Go(func() error { return d.archiver.Run(ctx, role) })
 	group.Go(func() error {
 		if err := d.takeSide(ctx, conn, side); err != nil {
 			return err
@@ -162,7 +163,7 @@ func (d duty) feedTwin(ctx context.Context) error {
 }
 
 func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
-	env := session.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions}
+	env := session.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Archive: d.archiver}
 	group.Go(func() error {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.Run(ctx, env, d.role) })
 	})

@@ -37,4 +37,8 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	applying := a.sessions.Progress()
 	status.Applying, status.Point = probe.Applying(applying), wire.NewMarker(applying.Point)
 	status.Chores = append(status.Chores, probe.Scanning(a.audits.Scans()))
+	if a.archiver.Enabled() {
+		archived := a.archiver.Progress()
+		status.Chores = append(status.Chores, &wire.Chore{Name: wire.ChoreArchive, Point: archived.Through.Number, Failure: probe.Failure(archived.Err)})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -30,15 +31,15 @@ func exitCode(code problem.Code) int {
 	switch code {
 	case problem.BadConfig, problem.WrongPeer, problem.Incompatible:
 		return 2
-	case problem.Unreachable:
+	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
 	case problem.Refused, problem.Superseded, aborted:
 		return 4
 	case problem.Forbidden:
 		return 5
-	case problem.Diverged, problem.Corrupt:
+	case problem.Diverged, problem.Corrupt, archive.Damaged:
 		return 6
-	case problem.NoSuchPoint:
+	case problem.NoSuchPoint, archive.Gap:
 		return 7
 	case store.NotInitialised, database.NotEnrolled:
 		return 8

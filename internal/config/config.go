@@ -48,7 +48,10 @@ type Retention struct {
 
 // Archive says where sync points are kept beyond live history. With no URL there is no archive.
 type Archive struct {
-	URL string `yaml:"url,omitempty"`
+	URL       string        `yaml:"url,omitempty"`
+	Every     time.Duration `yaml:"every,omitempty"`      // between segments
+	BaseEvery time.Duration `yaml:"base_every,omitempty"` // between base snapshots
+	RateMiB   int           `yaml:"rate_mib,omitempty"`   // read a second for one
 }
 
 // Verify paces the scan of stored rows that runs in the background.

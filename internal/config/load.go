@@ -45,6 +45,7 @@ func Parse(text []byte) (*Config, error) {
 		Lease:     6 * time.Second,
 		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
+		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64},
 		Verify:    Verify{Every: time.Hour, RateMiB: 8},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 	}
@@ -129,6 +130,9 @@ func (c *Config) check() error {
 		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
 	k.require(c.Agent.ReaderPatience > 0, "agent.reader_patience must be above 0")
 	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
+	k.require(c.Retention.Archive >= time.Second, "retention.archive must be at least 1s")
+	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
+		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {

@@ -3,21 +3,27 @@ package history
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
+
+// pruneStep bounds the full summaries that one call passes, so that a backlog goes in short transactions.
+const pruneStep = 50
 
 // Prune gives up the ability to read below some batch at or below limit. It never passes the checkpoint, and keeps a
 // full summary as the oldest batch. A running read is safe, because it sees batches and history in one snapshot.
 func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Timestamp) error {
 	var oldest int64
 	err := q.QueryRow(ctx, `
-		SELECT u FROM tidemark.batches
-		WHERE is_full AND u <= least($1, (SELECT u FROM tidemark.sums WHERE table_id = 0))
-		ORDER BY u DESC LIMIT 1`, int64(limit)).Scan(&oldest)
+		SELECT u FROM (
+			SELECT u FROM tidemark.batches
+			WHERE is_full AND u <= least($1, (SELECT u FROM tidemark.sums WHERE table_id = 0)) ORDER BY u LIMIT $2) oldest
+		ORDER BY u DESC LIMIT 1`, int64(limit), pruneStep).Scan(&oldest)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	} else if err != nil {
@@ -27,4 +33,35 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u < $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.history WHERE u <= $1`, oldest)
 	return q.SendBatch(ctx, statements).Close()
+}
+
+// PruneMarkers removes markers below limit, but none that the node can still be read at, and never its newest.
+func PruneMarkers(ctx context.Context, q database.Querier, limit fleet.Timestamp) error {
+	_, err := q.Exec(ctx, `
+		DELETE FROM tidemark.markers
+		WHERE d < least($1, coalesce((SELECT min(u) FROM tidemark.batches), 0), (SELECT max(d) FROM tidemark.markers))
+		  AND number < (SELECT min(number) FROM tidemark.markers) + 10000`, int64(limit))
+	return err
+}
+
+// Retention says how much of its past a node may give up.
+type Retention struct {
+	config.Retention
+	// Archived is the U through which the archive needs nothing more from the node. It is nil if there is no archive.
+	Archived func() fleet.Timestamp
+}
+
+// Enforce prunes what is old, given that the newest final batch is at u.
+func (r Retention) Enforce(ctx context.Context, q database.Querier, term Term, u fleet.Timestamp) error {
+	// Either clock may have jumped ahead, so both must agree that the history is old.
+	now := min(u, fleet.TimestampAt(time.Now()))
+	rows, markers := now-fleet.Timestamp(r.History.Microseconds()), now-fleet.Timestamp(r.Archive.Microseconds())
+	if r.Archived != nil {
+		rows = min(rows, r.Archived())
+		markers = rows
+	}
+	if err := Prune(ctx, q, term, rows); err != nil {
+		return err
+	}
+	return PruneMarkers(ctx, q, markers)
 }

@@ -55,9 +55,15 @@ func (c Checkpoint) queue(statements *pgx.Batch) {
 func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 	statements := term.Statements()
 	statements.Queue(`DELETE FROM tidemark.sums`)
-	statements.Queue(`DELETE FROM tidemark.batches WHERE u = $1`, int64(s.U))
 	Checkpoint{s.U, s.Sums}.queue(statements)
-	Batch{Position: s.Position, Digest: s.Digest(), Full: true, Summary: s.FullSummary()}.Queue(statements)
+	digest := s.Digest()
+	// After a reign with no sync point the node has this batch already, and the history below still leads to it.
+	statements.Queue(`
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, opens)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, true, $6, true)
+		ON CONFLICT (u) DO UPDATE SET (resume_lsn, mark, mark_lsn, digest, is_full, summary) =
+			(excluded.resume_lsn, excluded.mark, excluded.mark_lsn, excluded.digest, true, excluded.summary)`,
+		int64(s.U), int64(s.Resume), int64(s.Anchor.Resolved), int64(s.Anchor.LSN), digest[:], s.FullSummary())
 	return q.SendBatch(ctx, statements).Close()
 }
 

@@ -123,6 +123,14 @@ tm_batch_of_marker(int64 d)
 	require_standby();
 	for (int polls = 0; (marker = first_marker_from(d)) == NULL && polls < ARRIVAL_POLLS; polls++)
 		await_arrival();
+
+	/* Markers are pruned with the history that they belong to. */
+	if (marker != NULL && marker->d != d && marker->number > 1 && first_marker_from(0)->d > d)
+		ereport(ERROR,
+				(errcode(ERRCODE_SNAPSHOT_TOO_OLD),
+				 errmsg("cannot read at D = " INT64_FORMAT ", which is past the retention of history", d),
+				 errdetail("The oldest sync point on this server has D = " INT64_FORMAT ".", marker->d),
+				 errhint("Use \"tidemark restore\" to get it from the archive.")));
 	if (marker == NULL || marker->d != d)
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),

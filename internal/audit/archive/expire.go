@@ -27,7 +27,9 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 	}
 	var held []Run
 	for _, h := range holds {
-		if b, found := c.BaseFor(h.Point.Number); found {
+		if h.Earlier {
+			held = append(held, Run{To: h.Point})
+		} else if b, found := c.BaseFor(h.Point.Number); found {
 			held = append(held, Run{b.At, h.Point})
 		}
 	}

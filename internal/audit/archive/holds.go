@@ -25,6 +25,9 @@ type Hold struct {
 	Reason string    `json:"reason,omitempty"`
 	By     string    `json:"by,omitempty"`
 	Placed time.Time `json:"placed"`
+	// Earlier also keeps all that is still there from before the point. A running restore needs that, because a newer base
+	// may appear after it has chosen one.
+	Earlier bool `json:"earlier,omitempty"`
 	// Until is when the hold lapses by itself, or zero for never.
 	Until time.Time `json:"until,omitzero"`
 }

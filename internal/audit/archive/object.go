@@ -234,4 +234,3 @@ func (a *Archive) readBlocks(ctx context.Context, key string, blocks ...proto.Me
 	}
 	return nil
 }
-

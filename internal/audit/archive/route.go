@@ -22,6 +22,11 @@ type Route struct {
 	Segments []Segment `json:"segments"` // oldest first; each takes over from the next one's From
 }
 
+// Equal reports whether two routes use the same objects.
+func (r Route) Equal(other Route) bool {
+	return r.Point == other.Point && r.Base == other.Base && slices.Equal(r.Segments, other.Segments)
+}
+
 // RouteTo finds a route by names alone.
 func (c *Catalog) RouteTo(number uint64) (Route, error) {
 	span := c.Span()

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -64,6 +65,10 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	for id, value := range plan.Sequences {
 		contents.SeeSequence(change.TableID(id), value)
 	}
+	schema, err := proto.Marshal(plan.Schema)
+	if err != nil {
+		return err
+	}
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		if err := createRoles(ctx, tx, plan.Schema.Roles); err != nil {
 			return err
@@ -71,8 +76,8 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, `UPDATE tidemark.copy SET reign = $1, slot_lsn = pg_lsn($2::bigint), fingerprint = $3, summary = $4`,
-			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan.Schema), contents.FullSummary()); err != nil {
+		if _, err := tx.Exec(ctx, `UPDATE tidemark.copy SET reign = $1, slot_lsn = pg_lsn($2::bigint), fingerprint = $3, summary = $4, schema = $5`,
+			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan.Schema), contents.FullSummary(), schema); err != nil {
 			return err
 		}
 		var tables []int64

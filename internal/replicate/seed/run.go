@@ -60,17 +60,9 @@ type copier struct {
 // it can be called again.
 func Run(ctx context.Context, env Env) error {
 	c := &copier{Env: env, client: wire.NewSeedClient(env.Twin)}
-	defer func() {
-		for _, conn := range c.workers {
-			database.Close(conn)
-		}
-	}()
-	for range max(1, env.Config.Agent.CopyWorkers) {
-		conn, err := connectWorker(ctx, env.Server)
-		if err != nil {
-			return err
-		}
-		c.workers = append(c.workers, conn)
+	defer c.closeWorkers()
+	if err := c.connectWorkers(ctx); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var skipping sync.WaitGroup
@@ -104,6 +96,23 @@ func Run(ctx context.Context, env Env) error {
 	c.startStage("done", 0, 0)
 	c.Log.Info("the copy is complete", "rows", c.progress.Rows, "bytes", c.progress.Bytes, "took", time.Since(started).Round(time.Millisecond))
 	return nil
+}
+
+func (c *copier) connectWorkers(ctx context.Context) error {
+	for range max(1, c.Config.Agent.CopyWorkers) {
+		conn, err := connectWorker(ctx, c.Server)
+		if err != nil {
+			return err
+		}
+		c.workers = append(c.workers, conn)
+	}
+	return nil
+}
+
+func (c *copier) closeWorkers() {
+	for _, conn := range c.workers {
+		database.Close(conn)
+	}
 }
 
 // skipSlot keeps the node's own slot from holding on to all the WAL that the copy writes.

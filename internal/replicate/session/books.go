@@ -155,9 +155,7 @@ func (b *books) tidy(ctx context.Context) error {
 			b.checkpoint = nil
 			b.mu.Unlock()
 		}
-		// Either clock may have jumped ahead, so both must agree that the history is old.
-		limit := min(finalU, fleet.TimestampAt(time.Now())) - fleet.Timestamp(b.Config.Retention.History.Microseconds())
-		if err := history.Prune(ctx, conn, b.term, limit); err != nil {
+		if err := b.Archive.Retention().Enforce(ctx, conn, b.term, finalU); err != nil {
 			return fmt.Errorf("could not prune history: %w", err)
 		}
 		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {

@@ -40,6 +40,14 @@ type Env struct {
 	Transport *transport.Transport
 	Log       *slog.Logger
 	Monitor   *Monitor
+	Archive   Archive
+}
+
+// Archive is the node's archiver, which reads the history that a session would remove.
+type Archive interface {
+	Retention() history.Retention
+	// Flush waits a little for all that is published to be archived.
+	Flush(ctx context.Context)
 }
 
 type session struct {
@@ -153,6 +161,9 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		return err
 	}
 	s.Monitor.enter(Copying)
+	if requested {
+		s.Archive.Flush(ctx)
+	}
 	return seed.Run(ctx, seed.Env{
 		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: s.twin, TwinID: s.twinID(), Log: s.Log,
 		Progress: func(p seed.Progress) { s.Monitor.update(func(m *Progress) { m.Copy = p }) },
@@ -174,6 +185,7 @@ func (s *session) forgetCopy(ctx context.Context) (err error) {
 	if _, _, err := history.Settle(ctx, s.conn, s.term, s.head.U); err != nil {
 		return err
 	}
+	s.Archive.Flush(ctx)
 	return seed.Reset(ctx, s.conn, s.term)
 }
 

@@ -79,7 +79,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	if role.Diverged {
 		gap = sequenceGap(max(time.Since(base.U.Time()), role.Lease))
 	}
-	queueSequences(statements, contents.Sequences, gap)
+	contents.QueueSequences(statements, gap)
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays
@@ -92,6 +92,10 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	env.Log.Info("became the primary", "reign", role.Reign, "point", base.Number, "took", time.Since(started))
 	return nil
 }
+
+// sequenceGap is how many values a sequence may have given out in the time that a failover loses. Clients have seen
+// those values, though no sync point has. It allows a million a second.
+func sequenceGap(lost time.Duration) int64 { return lost.Microseconds() }
 
 // takeTerm does not wait for a backend that is still moving the slot on for the session that has just ended.
 func takeTerm(ctx context.Context, conn *pgx.Conn) (history.Term, error) {

@@ -44,8 +44,8 @@ func TestSequencesMoveBeyondWhatWasSeenAndNeverBack(t *testing.T) {
 			seen[change.TableID(id)] = *c.seen
 		}
 		statements := &pgx.Batch{}
-		queueSequences(statements, seen, c.gap)
-		queueSequences(statements, seen, c.gap) // as after a crash
+		history.Contents{Sequences: seen}.QueueSequences(statements, c.gap)
+		history.Contents{Sequences: seen}.QueueSequences(statements, c.gap) // as after a crash
 		pgtest.Must(t, tx.SendBatch(ctx, statements).Close())
 		pgtest.Must(t, tx.QueryRow(ctx, `SELECT nextval('s')`).Scan(&next))
 		if next != c.want {

@@ -1,23 +1,14 @@
-package reign
+package history
 
 import (
-	"time"
-
 	"github.com/jackc/pgx/v5"
-
-	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/history"
 )
 
-// sequenceGap is how many values a sequence may have given out in the time that a failover loses. Clients have seen
-// those values, though no sync point has. It allows a million a second.
-func sequenceGap(lost time.Duration) int64 { return lost.Microseconds() }
-
-// queueSequences moves each sequence beyond every value that it is known to have given out, and gap values further. It
+// QueueSequences moves each sequence beyond every value that it is known to have given out, and gap values further. It
 // never moves one back. The gap takes at most a sixteenth of what a sequence has left, so it cannot use one up.
-func queueSequences(statements *pgx.Batch, seen map[change.TableID]history.Range, gap int64) {
+func (c Contents) QueueSequences(statements *pgx.Batch, gap int64) {
 	var ids, lows, highs []int64
-	for id, r := range seen {
+	for id, r := range c.Sequences {
 		ids, lows, highs = append(ids, int64(id)), append(lows, r.Low), append(highs, r.High)
 	}
 	statements.Queue(`

@@ -1,0 +1,176 @@
+// Package archiver copies a node's published history into the archive, takes its base snapshots, and expires its old ones.
+//
+// It runs beside replication and shares nothing with it but one number, the U up to which history may be pruned. So an
+// archive that is slow or gone delays pruning, and never a sync point. It keeps no progress of its own: it compares the
+// archive's names with the node's tables, and writes what is missing. A new leader or a deposed one does just the same.
+//
+// It runs on primaries too. A node that a handoff has promoted is the only one with the last reign's history.
+package archiver
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+const (
+	// pollEvery is how soon the archiver sees that sync points have stopped, and writes what is left.
+	pollEvery = 500 * time.Millisecond
+	// flushPatience is how long a new copy of the node waits for its history to be archived.
+	flushPatience = 10 * time.Second
+	// slowAfter is how far beyond archive.every the archive may fall behind before that is worth a warning.
+	slowAfter = time.Minute
+)
+
+// Behind is the code for an archive that keeps history from being pruned.
+const Behind problem.Code = "archive_behind"
+
+// Ledger is the markers that etcd still has.
+type Ledger interface {
+	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
+}
+
+// Archiver looks after one server. It lasts as long as its agent.
+type Archiver struct {
+	config *config.Config
+	server config.Server
+	ledger Ledger
+	log    *slog.Logger
+
+	mu       sync.Mutex
+	progress Progress
+	prunable fleet.Timestamp
+	flushes  []chan struct{} // at most one for each session that is waiting
+}
+
+// Progress is what an Archiver has done.
+type Progress struct {
+	// Through is the newest sync point that can be restored for this node, and Newest the newest that the node has.
+	Through, Newest archive.Point
+	// Base is the newest base snapshot.
+	Base archive.Point
+	// Err says why the archive is failing or behind.
+	Err error
+
+	segmentErr, choreErr error
+	oldest               fleet.Timestamp // the U of the oldest sync point in live history
+}
+
+// New gives an Archiver that does nothing until Run.
+func New(cfg *config.Config, server config.Server, ledger Ledger, log *slog.Logger) *Archiver {
+	return &Archiver{config: cfg, server: server, ledger: ledger, log: log}
+}
+
+// Enabled reports whether there is an archive.
+func (a *Archiver) Enabled() bool { return a.config.Archive.URL != "" }
+
+// Retention says what the node may prune.
+func (a *Archiver) Retention() history.Retention {
+	r := history.Retention{Retention: a.config.Retention}
+	if a.Enabled() {
+		r.Archived = func() fleet.Timestamp {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return a.prunable
+		}
+	}
+	return r
+}
+
+// Flush waits, but not for long, until the archive has every sync point that the node has now.
+func (a *Archiver) Flush(ctx context.Context) {
+	if !a.Enabled() || a.Progress().segmentErr != nil {
+		return
+	}
+	done := make(chan struct{})
+	a.update(func(*Progress) { a.flushes = append(a.flushes, done) })
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(flushPatience):
+		a.log.Warn("the archive is behind, and the history that it lacks is about to be replaced")
+	}
+}
+
+// Progress is cheap.
+func (a *Archiver) Progress() Progress {
+	a.mu.Lock()
+	p, prunable := a.progress, a.prunable
+	a.mu.Unlock()
+
+	if p.Err = p.segmentErr; p.Err == nil {
+		p.Err = p.choreErr
+	}
+	needed := max(prunable, p.oldest)
+	lag := p.Newest.U.Sub(needed)
+	switch waits := p.Newest.Number > 0 && lag > a.config.Retention.History && (p.Err != nil || lag > 2*a.config.Archive.Every); {
+	case waits && p.Err != nil:
+		p.Err = problem.New(Behind, "pruning of history waits for the archive: %w", p.Err).WithHint("%s", hintOf(p.Err))
+	case waits:
+		p.Err = problem.New(Behind, "pruning of history waits for the archive, which still needs the last %v", lag.Round(time.Second)).
+			WithHint("This passes when a base snapshot is complete. If none is under way, the archive's storage is too slow.")
+	case p.Err == nil && p.Through.Number > 0 && p.Newest.U.Sub(p.Through.U) > a.config.Archive.Every+slowAfter:
+		p.Err = problem.New(Behind, "the archive is %v behind", p.Newest.U.Sub(p.Through.U).Round(time.Second)).
+			WithHint("Sync points go on, and history is kept until it is archived. Check the archive's storage.")
+	}
+	return p
+}
+
+func hintOf(err error) string {
+	if p := problem.From(err); p != nil && p.Hint != "" {
+		return p.Hint
+	}
+	return "Sync points go on meanwhile, and history grows on the standby's disks."
+}
+
+func (a *Archiver) update(change func(*Progress)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change(&a.progress)
+}
+
+// Run works on a node's leader for one revision of the role record. It returns only when ctx ends.
+func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	// Apart from the archiving, which may hang on the store.
+	keeping.Go(func() {
+		_ = supervise.Retry(ctx, a.log, "keeping the history", func(ctx context.Context) error { return a.keepBooks(ctx, role) })
+	})
+	if !a.Enabled() {
+		keeping.Wait()
+		return context.Cause(ctx)
+	}
+	defer a.update(func(p *Progress) { p.segmentErr, p.choreErr = nil, nil })
+	return supervise.Retry(ctx, a.log, "archiving", func(ctx context.Context) error {
+		err := a.archive(ctx, role)
+		a.update(func(p *Progress) { p.segmentErr = err })
+		return err
+	})
+}
+
+func (a *Archiver) archive(ctx context.Context, role fleet.Role) (err error) {
+	s := &shift{Archiver: a, role: role, scratch: filepath.Join(a.config.StateDir, string(a.server.Name), "archive")}
+	if s.archive, err = archive.Open(a.config); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(s.scratch, 0o700); err != nil {
+		return err
+	}
+	if s.conn, err = database.Connect(ctx, a.server, "archive"); err != nil {
+		return err
+	}
+	defer database.Close(s.conn)
+	return s.run(ctx)
+}

@@ -1,0 +1,108 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+const booksEvery = time.Second
+
+// A stop is a sync point for which the node has both the marker and a sealed batch. Such a batch is never undone.
+const stops = `tidemark.markers m JOIN tidemark.batches b USING (u)`
+
+// firstStop gives the node's oldest stop at or above a U, or zero.
+func firstStop(ctx context.Context, q database.Querier, u fleet.Timestamp) (archive.Point, error) {
+	// Every marker's D is above its U, and D has an index.
+	return onePoint(q.QueryRow(ctx, `
+		SELECT number, u FROM `+stops+` WHERE d > greatest($1, (SELECT min(u) FROM tidemark.batches)) AND u >= $1 ORDER BY d LIMIT 1`, int64(u)))
+}
+
+func lastStop(ctx context.Context, q database.Querier) (archive.Point, error) {
+	return onePoint(q.QueryRow(ctx, `SELECT number, u FROM `+stops+` ORDER BY number DESC LIMIT 1`))
+}
+
+func onePoint(row pgx.Row) (p archive.Point, err error) {
+	if err = row.Scan(&p.Number, &p.U); errors.Is(err, pgx.ErrNoRows) {
+		return archive.Point{}, nil
+	}
+	return p, err
+}
+
+// keepBooks does what a standby's session would, for a node that has none: it stores the last markers of a reign that has
+// ended, and prunes that reign's history.
+func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
+	promoted := role.SideOf(a.server.Cluster) == fleet.Primary
+	if promoted && role.Base.Number == 0 {
+		<-ctx.Done()
+		return nil
+	}
+	conn, err := database.ConnectUnsynced(ctx, a.server, "archive books")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, booksEvery, func(ctx context.Context) error {
+		if promoted || role.Phase == fleet.Revoked {
+			if err := a.storeLastMarkers(ctx, conn, role); err != nil {
+				return err
+			}
+		}
+		oldest, err := firstStop(ctx, conn, 0)
+		if err != nil {
+			return err
+		}
+		newest, err := lastStop(ctx, conn)
+		if a.update(func(p *Progress) { p.oldest, p.Newest = oldest.U, newest }); err != nil || !promoted {
+			return err
+		}
+		// No one applies on a primary, so its term is free to use. Stepping down takes a new one, and ends this.
+		var term history.Term
+		err = conn.QueryRow(ctx, `SELECT apply_term FROM tidemark.node WHERE side = 'primary' AND reign = $1`, int64(role.Reign)).Scan(&term)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return a.Retention().Enforce(ctx, conn, term, fleet.TimestampAt(time.Now()))
+	})
+}
+
+// storeLastMarkers fetches the markers of batches that the node sealed just before its last session ended. etcd keeps
+// them, because no new ones are published while this agent is away.
+func (a *Archiver) storeLastMarkers(ctx context.Context, conn *pgx.Conn, role fleet.Role) error {
+	var stored uint64
+	var sealed fleet.Timestamp
+	if err := conn.QueryRow(ctx, `
+		SELECT coalesce((SELECT max(number) FROM tidemark.markers), 0), coalesce((SELECT max(u) FROM tidemark.batches), 0)`).
+		Scan(&stored, &sealed); err != nil {
+		return err
+	}
+	if stored == 0 {
+		// Its batches may be those of a copy that was still catching up. Only a base is certain to include it.
+		if role.SideOf(a.server.Cluster) != fleet.Primary {
+			return nil
+		}
+		stored = role.Base.Number - 1
+	}
+	if role.SideOf(a.server.Cluster) == fleet.Primary {
+		if stored >= role.Base.Number {
+			return nil
+		}
+		sealed = min(sealed, role.Base.U)
+	}
+	markers, err := a.ledger.Markers(ctx, stored+1, archive.MaxSegmentMarkers)
+	if err != nil {
+		return err
+	}
+	return history.SaveMarkers(ctx, conn, slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U > sealed }))
+}

@@ -1,0 +1,218 @@
+package archiver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+const (
+	// twinPatience is how long a new standby waits for the promoted node to finish archiving the reign before. Then it
+	// takes a base snapshot of its own.
+	twinPatience = time.Minute
+	// The pause after a failed chore doubles from firstPause to lastPause.
+	firstPause = time.Second
+	lastPause  = 5 * time.Minute
+)
+
+// shift is one run of the archiver, until something fails. Segments are written on its own goroutine. One chore at a
+// time, a base snapshot or an expiry, runs beside that.
+type shift struct {
+	*Archiver
+	role    fleet.Role
+	archive *archive.Archive
+	conn    *pgx.Conn
+	scratch string
+
+	catalog  *archive.Catalog
+	listedAt time.Time
+	// cursor is a stop up to which the archive has all the history that the node has. It is zero if the node has none.
+	cursor    archive.Point
+	newest    archive.Point
+	writtenAt time.Time
+
+	chores     sync.WaitGroup
+	choreDone  chan error    // nil while none runs
+	baseAt     archive.Point // the earliest that a running base snapshot can be at
+	choreAfter time.Time
+	chorePause time.Duration
+	expiredAt  time.Time
+	gapSince   time.Time
+}
+
+func (s *shift) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.chores.Wait()
+	defer cancel()
+	return supervise.Every(ctx, min(pollEvery, s.config.Archive.Every), func(ctx context.Context) error {
+		var flushes []chan struct{}
+		s.update(func(*Progress) { flushes, s.flushes = s.flushes, nil })
+		defer func() {
+			for _, done := range flushes {
+				close(done)
+			}
+		}()
+		return s.step(ctx, len(flushes) > 0)
+	})
+}
+
+// surveyEvery paces listing and expiry, which cost a request for each thousand objects.
+func (s *shift) surveyEvery() time.Duration {
+	return min(max(s.config.Retention.Archive/100, s.config.Archive.Every), time.Hour)
+}
+
+func (s *shift) step(ctx context.Context, flush bool) error {
+	newest, err := lastStop(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	quiet := newest == s.newest
+	if s.newest = newest; newest.Number == 0 {
+		s.cursor = archive.Point{} // the node is being copied
+	}
+	due := flush || quiet || time.Since(s.writtenAt) >= s.config.Archive.Every
+
+	if s.collectChore() || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() ||
+		!s.gapSince.IsZero() && s.choreDone == nil && time.Since(s.listedAt) >= s.config.Archive.Every {
+		if err := s.survey(ctx); err != nil {
+			return err
+		}
+	}
+	if s.cursor.Number == 0 && newest.U >= s.catalog.Horizon {
+		if s.cursor, err = firstStop(ctx, s.conn, s.catalog.Horizon); err != nil {
+			return err
+		}
+		if s.cursor.Number != 0 && s.catalog.Contradicts(s.cursor) {
+			return problem.New(problem.WrongPeer, "cannot archive sync point %d: the archive holds another ledger under this deployment's name", s.cursor.Number).
+				WithHint("A deployment that was set up afresh needs an empty archive. Change archive.url, or move the old one away.")
+		}
+	}
+	if due && s.cursor.Number != 0 && s.cursor.Number < newest.Number {
+		s.writtenAt = time.Now()
+		for before := (archive.Point{}); s.cursor != before && s.cursor.Number != 0 && s.cursor.Number < newest.Number; {
+			before = s.cursor
+			if err := s.advance(ctx); err != nil {
+				return err
+			}
+			// A long backlog must not keep a base snapshot waiting, nor pruning.
+			s.review(ctx)
+		}
+	}
+	s.review(ctx)
+	return nil
+}
+
+// survey forgets what it knew of the archive, in case that has lost something that the node still has.
+func (s *shift) survey(ctx context.Context) (err error) {
+	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
+		return err
+	}
+	s.listedAt, s.cursor, s.writtenAt = time.Now(), archive.Point{}, time.Time{}
+	return nil
+}
+
+// advance moves the cursor over what the archive has, or else over one new segment, or else over a break in the history.
+func (s *shift) advance(ctx context.Context) error {
+	next := s.catalog.RunAround(s.cursor).To
+	if next == s.cursor {
+		segment, err := s.writeSegment(ctx, s.cursor)
+		if err != nil {
+			return err
+		} else if segment.To.Number != 0 {
+			s.catalog.AddSegment(segment)
+			s.cursor = segment.To
+			return nil
+		}
+		next.U++
+	}
+	// The archive may be ahead of this node, which then waits where it is.
+	stop, err := firstStop(ctx, s.conn, next.U)
+	if stop.Number != 0 {
+		s.cursor = stop
+	} else if err == nil {
+		s.cursor = s.newest
+	}
+	return err
+}
+
+// review starts a chore if one is due, and tells the rest of the agent how things stand.
+func (s *shift) review(ctx context.Context) {
+	run := s.catalog.RunAround(s.cursor)
+	base, found := s.catalog.BaseFor(run.To.Number)
+	anchored := found && base.At.Number >= run.From.Number
+	standby := s.role.SideOf(s.server.Cluster) == fleet.Standby
+	if anchored || s.cursor.Number == 0 || !standby {
+		s.gapSince = time.Time{}
+	} else if s.gapSince.IsZero() {
+		s.gapSince = time.Now()
+	}
+
+	if s.choreDone == nil && time.Now().After(s.choreAfter) {
+		twinOwes := found && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
+		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
+		switch {
+		case !s.gapSince.IsZero() && !twinOwes:
+			s.startBase(ctx, run.From)
+		case standby && anchored && s.cursor.U.Sub(base.At.U) >= period:
+			s.startBase(ctx, s.cursor)
+		case standby && anchored && time.Since(s.expiredAt) >= s.surveyEvery():
+			s.expiredAt = time.Now()
+			s.startChore(func() error {
+				_, err := s.archive.Expire(ctx, s.server.Node, s.config.Retention.Archive, time.Now())
+				return err
+			})
+		}
+	}
+
+	prunable := s.cursor.U
+	switch {
+	case s.cursor.Number == 0 && s.newest.Number != 0:
+		prunable = min(s.newest.U, s.catalog.Horizon)
+	case !s.gapSince.IsZero():
+		prunable = 0 // a first base snapshot needs every schema change since the copy
+	case s.baseAt.Number != 0:
+		prunable = min(prunable, s.baseAt.U)
+	}
+	s.update(func(p *Progress) {
+		if s.prunable, p.segmentErr = prunable, nil; anchored {
+			p.Through, p.Base = run.To, base.At
+		}
+	})
+}
+
+func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
+	s.baseAt = earliest
+	s.startChore(func() error { return s.takeBase(ctx, earliest) })
+}
+
+func (s *shift) startChore(work func() error) {
+	done := make(chan error, 1)
+	s.choreDone = done
+	s.chores.Go(func() { done <- work() })
+}
+
+// collectChore reports whether a chore has just changed the archive's bases.
+func (s *shift) collectChore() bool {
+	select {
+	case err := <-s.choreDone:
+		based := s.baseAt.Number != 0 && err == nil
+		s.choreDone, s.baseAt = nil, archive.Point{}
+		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
+			s.chorePause = 0
+		} else {
+			s.log.Warn("the archive's upkeep failed, and will be tried again", "error", err, "in", s.chorePause)
+		}
+		s.choreAfter = time.Now().Add(s.chorePause)
+		s.update(func(p *Progress) { p.choreErr = err })
+		return based
+	default:
+		return false
+	}
+}

@@ -1,0 +1,132 @@
+package restore
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	pollEvery = 200 * time.Millisecond
+	// ledgerPatience is short, because a restore may be wanted for the very reason that etcd is gone.
+	ledgerPatience = 2 * time.Second
+)
+
+// Choice names a sync point in an archive.
+type Choice struct {
+	Archive *archive.Archive
+	// One of Point and At is set.
+	Point uint64
+	At    time.Time
+	// Ledger is asked to confirm the archive's marker. It may be nil, or fail: a restore needs nothing but the archive.
+	Ledger Ledger
+	// Wait is how long the archive may take to reach a sync point that has only just been published.
+	Wait time.Duration
+	Log  *slog.Logger
+}
+
+// Ledger is the running deployment's.
+type Ledger interface {
+	Head(ctx context.Context) (fleet.Marker, error)
+	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
+}
+
+// Find gives the sync point and each node's way to it. hold is called in between, so that those ways stay open.
+func (choice Choice) Find(ctx context.Context, hold func(fleet.Marker) error) (fleet.Marker, []*archive.Itinerary, error) {
+	c := &chooser{Choice: choice, deadline: time.Now().Add(choice.Wait)}
+	m, err := retry(ctx, c, c.marker)
+	if err == nil {
+		err = hold(m)
+	}
+	if err != nil {
+		return m, nil, err
+	}
+	itineraries, err := retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Itinerary, error) { return view.Fleet(ctx, m) })
+	return m, itineraries, err
+}
+
+type chooser struct {
+	Choice
+	deadline time.Time
+	head     fleet.Marker // zero unless the ledger has answered
+	recent   bool         // whether a gap may still be being filled
+}
+
+// retry tries again under a new listing for as long as the archive may only be late.
+func retry[T any](ctx context.Context, c *chooser, try func(context.Context, *archive.View) (T, error)) (result T, err error) {
+	for told := false; ; told = true {
+		view, err := c.Archive.View(ctx)
+		if err != nil {
+			return result, err
+		}
+		result, err = try(ctx, view)
+		if late := problem.Has(err, archive.NotYet) || c.recent && problem.Has(err, archive.Gap); !late || time.Now().After(c.deadline) {
+			return result, err
+		}
+		if !told {
+			c.Log.Info("waiting for the archive", "reason", err)
+		}
+		select {
+		case <-ctx.Done():
+			return result, context.Cause(ctx)
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+// askLedger reads the head the first time, and gives the ledger up if it does not answer.
+func (c *chooser) askLedger(ctx context.Context) {
+	if c.Ledger == nil || c.head.Number != 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	var err error
+	if c.head, err = c.Ledger.Head(ctx); err != nil || c.head.Number == 0 {
+		c.Log.Warn("etcd has no answer, so only the archive's own markers are used", "error", err)
+		c.Ledger = nil
+	}
+}
+
+func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marker, err error) {
+	c.askLedger(ctx)
+	if c.Ledger != nil && c.Point > c.head.Number && c.Point > view.Span().To.Number {
+		return m, problem.New(problem.NoSuchPoint, "cannot restore sync point %d: the newest is %d", c.Point, c.head.Number).
+			WithHint(`"tidemark points --last 10" lists the newest ones.`)
+	}
+	certain := true
+	if c.Point != 0 {
+		m, err = view.Marker(ctx, c.Point)
+	} else {
+		m, certain, err = view.MarkerAt(ctx, c.At)
+	}
+	if err != nil {
+		return m, err
+	}
+	if !certain && m.Number < c.head.Number {
+		return m, problem.New(archive.NotYet, "could not tell the newest sync point at that time: the archive ends at %d, and the ledger at %d", m.Number, c.head.Number).
+			WithHint(`"tidemark status" says what holds the archive back. --point %d restores the newest that it has.`, m.Number)
+	}
+	c.recent = time.Since(m.Time) < 2*time.Minute
+	return m, c.confirm(ctx, m)
+}
+
+// confirm compares the marker with etcd's, if that still has it.
+func (c *chooser) confirm(ctx context.Context, m fleet.Marker) error {
+	if c.Ledger == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	published, _ := c.Ledger.Markers(ctx, m.Number, 1) // no answer is no evidence
+	if len(published) == 0 || published[0].Number != m.Number || published[0].Hash() == m.Hash() {
+		return nil
+	}
+	return problem.New(archive.Damaged, "cannot trust the archive: its sync point %d is not the one that etcd has", m.Number).
+		WithDetail("The archive's has the hash %s, and etcd's %s.", m.Hash().Short(), published[0].Hash().Short()).
+		WithHint("Check that archive.url is this deployment's. If it is, keep both as evidence.")
+}

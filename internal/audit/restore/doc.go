@@ -1,0 +1,13 @@
+// Package restore brings a sync point back from the archive, into an empty cluster.
+//
+// It does not replay history. It works out which row images are left at the sync point, outside the database, and stores
+// each of those once. So a row that changed a million times costs one insert, and a migration costs no rewrite. Each
+// node goes through these stages, and stores its progress in the same transactions as the work:
+//
+//	schema  create the base's schema, and replay the schema changes since on the empty tables
+//	rows    switch the indexes off, and load the rows on several connections
+//	check   build the indexes, set the sequences, and hash every stored row
+//	done    the hashes give the marker's checksum, so the node may be used
+//
+// Until then the target is enrolled as a standby, so its fence refuses writes.
+package restore

@@ -1,0 +1,142 @@
+package restore
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// openObjects are read at once, each up to blocksAhead blocks beyond the sieve.
+	openObjects = 4
+	blocksAhead = 2
+	// An object is opened again this often if the store breaks off without a block's progress.
+	fetchAttempts = 5
+)
+
+// source is an object that holds deltas of a route.
+type source struct {
+	key      string
+	size     int64
+	preamble int
+	counts   func(*wire.ArchivedChange) bool
+}
+
+// sourcesOf lists a route's objects in the order in which the sieve needs them.
+func sourcesOf(it *archive.Itinerary) (sources []source) {
+	for _, leg := range slices.Backward(it.Legs) {
+		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has})
+	}
+	for _, part := range it.Manifest.Parts {
+		tables := slices.Sorted(slices.Values(part.Tables))
+		sources = append(sources, source{it.Base.PartKey(part.Name), part.Size, 0, func(c *wire.ArchivedChange) bool {
+			_, found := slices.BinarySearch(tables, c.Table)
+			return found
+		}})
+	}
+	return sources
+}
+
+// block is checked changes, and the bytes of the archive that they stand for.
+type block struct {
+	changes []*wire.ArchivedChange
+	bytes   int64
+}
+
+// fetch visits the sources' blocks in order, while it reads and decompresses the next ones.
+func fetch(ctx context.Context, a *archive.Archive, sources []source, visit func(block) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	objects := make(chan chan block, openObjects-1)
+	group.Go(func() error {
+		defer close(objects)
+		for _, s := range sources {
+			blocks := make(chan block, blocksAhead)
+			if err := send(ctx, objects, blocks); err != nil {
+				return err
+			}
+			group.Go(func() error {
+				err := s.read(ctx, a, blocks)
+				if err == nil { // else no later object may be visited
+					close(blocks)
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for blocks := range objects {
+			for open := true; open; {
+				var b block
+				select {
+				case <-ctx.Done():
+					return context.Cause(ctx)
+				case b, open = <-blocks:
+				}
+				if err := visit(b); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func send[T any](ctx context.Context, queue chan<- T, value T) error {
+	select {
+	case queue <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- block) error {
+	done, offset := s.preamble, int64(0)
+	attempt := func() error {
+		r, err := a.Read(ctx, s.key)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		for range done {
+			if _, err := r.Next(nil); err != nil {
+				return err
+			}
+		}
+		for more := true; more; done++ {
+			var m wire.ArchivedChanges
+			if more, err = r.Next(&m); err != nil {
+				return err
+			}
+			changes := slices.DeleteFunc(m.Changes, func(c *wire.ArchivedChange) bool { return !s.counts(c) })
+			if err := send(ctx, blocks, block{changes, r.Offset() - offset}); err != nil {
+				return err
+			}
+			offset = r.Offset()
+		}
+		return nil
+	}
+	for failures := 1; ; failures++ {
+		before := done
+		err := attempt()
+		if done > before {
+			failures = 0
+		}
+		if !problem.Has(err, archive.Unavailable) || failures == fetchAttempts {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(100 * time.Millisecond << failures):
+		}
+	}
+}

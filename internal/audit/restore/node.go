@@ -1,0 +1,233 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+)
+
+// The stages, as tidemark.restore stores them.
+const (
+	StageSchema = "schema"
+	StageRows   = "rows"
+	StageCheck  = "check"
+	StageDone   = "done"
+)
+
+// A table with fewer rows than lateIndexRows keeps its indexes while it is loaded, which is cheaper than new files.
+const lateIndexRows = 2000
+
+// Progress says how far one node has come. Done and Total count statements, bytes of the archive, or pages.
+type Progress struct {
+	Node        fleet.NodeName
+	Stage       string
+	Done, Total int64
+}
+
+// plan is what must stay the same for a restore to be resumed.
+type plan struct {
+	Route     archive.Route `json:"route"`
+	Salt      uint64        `json:"salt,string"`
+	SieveRows int           `json:"sieve_rows"`
+	LoadBytes int           `json:"load_bytes"`
+}
+
+// record is the row of tidemark.restore.
+type record struct {
+	point         uint64
+	marker        []byte
+	node          fleet.NodeName
+	shard         string
+	plan          plan
+	stage         string // empty if there is no row
+	schemaChanges int
+}
+
+func readRecord(ctx context.Context, q database.Querier) (r record, err error) {
+	err = q.QueryRow(ctx, `SELECT point, marker, node, shard, plan, stage, schema_changes FROM tidemark.restore`).
+		Scan(&r.point, &r.marker, &r.node, &r.shard, &r.plan, &r.stage, &r.schemaChanges)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return record{}, nil
+	}
+	return r, err
+}
+
+// node is the restore of one node.
+type node struct {
+	*archive.Itinerary
+	record
+	archive *archive.Archive
+	server  config.Server
+	conn    *pgx.Conn // took the term
+	term    history.Term
+	jobs    int
+	wanted  map[change.TableID]bool
+	result  Result
+
+	mu       sync.Mutex
+	progress Progress
+	watcher  func(Progress)
+}
+
+// continues reports whether the record is of the very restore that is asked for.
+func (n *node) continues(r record, shard string) bool {
+	return fleet.DigestFrom(r.marker) == n.Marker.Hash() && r.node == n.Base.Node && r.shard == shard
+}
+
+// queueRecord starts a restore.
+func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
+	hash := n.Marker.Hash()
+	statements.Queue(`DELETE FROM tidemark.restore`)
+	statements.Queue(`DELETE FROM tidemark.restore_loads`)
+	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes}, StageSchema)
+}
+
+// run takes a node whose term we hold from wherever it is to a good check.
+func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
+	if n.record, err = readRecord(ctx, n.conn); err != nil {
+		return nil, err
+	}
+	if !n.plan.Route.Equal(n.Route) { // the archive has gained a base or a segment since the first attempt
+		if n.Itinerary, err = n.archive.Follow(ctx, n.plan.Route); err != nil {
+			return nil, err
+		}
+	}
+	if n.stage == StageSchema {
+		n.enter(StageSchema)
+		if err := n.createSchema(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := n.chooseTables(ctx); err != nil {
+		return nil, err
+	}
+	if n.stage == StageSchema {
+		if err := n.switchIndexesOff(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if n.stage == StageRows {
+		n.enter(StageRows)
+		if err := n.loadRows(ctx); err != nil {
+			return nil, err
+		}
+		statements := n.term.Statements()
+		n.Contents.QueueSequences(statements, 0)
+		if err := n.moveTo(ctx, statements, StageCheck); err != nil {
+			return nil, err
+		}
+	}
+	n.enter(StageCheck)
+	return n.check(ctx)
+}
+
+func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) error {
+	statements.Queue(`UPDATE tidemark.restore SET stage = $1`, stage)
+	n.stage = stage
+	return n.conn.SendBatch(ctx, statements).Close()
+}
+
+func (n *node) createSchema(ctx context.Context) error {
+	if err := seed.Install(ctx, seed.Env{
+		Config: &config.Config{Agent: config.Agent{CopyWorkers: n.jobs}}, Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
+		Progress: func(copied seed.Progress) {
+			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
+		},
+	}, n.Manifest.Schema); err != nil {
+		return err
+	}
+	conn, err := database.ConnectUnsynced(ctx, n.server, "restore")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
+		statements := &pgx.Batch{}
+		statements.Queue(`SELECT tidemark.apply_schema_change($1, NULL, NULL, $2)`, int64(n.term), n.SchemaChanges[i])
+		statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
+			return fmt.Errorf("could not replay %q: %w", s.SQL, err)
+		}
+		n.report(func(p *Progress) { p.Done, p.Total = int64(i+1), int64(len(n.SchemaChanges)) })
+	}
+	if n.shard == "" {
+		return nil
+	}
+	return n.dropOtherShards(ctx, conn)
+}
+
+// dropOtherShards leaves no empty tables that could pass for the truth. They were needed only because a schema change may
+// name any of them.
+func (n *node) dropOtherShards(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, `SELECT name FROM tidemark.shards WHERE name <> $1`, n.shard)
+	others, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for i := 0; err == nil && i < len(others); i++ {
+		statements := n.term.Statements()
+		statements.Queue(`DROP SCHEMA ` + pgx.Identifier{others[i]}.Sanitize() + ` CASCADE`)
+		statements.Queue(`DELETE FROM tidemark.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relid)`)
+		err = conn.SendBatch(ctx, statements).Close()
+	}
+	return err
+}
+
+// chooseTables wants all, or else those of the shard and of the schemas that are no shards, which it may refer to.
+func (n *node) chooseTables(ctx context.Context) error {
+	n.wanted = map[change.TableID]bool{}
+	rows, _ := n.conn.Query(ctx, `SELECT nspname::text FROM pg_namespace`)
+	present := map[string]bool{n.shard: true}
+	var name string
+	_, err := pgx.ForEachRow(rows, []any{&name}, func() error {
+		present[name] = true
+		return nil
+	})
+	for id, d := range n.Contents.Definitions {
+		if d.IsTable() && (n.shard == "" || present[d.Schema]) {
+			n.wanted[id] = true
+		}
+	}
+	return err
+}
+
+// switchIndexesOff leaves them as an interrupted CREATE INDEX CONCURRENTLY would. That keeps their definitions and all
+// that depends on them, whatever the schema changes have made of those.
+func (n *node) switchIndexesOff(ctx context.Context) error {
+	var large []int64
+	for id := range n.wanted {
+		if n.Contents.Tables[id].Rows >= lateIndexRows {
+			large = append(large, int64(id))
+		}
+	}
+	statements := n.term.Statements()
+	statements.Queue(`
+		UPDATE pg_index SET indisvalid = false, indisready = false
+		WHERE indrelid IN (SELECT relid FROM tidemark.tables WHERE id = ANY ($1))`, large)
+	return n.moveTo(ctx, statements, StageRows)
+}
+
+func (n *node) enter(stage string) {
+	n.report(func(p *Progress) { *p = Progress{Node: n.Base.Node, Stage: stage} })
+}
+
+func (n *node) report(update func(*Progress)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if update(&n.progress); n.watcher != nil {
+		n.watcher(n.progress)
+	}
+}

@@ -1,0 +1,122 @@
+package restore
+
+import (
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+)
+
+// goneBytes is about what the sieve needs to remember one row.
+const goneBytes = 64
+
+// sieve finds the rows that are left after a run of deltas, which it is shown newest first.
+//
+// Going back in time, a row's removal comes before its creation. So an old image is remembered, and cancels the next equal
+// new image. A new image that nothing cancels is a row of the result, and can be stored at once. Memory goes with the
+// rows that were changed or deleted, however often, and not with those that were only inserted.
+//
+// If even that is too much, the sieve gives up half of its range of hashes, and notes that as a share for a later pass
+// over the same deltas. Its output depends only on its input, its salt and its limit, which is what lets a restore resume.
+type sieve struct {
+	salt  uint64
+	limit int
+
+	share
+	later   []share
+	seen    int64 // deltas in this pass
+	gone    map[xxh3.Uint128]goneRow
+	goneFor map[change.TableID]int
+}
+
+// share is the work of one pass: the images whose hashes lie in a range, bounds included. Those in the first deltas have
+// been given out by an earlier pass.
+type share struct {
+	low, high uint64
+	given     int64
+}
+
+type goneRow struct {
+	table  change.TableID
+	copies int
+}
+
+func newSieve(salt uint64, limit int) *sieve {
+	return &sieve{salt: salt, limit: limit, later: []share{{high: math.MaxUint64}}}
+}
+
+// nextPass is false when no share is left.
+func (s *sieve) nextPass() bool {
+	if len(s.later) == 0 {
+		return false
+	}
+	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
+	s.seen, s.gone, s.goneFor = 0, map[xxh3.Uint128]goneRow{}, map[change.TableID]int{}
+	return true
+}
+
+// hash is false for an image of another share.
+func (s *sieve) hash(table change.TableID, image change.Image) (xxh3.Uint128, bool) {
+	h := xxh3.Hash128Seed(image, s.salt^uint64(table))
+	return h, s.low <= h.Hi && h.Hi <= s.high
+}
+
+// sift appends the rows of a delta that are in the result to kept.
+func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta) (change.Delta, error) {
+	s.seen++
+	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.goneFor[table]
+	err := delta.Each(func(p change.Pair) {
+		if keep := p.New != nil; keep {
+			if gone > 0 || !whole {
+				var h xxh3.Uint128
+				if h, keep = s.hash(table, p.New); keep && s.cancel(h) {
+					keep, gone = false, gone-1
+				}
+			}
+			if keep && giving {
+				kept = kept.Append(change.Pair{New: p.New})
+			}
+		}
+		if p.Old != nil {
+			if h, ours := s.hash(table, p.Old); ours {
+				s.gone[h] = goneRow{table, s.gone[h].copies + 1}
+				gone++
+			}
+		}
+	})
+	for s.goneFor[table] = gone; len(s.gone) > s.limit && s.low < s.high; {
+		s.halve()
+	}
+	return kept, err
+}
+
+func (s *sieve) cancel(h xxh3.Uint128) bool {
+	row, found := s.gone[h]
+	if row.copies--; row.copies > 0 {
+		s.gone[h] = row
+	} else if found {
+		delete(s.gone, h)
+	}
+	return found
+}
+
+func (s *sieve) halve() {
+	middle := s.low + (s.high-s.low)/2
+	s.later = append(s.later, share{middle + 1, s.high, max(s.given, s.seen)})
+	s.high = middle
+	for h, row := range s.gone {
+		if h.Hi > middle {
+			delete(s.gone, h)
+			s.goneFor[row.table] -= row.copies
+		}
+	}
+}
+
+// unexplained names a table from which the pass saw a row removed that was never created.
+func (s *sieve) unexplained() (change.TableID, bool) {
+	for _, row := range s.gone {
+		return row.table, true
+	}
+	return 0, false
+}

@@ -1,0 +1,128 @@
+package restore
+
+import (
+	"context"
+	"os"
+
+	"github.com/jackc/pgx/v5"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// enrolledAs stands for the deployment of a target. No real one can have this name, so no agent accepts the server.
+const enrolledAs = "(restore)"
+
+// LoadTarget reads the cluster to restore into: the first of a configuration file, which needs nothing else.
+func LoadTarget(path string) (config.Cluster, error) {
+	var file struct{ Clusters []config.Cluster }
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = yaml.Unmarshal(text, &file)
+	}
+	bad := problem.New(problem.BadConfig, "cannot use %s as the target", path).
+		WithHint("It needs at least: clusters: [{nodes: [{name: n0, servers: [{conninfo: ...}]}]}]")
+	if err != nil {
+		return config.Cluster{}, bad.WithDetail("%v", err)
+	} else if len(file.Clusters) == 0 || len(file.Clusters[0].Nodes) == 0 {
+		return config.Cluster{}, bad.WithDetail("It lists no nodes.")
+	}
+	for _, node := range file.Clusters[0].Nodes {
+		for i := range node.Servers {
+			if node.Servers[i].Conninfo == "" {
+				return config.Cluster{}, bad.WithDetail("A server of node %q has no conninfo.", node.Name)
+			} else if node.Servers[i].Name == "" {
+				node.Servers[i].Name = "target"
+			}
+		}
+	}
+	return file.Clusters[0], nil
+}
+
+// inspect refuses a target unless it is empty or holds this very restore. It changes nothing.
+func (n *node) inspect(ctx context.Context, shard string) error {
+	var created, loaded bool
+	var encoding string
+	var table *string
+	if err := n.conn.QueryRow(ctx, `
+		SELECT to_regclass('tidemark.restore') IS NOT NULL, current_setting('tidemark.database', true) IS NOT DISTINCT FROM current_database(),
+		       current_setting('server_encoding'),
+		       (SELECT min(c.oid::regclass::text) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+		        WHERE c.relkind IN ('r', 'p', 'm', 'v', 'S', 'f') AND n.nspname !~ '^pg_' AND n.nspname <> ALL ($1))`,
+		append([]string{"information_schema", "tidemark"}, n.Manifest.ExcludedSchemas...)).Scan(&created, &loaded, &encoding, &table); err != nil {
+		return err
+	}
+	refusal := problem.New(problem.Refused, "cannot restore into server %q", n.server.Name).WithHint("Name an empty database with --into.")
+	if created {
+		var deployment *string
+		err := n.conn.QueryRow(ctx, `SELECT (SELECT deployment FROM tidemark.node)`).Scan(&deployment)
+		if err != nil {
+			return err
+		} else if deployment != nil && *deployment != enrolledAs {
+			return refusal.WithDetail("It is a node of deployment %q.", *deployment)
+		}
+		if n.record, err = readRecord(ctx, n.conn); err != nil {
+			return err
+		}
+	}
+	switch {
+	case n.stage != "" && n.continues(n.record, shard):
+	case n.stage != "" && (table != nil || n.stage != StageDone):
+		return refusal.WithDetail("It holds a restore of sync point %d of node %q, in the stage %q.", n.point, n.node, n.stage).
+			WithHint("To go on with that one, ask for it again with --point. Else name an empty database with --into.")
+	case table != nil:
+		return refusal.WithDetail("It already has tables, such as %s.", *table)
+	case !loaded:
+		return refusal.WithDetail("The extension is not loaded for this database.").
+			WithHint("Add tidemark to shared_preload_libraries, set tidemark.database to this database's name, and restart the server.")
+	case encoding != n.Manifest.Encoding && encoding != "UTF8":
+		return refusal.WithDetail("Its encoding is %s, and the node's was %s.", encoding, n.Manifest.Encoding)
+	default:
+		n.record = record{}
+	}
+	return nil
+}
+
+// claim fences the target, and ends any other restore that is still writing to it.
+func (n *node) claim(ctx context.Context, shard string, memory int64) (err error) {
+	if n.stage == "" {
+		if _, err := n.conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		// A second restore that started at the same moment waits here, and then finds the row.
+		statements.Queue(`
+			INSERT INTO tidemark.node (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, armed)
+			VALUES ($1, '', $2, $3, $4, 'standby', 1, true)`, enrolledAs, n.Base.Node, n.Manifest.ShardPattern, append([]string{}, n.Manifest.ExcludedSchemas...))
+		statements.Queue(`DELETE FROM tidemark.copy`)
+		n.queueRecord(statements, shard, memory)
+		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	n.term, err = history.TakeTerm(ctx, n.conn)
+	return err
+}
+
+// release makes the target an ordinary database.
+func (n *node) release(ctx context.Context) error {
+	statements := n.term.Statements()
+	for _, table := range []string{"restore_loads", "copy", "regroupings", "tables", "node"} {
+		statements.Queue(`DELETE FROM tidemark.` + table)
+	}
+	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = '{}'`)
+	if err := n.moveTo(ctx, statements, StageDone); err != nil {
+		return err
+	}
+	n.enter(StageDone)
+	return nil
+}
+
+func (n *node) close() {
+	if n.conn != nil {
+		database.Close(n.conn)
+	}
+}

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/audit/restore"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// stamp shows the time of a sync point.
+const stamp = "2006-01-02T15:04:05.000Z"
+
+// pointFlags name a sync point by number or by time.
+type pointFlags struct {
+	number uint64
+	at     string
+	wait   time.Duration
+}
+
+func (p *pointFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().Uint64Var(&p.number, "point", 0, "the sync point's `number`")
+	cmd.Flags().StringVar(&p.at, "at", "", "the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
+	cmd.Flags().DurationVar(&p.wait, "wait", time.Minute, "how long the archive may take to reach a new sync point")
+	cmd.MarkFlagsMutuallyExclusive("point", "at")
+}
+
+// choice needs no etcd, but uses it if it can. close must be called.
+func (p *pointFlags) choice(o *options) (c restore.Choice, close func(), err error) {
+	c = restore.Choice{Point: p.number, Wait: p.wait, Log: o.log}
+	if p.number == 0 {
+		if c.At, err = parseTime(p.at); err != nil {
+			return c, nil, err
+		}
+	}
+	cfg, err := config.Load(o.configPath)
+	if err != nil {
+		return c, nil, err
+	}
+	if c.Archive, err = archive.Open(cfg); err != nil {
+		return c, nil, err
+	}
+	d, err := connectAs(cfg, o.person, "")
+	if err != nil {
+		o.log.Warn("cannot ask etcd, so only the archive's own markers are used", "error", err)
+		return c, func() {}, nil
+	}
+	c.Ledger = d.store
+	return c, d.close, nil
+}
+
+// parseTime takes RFC 3339, what psql prints, or a U. A time with no zone is in UTC.
+func parseTime(text string) (time.Time, error) {
+	for _, separator := range []string{"T", " "} {
+		for _, zone := range []string{"Z07:00", "Z0700", "Z07", " UTC", ""} {
+			if t, err := time.Parse("2006-01-02"+separator+"15:04:05"+zone, text); err == nil {
+				return t, nil
+			}
+		}
+	}
+	if u := fleet.Timestamp(0); u.UnmarshalText([]byte(text)) == nil && u > 1e15 {
+		return u.Time(), nil
+	}
+	return time.Time{}, problem.New(problem.BadConfig, "cannot tell which sync point is meant by %q", text).
+		WithHint("Give --point with a number from 1 up, or --at with a time such as 2027-01-31T23:59:59Z.")
+}
+
+func restoreCommand(o *options) *cobra.Command {
+	var point pointFlags
+	var into string
+	var memoryMiB int64
+	var r restore.Options
+	cmd := &cobra.Command{
+		Use:   "restore",
+		Short: "Bring a sync point back from the archive, into an empty cluster",
+		Long: `Bring a sync point back from the archive, into an empty cluster.
+
+The target is the first cluster in the file that --into names. It needs a node for each of the deployment's, with an empty
+database and the extension loaded. The restore ends by hashing every row that it stored and comparing that with the sync
+point's checksum. Until then the target refuses writes; afterwards it is an ordinary database. If the command is
+interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.`,
+		Example: `  tidemark restore --point 812 --into audit.yaml
+  tidemark restore --at 2027-01-31T23:59:59Z --shard shard_0017 --into audit.yaml`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if r.Jobs < 1 || memoryMiB < 1 {
+				return problem.New(problem.BadConfig, "cannot restore with no jobs or no memory").WithHint("Give --jobs and --memory at least 1.")
+			}
+			if r.Target, err = restore.LoadTarget(into); err != nil {
+				return err
+			}
+			var done func()
+			if r.Choice, done, err = point.choice(o); err != nil {
+				return err
+			}
+			defer done()
+			r.Memory = memoryMiB << 20
+			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r)
+			if err != nil {
+				return err
+			}
+			return o.print(result, func(w io.Writer) { printRestored(w, result) })
+		},
+	}
+	point.addFlags(cmd)
+	cmd.Flags().StringVar(&into, "into", "", "the `FILE` that describes the target")
+	cmd.Flags().StringVar(&r.Shard, "shard", "", "only this shard, with its node's schemas that are no shards")
+	cmd.Flags().IntVarP(&r.Jobs, "jobs", "j", 4, "connections to each node")
+	cmd.Flags().Int64Var(&memoryMiB, "memory", 2048, "`MiB` for rows that changed since the base snapshot; with less, the archive is read more often")
+	cmd.MarkFlagsOneRequired("point", "at")
+	_ = cmd.MarkFlagRequired("into")
+	return cmd
+}
+
+// showRestore draws a bar for each node on a terminal. Anywhere else it writes a line for each stage.
+func showRestore(ctx context.Context, w io.Writer, r restore.Options) (restore.Result, error) {
+	var mu sync.Mutex
+	var display *mpb.Progress
+	bars, stages := map[fleet.NodeName]*mpb.Bar{}, map[fleet.NodeName]string{}
+	r.Chosen = func(m fleet.Marker, nodes []fleet.NodeName) {
+		fmt.Fprintf(w, "Restoring sync point %d of epoch %d: the primary as of %s\n", m.Number, m.Epoch, m.U.Time().Format(stamp))
+		if f, ok := w.(*os.File); !ok || !term.IsTerminal(int(f.Fd())) {
+			return
+		}
+		display = mpb.New(mpb.WithOutput(w), mpb.WithWidth(48))
+		for _, node := range nodes {
+			stage := decor.Any(func(decor.Statistics) string {
+				mu.Lock()
+				defer mu.Unlock()
+				return stages[node]
+			}, decor.WC{W: 8, C: decor.DindentRight})
+			bars[node] = display.AddBar(0, mpb.PrependDecorators(decor.Name(string(node), decor.WCSyncSpaceR), stage), mpb.AppendDecorators(decor.Percentage()))
+		}
+	}
+	r.Progress = func(p restore.Progress) {
+		mu.Lock()
+		entered := stages[p.Node] != p.Stage
+		stages[p.Node] = p.Stage
+		if entered && display == nil {
+			fmt.Fprintf(w, "%s: %s\n", p.Node, p.Stage)
+		}
+		mu.Unlock()
+		if bar := bars[p.Node]; bar != nil {
+			bar.SetTotal(max(p.Total, 1), p.Stage == restore.StageDone)
+			bar.SetCurrent(p.Done)
+		}
+	}
+	result, err := restore.Run(ctx, r)
+	if display != nil {
+		for _, bar := range bars {
+			bar.Abort(false)
+		}
+		display.Wait()
+	}
+	return result, err
+}
+
+func printRestored(w io.Writer, r restore.Result) {
+	what := fmt.Sprintf("sync point %d", r.Point)
+	if r.Shard != "" {
+		what = r.Shard + " at " + what
+	}
+	if r.NodesDoneBefore == r.Nodes {
+		fmt.Fprintf(w, "The target already had a finished restore of %s. Nothing was changed or checked.\n", what)
+		return
+	}
+	fmt.Fprintf(w, "Restored %s (%s): OK, checksum %s\nHashed %s rows (%s) of %d tables on %d nodes; it took %v\n",
+		what, r.U.Time().Format(stamp), r.Checksum.Short(), humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables,
+		r.Nodes-r.NodesDoneBefore, time.Duration(r.ElapsedMS)*time.Millisecond)
+}
