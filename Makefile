@@ -37,7 +37,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages spin libfaketime
+	@scripts/install-packages spin libfaketime python3 openssl
 
 clean:
 	$(MAKE) -s -C extension clean

@@ -17,6 +17,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
+const defaultScanMiB = 64
+
 // scanFlags are shared by the commands that scan stored rows.
 type scanFlags struct {
 	shard   string
@@ -25,7 +27,7 @@ type scanFlags struct {
 
 func (s *scanFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.shard, "shard", "", "only the tables of this shard")
-	cmd.Flags().Int64Var(&s.rateMiB, "rate", 64, "read at most this many `MiB` a second on each server; 0 for no bound")
+	cmd.Flags().Int64Var(&s.rateMiB, "rate", defaultScanMiB, "read at most this many `MiB` a second on each server; 0 for no bound")
 }
 
 func (d *deployment) fleet() verify.Fleet {
@@ -74,14 +76,17 @@ writes or replication. The exit code is 1 if anything differs, or could not be c
 			if err := o.print(report, func(w io.Writer) { printReport(w, report) }); err != nil || report.OK {
 				return err
 			}
-			return problem.New(problem.Diverged, "cannot prove sync point %d: %s", report.Point, mismatches(len(report.Mismatches))).
-				WithHint("%s", report.Mismatches[0].Hint())
+			return unproven(report)
 		},
 	}
 	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
 	cmd.Flags().BoolVar(&deep, "deep", false, "also scan the primary's stored rows, and the history")
 	scan.addFlags(cmd)
 	return cmd
+}
+
+func unproven(r verify.Report) error {
+	return problem.New(problem.Diverged, "cannot prove sync point %d: %s", r.Point, mismatches(len(r.Mismatches))).WithHint("%s", r.Mismatches[0].Hint())
 }
 
 func mismatches(n int) string {

@@ -1,0 +1,160 @@
+#!/usr/bin/env python3
+"""Hashes one shard's rows again, and compares them with a Tidemark proof.
+
+It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8 and psql.
+It does not check the bundle's signature. That page shows how, with openssl.
+"""
+import argparse
+import json
+import re
+import struct
+import subprocess
+import sys
+
+# BLAKE3, from its specification.
+
+IV = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19)
+SHUFFLE = (2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8)
+MIXES = ((0, 4, 8, 12), (1, 5, 9, 13), (2, 6, 10, 14), (3, 7, 11, 15), (0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
+CHUNK_START, CHUNK_END, PARENT, ROOT = 1, 2, 4, 8
+
+
+def compress(chain, block, counter, flags, count=1):
+    """Gives 64 bytes for each of count counters. They are worked on at once, 64 bits apart in one long integer."""
+    ones = int.from_bytes(b"\1\0\0\0\0\0\0\0" * count, "little")
+    mask = 0xFFFFFFFF * ones
+    m = [word * ones for word in struct.unpack("<16I", block.ljust(64, b"\0"))]
+    h = [word * ones for word in struct.unpack("<8I", chain)]
+    v = h + [word * ones for word in IV[:4]] + [sum(counter + i << 64 * i for i in range(count)), 0, len(block) * ones, flags * ones]
+    for _ in range(7):
+        for i, (a, b, c, d) in enumerate(MIXES):
+            for word, first, second in ((m[2 * i], 16, 12), (m[2 * i + 1], 8, 7)):
+                v[a] = v[a] + v[b] + word & mask
+                x = v[d] ^ v[a]
+                v[d] = (x >> first | x << 32 - first) & mask
+                v[c] = v[c] + v[d] & mask
+                x = v[b] ^ v[c]
+                v[b] = (x >> second | x << 32 - second) & mask
+        m = [m[i] for i in SHUFFLE]
+    words = [v[i] ^ v[i + 8] for i in range(8)] + [v[i + 8] ^ h[i] for i in range(8)]
+    by_word = [struct.unpack(f"<{count}Q", word.to_bytes(8 * count, "little")) for word in words]
+    return b"".join(struct.pack("<16I", *output) for output in zip(*by_word))
+
+
+def top_node(data, chunk):
+    """Gives the arguments of the last compression of the tree over data, whose first chunk has this number."""
+    chain = struct.pack("<8I", *IV)
+    if len(data) > 1024:
+        left = 1 << (len(data) - 1).bit_length() - 1
+        halves = top_node(data[:left], chunk), top_node(data[left:], chunk + left // 1024)
+        return chain, b"".join(compress(*half)[:32] for half in halves), 0, PARENT
+    flags = CHUNK_START
+    while len(data) > 64:
+        chain, data, flags = compress(chain, data[:64], chunk, flags)[:32], data[64:], 0
+    return chain, data, chunk, flags | CHUNK_END
+
+
+def blake3(data, length=32):
+    chain, block, _, flags = top_node(data, 0)
+    return compress(chain, block, 0, flags | ROOT, (length + 63) // 64)[:length]
+
+
+# The checksum.
+
+
+def uvarint(n):
+    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uvarint(n >> 7)
+
+
+def image(ids, values):
+    return b"".join(uvarint(id) + uvarint(len(value)) + value for id, value in zip(ids, values) if value is not None)
+
+
+def table_digest(images):
+    """Takes pairs of an image and how often it counts. Gives the digest and the number of rows."""
+    lanes, rows = [0] * 1024, 0
+    for row, n in images:
+        lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<1024H", blake3(row, 2048)))]
+        rows += n
+    return blake3(struct.pack("<1024H", *(lane % 65536 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
+
+
+def roll_up(level, parts):
+    data = f"tidemark {level} 1\0".encode()
+    for name, digest in sorted((name.encode(), digest) for name, digest in parts):
+        data += struct.pack(">I", len(name)) + name + bytes.fromhex(digest)
+    return blake3(data).hex()
+
+
+# Reading rows.
+
+SETTINGS = """SET client_encoding = UTF8; SET TimeZone = UTC; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres;
+    SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C'; SET search_path = pg_catalog;
+    SET quote_all_identifiers = off; SET row_security = off"""
+ESCAPES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v", b"\\": b"\\"}
+
+
+def quote(name):
+    return '"' + name.replace('"', '""') + '"'
+
+
+def copy_out(conninfo, query):
+    command = ["psql", "-X", "-q", "-v", "ON_ERROR_STOP=1", "-d", conninfo, "-c", SETTINGS, "-c", f"COPY ({query}) TO STDOUT"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as psql:
+        for line in psql.stdout:
+            yield [None if field == b"\\N" else re.sub(rb"\\(.)", lambda m: ESCAPES[m[1]], field) for field in line[:-1].split(b"\t")]
+    if psql.returncode != 0:
+        sys.exit(f"could not run: {query}")
+
+
+def own_images(args, d, node, schema, name, columns, sign=1):
+    """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
+    table = quote(schema) + "." + quote(name)
+    source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
+    for values in copy_out(args.conninfo, f"SELECT {', '.join(quote(c['name']) for c in columns)} FROM {source}"):
+        yield image([c["id"] for c in columns], values), sign
+    spellings = {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
+    for shard in [] if args.restored else node["shards"]:
+        for heir in shard["tables"]:
+            if spellings.intersection(heir.get("parents", [])):
+                yield from own_images(args, d, node, shard["name"], heir["name"], columns, -sign)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("bundle", help='a file from "tidemark proof"')
+    parser.add_argument("shard")
+    parser.add_argument("conninfo", help="of the standby's server that has the shard")
+    parser.add_argument("--node", help="needed if several nodes have a schema of that name")
+    parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
+    args = parser.parse_args()
+    with open(args.bundle, encoding="utf-8") as file:
+        statement = json.load(file)["statement"]
+    marker = statement["marker"]
+    found = [(n, s) for n in statement["nodes"] for s in n["shards"] if s["name"] == args.shard and args.node in (None, n["name"])]
+    if len(found) != 1:
+        sys.exit(f"{len(found)} nodes of the bundle have {args.shard}, not 1")
+    node, shard = found[0]
+
+    tables, ok = [], True
+    for table in shard["tables"]:
+        columns = sorted(table["columns"], key=lambda column: column["id"])
+        digest, rows = table_digest(own_images(args, int(marker["d"]), node, shard["name"], table["name"], columns))
+        same = (digest, rows) == (table["digest"], table["rows"])
+        print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {table['name']}")
+        tables += [(table["name"], digest)] if rows else []
+        ok = ok and same
+
+    # From here up, the digests of the other shards and nodes are the bundle's.
+    ours, empty = roll_up("schema", tables), roll_up("schema", [])
+    shards = [(s["name"], ours if s is shard else s["digest"]) for s in node["shards"]]
+    node_digest = roll_up("node", [part for part in shards if part[1] != empty])
+    checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
+    ok = ok and checksum == marker["checksum"]
+    print(f"{shard['name']} has the digest {ours}, which gives the checksum {checksum}.")
+    print(f"That is {'' if ok else 'NOT '}sync point {marker['number']}.")
+    return 0 if ok else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,75 @@
+package proof
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+)
+
+const (
+	// MaxChain bounds the later markers in a statement.
+	MaxChain      = 1000
+	parallelNodes = 32
+)
+
+// ReadNodes reads what each node of a standby cluster recorded at a sync point.
+func ReadNodes(ctx context.Context, cluster config.Cluster, names []fleet.NodeName, point fleet.Marker) ([]Node, error) {
+	nodes := make([]Node, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelNodes)
+	for i, name := range names {
+		group.Go(func() error {
+			conn, _, err := database.ConnectLeader(ctx, cluster.Node(name), "proof")
+			if err != nil {
+				return err
+			}
+			defer database.Close(conn)
+			contents, err := history.ContentsAt(ctx, conn, point.U)
+			if err != nil {
+				return fmt.Errorf("standby node %q: %w", name, err)
+			}
+			nodes[i] = NewNode(name, contents)
+			return nil
+		})
+	}
+	return nodes, group.Wait()
+}
+
+// NewNode lists a node's contents by name.
+func NewNode(name fleet.NodeName, contents history.Contents) Node {
+	node := Node{Name: string(name), Digest: contents.Digest(), Shards: []Shard{}}
+	digests := map[string]fleet.Digest{}
+	for _, part := range contents.Schemas() {
+		digests[part.Name] = part.Digest
+	}
+	emptyTable, emptyShard := new(checksum.Sum).Digest(), checksum.RollUp(checksum.Schema, nil)
+	for _, d := range slices.SortedFunc(maps.Values(contents.Definitions), func(a, b change.Definition) int {
+		return cmp.Or(cmp.Compare(a.Schema, b.Schema), cmp.Compare(a.Name, b.Name))
+	}) {
+		if !d.IsTable() {
+			continue
+		}
+		if n := len(node.Shards); n == 0 || node.Shards[n-1].Name != d.Schema {
+			node.Shards = append(node.Shards, Shard{Name: d.Schema, Digest: cmp.Or(digests[d.Schema], emptyShard)})
+		}
+		var family struct{ Parents []string }
+		_ = json.Unmarshal(d.JSON, &family) // it has been parsed before
+		shard, stored := &node.Shards[len(node.Shards)-1], contents.Tables[d.ID]
+		shard.Tables = append(shard.Tables, Table{
+			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: family.Parents,
+		})
+	}
+	return node
+}

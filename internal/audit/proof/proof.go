@@ -1,0 +1,175 @@
+// Package proof makes and checks signed statements of what a sync point held.
+//
+// A statement lists every table's digest, and so lets anyone who can read one shard check it against the marker without
+// reading the others. It holds no rows. docs/reference/checksum.md gives the format.
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// format is the first thing in every statement, so a signature cannot be taken for one on anything else.
+const format = "tidemark proof 1"
+
+// Invalid is the code for a bundle that does not prove what it says.
+const Invalid problem.Code = "invalid_proof"
+
+// Statement is what a bundle signs.
+type Statement struct {
+	Format     string    `json:"format"`
+	Deployment string    `json:"deployment"`
+	ExportedAt time.Time `json:"exported_at"`
+	ExportedBy string    `json:"exported_by"`
+	// RowsChecked says that the standby's rows were hashed again for this statement. Else the digests are as recorded.
+	RowsChecked bool         `json:"rows_checked"`
+	Marker      fleet.Marker `json:"marker"`
+	// Chain is the markers that directly follow. Whoever trusts the hash of any one of them can trust Marker.
+	Chain []fleet.Marker `json:"chain"`
+	Nodes []Node         `json:"nodes"`
+}
+
+// Node is one node's part of a sync point.
+type Node struct {
+	Name   string       `json:"name"`
+	Digest fleet.Digest `json:"digest"`
+	Shards []Shard      `json:"shards"`
+}
+
+// Shard is a replicated schema that has tables.
+type Shard struct {
+	Name   string       `json:"name"`
+	Digest fleet.Digest `json:"digest"`
+	Tables []Table      `json:"tables"`
+}
+
+// Table has all that is needed to hash a table again.
+type Table struct {
+	Name    string          `json:"name"`
+	Rows    int64           `json:"rows"`
+	Digest  fleet.Digest    `json:"digest"`
+	Columns []change.Column `json:"columns"`
+	// Parents are the tables that it inherits from or is a partition of. A table's digest covers only its own rows.
+	Parents []string `json:"parents,omitempty"`
+}
+
+// Rows counts the shard's rows.
+func (s Shard) Rows() (rows int64) {
+	for _, t := range s.Tables {
+		rows += t.Rows
+	}
+	return rows
+}
+
+// Rows counts the node's rows.
+func (n Node) Rows() (rows int64) {
+	for _, s := range n.Shards {
+		rows += s.Rows()
+	}
+	return rows
+}
+
+// Rows counts all rows.
+func (s Statement) Rows() (rows int64) {
+	for _, n := range s.Nodes {
+		rows += n.Rows()
+	}
+	return rows
+}
+
+// Sign gives the bundle. Its second line is exactly the signed bytes, so that ordinary tools can check the signature.
+func Sign(s Statement, key ed25519.PrivateKey) ([]byte, error) {
+	s.Format = format
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	statement, err := json.Marshal(s)
+	if err != nil {
+		return nil, err
+	}
+	signature, _ := json.Marshal(ed25519.Sign(key, statement))
+	return fmt.Appendf(nil, "{\"key\": %q, \"signature\": %s, \"statement\":\n%s\n}\n", Fingerprint(key.Public().(ed25519.PublicKey)), signature, statement), nil
+}
+
+// Open checks a bundle's signature, its chain and every roll-up, and gives its statement. It needs nothing else.
+func Open(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
+	var signed struct {
+		Key       string          `json:"key"`
+		Signature []byte          `json:"signature"`
+		Statement json.RawMessage `json:"statement"`
+	}
+	var statement bytes.Buffer
+	if err := json.Unmarshal(bundle, &signed); err != nil || json.Compact(&statement, signed.Statement) != nil {
+		return s, invalid("It is not a bundle.")
+	}
+	if signed.Key != Fingerprint(key) {
+		return s, invalid("It names the key %q, and the key that you trust is %s.", signed.Key, Fingerprint(key))
+	}
+	if !ed25519.Verify(key, statement.Bytes(), signed.Signature) {
+		return s, invalid("It has been changed since it was signed.")
+	}
+	if err := json.Unmarshal(statement.Bytes(), &s); err != nil || s.Format != format {
+		return Statement{}, invalid("Its format is not %q.", format)
+	}
+	return s, s.check()
+}
+
+// check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows.
+func (s Statement) check() error {
+	var nodes []checksum.Part
+	empty := new(checksum.Sum).Digest()
+	for _, node := range s.Nodes {
+		var shards []checksum.Part
+		for _, shard := range node.Shards {
+			var tables []checksum.Part
+			for _, table := range shard.Tables {
+				if (table.Rows == 0) != (table.Digest == empty) {
+					return invalid("Table %s.%s has %d rows, and a digest that says otherwise.", shard.Name, table.Name, table.Rows)
+				} else if table.Rows != 0 {
+					tables = append(tables, checksum.Part{Name: table.Name, Digest: table.Digest})
+				}
+			}
+			if checksum.RollUp(checksum.Schema, tables) != shard.Digest {
+				return invalid("The tables of shard %q do not add up to its digest.", shard.Name)
+			} else if len(tables) > 0 {
+				shards = append(shards, checksum.Part{Name: shard.Name, Digest: shard.Digest})
+			}
+		}
+		if checksum.RollUp(checksum.Node, shards) != node.Digest {
+			return invalid("The shards of node %q do not add up to its digest.", node.Name)
+		}
+		nodes = append(nodes, checksum.Part{Name: node.Name, Digest: node.Digest})
+	}
+	if len(nodes) != s.Marker.Nodes || checksum.RollUp(checksum.Fleet, nodes) != s.Marker.Checksum {
+		return invalid("The nodes do not add up to the checksum of sync point %d.", s.Marker.Number)
+	}
+	previous := s.Marker
+	for _, m := range s.Chain {
+		if !m.Follows(previous) {
+			return invalid("Sync point %d does not follow %d.", m.Number, previous.Number)
+		}
+		previous = m
+	}
+	return nil
+}
+
+// Last is the newest marker that the statement has.
+func (s Statement) Last() fleet.Marker {
+	if len(s.Chain) == 0 {
+		return s.Marker
+	}
+	return s.Chain[len(s.Chain)-1]
+}
+
+func invalid(detail string, args ...any) error {
+	return problem.New(Invalid, "cannot accept the proof").WithDetail(detail, args...).
+		WithHint(`Do not rely on it. Ask for a new one, and have "tidemark verify --deep" run.`)
+}

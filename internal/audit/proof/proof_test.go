@@ -1,0 +1,95 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+func testKey(seed byte) (ed25519.PrivateKey, ed25519.PublicKey) {
+	key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+	return key, key.Public().(ed25519.PublicKey)
+}
+
+func testStatement() Statement {
+	contents := history.NewContents()
+	for id, schema := range []string{"empty", "shard_1", "shard_1", "shard_2"} {
+		id := change.TableID(id)
+		contents.Definitions[id] = change.Definition{ID: id, Kind: "table", Schema: schema, Name: fmt.Sprint("t", id)}
+		var sum checksum.Sum
+		for n := range byte(id) {
+			sum.Change(change.Pair{New: change.Image{1, 1, n}})
+		}
+		contents.SetTable(id, &sum)
+	}
+	node := NewNode("<n0>", contents)
+	sum := checksum.RollUp(checksum.Fleet, []checksum.Part{{Name: node.Name, Digest: node.Digest}})
+	marker := fleet.Marker{}.Next(1, 1000, 1, sum, time.UnixMicro(2000))
+	return Statement{Format: format, Marker: marker, Chain: []fleet.Marker{marker.Next(1, 3000, 1, sum, time.UnixMicro(4000))}, Nodes: []Node{node}}
+}
+
+func TestAnyChangeToTheStatementBreaksTheSignature(t *testing.T) {
+	t.Parallel()
+	key, public := testKey(1)
+	bundle, err := Sign(testStatement(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s, err := Open(bundle, public); err != nil || s.Rows() != 6 {
+		t.Fatalf("%d rows, %v", s.Rows(), err)
+	}
+	if _, other := testKey(2); !problem.Has(second(Open(bundle, other)), Invalid) {
+		t.Error("it passes under another key")
+	}
+	for i := bytes.IndexByte(bundle, '\n'); i < len(bundle); i++ {
+		bundle[i] ^= 1
+		if !problem.Has(second(Open(bundle, public)), Invalid) {
+			t.Fatalf("it passes with byte %d changed", i)
+		}
+		bundle[i] ^= 1
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestTheSignerCannotVouchForOtherContents(t *testing.T) {
+	t.Parallel()
+	key, public := testKey(1)
+	for name, forge := range map[string]func(*Statement){
+		"a table's digest":   func(s *Statement) { s.Nodes[0].Shards[1].Tables[0].Digest[0]++ },
+		"a table's name":     func(s *Statement) { s.Nodes[0].Shards[1].Tables[0].Name = "other" },
+		"a table as empty":   func(s *Statement) { s.Nodes[0].Shards[1].Tables[0].Rows = 0 },
+		"an empty one's row": func(s *Statement) { s.Nodes[0].Shards[0].Tables[0].Rows = 1 },
+		"a shard left out":   func(s *Statement) { s.Nodes[0].Shards = s.Nodes[0].Shards[:2] },
+		"a node twice":       func(s *Statement) { s.Nodes = append(s.Nodes, s.Nodes[0]) },
+		"another time":       func(s *Statement) { s.Marker.U++ },
+	} {
+		s := testStatement()
+		forge(&s)
+		statement, _ := json.Marshal(s)
+		bundle, _ := json.Marshal(map[string]any{"key": Fingerprint(public), "signature": ed25519.Sign(key, statement), "statement": json.RawMessage(statement)})
+		if p := problem.From(second(Open(bundle, public))); p == nil || p.Detail == "It has been changed since it was signed." {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	key, public := testKey(1)
+	statement, _ := json.Marshal(testStatement())
+	f.Add(statement)
+	f.Fuzz(func(_ *testing.T, statement []byte) {
+		_, _ = Open(statement, public)
+		signature, _ := json.Marshal(ed25519.Sign(key, statement))
+		_, _ = Open(fmt.Appendf(nil, `{"key": %q, "signature": %s, "statement": %s}`, Fingerprint(public), signature, statement), public)
+	})
+}

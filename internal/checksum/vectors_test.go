@@ -1,0 +1,49 @@
+package checksum
+
+import (
+	"encoding/hex"
+	"maps"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// The page's vectors were computed by the Python verifier.
+func TestTheVectorsOfTheReferencePage(t *testing.T) {
+	page, err := os.ReadFile("../../docs/reference/checksum.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	documented := map[string]string{}
+	for _, row := range regexp.MustCompile("(?m)^\\| `(\\w+)` \\|.*\\| `([0-9a-f]{16,})` \\|$").FindAllStringSubmatch(string(page), -1) {
+		documented[row[1]] = row[2]
+	}
+	table := func(images ...string) fleet.Digest {
+		var sum Sum
+		for _, image := range images {
+			sum.Change(change.Pair{New: append(change.Image{}, image...)})
+		}
+		return sum.Digest()
+	}
+	const a, b = "\x01\x017\x04\x03Ann", "\x01\x018\x02\x06-12.50\x04\x00"
+	var stretched lanes
+	stretch(&stretched, []byte(a))
+	shard := RollUp(Schema, []Part{{"ledger", table("", "")}, {"accounts", table(a, b)}})
+	node := RollUp(Node, []Part{{"shard_0000", shard}})
+	whole := RollUp(Fleet, []Part{{"n0", node}, {"n1", RollUp(Node, nil)}})
+	computed := map[string]string{
+		"a": hex.EncodeToString([]byte(a)), "b": hex.EncodeToString([]byte(b)), "lanes": hex.EncodeToString(stretched[:8]),
+		"empty": table().String(), "accounts": table(b, a).String(), "ledger": table("", "").String(),
+		"long":       table("\xc8\x01\xcc\x08" + strings.Repeat("x", 1100)).String(),
+		"shard_0000": shard.String(), "n0": node.String(), "checksum": whole.String(),
+		"marker": fleet.Marker{}.Next(1, 1799051496000000, 2, whole, time.UnixMicro(1799051496100000)).Hash().String(),
+	}
+	if !maps.Equal(documented, computed) {
+		t.Fatalf("the page has %v\nand we compute %v", documented, computed)
+	}
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/audit/proof"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+func (o *options) defaultProofKey() string {
+	return filepath.Join(filepath.Dir(o.configPath), "proof.key")
+}
+
+func proofCommand(o *options) *cobra.Command {
+	var point uint64
+	var out, report, keyPath string
+	var recorded bool
+	cmd := &cobra.Command{
+		Use:   "proof",
+		Short: "Export a signed statement of what a sync point held",
+		Long: `Export a signed statement of what a sync point held: its marker, the markers after it, and the digest and columns of
+every table. It holds no rows. The sync point is verified first, and nothing is signed if that fails.
+
+The first use makes an Ed25519 key. Give auditors the file beside it that ends in .pub.`,
+		Example: "  tidemark proof --point 812 --out 812.json --report 812.html",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			if err := d.transport.RequireOperator("sign a proof"); err != nil {
+				return err
+			}
+			keyPath = cmp.Or(keyPath, o.defaultProofKey())
+			key, created, err := proof.SigningKey(keyPath)
+			if err != nil {
+				return err
+			} else if created {
+				fmt.Fprintf(os.Stderr, "Made the signing key %s. Auditors need %s.\n", keyPath, proof.PublicPath(keyPath))
+			}
+			statement, err := gatherProof(cmd.Context(), d, point, !recorded)
+			if err != nil {
+				return err
+			}
+			bundle, err := proof.Sign(statement, key)
+			if err != nil {
+				return err
+			}
+			public := key.Public().(ed25519.PublicKey)
+			if err := writeProofReport(report, bundle, public); err != nil {
+				return err
+			}
+			if out == "" {
+				_, err = o.out.Write(bundle)
+				return err
+			}
+			if err := os.WriteFile(out, bundle, 0o644); err != nil {
+				return err
+			}
+			return o.printProof(statement, public)
+		},
+	}
+	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
+	cmd.Flags().StringVar(&out, "out", "", "write the bundle to this `file` (default: standard output)")
+	cmd.Flags().StringVar(&report, "report", "", "also write a one-page HTML report to this `file`")
+	cmd.Flags().StringVar(&keyPath, "key", "", "the signing key's `file` (default: proof.key, beside the configuration)")
+	cmd.Flags().BoolVar(&recorded, "recorded", false, "sign the recorded digests without reading the rows again; the proof says so")
+	cmd.AddCommand(proofCheckCommand(o))
+	return cmd
+}
+
+func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bool) (s proof.Statement, err error) {
+	role, err := d.store.Role(ctx)
+	if err != nil {
+		return s, err
+	}
+	var chain []fleet.Marker
+	point, err := d.fleet().Point(ctx, role, number, func(m fleet.Marker) {
+		if len(chain) <= proof.MaxChain {
+			chain = append(chain, m)
+		}
+	})
+	if err != nil {
+		return s, err
+	}
+	if checkRows {
+		report, err := scanFlags{rateMiB: defaultScanMiB}.run(ctx, d, point.Number, false)
+		if err != nil {
+			return s, err
+		} else if !report.OK {
+			printReport(os.Stderr, report)
+			return s, unproven(report)
+		}
+	}
+	s = proof.Statement{
+		Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name,
+		RowsChecked: checkRows, Marker: point, Chain: chain[1:],
+	}
+	s.Nodes, err = proof.ReadNodes(ctx, d.config.Cluster(role.Standby), role.Nodes, point)
+	return s, err
+}
+
+func proofCheckCommand(o *options) *cobra.Command {
+	var report, keyPath string
+	cmd := &cobra.Command{
+		Use:   "check BUNDLE",
+		Short: "Check a proof offline",
+		Long: `Check a proof offline: its signature, its chain of markers, and that its tables add up to the sync point's checksum.
+This needs no configuration, and connects to nothing.`,
+		Example: "  tidemark proof check 812.json --public-key proof.key.pub",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			key, err := proof.PublicKey(cmp.Or(keyPath, proof.PublicPath(o.defaultProofKey())))
+			if err != nil {
+				return err
+			}
+			bundle, err := os.ReadFile(args[0])
+			if err != nil {
+				return problem.New(problem.BadConfig, "cannot read the bundle: %w", err).WithHint(`Name a file that "tidemark proof" wrote.`)
+			}
+			statement, err := proof.Open(bundle, key)
+			if err != nil {
+				return err
+			}
+			if err := writeProofReport(report, bundle, key); err != nil {
+				return err
+			}
+			return o.printProof(statement, key)
+		},
+	}
+	cmd.Flags().StringVar(&keyPath, "public-key", "", "the `file` of the key to trust (default: proof.key.pub, beside the configuration)")
+	cmd.Flags().StringVar(&report, "report", "", "write a one-page HTML report to this `file`")
+	return cmd
+}
+
+func writeProofReport(path string, bundle []byte, key ed25519.PublicKey) error {
+	if path == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := proof.WriteReport(&page, bundle, key); err != nil {
+		return err
+	}
+	return os.WriteFile(path, page.Bytes(), 0o644)
+}
+
+func (o *options) printProof(s proof.Statement, key ed25519.PublicKey) error {
+	m := s.Marker
+	return o.print(map[string]any{
+		"ok": true, "point": m.Number, "u": m.U, "d": m.D, "checksum": m.Checksum, "rows": s.Rows(), "rows_checked": s.RowsChecked, "key": proof.Fingerprint(key),
+	}, func(w io.Writer) {
+		fmt.Fprintf(w, "Sync point %d of %s: OK, checksum %s\n%s rows on %d nodes, as of %s\nSigned with the key %s\n", m.Number, s.Deployment,
+			m.Checksum.Short(), humanize.Comma(s.Rows()), len(s.Nodes), m.U.Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
+	})
+}
