@@ -21,6 +21,8 @@ const (
 type sampler struct {
 	trial *trial.Trial
 	read  atomic.Int64
+	// oldest is the first sync point of the node that was last copied again. That node has no history before it.
+	oldest atomic.Int64
 	// reading is held for each attempt, and by whoever needs that none is made.
 	reading sync.Mutex
 	// owed are points that could not be read in time. They must be readable once the lab is healed.
@@ -68,8 +70,10 @@ func (s *sampler) run(ctx context.Context) {
 	}
 }
 
-// readable reports whether a sync point is of this reign. Live history serves no other.
-func (s *sampler) readable(point oracle.Sighting) bool { return point.Number > s.trial.Reign().Point }
+// readable reports whether a sync point is of this reign and of every node's copy. Live history serves no other.
+func (s *sampler) readable(point oracle.Sighting) bool {
+	return point.Number > s.trial.Reign().Point && point.Number >= s.oldest.Load()
+}
 
 // reread reads the points that are owed, and a few from all over the reign, which by now lie under much history.
 func (s *sampler) reread(ctx context.Context) error {

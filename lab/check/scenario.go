@@ -48,6 +48,7 @@ func Scenarios() []Scenario {
 		steadyScenarios(),
 		killScenarios(),
 		tamperScenarios(),
+		copyScenarios(),
 		handoffScenarios(),
 		roleScenarios(),
 		leaseScenarios(),

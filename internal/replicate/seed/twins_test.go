@@ -125,13 +125,11 @@ func (w *twins) mustBeEqual() {
 	ctx := w.t.Context()
 	var sides [2][]string
 	for i, s := range []*pgtest.Server{w.primary, w.standby} {
-		schema, err := migrate.DumpSchema(ctx, s.Install.BinDir, s.Conninfo(pgserver.Superuser), `"Local"`)
-		pgtest.Must(w.t, err)
-		rows, err := migrate.ReadContents(ctx, s.Connect(pgserver.Superuser), "Local")
+		lines, err := migrate.Describe(ctx, s.Connect(pgserver.Superuser), "", "Local")
 		pgtest.Must(w.t, err)
 		roles, err := s.Install.Command("pg_dumpall", "--roles-only", "-d", s.Conninfo(pgserver.Superuser)).Output()
 		pgtest.Must(w.t, err)
-		sides[i] = append(schema, rows.Lines()...)
+		sides[i] = lines
 		for line := range strings.Lines(string(roles)) {
 			if line[0] != '\\' {
 				sides[i] = append(sides[i], line)
