@@ -8,7 +8,8 @@ CREATE TABLE tidemark.copy (
     fingerprint bytea,  -- of the schema that is being copied
     summary     bytea,  -- its definitions and sequences
     schema      bytea,  -- its roles and statements, for the archive's first base snapshot
-    first_point bigint, -- the first sync point that it had a part in
+    ready_at    bigint, -- once it is done: no sync point below this U can be read here
+    first_point bigint, -- the first marker that the node stored after it
     wanted_in   bigint  -- the reign in which an operator has asked for another
 );
 

@@ -64,7 +64,9 @@ before it follows the primary there.`,
 			hint := `Run "tidemark recopy --node ` + string(left.Node) + `".`
 			if left.In == verify.InPrimary && !follow {
 				hint = "To follow the primary, pass --yes."
-			} else if left.In != verify.InStandby && left.In != verify.InPrimary && left.In != verify.InMarkers {
+			} else if left.In == verify.InMarkers {
+				hint = "Neither etcd nor another node has a good copy. The archive keeps the markers of its sync points."
+			} else if left.In != verify.InStandby && left.In != verify.InPrimary {
 				hint = left.Hint()
 			}
 			return problem.New(problem.Diverged, "cannot mend %s", mismatches(len(result.Remaining))).

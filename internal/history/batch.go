@@ -53,6 +53,20 @@ func Before(ctx context.Context, q database.Querier, below, floor fleet.Timestam
 	return readBatches(ctx, q, `WHERE u < $1 AND u >= $2 ORDER BY u DESC LIMIT $3`, int64(below), int64(floor), limit)
 }
 
+// ContentsAtPoint is ContentsAt for the U of a sync point. A new copy may have a batch there that was no part of it.
+func ContentsAtPoint(ctx context.Context, q database.Querier, u fleet.Timestamp) (Contents, error) {
+	contents, err := ContentsAt(ctx, q, u)
+	var early bool
+	if err == nil {
+		err = q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.copy WHERE ready_at > $1)`, int64(u)).Scan(&early)
+	}
+	if early {
+		return Contents{}, problem.New(problem.NoSuchPoint, "cannot read at U = %v: the node has been copied again since", u).
+			WithHint(`"tidemark restore" reaches older sync points.`)
+	}
+	return contents, err
+}
+
 // ContentsAt gives what the node held at the sealed batch u, checked against that batch's digest.
 func ContentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (Contents, error) {
 	batches, err := readBatches(ctx, q, `

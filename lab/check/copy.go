@@ -43,11 +43,9 @@ func copyAgain(ctx context.Context, r *Run, node int) error {
 	ask := func(ctx context.Context, sql string) (int64, error) {
 		return trial.Ask[int64](ctx, standby().AdminConninfo, sql)
 	}
-	const firstPoint = `SELECT coalesce(min(number), 0) FROM tidemark.sync_points`
-	old, err := ask(ctx, firstPoint)
-	if err != nil {
-		return err
-	}
+	const firstPoint = `SELECT coalesce(min(number), 0) FROM tidemark.sync_points, tidemark.copy WHERE u >= ready_at`
+	old := r.Points.Newest().Number
+	var err error
 	release := r.HoldReads()
 	defer release()
 	if r.Random.IntN(2) == 0 {
@@ -83,7 +81,7 @@ func copyAgain(ctx context.Context, r *Run, node int) error {
 		victim := side()
 		if harm == "leader" {
 			r.Fault("move-leader-in-copy", victim.Name)
-			err = r.Lab.MoveLeader(ctx, victim.Cluster+"-"+victim.Node, rig.MoveCrash)
+			err = r.Lab.MoveLeader(ctx, victim.Cluster+"-"+victim.Node, rig.Move{How: rig.Killed})
 		} else {
 			r.Fault("kill-"+harm+"-in-copy", victim.Name)
 			err = r.Lab.Restart(ctx, harm+":"+victim.Name)

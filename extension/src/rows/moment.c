@@ -99,6 +99,7 @@ tm_check_batch_readable(int64 u)
 {
 	Marker	   *marker = first_marker_from(u);
 	Datum		reign;
+	Datum		ready_at;
 
 	require_standby();
 
@@ -112,6 +113,15 @@ tm_check_batch_readable(int64 u)
 						marker->number),
 				 errdetail("It belongs to epoch " INT64_FORMAT ", and history starts with epoch " INT64_FORMAT ".",
 						   marker->epoch, DatumGetInt64(reign)),
+				 errhint("Use \"tidemark restore\" to get it from the archive.")));
+
+	/* A new copy may seal a batch at the same u, but is not a cut by timestamp yet. */
+	if (marker != NULL && marker->u == u &&
+		tm_only_row_column("copy", "ready_at", &ready_at) && u < DatumGetInt64(ready_at))
+		ereport(ERROR,
+				(errcode(ERRCODE_SNAPSHOT_TOO_OLD),
+				 errmsg("cannot read at sync point " INT64_FORMAT ", which is from before this node was last copied",
+						marker->number),
 				 errhint("Use \"tidemark restore\" to get it from the archive.")));
 }
 

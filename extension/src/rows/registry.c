@@ -54,20 +54,27 @@ tm_own_relid(const char *name)
 	return relid;
 }
 
+/* A column of one of our tables that has at most one row.  False if NULL. */
 bool
-tm_node_column(const char *name, Datum *value)
+tm_only_row_column(const char *table, const char *name, Datum *value)
 {
-	Relation	node = table_open(tm_own_relid("node"), AccessShareLock);
-	SysScanDesc scan = systable_beginscan(node, InvalidOid, false, NULL, 0, NULL);
+	Relation	rel = table_open(tm_own_relid(table), AccessShareLock);
+	SysScanDesc scan = systable_beginscan(rel, InvalidOid, false, NULL, 0, NULL);
 	HeapTuple	tuple = systable_getnext(scan);
 	bool		isnull = true;
 
 	if (tuple != NULL)
-		*value = heap_getattr(heap_copytuple(tuple), get_attnum(RelationGetRelid(node), name),
-							  RelationGetDescr(node), &isnull);
+		*value = heap_getattr(heap_copytuple(tuple), get_attnum(RelationGetRelid(rel), name),
+							  RelationGetDescr(rel), &isnull);
 	systable_endscan(scan);
-	table_close(node, AccessShareLock);
+	table_close(rel, AccessShareLock);
 	return !isnull;
+}
+
+bool
+tm_node_column(const char *name, Datum *value)
+{
+	return tm_only_row_column("node", name, value);
 }
 
 bool

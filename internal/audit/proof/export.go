@@ -36,7 +36,7 @@ func ReadNodes(ctx context.Context, cluster config.Cluster, names []fleet.NodeNa
 				return err
 			}
 			defer database.Close(conn)
-			contents, err := history.ContentsAt(ctx, conn, point.U)
+			contents, err := history.ContentsAtPoint(ctx, conn, point.U)
 			if err != nil {
 				return fmt.Errorf("standby node %q: %w", name, err)
 			}

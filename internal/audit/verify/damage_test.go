@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func TestDamagedRowsOnTheStandbyAreFoundAndMended(t *testing.T) {
@@ -192,12 +193,21 @@ func TestDamagedHistoryAndRecordsAreLocated(t *testing.T) {
 	_, err := s.Lab.Output(t.Context(), "recopy", "--node", "n0", "--yes")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the copy is new", func() bool {
-		return ask[bool](s, "west", `SELECT coalesce(min(number), 0) > $1 FROM tidemark.markers`, int64(between.Number))
+		return ask[bool](s, "west", `SELECT (ready_at > $1) IS TRUE FROM tidemark.copy`, int64(between.U))
 	})
 	s.fresh()
 	s.expect("--deep")
 	if _, err := s.Lab.Output(t.Context(), "verify", "--point", fmt.Sprint(between.Number)); err == nil || !strings.Contains(err.Error(), "no_such_point") {
 		t.Fatalf("a sync point from before the copy gave %v", err)
+	}
+	// The ledger is whole. A batch that the new copy happened to seal at an old U must not pass for that sync point.
+	if !ask[bool](s, "west", `SELECT count(*) = max(number) FROM tidemark.sync_points`) {
+		t.Fatal("the copy has lost markers")
+	}
+	s.tamper(fmt.Sprintf(`UPDATE tidemark.batches SET u = %d WHERE u = 0`, between.U))
+	_, err = trial.Ask[int](t.Context(), s.Leaders("west")[0].Conninfo, `SELECT count(*) FROM tidemark.at(NULL::shard_0000.cold, $1)`, int64(between.D))
+	if err == nil || !strings.Contains(err.Error(), "last copied") {
+		t.Fatalf("a read from before the copy gave %v", err)
 	}
 }
 

@@ -130,7 +130,7 @@ func (a *audit) checkBatches(ctx context.Context, q database.Querier) error {
 	var first, last uint64
 	err := q.QueryRow(ctx, `
 		SELECT coalesce(min(number), 0), coalesce(max(number), 0) FROM tidemark.markers m,
-			(SELECT min(u), max(u) FROM tidemark.batches) kept (oldest, newest)
+			(SELECT greatest(min(u), (SELECT ready_at FROM tidemark.copy)), max(u) FROM tidemark.batches) kept (oldest, newest)
 		WHERE number > $1 AND d > oldest AND u BETWEEN oldest AND newest AND NOT EXISTS (SELECT FROM tidemark.batches b WHERE b.u = m.u)`,
 		int64(a.role.Base.Number)).Scan(&first, &last)
 	if first > 0 && len(a.found) == 0 { // an altered U would look the same

@@ -73,7 +73,7 @@ func (a *audit) connected(ctx context.Context, step func(*pgx.Conn) error) error
 	})
 }
 
-// contentsAt is history.ContentsAt, except that a batch that is yet to show is worth waiting for. One that changes the
+// contentsAt is history.ContentsAtPoint, except that a batch that is yet to show is worth waiting for. One that changes the
 // schema is published a moment before it is committed.
 func contentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (history.Contents, error) {
 	var sealed bool
@@ -85,7 +85,7 @@ func contentsAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (his
 		return history.Contents{}, problem.New(problem.Unreachable, "could not read at U = %v: the node has not committed that batch", u).
 			WithHint(`"tidemark status" says what it is waiting for.`)
 	}
-	return history.ContentsAt(ctx, q, u)
+	return history.ContentsAtPoint(ctx, q, u)
 }
 
 // check does what the request asks. It gives the node's digest at the point and the number of tables, and leaves its

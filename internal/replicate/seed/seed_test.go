@@ -25,7 +25,7 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 		GRANT CREATE ON DATABASE postgres TO app;
 		CREATE EXTENSION citext;
 		CREATE SCHEMA "Local"; CREATE TABLE "Local".scratch AS SELECT 1 n;
-		CREATE SCHEMA "My Shard";
+		CREATE SCHEMA "My Shard"; GRANT USAGE ON SCHEMA "My Shard" TO app;
 		SET search_path = "My Shard", public;
 		CREATE TABLE accounts (gone int, id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, holder citext UNIQUE, twice bigint GENERATED ALWAYS AS (2 * id) STORED);
 		ALTER TABLE accounts DROP gone, OWNER TO app, ENABLE ROW LEVEL SECURITY; -- app could not have created it here
@@ -42,7 +42,7 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 		CREATE TRIGGER refuse BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION refuse();
 		ALTER TABLE events ENABLE ALWAYS TRIGGER refuse;
 		COMMENT ON TABLE events IS E'one\n-- Name: x; Type: ACL; Schema: -; Owner: -\n\\ two';
-		GRANT USAGE ON SCHEMA "My Shard" TO app; GRANT SELECT ON totals TO app WITH GRANT OPTION;
+		GRANT SELECT ON totals TO app WITH GRANT OPTION;
 		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO readers;
 		SET ROLE app; GRANT SELECT ON totals TO readers`)
 	conn := w.primary.Connect(pgserver.Superuser)
@@ -98,13 +98,24 @@ func TestAnApplicationsCodeNeverRunsAsTheSuperuser(t *testing.T) {
 		CREATE TABLE part PARTITION OF parted FOR VALUES IN (1);
 		CREATE VIEW literal AS SELECT '{x}'::built_in[];
 		CREATE FUNCTION defaulted(a checked[] DEFAULT '{1}') RETURNS int RETURN 1;
+		CREATE TABLE by_bait (n int) PARTITION BY LIST ((n + bait(4)));
+		CREATE TABLE baited PARTITION OF by_bait DEFAULT;
 		CREATE POLICY p ON folded USING (many = '{1}');
 		CREATE OR REPLACE FUNCTION bait(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN s.climb(); END'`)
 	w.finish()
-	if w.ask(`SELECT rolsuper FROM pg_roles WHERE rolname = 'app'`) != "false" {
-		t.Fatal("the application made itself a superuser")
+	pgtest.Must(t, seed.Request(t.Context(), w.admin, 1)) // so that it drops them too
+	w.finish()
+	// Not mustBeEqual: a superuser who only selects from that table runs the bait, when the planner loads the index.
+	for _, s := range []*pgtest.Server{w.primary, w.standby} {
+		var climbed bool
+		var relations int
+		pgtest.Must(t, s.Connect(pgserver.Superuser).QueryRow(t.Context(), `
+			SELECT rolsuper, (SELECT count(*) FROM pg_class WHERE relowner = r.oid AND relnamespace = 's'::regnamespace)
+			FROM pg_roles r WHERE rolname = 'app'`).Scan(&climbed, &relations))
+		if climbed || relations != 7 {
+			t.Fatalf("the application owns %d relations, and made itself a superuser: %v", relations, climbed)
+		}
 	}
-	w.mustBeEqual()
 
 	// The same dump, replayed in the ordinary way, does fall for it.
 	naive := pgtest.Start(t)

@@ -61,6 +61,9 @@ func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(p
 
 // Reset forgets the copy and the node's books, and allows the next Run to replace the replicated schemas. conn is the
 // connection that took the term.
+//
+// The markers stay, though none of them can be read here any more. etcd keeps only the newest, so the node may have the
+// last copy of the rest.
 func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	// A prepared batch would keep its locks for ever. With no batch below, Settle rolls it back and undoes nothing.
 	if _, _, err := history.Settle(ctx, conn, term, math.MinInt64); err != nil {
@@ -68,7 +71,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	}
 	statements := term.Statements()
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
-	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history, tidemark.markers`)
+	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
 	queueStart(statements, stageClear)
 	return conn.SendBatch(ctx, statements).Close()
@@ -116,7 +119,9 @@ func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		books := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
 		var stored []byte
-		if err := tx.QueryRow(ctx, `UPDATE tidemark.copy SET stage = $1 RETURNING (slot_lsn - '0/0')::bigint, summary`, stageDone).
+		if err := tx.QueryRow(ctx, `
+			UPDATE tidemark.copy SET stage = $1, ready_at = (SELECT max(clock) FROM tidemark.copy_snapshots)
+			RETURNING (slot_lsn - '0/0')::bigint, summary`, stageDone).
 			Scan(&books.Resume, &stored); err != nil {
 			return err
 		}
@@ -146,15 +151,13 @@ func (c *copier) openBooks(ctx context.Context) error {
 func Overlap(ctx context.Context, q database.Querier) (*wire.Overlap, error) {
 	var overlap wire.Overlap
 	var snapshot string
-	var clock fleet.Timestamp
 	var tables []int64
 	rows, _ := q.Query(ctx, `
-		SELECT s.snapshot, s.clock, ARRAY(SELECT DISTINCT table_id FROM tidemark.copy_pieces WHERE snapshot = s.number)
+		SELECT s.snapshot, c.ready_at, ARRAY(SELECT DISTINCT table_id FROM tidemark.copy_pieces WHERE snapshot = s.number)
 		FROM tidemark.copy_snapshots s, tidemark.copy c, tidemark.node n
 		WHERE c.stage = $1 AND c.reign = n.reign ORDER BY s.number`, stageDone)
-	_, err := pgx.ForEachRow(rows, []any{&snapshot, &clock, &tables}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&snapshot, &overlap.ReadyAt, &tables}, func() error {
 		if len(overlap.Snapshots) == 0 || len(tables) > 0 {
-			overlap.ReadyAt = max(overlap.ReadyAt, int64(clock))
 			overlap.Snapshots = append(overlap.Snapshots, &wire.CopySnapshot{Snapshot: snapshot, Tables: tables})
 		}
 		tables = nil

@@ -125,7 +125,7 @@ func (w *twins) mustBeEqual() {
 	ctx := w.t.Context()
 	var sides [2][]string
 	for i, s := range []*pgtest.Server{w.primary, w.standby} {
-		lines, err := migrate.Describe(ctx, s.Connect(pgserver.Superuser), "", "Local")
+		lines, err := migrate.Describe(ctx, s.Connect(pgserver.Superuser), "", "Local", `"Local"`)
 		pgtest.Must(w.t, err)
 		roles, err := s.Install.Command("pg_dumpall", "--roles-only", "-d", s.Conninfo(pgserver.Superuser)).Output()
 		pgtest.Must(w.t, err)

@@ -3,7 +3,6 @@ package session
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -96,9 +95,7 @@ func (b *books) storeMarkers(ctx context.Context) error {
 	noted := false
 	save := func(markers ...fleet.Marker) error {
 		last := markers[len(markers)-1]
-		// This copy had no part in a marker from before it was ready, and cannot be read there.
-		markers = slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U < b.readyAt })
-		if !noted && len(markers) > 0 {
+		if !noted {
 			if err := seed.NoteFirstPoint(ctx, conn, markers[0].Number); err != nil {
 				return err
 			}
@@ -110,6 +107,14 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		b.seat.amend(func(r *wire.Report) { r.StoredMarker = last.Number })
 		b.Monitor.update(func(m *Progress) { m.Point = last })
 		return nil
+	}
+	if b.head.U < b.readyAt {
+		// If etcd was restored from an old snapshot, a new copy is how the operator accepts its ledger.
+		statements := b.term.Statements()
+		statements.Queue(`DELETE FROM tidemark.markers WHERE number > $1`, int64(b.head.Number))
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
 	}
 	stored, err := history.LastMarker(ctx, conn)
 	for err == nil && stored < b.head.Number {
