@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -37,7 +38,7 @@ func exitCode(code problem.Code) int {
 		return 4
 	case problem.Forbidden:
 		return 5
-	case problem.Diverged, problem.Corrupt, archive.Damaged:
+	case problem.Diverged, problem.Corrupt, archive.Damaged, proof.Invalid:
 		return 6
 	case problem.NoSuchPoint, archive.Gap:
 		return 7

@@ -60,7 +60,7 @@ func verifyCommand(o *options) *cobra.Command {
 
 It checks the chain of markers, reads every table of the standby at the sync point, and hashes the rows. With --deep it
 scans the rows that both clusters store, and all of the standby's history, and names the rows that differ. Neither stops
-writes or replication. The exit code is 1 if anything differs, or could not be checked.`,
+writes or replication. The exit code is 6 if anything differs.`,
 		Example: "  tidemark verify --point 812\n  tidemark verify --deep --rate 20",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

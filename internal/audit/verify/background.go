@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -89,6 +90,23 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		s.mu.Lock()
 		s.scans.Err = nil
 		s.mu.Unlock()
+		return s.load(ctx, conn, a.role.Reign)
+	})
+}
+
+// forgive takes back those findings about the rows of some tables, and about the markers, that an audit did not repeat.
+func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		if err := s.load(ctx, conn, a.role.Reign); err != nil {
+			return err
+		}
+		left := slices.DeleteFunc(append([]Mismatch{}, s.Scans().Mismatches...), func(old Mismatch) bool {
+			checked := old.In == InMarkers || (old.In == InStandby || old.In == InPrimary) && slices.Contains(tables, int64(old.TableID))
+			return checked && !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.TableID == old.TableID })
+		})
+		if _, err := conn.Exec(ctx, `UPDATE tidemark.scans SET mismatches = $1`, left); err != nil {
+			return err
+		}
 		return s.load(ctx, conn, a.role.Reign)
 	})
 }

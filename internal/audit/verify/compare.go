@@ -110,7 +110,7 @@ func (a *audit) checkStored(ctx context.Context, tables []int64) error {
 		return err
 	}
 	for _, table := range c.primary.Untracked {
-		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: `The primary has this table, and does not replicate it. "tidemark init" enrols it.`})
+		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
 	}
 	for i, id := range tables {
 		if c.place(i, change.TableID(id)) == "" {

@@ -269,10 +269,21 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 		s.expect(at(earlier))
 	}
 	s.expect(at(start))
+
+	t.Log("a copy gets through them too")
+	before := s.fresh()
+	_, err = s.Lab.Output(t.Context(), "recopy", "--node", "n0", "--yes")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the copy is new", func() bool {
+		return ask[bool](s, "west", `SELECT (ready_at > $1) IS TRUE FROM tidemark.copy`, int64(before.U))
+	})
+	s.fresh()
+	s.expect("--deep")
 }
 
 func TestTheBackgroundScanRecordsWhatItFinds(t *testing.T) {
 	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Verify.Every, c.Retention.History = time.Second, 5*time.Second }})
+	s.scanning = true
 	recorded := func(what, condition string, args ...any) {
 		t.Helper()
 		pgtest.Eventually(t, what, func() bool {

@@ -30,6 +30,7 @@ const cold = `
 type site struct {
 	*testing.T
 	*rig.Lab
+	scanning bool // in the background, so that an older finding may be recorded at any time
 }
 
 func startSite(t *testing.T, options rig.Options) site {
@@ -45,7 +46,7 @@ func startSite(t *testing.T, options rig.Options) site {
 	load, err := trial.StartLoad(t.Context(), lab, payments.Load{Layout: layout, Rate: 300, Workers: 8}, "")
 	pgtest.Must(t, err)
 	t.Cleanup(func() { _ = load.Finish() })
-	return site{t, lab}
+	return site{T: t, Lab: lab}
 }
 
 // write commits on the primary of n0, as an application.
@@ -114,6 +115,9 @@ func (s site) repair(flags ...string) {
 	var repaired verify.Repaired
 	if s.run(&repaired, append([]string{"repair"}, flags...)...); !repaired.OK || len(repaired.Mended) == 0 {
 		s.Fatalf("repair gave %+v", repaired)
+	}
+	if left := ask[string](s, "west", `SELECT mismatches::text FROM tidemark.scans`); left != "[]" && !s.scanning {
+		s.Fatalf("the status would still show %s", left)
 	}
 }
 

@@ -22,8 +22,8 @@ type Repaired struct {
 	Remaining []Mismatch `json:"remaining"`
 }
 
-// Repair mends what a deep verification found, as far as it can. A table counts as mended only once a new scan of both
-// twins agrees. followPrimary allows it to take over rows that the primary changed without logging them.
+// Repair mends what a deep verification found, as far as it can. Nothing counts as mended until a new check
+// agrees. followPrimary allows it to take over rows that the primary changed without logging them.
 func (f Fleet) Repair(ctx context.Context, found []Mismatch, followPrimary bool, bytesPerSecond int64) (Repaired, error) {
 	out := Repaired{Mended: []Mismatch{}, Remaining: []Mismatch{}}
 	role, err := f.Store.Role(ctx)
@@ -40,28 +40,34 @@ func (f Fleet) Repair(ctx context.Context, found []Mismatch, followPrimary bool,
 			out.Remaining = append(out.Remaining, m)
 		}
 	}
-	tables := map[fleet.NodeName][]Mismatch{}
+	byNode := map[fleet.NodeName][]Mismatch{}
 	for _, m := range slices.Backward(found) { // a marker is vouched for by the next, so that must be mended first
 		switch {
 		case m.In == InStandby || m.In == InPrimary && followPrimary:
-			tables[m.Node] = append(tables[m.Node], m)
+			byNode[m.Node] = append(byNode[m.Node], m)
 		case m.In == InMarkers && m.Node != "":
 			mended, err := f.mendMarkers(ctx, role, m)
 			if err != nil {
 				return out, err
 			}
-			settle(m, mended)
+			if mended {
+				byNode[m.Node] = append(byNode[m.Node], m) // for the node to confirm
+			} else {
+				settle(m, false)
+			}
 		default:
 			settle(m, false)
 		}
 	}
 	// All at once: one node's mend may have to be published, which needs every other node to be moving again.
 	group, ctx := errgroup.WithContext(ctx)
-	for node, damaged := range tables {
+	for node, damaged := range byNode {
 		group.Go(func() error {
 			request := &wire.MendRequest{FollowPrimary: followPrimary, BytesPerSecond: bytesPerSecond}
 			for _, m := range damaged {
-				request.Tables = append(request.Tables, int64(m.TableID))
+				if m.In != InMarkers {
+					request.Tables = append(request.Tables, int64(m.TableID))
+				}
 			}
 			var left []Mismatch
 			err := f.call(ctx, role, node, func(client wire.AuditClient, id *wire.Twin) error {

@@ -119,7 +119,7 @@ func (a *audit) reply() *wire.CheckReply {
 	return &wire.CheckReply{Rows: a.meter.rows.Load(), Bytes: a.meter.bytes.Load(), Mismatches: found}
 }
 
-// Mend implements wire.AuditServer. The reply has what still differs afterwards.
+// Mend implements wire.AuditServer. The reply has what still differs afterwards, in these tables and in the markers.
 func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.CheckReply, error) {
 	ctx, a, err := s.begin(ctx, request.Node, request.BytesPerSecond)
 	if err != nil {
@@ -162,7 +162,10 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			return nil, err
 		}
 	}
-	return a.reply(), nil
+	if err := a.connected(ctx, func(conn *pgx.Conn) error { return a.checkMarkers(ctx, conn) }); err != nil {
+		return nil, err
+	}
+	return a.reply(), s.forgive(ctx, a, request.Tables)
 }
 
 func (a *audit) awaitMends(ctx context.Context) error {

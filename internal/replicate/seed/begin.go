@@ -98,7 +98,7 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	if err != nil {
 		return err
 	}
-	script = append(script, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
+	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
 	if wantPublic {
 		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
 			CREATE SCHEMA public AUTHORIZATION pg_database_owner;
@@ -116,3 +116,21 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	}
 	return nil
 }
+
+// resetDefaultPrivileges removes those that hold in every schema. They would be given to each table that the copy
+// creates, even if the primary's is older than they are.
+const resetDefaultPrivileges = `
+	DO $$
+	DECLARE d record;
+	BEGIN
+		FOR d IN
+			SELECT defaclrole::regrole AS owner, word, open, (
+				SELECT string_agg(DISTINCT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'), ', ') FROM aclexplode(defaclacl)) AS grantees
+			FROM pg_default_acl JOIN (VALUES ('r', 'TABLES', false), ('S', 'SEQUENCES', false), ('n', 'SCHEMAS', false),
+			                                 ('f', 'FUNCTIONS', true), ('T', 'TYPES', true)) k (kind, word, open) ON kind = defaclobjtype::text
+			WHERE defaclnamespace = 0
+		LOOP
+			EXECUTE format('ALTER DEFAULT PRIVILEGES FOR ROLE %1$s REVOKE ALL ON %2$s FROM %3$s; ALTER DEFAULT PRIVILEGES FOR ROLE %1$s GRANT ALL ON %2$s TO %1$s %4$s',
+				d.owner, d.word, coalesce(d.grantees, 'PUBLIC'), CASE WHEN d.open THEN ', PUBLIC' END);
+		END LOOP;
+	END $$`

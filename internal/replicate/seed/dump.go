@@ -33,11 +33,11 @@ const replicatedSchema = `
 // DumpSchema runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
 func DumpSchema(ctx context.Context, server config.Server, q database.Querier, export string) ([]*wire.CopyStep, error) {
 	var binDir string
-	var excluded, extensions []string
+	var excluded, localExtensions []string
 	if err := q.QueryRow(ctx, `
 		SELECT (SELECT setting FROM pg_config WHERE name = 'BINDIR'), (SELECT excluded_schemas FROM tidemark.node),
 		       ARRAY(SELECT extname::text FROM pg_extension e JOIN pg_namespace n ON n.oid = e.extnamespace
-		             WHERE n.nspname IN ('pg_catalog', 'tidemark') OR `+replicatedSchema+`)`).Scan(&binDir, &excluded, &extensions); err != nil {
+		             WHERE n.nspname <> 'pg_catalog' AND NOT (`+replicatedSchema+`))`).Scan(&binDir, &excluded, &localExtensions); err != nil {
 		return nil, err
 	}
 	conninfo, password := withoutPassword(server.Conninfo)
@@ -46,9 +46,6 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		"--no-tablespaces", "--no-table-access-method", "--no-publications", "--no-subscriptions", "--exclude-schema=tidemark"}
 	for _, name := range excluded {
 		args = append(args, "--exclude-schema="+pgx.Identifier{name}.Sanitize())
-	}
-	for _, name := range extensions {
-		args = append(args, "--extension="+pgx.Identifier{name}.Sanitize())
 	}
 	// The server's own pg_dump has its version. An agent in a container of its own has only the one on its path.
 	program := filepath.Join(binDir, "pg_dump")
@@ -69,12 +66,14 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 			WithDetail("%s", bytes.TrimSpace(complaints.Bytes())).
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
+	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
 	steps, err := splitScript(string(script))
 	if err == nil {
 		err = keepColumnOrder(ctx, q, steps)
 	}
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
-		return s.Kind == "EXTENSION" && s.Name == "tidemark" || s.Kind == "COMMENT" && s.Name == "EXTENSION tidemark"
+		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
+		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))
 	}), err
 }
 

@@ -28,7 +28,8 @@ const readRoles = `
 // agent log in with them. A role that comes with no word on its password, as in the archive, keeps the one that it has.
 const roleStatements = `
 	WITH roles AS (
-		SELECT r.*, l.oid IS NOT NULL AS present, CASE WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
+		SELECT r.*, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
+		       CASE WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
 		FROM jsonb_array_elements($1::jsonb -> 'roles') role CROSS JOIN jsonb_populate_record(NULL::pg_authid, role) r
 		LEFT JOIN pg_authid l USING (rolname)
 		WHERE l.rolsuper IS NOT TRUE)
@@ -37,7 +38,7 @@ const roleStatements = `
 			(SELECT string_agg(CASE WHEN has THEN '' ELSE 'NO' END || word, ' ')
 			 FROM unnest(ARRAY[rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls],
 			             '{SUPERUSER,INHERIT,CREATEROLE,CREATEDB,LOGIN,REPLICATION,BYPASSRLS}'::text[]) a (has, word)),
-			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN present THEN timestamptz 'infinity' END)))
+			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)))
 		FROM roles
 		UNION ALL
 		SELECT 2, format('REVOKE %I FROM %I', pg_get_userbyid(roleid), rolname)

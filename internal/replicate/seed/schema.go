@@ -16,6 +16,9 @@ import (
 // perTransaction bounds the objects that one transaction creates or binds, and so the locks that it holds.
 const perTransaction = 50
 
+// outsideSchemas are the kinds of object that dropping the replicated schemas can leave behind.
+var outsideSchemas = []string{"CAST", "EVENT TRIGGER", "FOREIGN DATA WRAPPER", "SERVER", "USER MAPPING", "ACCESS METHOD", "TRANSFORM"}
+
 // step is an entry of pg_dump's script that has yet to run.
 type step struct {
 	Number                 int
@@ -98,6 +101,9 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 		if database.ServerError(err).Code == "42501" && s.Owner != "" {
 			err = attempt(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, s.Owner)
 		}
+	}
+	if database.ServerError(err).Code == "42710" && slices.Contains(outsideSchemas, s.Kind) {
+		err = attempt(`SELECT`) // it is there from an earlier copy
 	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).

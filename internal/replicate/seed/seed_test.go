@@ -25,6 +25,8 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 		GRANT CREATE ON DATABASE postgres TO app;
 		CREATE EXTENSION citext;
 		CREATE SCHEMA "Local"; CREATE TABLE "Local".scratch AS SELECT 1 n;
+		CREATE TABLE ungranted (); CREATE CAST (uuid AS xml) WITH INOUT;
+		CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere; CREATE USER MAPPING FOR app SERVER far;
 		CREATE SCHEMA "My Shard"; GRANT USAGE ON SCHEMA "My Shard" TO app;
 		SET search_path = "My Shard", public;
 		CREATE TABLE accounts (gone int, id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, holder citext UNIQUE, twice bigint GENERATED ALWAYS AS (2 * id) STORED);
@@ -43,7 +45,7 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 		ALTER TABLE events ENABLE ALWAYS TRIGGER refuse;
 		COMMENT ON TABLE events IS E'one\n-- Name: x; Type: ACL; Schema: -; Owner: -\n\\ two';
 		GRANT SELECT ON totals TO app WITH GRANT OPTION;
-		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO readers;
+		ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO readers; ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
 		SET ROLE app; GRANT SELECT ON totals TO readers`)
 	conn := w.primary.Connect(pgserver.Superuser)
 	for generator, i := migrate.NewGenerator("random", 1), 0; i < 400; i++ {
@@ -51,6 +53,7 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 	}
 	_, err := w.admin.Exec(t.Context(), `CREATE SCHEMA "My Shard"; CREATE SCHEMA "Local"; CREATE TABLE "Local".mine ()`)
 	pgtest.Must(t, err)
+	w.primary.Exec(`SET tidemark.internal = on; CREATE TABLE stray AS SELECT 1 n`)
 	w.config.Agent.CopyWorkers = 3
 	w.finish()
 	w.mustBeEqual()

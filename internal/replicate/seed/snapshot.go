@@ -50,6 +50,9 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
 	}
 	s.plan.Slot = uint64(slot)
+	if err := trackStrays(ctx, guard); err != nil {
+		return nil, err
+	}
 	// A commit is in the log before it is visible, for as long as the synchronous replica takes to answer.
 	if err := database.AwaitRunning(ctx, guard); err != nil {
 		return nil, err
@@ -105,23 +108,29 @@ func (s *snapshot) close() {
 	database.Close(s.shield)
 }
 
+// trackStrays gives an identity to tables that were made behind the extension's back. Only a copy can bring them over.
+func trackStrays(ctx context.Context, conn *pgx.Conn) error {
+	for {
+		// Writers queue behind the lock that this takes.
+		tag, err := conn.Exec(ctx, `SELECT set_config('lock_timeout', '100', true), tidemark.track(r) FROM (SELECT tidemark.untracked() LIMIT 1) u (r)`)
+		if err != nil || tag.RowsAffected() == 0 {
+			return err
+		}
+	}
+}
+
 // describe exports the snapshot and reads the schema under it.
 func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
 		return err
 	}
-	var untracked, detaching []string
+	var detaching []string
 	schema := s.plan.Schema
 	if err := s.holder.QueryRow(ctx, `
 		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
-		       ARRAY(SELECT r::text FROM tidemark.untracked() r LIMIT 5),
 		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`).
-		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &untracked, &detaching, &schema.Roles); err != nil {
+		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &detaching, &schema.Roles); err != nil {
 		return err
-	}
-	if len(untracked) > 0 {
-		return problem.New(problem.Refused, "cannot copy server %q: it has tables with no identity", server.Name).
-			WithDetail("Among them are %q.", untracked).WithHint(`Run "tidemark init" again.`)
 	}
 	// The detach is in the log already, but pg_dump would show the partition as attached.
 	if len(detaching) > 0 {
