@@ -52,6 +52,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 // These batches are in no sync point, and settling never goes back past them, so they are final as soon as sealed.
 func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, frames *spool.Spool, seat *seat, books *books) error {
 	for u := applier.Position().U; u < s.readyAt || !seat.gathered.Load(); {
+		u = max(u, s.head.U) // else a batch of a new copy could pass for the sync point that has the same U
 		if err := frames.WaitBeyond(ctx, u); err != nil {
 			return err
 		}
