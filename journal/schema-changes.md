@@ -85,3 +85,10 @@ A copy starts over when a table that it has not read is altered. With random mig
 had not finished after 40 s, though its tables held only hundreds of rows. Locking the tables, as `pg_dump` does, would queue
 payments behind the waiting migration. Now a copy that was spoiled twice holds the lock for schema changes, for 15 s at most. The
 same two tests then took 25 and 27 s from start to end. A large node still needs a pause in its migrations.
+
+## What was checked
+
+`tidemark-lab check --scenario migrations-any-fault --for 100s`, seeds 2 and 3, on a machine with a load above 100: 17 faults, three
+failovers among them, about 17,000 random statements that succeeded, 291 sync points read row for row, no violation. The age
+was seconds, not milliseconds. Replaying one `CREATE TABLE` with a key took 17 ms on that machine, and each batch with a schema change
+waits for its marker before the next can start. So a storm of migrations costs freshness. We have not measured it on a quiet machine.

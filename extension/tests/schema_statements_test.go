@@ -144,3 +144,39 @@ func TestSchemaPgbenchInitialises(t *testing.T) {
 		w.replicates()
 	}
 }
+
+func TestSchemaRarerStatements(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "SET search_path = s")
+	for _, sql := range []string{
+		"CREATE TABLE t (id int NOT NULL, r int4range, g int GENERATED ALWAYS AS (id + 1) STORED, EXCLUDE USING gist (r WITH &&))",
+		"INSERT INTO t VALUES (1, '[1,2)'); CREATE UNIQUE INDEX k ON t (id); ALTER TABLE t ADD PRIMARY KEY USING INDEX k",
+		"ALTER TABLE t ALTER g DROP EXPRESSION, ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 5), SET (fillfactor = 50)",
+		"INSERT INTO t DEFAULT VALUES; ALTER TABLE t ALTER id DROP IDENTITY; CREATE SEQUENCE q OWNED BY t.id; ALTER INDEX k SET (fillfactor = 60)",
+		"CREATE EXTENSION citext VERSION '1.4'; CREATE TABLE c AS SELECT 'X'::citext; ALTER EXTENSION citext UPDATE; ALTER EXTENSION citext SET SCHEMA public",
+		"CREATE EXTENSION earthdistance CASCADE; COMMENT ON EXTENSION cube IS 'x'; DROP EXTENSION citext CASCADE",
+		"CREATE EXTENSION postgres_fdw; CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw; CREATE FOREIGN TABLE f (i int) SERVER far",
+		"ALTER FOREIGN TABLE f ADD j int DEFAULT 1; GRANT USAGE ON FOREIGN SERVER far TO app; GRANT USAGE ON LANGUAGE plpgsql TO app",
+		"CREATE USER MAPPING FOR app SERVER far OPTIONS (password 'x'); DROP SERVER far CASCADE",
+		"CREATE AGGREGATE total (int) (sfunc = int4pl, stype = int); CREATE OPERATOR === (function = int4pl, leftarg = int, rightarg = int)",
+		"CREATE TEXT SEARCH CONFIGURATION words (COPY = english); ALTER TEXT SEARCH CONFIGURATION words DROP MAPPING FOR email",
+		"CREATE DOMAIN d AS int; ALTER TABLE t ADD d d; ALTER DOMAIN d ADD CHECK (VALUE > 0); ALTER DOMAIN d SET DEFAULT 1; ALTER DOMAIN d OWNER TO app",
+		"CREATE CAST (t AS int) WITH INOUT; COMMENT ON CAST (t AS int) IS 'x'; DROP CAST (t AS int); COMMENT ON ROLE app IS 'x'",
+		"COMMENT ON CONSTRAINT k ON t IS 'x'; COMMENT ON DOMAIN d IS 'x'; GRANT ALL ON DOMAIN d TO app; GRANT ALL ON ALL ROUTINES IN SCHEMA s TO app",
+		"DROP FUNCTION IF EXISTS nowhere.f(nothing); DROP TRIGGER IF EXISTS x ON nothing; DROP CAST IF EXISTS (nothing AS int); DROP TYPE IF EXISTS nowhere.x",
+		"DROP POLICY IF EXISTS x ON nowhere.t; ALTER TABLE IF EXISTS nowhere.t ADD i int; ALTER TABLE IF EXISTS nothing SET SCHEMA public; DROP SCHEMA IF EXISTS x",
+		"CREATE VIEW v AS SELECT id FROM t; CREATE OR REPLACE VIEW v AS SELECT id, r FROM t; ALTER VIEW v RENAME r TO range; ALTER VIEW v OWNER TO app",
+		"CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p DEFAULT; CREATE INDEX pi ON ONLY p (i)",
+		"CREATE INDEX CONCURRENTLY p1i ON p1 (i)", "ALTER INDEX pi ATTACH PARTITION p1i",
+		"CREATE TYPE pair AS (i int); ALTER TABLE p DETACH PARTITION p1; ALTER TABLE p1 OF pair; ALTER TYPE pair RENAME ATTRIBUTE i TO j CASCADE",
+		`CREATE TABLE becomes (i int, big text); CREATE RULE "_RETURN" AS ON SELECT TO becomes DO INSTEAD SELECT 1 AS i, ''::text AS big`,
+		"CREATE TEMP TABLE brief () ON COMMIT DROP; ALTER TABLE t OWNER TO app; DISCARD TEMP; ALTER DATABASE postgres SET work_mem = '5MB'",
+	} {
+		w.exec(w.admin, sql)
+		w.ship()
+	}
+	w.exec(w.admin, "RESET search_path")
+	w.compare()
+	w.exec(w.admin, "DROP OWNED BY app CASCADE")
+	w.replicates()
+}

@@ -384,6 +384,8 @@ tm_images_before(TmChange *change, Node *tree)
 		before_label_rename(change, (AlterEnumStmt *) tree);
 	else if (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_SCHEMA)
 		before_schema_rename(change, (RenameStmt *) tree);
+	else if (IsA(tree, RuleStmt) && ((RuleStmt *) tree)->event == CMD_SELECT)	/* turns a table into a view */
+		tm_touch(change, RangeVarGetRelid(((RuleStmt *) tree)->relation, NoLock, false));
 
 	if (IsA(tree, RenameStmt))
 		before_name_change(change, ((RenameStmt *) tree)->renameType);

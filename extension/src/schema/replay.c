@@ -87,6 +87,12 @@ elements(JsonbContainer *object, const char *name)
 static void
 set_locally(const char *name, const char *value, GucContext context)
 {
+	const char *present = GetConfigOption(name, true, false);
+
+	/* Some are costly to set: the time zone abbreviations are read from a file. */
+	if (present != NULL && strcmp(present, value) == 0)
+		return;
+
 	/* A locale that is not installed here matters to few statements. */
 	(void) set_config_option(name, value, context, PGC_S_SESSION, GUC_ACTION_SAVE, true,
 							 strncmp(name, "lc_", 3) == 0 ? WARNING : ERROR, false);
