@@ -3,6 +3,8 @@ package pgtest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -108,10 +110,19 @@ func (s *Server) Exec(sql string, args ...any) {
 // FreePort finds a port that nothing listens on.
 func FreePort(t testing.TB) int {
 	t.Helper()
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	Must(t, err)
-	defer l.Close()
-	return l.Addr().(*net.TCPAddr).Port
+	for {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		Must(t, err)
+		port := l.Addr().(*net.TCPAddr).Port
+		l.Close()
+		// Until its server is up, the kernel may offer the same port to another test, which would then talk to that server.
+		claim, err := net.ListenPacket("unixgram", fmt.Sprintf("@tidemark-test-port-%d", port))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			Must(t, err)
+			t.Cleanup(func() { claim.Close() })
+			return port
+		}
+	}
 }
 
 // Must ends the test on an error.
