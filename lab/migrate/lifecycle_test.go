@@ -193,6 +193,21 @@ func TestCopyKeepsTheOrderOfColumns(t *testing.T) {
 	f.compare()
 }
 
+func TestRestoreAfterMigrations(t *testing.T) {
+	f := start(t)
+	f.migrating(600, func() {})
+	f.catchUp()
+	want := f.describe(f.primary)
+	point, err := trial.Ask[string](t.Context(), f.Leaders(f.standby)[0].AdminConninfo, "SELECT max(number)::text FROM tidemark.sync_points")
+	pgtest.Must(t, err)
+	f.migrating(200, func() {})
+
+	spare, err := f.Spare(t.Context(), "restored")
+	pgtest.Must(t, err)
+	f.tidemark("restore", "--point", point, "--into", spare.ConfigPath())
+	(&fleet{Lab: spare, t: t}).expect(want, "east")
+}
+
 func TestReaderCannotHoldUpAMigration(t *testing.T) {
 	f := start(t)
 	app := f.Leaders(f.primary)[0].Conninfo
