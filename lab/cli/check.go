@@ -26,7 +26,7 @@ func checkCommand() *cobra.Command {
 	var name string
 	var length time.Duration
 	var short bool
-	var nodes, shards int
+	var nodes, shards, replicas int
 	var rate int64
 	cmd := &cobra.Command{
 		Use:     "check",
@@ -47,6 +47,7 @@ func checkCommand() *cobra.Command {
 			}
 			resize := func(s *check.Setup) {
 				s.Layout.Nodes, s.Layout.Shards = cmp.Or(nodes, s.Layout.Nodes), cmp.Or(shards, s.Layout.Shards)
+				s.Lab.Replicas = cmp.Or(replicas, s.Lab.Replicas)
 				if rate != 0 {
 					s.Load.Rate, s.Load.Workers = rate, max(s.Load.Workers, bench.Workers(rate, s.Layout.Nodes))
 				}
@@ -62,6 +63,7 @@ func checkCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&length, "for", 0, "go on for this long (default: as far as the scenario says)")
 	cmd.Flags().IntVar(&nodes, "nodes", 0, "nodes a region (default: the scenario's)")
 	cmd.Flags().IntVar(&shards, "shards", 0, "shards in all (default: the scenario's)")
+	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas of each node (default: the scenario's)")
 	cmd.Flags().Int64Var(&rate, "rate", 0, "transfers a second (default: the scenario's)")
 	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
 	return cmd

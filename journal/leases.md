@@ -1,0 +1,46 @@
+# Leases
+
+**The problem.** A failover must not wait for the old primary, and yet the old primary must have stopped. Only time can say so. A
+lease has to survive a dead agent, and must not be renewable by two leaders of one node, or through an etcd that has forked.
+
+## What a renewal is
+
+A token from the server, one etcd transaction, and the grant. The transaction is a write, so it cannot be answered from a paused
+member's stale state. It compares the role record, the node's leader, and the last holder of the lease.
+
+- **The leader is compared by value.** The first plan compared its revision, which the renewer has to read first. The value is just
+  what the server says of itself, so a new primary's first lease takes one round trip to etcd, not two.
+- **The wait after a leader move hangs on a "holder" key**, not on the leader's term. The term changes at every restart, and a restart
+  needs no wait. But if b takes over from a and restarts at once, the wait must not be forgotten. The holder stays a until someone
+  has waited.
+- **The rules have no owner.** The agent, its neighbour and the coordinators run the same code, with no election. A backup only
+  looks at the lease once a second, and acts below two thirds. In `stays-writable` (the standby's region, the link, the witness,
+  etcd's leader, one agent, all agents; a busy machine) the most that was ever used of a 6 s lease was 2.7 s, and no transfer failed.
+
+## Telling an old disk: the first idea had a hole
+
+Each renewal records the server's durable clock ceiling in etcd, and a server that starts from a lower one is refused. But the
+ceiling catches up with the time as soon as the server runs. So an old disk that was started *twice* passed. We saw that on reading
+the keeper's code, not in a test. Now a second number follows the ceiling only in an incarnation that etcd has allowed a lease, and
+a test starts an old disk twice.
+
+## That fix cost a second at every handoff
+
+The first switchovers took 1.37 s from the swap to an open node, of which the node's own work was 31 ms.
+
+- **Wrong guess:** the new coordinator draws etcd's leader to its site just then, and etcd drops requests while its leader moves. We
+  delayed that by 2 s, and nothing changed. The delay stays, but we never measured a gain from it.
+- Log lines between the steps showed 1.009 s inside `tidemark.state()`. That waits up to a second for the first ceiling of a new
+  primary. The trigger that we had put on the ceiling called it too, so the worker that writes the ceiling was waiting for itself.
+
+The median gap of the worst shard, over 20 switchovers, fell from 2.44 s to 1.53 s. Both runs were on a busy machine.
+
+## Clock gossip
+
+A commit on a node whose clock is 5 s fast is in no sync point until the others get there. Passing readings on is stale by the whole
+path: nine hops of 100 ms at 500 nodes. So each agent keeps an estimate that runs on by itself at 99% of real time, and tells one peer
+a round. Staleness then costs 1% of the path. In a simulation the slowest of 500 nodes is 8 ms behind the fastest. On three real nodes,
+with one 5 s fast and one 5 s slow, a sync point covered the fastest clock in a median of 365 ms, on a busy machine.
+
+At 100% a lead would never decay. There is no bound on how far a clock can be pulled: a node that was left alone an hour ahead would
+keep acknowledging commits that no sync point holds, which is worse than a fleet that tells the wrong time.
