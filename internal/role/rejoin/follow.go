@@ -156,10 +156,7 @@ func (f *follower) run(ctx context.Context) error {
 			err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
 		case stageRecopy:
 			if err = seed.Reset(ctx, f.conn, f.term); err == nil {
-				err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) {
-					_, err := tx.Exec(ctx, `UPDATE tidemark.reigns SET marker = 0 WHERE reign = $1`, int64(f.role.Reign)) // they went too
-					return stageNone, "", err
-				})
+				err = f.moveTo(ctx, stageNone, "")
 			}
 		}
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -14,15 +15,25 @@ import (
 
 const markersPerCommit = 1000
 
-// fillMarkers makes the node's copy of the ledger whole. etcd has only the newest markers, so a long reign's come from
-// the other cluster's tables. There may be millions, which is why replication does not wait for this.
+// fillMarkers gives the node as much of the ledger as its twin has. etcd has only the newest markers, so a long reign's
+// come from the other cluster's tables. There may be millions, which is why replication does not wait for this.
 func fillMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
 	var filled uint64
 	if err := conn.QueryRow(ctx, `SELECT coalesce(max(marker), 0) FROM tidemark.reigns WHERE reign = $1`, int64(role.Reign)).Scan(&filled); err != nil || filled >= role.Base.Number {
 		return err
 	}
+	// What the twin has pruned, this node would prune too.
+	twin, _, err := database.ConnectLeader(ctx, env.Config.Cluster(role.Primary).Node(env.Server.Node), "markers")
+	if err != nil {
+		return err
+	}
+	var oldest uint64
+	err = twin.QueryRow(ctx, `SELECT coalesce(min(number), 0) FROM tidemark.markers`).Scan(&oldest)
+	if database.Close(twin); err != nil {
+		return err
+	}
 	var page []fleet.Marker
-	err := ledger.NewCursor(env.Store, ledger.NewTables(env.Config), filled+1).ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
+	err = ledger.NewCursor(env.Store, ledger.NewTables(env.Config), max(filled+1, oldest)).ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
 		if page = append(page, m); len(page) < markersPerCommit && m.Number < role.Base.Number {
 			return nil
 		}
