@@ -1,0 +1,68 @@
+# Verifying stored rows
+
+## The problem
+
+Both sides' running checksums come from the stream. A row that rots on disk is in no stream. We must hash what both sides store at
+one sync point, while the primary goes on committing, and it has no snapshot at U to scan.
+
+## Getting the primary to U
+
+The checksum is a sum, so a scan can be corrected afterwards: take away each commit above U that the snapshot saw.
+
+| Where the commits come from | Verdict |
+|---|---|
+| The shipper, which sees them all | It stalls when the standby does. That is just when a scan is needed. |
+| The standby's history | It is folded, has no transaction ids, and is one of the things being checked. |
+| A new slot | It waits for every running transaction, and cannot see back to U. |
+| **A temporary copy of the slot** | Chosen. It is instant, and the slot is never confirmed beyond the ledger's head. |
+
+The others were only reasoned about. U is the head as read just after the slot is copied. So this works as well when publication
+has stopped an hour ago, and across schema changes, whose rows are in the log too.
+
+One snapshot for a whole node would hold vacuum back for a day. Each round of tables has its own snapshot and its own U. That is
+enough, because replication changes both twins alike or stops: their difference is the same at every sync point.
+
+## Finding the rows
+
+Fixed buckets narrow a table of a billion rows to some 15,000 rows for each bad one, with 65,536 buckets. A tree of buckets needs a
+scan for each level. An invertible Bloom lookup table lists the differing rows' hashes from one scan, in a size that goes with the
+damage and not with the table. A second scan fetches their images.
+
+The usual table combines keys with XOR, and cannot list a row that is there twice. Ours adds modulo a prime and divides by the
+count. The test plants 65,536 copies of one row. The LtHash has the last word: a list is used only if it explains the whole
+difference.
+
+## Mending
+
+There are three digests: the recorded one, the standby's and the primary's.
+
+- If the standby is the odd one out, the rows go back with no history. Past sync points were reading wrongly, and now do not.
+- If the primary is, the same would change what past sync points read. So the mend is the first step of a new batch, with history.
+  It needs a yes, since the standby may have the only good copy. The test flips a bit in the primary's heap file.
+
+We first meant to apply a mend directly. But a node that has stopped takes a new term twice a second, which ends every other
+writer. So a mend is stored, and the next session applies it before its undo, which may need those very rows.
+
+## History
+
+A flipped bit in history is invisible at the newest sync point. A deep verification walks back through history, takes each delta
+out of its table's sum, and compares with each batch's digest. The batch at which a table stops agreeing is the damaged one.
+
+## Not stopping publication
+
+A finding from a scan is reported, and publication goes on. To stop would put every other shard's next hour at risk for one cold
+row, and the checksums that are published stay true of the primary's log. The price is that the damaged table reads wrongly at
+those sync points until it is repaired. A stricter operator may want a switch for this.
+
+## Speed
+
+One node of 2,000,008 rows, 194 MiB of images, no load, a link of 80 ms. Two runs each, on 32 shared cores at a load average of
+about 250, so the CPU figures are the ones to trust.
+
+| | Wall | Rows a second on each side | CPU for a row on one side |
+|---|---|---|---|
+| `verify --rate 0` | 2.2 s, 3.5 s | 890,000, 580,000 | 1.3 to 1.6 µs in the agent, 0.5 µs in the server |
+| `verify --deep --rate 0` | 4.3 s, 7.1 s | 460,000, 280,000 | 1.3 to 1.6 µs in the agent, 0.7 to 0.8 µs in the server |
+| `verify --deep --rate 16` | 13.2 s | 150,000, which is 14.7 MiB | |
+
+`pg_dump -j4` and `pg_restore -j4` moved the same rows in 2.1 s, with no link. A scan uses one connection on each server.
