@@ -33,7 +33,7 @@ A restart on the primary's side still costs the unfinished tables. The first two
 `pg_dump` locks every table until it ends. An `ALTER TABLE` then waits, and every query of that table waits behind it. For hours
 that is an outage. So a reader locks one table for one piece, and checks that its file and columns are still those of the snapshot.
 
-We guessed that this was enough. A node whose schema changes all the time was then never copied. Now, once migrations have spoiled
+We guessed that this was enough. But a node whose schema changes all the time could start again for ever. Now, once migrations have spoiled
 two snapshots, the next keeps them waiting for up to 15 seconds. That rescues a small node. A large one still needs a quiet time.
 
 ## Replaying the dump

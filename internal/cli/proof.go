@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
@@ -163,7 +164,7 @@ func (o *options) printProof(s proof.Statement, key ed25519.PublicKey) error {
 	return o.print(map[string]any{
 		"ok": true, "point": m.Number, "u": m.U, "d": m.D, "checksum": m.Checksum, "rows": s.Rows(), "rows_checked": s.RowsChecked, "key": proof.Fingerprint(key),
 	}, func(w io.Writer) {
-		fmt.Fprintf(w, "Sync point %d of %s: OK, checksum %s\n%s rows on %d nodes, as of %s\nSigned with the key %s\n", m.Number, s.Deployment,
-			m.Checksum.Short(), humanize.Comma(s.Rows()), len(s.Nodes), m.U.Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
+		fmt.Fprintf(w, "Sync point %d of %s: OK, checksum %s\n%s rows on %s, as of %s\nSigned with the key %s\n", m.Number, s.Deployment,
+			m.Checksum.Short(), humanize.Comma(s.Rows()), english.Plural(len(s.Nodes), "node", ""), m.U.Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
 	})
 }

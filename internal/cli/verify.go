@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
@@ -89,12 +90,7 @@ func unproven(r verify.Report) error {
 	return problem.New(problem.Diverged, "cannot prove sync point %d: %s", r.Point, mismatches(len(r.Mismatches))).WithHint("%s", r.Mismatches[0].Hint())
 }
 
-func mismatches(n int) string {
-	if n == 1 {
-		return "1 mismatch"
-	}
-	return fmt.Sprintf("%d mismatches", n)
-}
+func mismatches(n int) string { return english.Plural(n, "mismatch", "") }
 
 func printReport(w io.Writer, r verify.Report) {
 	verdict, sides := "OK, checksum "+r.Checksum.Short(), "the standby"
@@ -104,8 +100,8 @@ func printReport(w io.Writer, r verify.Report) {
 	if r.Deep {
 		sides = "both clusters"
 	}
-	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows (%s) of %d tables on %d nodes of %s in %v\n", r.Point, verdict,
-		humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables, r.Nodes, sides, time.Duration(r.ElapsedMS)*time.Millisecond)
+	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows (%s) of %d tables on %s of %s in %v\n", r.Point, verdict,
+		humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables, english.Plural(r.Nodes, "node", ""), sides, time.Duration(r.ElapsedMS)*time.Millisecond)
 	printMismatches(w, r.Mismatches)
 }
 

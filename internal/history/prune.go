@@ -35,11 +35,13 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 	return q.SendBatch(ctx, statements).Close()
 }
 
-// PruneMarkers removes markers below limit, but none that the node can still be read at, and never its newest.
+// PruneMarkers removes markers below limit, but none that the node can still be read at, and never its newest. One at or
+// below the oldest batch stays too, to show that no later one has been removed.
 func PruneMarkers(ctx context.Context, q database.Querier, limit fleet.Timestamp) error {
 	_, err := q.Exec(ctx, `
 		DELETE FROM tidemark.markers
 		WHERE d < least($1, coalesce((SELECT min(u) FROM tidemark.batches), 0), (SELECT max(d) FROM tidemark.markers))
+		  AND number < (SELECT number FROM tidemark.markers WHERE d <= (SELECT min(u) FROM tidemark.batches) ORDER BY d DESC LIMIT 1)
 		  AND number < (SELECT min(number) FROM tidemark.markers) + 10000`, int64(limit))
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 //go:embed report.html
@@ -35,7 +36,7 @@ func WriteReport(w io.Writer, bundle []byte, key ed25519.PublicKey) error {
 		"count": humanize.Comma,
 		"time":  func(t time.Time) string { return t.UTC().Format("2 January 2006, 15:04:05.000000 UTC") },
 	}).Parse(reportTemplate)).Execute(w, map[string]any{
-		"S": s, "Shards": int64(shards), "Tables": int64(tables), "Listed": listed, "Unlisted": len(s.Nodes) - len(listed),
+		"S": s, "Nodes": english.Plural(len(s.Nodes), "node", ""), "Shards": int64(shards), "Tables": int64(tables), "Listed": listed, "Unlisted": len(s.Nodes) - len(listed),
 		"Key": Fingerprint(key), "File": hex.EncodeToString(file[:]),
 	})
 }

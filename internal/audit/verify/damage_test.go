@@ -282,7 +282,9 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 }
 
 func TestTheBackgroundScanRecordsWhatItFinds(t *testing.T) {
-	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Verify.Every, c.Retention.History = time.Second, 5*time.Second }})
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) {
+		c.Verify.Every, c.Retention.History, c.Retention.Archive = time.Second, 5*time.Second, 5*time.Second
+	}})
 	s.scanning = true
 	recorded := func(what, condition string, args ...any) {
 		t.Helper()
@@ -296,6 +298,6 @@ func TestTheBackgroundScanRecordsWhatItFinds(t *testing.T) {
 	recorded("the damage is found", `mismatches @> '[{"table": "cold"}]' AND good_point <= $1 AND mismatches::text NOT LIKE '%note-8%'`, damaged)
 	s.repair()
 	recorded("a later sync point is verified", `good_point > $1 AND mismatches = '[]'`, damaged)
-	pgtest.Eventually(t, "history is pruned", func() bool { return ask[bool](s, "west", `SELECT min(u) > 0 FROM tidemark.batches`) })
+	pgtest.Eventually(t, "history and markers are pruned", func() bool { return ask[bool](s, "west", `SELECT min(number) > 1 FROM tidemark.markers`) })
 	s.expect("--deep")
 }

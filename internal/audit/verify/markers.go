@@ -69,10 +69,8 @@ func (a *audit) checkMarkers(ctx context.Context, conn *pgx.Conn) error {
 	}
 	c := chain{base: a.role.Base.Number}
 	var expected uint64
-	var oldestBatch fleet.Timestamp
-	if err := conn.QueryRow(ctx, `
-		SELECT greatest($1 + 1, (SELECT first_point FROM tidemark.copy WHERE reign = $2)), (SELECT coalesce(min(u), 0) FROM tidemark.batches)`,
-		int64(c.base), int64(a.role.Reign)).Scan(&expected, &oldestBatch); err != nil {
+	if err := conn.QueryRow(ctx, `SELECT greatest($1::bigint + 1, (SELECT first_point FROM tidemark.copy WHERE reign = $2))`,
+		int64(c.base), int64(a.role.Reign)).Scan(&expected); err != nil {
 		return err
 	}
 	for from := uint64(0); from <= last; from = c.previous.Number + 1 {
@@ -82,8 +80,7 @@ func (a *audit) checkMarkers(ctx context.Context, conn *pgx.Conn) error {
 		} else if len(markers) == 0 {
 			break
 		}
-		// Markers from before the oldest batch may have been pruned.
-		if from == 0 && markers[0].U > oldestBatch {
+		if from == 0 {
 			c.missing(expected, markers[0].Number-1)
 		}
 		for _, m := range markers {
@@ -102,8 +99,17 @@ func (a *audit) checkMarkers(ctx context.Context, conn *pgx.Conn) error {
 	default:
 		c.missing(expected, anchor.Number-1)
 	}
+	// Pruning, which may have gone on meanwhile, leaves a marker at or below the oldest batch.
+	var prunedBelow uint64
+	if err := conn.QueryRow(ctx, `
+		SELECT coalesce(min(number), 0) FROM (SELECT number, u FROM tidemark.markers ORDER BY number LIMIT 1) oldest
+		WHERE u <= (SELECT min(u) FROM tidemark.batches)`).Scan(&prunedBelow); err != nil {
+		return err
+	}
 	for _, m := range c.found {
-		a.report(m)
+		if m.Last >= prunedBelow {
+			a.report(m)
+		}
 	}
 	return a.checkBatches(ctx, conn)
 }
