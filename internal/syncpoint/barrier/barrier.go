@@ -17,8 +17,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// MaxTargets bounds the targets that are not yet published.
-const MaxTargets = 8
+const (
+	// MaxTargets bounds the targets that are not yet published.
+	MaxTargets = 12
+	// maxProposals bounds the markers on their way to the ledger. The trip takes longer than an interval, so with only
+	// one, each sync point would first wait for the one before.
+	maxProposals = 6
+)
 
 // Event is an input: Joined, Left, Reported or Published.
 type Event interface{ event() }
@@ -36,7 +41,7 @@ type Reported struct {
 	Seals []Seal // new since its last report
 }
 
-// Published says that the last Proposal is in the ledger.
+// Published says that the oldest Proposal is in the ledger.
 type Published struct{}
 
 func (Joined) event()    {}
@@ -82,7 +87,8 @@ type Effects struct {
 	Orders Orders
 	// Welcome lists the nodes that may now read the head and settle. They get Standing.
 	Welcome []fleet.NodeName
-	// Publish is to be appended to the ledger, and answered with Published. If it fails, the Barrier is finished.
+	// Publish is to be appended to the ledger after those before it, and answered with Published. If it fails, the
+	// Barrier is finished.
 	Publish *Proposal
 }
 
@@ -93,8 +99,8 @@ type Barrier struct {
 	depth    int
 	head     fleet.Timestamp
 	gathered bool
-	targets  []target        // rising, all above head
-	proposed fleet.Timestamp // on its way to the ledger, or 0
+	targets  []target          // rising, all above head
+	proposed []fleet.Timestamp // on their way to the ledger, oldest first
 	waiting  []fleet.NodeName
 }
 
@@ -148,7 +154,7 @@ func (b *Barrier) Step(event Event) (out Effects) {
 	case Reported:
 		out.Dismiss = !b.record(e)
 	case Published:
-		b.head, b.proposed = b.proposed, 0
+		b.head, b.proposed = b.proposed[0], b.proposed[1:]
 		b.targets = slices.DeleteFunc(b.targets, func(t target) bool { return t.u <= b.head })
 	}
 	if out.Dismiss {
@@ -165,8 +171,11 @@ func (b *Barrier) Step(event Event) (out Effects) {
 		b.targets = append(b.targets, target{u, make(map[fleet.NodeName]fleet.Digest, len(b.members))})
 		out.Orders.Targets = []fleet.Timestamp{u}
 	}
-	if b.proposed == 0 {
+	// A node that waits has no seals, so nothing more is proposed and its wait ends.
+	if len(b.proposed) == 0 {
 		out.Welcome, b.waiting = b.waiting, nil
+	}
+	if len(b.proposed) < maxProposals {
 		out.Publish = b.propose()
 	}
 	return out
@@ -192,12 +201,20 @@ func (b *Barrier) record(r Reported) bool {
 	return len(b.targets) == 0 || r.Earliest <= b.targets[0].u
 }
 
+// promised is where the head will be once every proposal is in the ledger.
+func (b *Barrier) promised() fleet.Timestamp {
+	if len(b.proposed) == 0 {
+		return b.head
+	}
+	return b.proposed[len(b.proposed)-1]
+}
+
 func (b *Barrier) complete(t target) bool { return len(t.digests) == len(b.members) }
 
 // nextTarget is the furthest U that suits every node. Targets thus follow the grid while the nodes keep up, and grow by
 // themselves when there is a backlog.
 func (b *Barrier) nextTarget() (fleet.Timestamp, bool) {
-	last, inWorks := max(b.head, b.proposed), 0
+	last, inWorks := b.promised(), 0
 	for _, t := range b.targets {
 		if last = t.u; !b.complete(t) {
 			inWorks++
@@ -219,12 +236,12 @@ func (b *Barrier) nextTarget() (fleet.Timestamp, bool) {
 // propose picks the newest complete target. Older ones are never published: they would only delay it.
 func (b *Barrier) propose() *Proposal {
 	for _, t := range slices.Backward(b.targets) {
-		if b.complete(t) {
+		if t.u > b.promised() && b.complete(t) {
 			parts := make([]checksum.Part, 0, len(t.digests))
 			for node, digest := range t.digests {
 				parts = append(parts, checksum.Part{Name: string(node), Digest: digest})
 			}
-			b.proposed = t.u
+			b.proposed = append(b.proposed, t.u)
 			return &Proposal{t.u, checksum.RollUp(checksum.Fleet, parts)}
 		}
 	}
