@@ -52,6 +52,9 @@ extern bool tm_is_beside_primary(void);
 /* The secret prefix of our logical messages, or NULL if not enrolled. */
 extern const char *tm_message_prefix(void);
 
+/* The microseconds until the mark after this one is due; negative if it is late. */
+extern int64 tm_until_next_mark(int64 resolved);
+
 /* Is WAL up to here flushed, and on the synchronous replica if there is one? */
 extern bool tm_is_durable(XLogRecPtr lsn);
 

@@ -75,6 +75,12 @@ try_to_mark(void)
 	return Min(Max((now - next_line) / 8, MIN_RETRY_US), MAX_RETRY_US);
 }
 
+int64
+tm_until_next_mark(int64 resolved)
+{
+	return resolved + tm_get(&tm_shared->grid) - tm_clock_peek();
+}
+
 void
 tm_marker_main(Datum arg)
 {

@@ -13,6 +13,7 @@
 #include "commands/defrem.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
+#include "port/pg_bswap.h"
 #include "postmaster/interrupt.h"
 #include "replication/logical.h"
 #include "replication/origin.h"
@@ -32,6 +33,8 @@
 #define MESSAGE_TARGET			(256 * 1024)
 #define CHANGES_PER_KEEPALIVE	1024
 #define DURABLE_POLL_MS			1
+#define DOZE_HEAD_START_US		500
+#define MAX_DOZE_US				100000
 #define POLLS_PER_SHUTDOWN_CHECK 1000
 
 #define RECORD_BEGIN	'B'
@@ -290,16 +293,40 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 	}
 }
 
+/*
+ * A WAL sender that has caught up is woken by every commit, and sends a
+ * keepalive each time that it catches up again.  That costs more than the
+ * decoding does, and nothing is sent before the next mark anyway.  So sleep
+ * through the interval, off the latch, and then decode it in one go.
+ */
+static void
+doze_until_next_mark(TmBytes resolved)
+{
+	uint64		big_endian;
+	int64		sleep_us;
+
+	memcpy(&big_endian, resolved.data, sizeof(big_endian));
+	sleep_us = Min(tm_until_next_mark(pg_ntoh64(big_endian)) - DOZE_HEAD_START_US, MAX_DOZE_US);
+	if (sleep_us <= 0)
+		return;
+	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	pg_usleep(sleep_us);
+	pgstat_report_wait_end();
+}
+
 static void
 put_mark(LogicalDecodingContext *ctx, TmBytes resolved, XLogRecPtr end)
 {
-	StringInfo	out = &((Decoder *) ctx->output_plugin_private)->records;
+	Decoder    *decoder = ctx->output_plugin_private;
+	StringInfo	out = &decoder->records;
 
 	wait_until_durable(ctx, end);
 	pq_sendbyte(out, RECORD_MARK);
 	pq_sendbytes(out, resolved.data, resolved.length);
 	pq_sendint64(out, ctx->reader->ReadRecPtr);
 	send_records(ctx);
+	if (!decoder->eager)
+		doze_until_next_mark(resolved);
 }
 
 static void
