@@ -69,3 +69,8 @@ to 280, so the wall times say little.
 
 So it costs 8 µs of CPU a row, a little over twice as much as the tools that neither compress, encrypt nor hash. The agents
 peaked at 98 and 85 MiB. Each piece costs a round trip and a new connection on the primary, which we have not tried to remove.
+
+## Under faults
+
+`tidemark-lab check --scenario copy --seed 2` made 12 copies under 1,000 transfers a second, with 18 kills and 13 leader moves in
+the middle of them. The oracle read 53 sync points, the first of each new copy among them, and found no violation.
