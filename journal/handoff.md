@@ -10,8 +10,7 @@ drivers touch no database. They move two records in etcd, and agents do whatever
 path: it reads the records when it returns.
 
 The first plan had a coordinator take over once the command seemed dead. But every move is a compare-and-swap, so there is nothing to
-take over. All coordinators simply drive every handoff, and there is no timeout to tune. In the timelines, most moves are made by a
-coordinator, because it is nearer to etcd.
+take over. All coordinators simply drive every handoff, and there is no timeout to tune.
 
 ## Two changes to the first plan
 
@@ -32,7 +31,7 @@ The slot is pinned without moving it. Advancing a slot reads the log since its r
 every time here is an upper bound. The oracle found no violation in any of these runs.
 
 A gap is the longest time between two acknowledged transfers, on the worst node or shard, for each of 20 switchovers. A shard's includes
-the time in which the load sent it nothing: at 1,000 a second over 80 shards, that alone is some 0.5 s for the unluckiest.
+the time in which the load sent it nothing: at 1,000 a second over 80 shards, we reckon that alone at 0.5 s for the unluckiest.
 
 | `write-gap` | Node: median, worst | Shard: median, worst |
 |---|---|---|
