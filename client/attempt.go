@@ -51,6 +51,7 @@ func (c *Client) run(ctx context.Context, shards []string, work func(*attempt) e
 		case !retry:
 		case lost:
 			retry = sleep(ctx, probeEvery)
+		case isOvertaken(err): // it has waited a second already
 		case isMissing(err):
 			retry = c.haveMoved(ctx, t)
 		case isFenced(err) || isStalePlan(err):

@@ -7,6 +7,8 @@
 //   - One timestamp for a transaction across nodes, so that a sync point holds all of it or none.
 //   - Order. Whatever a Client commits is ordered after all that it has read or committed before, on any node.
 //   - Handoffs. It follows the primary to another server or cluster, and retries what was refused on the way.
+//   - Slow transactions. One that stays prepared for a second holds back every sync point, so an agent rolls it back.
+//     It is then run again, for as long as Patience allows.
 //   - Honest outcomes. Every transaction is [Committed], [Refused] or [Unknown], and it never repeats an unknown one.
 //
 // Atomic does not mean isolated: each node has its own snapshots and locks, and no node can see a deadlock that spans
@@ -41,7 +43,7 @@ type Config struct {
 	Servers []Server
 	// Connections bounds the pool of each node. The default is the conninfo's pool_max_conns, or pgx's.
 	Connections int
-	// Patience is how long a call waits for a node to have a primary. The default is a minute.
+	// Patience is how long a call waits for a node to have a primary, and goes on retrying. The default is a minute.
 	Patience time.Duration
 }
 

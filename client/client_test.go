@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -53,5 +54,57 @@ func TestCommitsAcrossNodesAndFollowsThePrimary(t *testing.T) {
 	west.Exec(grant, 2)
 	if got, err := c.Commit(t.Context(), insert("shard_a", 3)); err != nil || got.Cluster != "west" || got.Timestamp <= ahead {
 		t.Fatalf("want a commit in the west above %d, got %+v: %v", ahead, got, err)
+	}
+}
+
+func TestRunsAgainWhatAnAgentTookForAbandoned(t *testing.T) {
+	t.Parallel()
+	var config client.Config
+	start := func(node string) *pgtest.Server {
+		s := pgtest.Start(t)
+		s.Exec("CREATE SCHEMA shard_" + node + "; CREATE TABLE shard_" + node + ".t (a int)")
+		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, node)
+		s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+		config.Servers = append(config.Servers, client.Server{Node: node, Conninfo: s.Conninfo("postgres")})
+		return s
+	}
+	a, home := start("a"), start("b")
+	c, err := client.New(config)
+	pgtest.Must(t, err)
+	defer c.Close()
+
+	// The home's part waits for a lock, while the other part is prepared.
+	blocker, onA := home.Connect("postgres"), a.Connect("postgres")
+	_, err = blocker.Exec(t.Context(), `BEGIN; LOCK shard_b.t`)
+	pgtest.Must(t, err)
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := c.Commit(t.Context(), insert("shard_a", 1), insert("shard_b", 1))
+		outcome <- err
+	}()
+	var gid string
+	pgtest.Eventually(t, "the first part is prepared", func() bool {
+		return onA.QueryRow(t.Context(), `SELECT gid FROM pg_prepared_xacts`).Scan(&gid) == nil
+	})
+	home.Exec(`SELECT tidemark.resolve($1)`, gid)
+	a.Exec("ROLLBACK PREPARED '" + gid + "'")
+	pgtest.Must(t, blocker.Close(t.Context()))
+	pgtest.Must(t, <-outcome)
+
+	for table, s := range map[string]*pgtest.Server{"shard_a.t": a, "shard_b.t": home} {
+		var rows int
+		pgtest.Must(t, s.Connect("postgres").QueryRow(t.Context(), "SELECT count(*) FROM "+table).Scan(&rows))
+		if rows != 1 {
+			t.Errorf("%s has %d rows, want 1", table, rows)
+		}
+	}
+
+	var conflict pgx.Batch
+	conflict.Queue(`DO $$BEGIN RAISE serialization_failure; END$$`)
+	attempts := 0
+	first := insert("shard_a", 2)
+	first.Batch.QueuedQueries[0].Exec(func(pgconn.CommandTag) error { attempts++; return nil })
+	if _, err := c.Commit(t.Context(), first, client.Part{Shard: "shard_b", Batch: &conflict}); !errors.Is(err, client.ErrRefused) || attempts != 1 {
+		t.Errorf("the caller's own serialization failure took %d attempts, and gave %v", attempts, err)
 	}
 }

@@ -76,5 +76,12 @@ func provesRollback(err error, atCommit bool) bool {
 
 func isFenced(err error) bool { return sqlState(err) == "25006" || errors.Is(err, errFenced) }
 
+// isOvertaken says whether an agent took the transaction for abandoned, and had its home refuse it. The table tells that
+// from a serialization failure of the caller's own statements, which is the caller's to handle.
+func isOvertaken(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.Code == "40001" && e.SchemaName == "tidemark"
+}
+
 // isMissing says whether a table or a schema was not there, as after a shard has moved.
 func isMissing(err error) bool { return sqlState(err) == "42P01" || sqlState(err) == "3F000" }

@@ -78,7 +78,7 @@ func (tx Tx) On(shard string) Querier {
 }
 
 // Transact runs work in one transaction on the nodes of the shards, and commits it unless work fails. It calls work again
-// after a handoff or a move has refused the transaction, so work must pass on the errors that it gets.
+// after a handoff, a move or an agent has refused the transaction, so work must pass on the errors that it gets.
 //
 // Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
 // several nodes need no two-phase commit.

@@ -124,7 +124,8 @@ tm_decision_write(int64 ts)
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("transaction \"%s\" has already been decided", decision.gid),
 				 errdetail("It stayed prepared for so long that an agent rolled it back, or its identifier was used before."),
-				 errhint("Run the transaction again, with a new identifier.")));
+				 errhint("Run the transaction again, with a new identifier."),
+				 errtable(table)));
 	}
 	PG_END_TRY();
 	table_close(table, NoLock);
