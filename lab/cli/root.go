@@ -34,7 +34,7 @@ func Main(version string) int {
 		faultCommand(),
 		checkCommand(),
 		judgeCommand(),
-		benchCommand(),
+		benchCommand(), crowdCommand(),
 		observeCommand(),
 		mergeCommand(),
 		spareCommand(),

@@ -102,7 +102,7 @@ func findPrograms(o Options) (string, error) {
 		return "", err
 	}
 	needed := []string{"tidemark-lab"}
-	if o.Mode == Replicated {
+	if o.Mode == Replicated || o.Mode == ControlOnly {
 		needed = append(needed, "tidemark")
 	}
 	for _, name := range needed {

@@ -41,6 +41,7 @@ type Mode string
 // The modes. The last two have PostgreSQL and the link, and no process of Tidemark's.
 const (
 	Replicated    Mode = ""
+	ControlOnly   Mode = "control-only"   // etcd, the coordinators and the link; no servers and no agents
 	ExtensionOnly Mode = "extension-only" // the extension is loaded, but not created
 	Plain         Mode = "plain"
 )
@@ -155,6 +156,9 @@ func (l *Lab) local(kinds ...topology.Kind) []topology.Process {
 }
 
 func (l *Lab) runs(p topology.Process) bool {
+	if l.setup.Mode == ControlOnly {
+		return p.Kind == topology.Etcd || p.Kind == topology.Coordinator
+	}
 	return p.Host == l.setup.Host && (!l.setup.OnlyEast || p.Site == topology.East) &&
 		(l.setup.Mode == Replicated || p.Kind == topology.Server)
 }

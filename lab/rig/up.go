@@ -87,6 +87,9 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 		if err := l.start(ctx, l.local(topology.Etcd)); err != nil {
 			return err
 		}
+		if o.Mode == ControlOnly {
+			return l.start(ctx, l.local(topology.Coordinator))
+		}
 		if err := l.provision(ctx, o); err != nil {
 			return err
 		}

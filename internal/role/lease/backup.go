@@ -42,7 +42,7 @@ func (k *keeper) standBy(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(k.role.Lease / renewalsPerLease):
+		case <-time.After(k.role.Lease / RenewalsPerLease):
 		}
 		if k.runningLow(ctx) {
 			k.renew(ctx)

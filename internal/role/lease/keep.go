@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// renewalsPerLease leaves five sixths of a lease for an election in etcd, or for a backup to step in.
-	renewalsPerLease = 6
+	// RenewalsPerLease leaves five sixths of a lease for an election in etcd, or for a backup to step in.
+	RenewalsPerLease = 6
 	// retryAfter paces rounds that gave no lease.
 	retryAfter = 100 * time.Millisecond
 )
@@ -23,7 +23,7 @@ func Keep(ctx context.Context, env Env, role fleet.Role) error {
 	k := newKeeper(env, role)
 	defer k.disconnect()
 	for {
-		pause := k.role.Lease / renewalsPerLease
+		pause := k.role.Lease / RenewalsPerLease
 		if !k.renew(ctx) {
 			pause = retryAfter
 		}

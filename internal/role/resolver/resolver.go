@@ -28,7 +28,7 @@ const (
 	abandonedAfter = time.Second
 	// How often prepared transactions are listed: as a rule, and while a switchover waits for them.
 	listEvery, drainEvery = 200 * time.Millisecond, 5 * time.Millisecond
-	forgetEvery           = time.Second
+	ForgetEvery           = time.Second
 	// A home that says nothing for this long is given up, and its other servers are tried.
 	answerTimeout = 2 * time.Second
 	// An idle connection to a home is closed, or every node would keep one to every other.
@@ -195,7 +195,7 @@ func (env Env) forget(ctx context.Context) error {
 	}
 	defer database.Close(conn)
 	var forgotten fleet.Timestamp
-	return supervise.Every(ctx, forgetEvery, func(ctx context.Context) error {
+	return supervise.Every(ctx, ForgetEvery, func(ctx context.Context) error {
 		u, err := env.Published(ctx)
 		if err != nil || u <= forgotten {
 			return err
