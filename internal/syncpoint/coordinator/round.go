@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -38,8 +37,8 @@ type round struct {
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
-	tail      fleet.Marker  // the newest marker that is in the ledger or on its way
-	tailDone  chan struct{} // closed once the tail is in the ledger
+	tail      fleet.Marker // the newest marker that is in the ledger or on its way
+	proposals chan fleet.Marker
 	attendees map[fleet.NodeName]*attendee
 	stored    map[fleet.NodeName]uint64
 }
@@ -55,15 +54,20 @@ type attendee struct {
 func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority store.Authority, head fleet.Marker) *round {
 	r := &round{
 		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize),
-		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head, tailDone: make(chan struct{}),
+		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head,
+		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
-	close(r.tailDone)
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	return r
 }
 
 func (r *round) run() error {
+	p := publisher{
+		append:    func(ctx context.Context, m fleet.Marker) error { return r.store.Append(ctx, r.authority, m) },
+		published: r.published, log: r.log,
+	}
+	go func() { r.fail(p.run(r.ctx, r.proposals)) }()
 	for {
 		select {
 		case <-r.ctx.Done():
@@ -126,32 +130,14 @@ func (r *round) step(event barrier.Event) {
 		r.attendees[node].send(directive(r.barrier.Standing()))
 	}
 	if p := out.Publish; p != nil {
-		role, previous := r.authority.Role, r.tailDone
-		r.tail, r.tailDone = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, time.Now()), make(chan struct{})
-		go r.append(r.tail, previous, r.tailDone)
+		role := r.authority.Role
+		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, time.Now())
+		r.proposals <- r.tail // it has room for every target
 	}
 }
 
-// append sends a marker without waiting for the previous one. etcd takes requests from one client in order as a rule; if
-// this one overtakes, its comparison with the head fails, and it is sent again in its turn. It keeps trying until it
-// knows the outcome, because no node can be welcomed before then.
-func (r *round) append(m fleet.Marker, previous <-chan struct{}, done chan<- struct{}) {
-	err := r.store.Append(r.ctx, r.authority, m)
-	select {
-	case <-previous:
-	case <-r.ctx.Done():
-		return
-	}
-	for again := err != nil; again; again = r.ctx.Err() == nil && problem.Has(err, problem.Unreachable) {
-		if err = r.store.Append(r.ctx, r.authority, m); err != nil && r.ctx.Err() == nil {
-			r.log.Warn("could not publish", "point", m.Number, "error", err)
-		}
-	}
-	defer close(done)
-	if err != nil {
-		r.fail(err)
-		return
-	}
+// published runs on the publisher's goroutine.
+func (r *round) published(m fleet.Marker) {
 	r.onPublish(m)
 	r.post(func() {
 		r.head = m
