@@ -78,9 +78,11 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
 	}
-	reads := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
+	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
+	// The role record names every node, so it is sent back only if it may have changed.
+	allowed, refused := append(writes, reads...), append([]clientv3.Op{clientv3.OpGet(s.roleKey())}, reads...)
 	reply, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
-		reply, err := c.Txn(ctx).If(when...).Then(append(writes[:len(writes):len(writes)], reads...)...).Else(reads...).Commit()
+		reply, err := c.Txn(ctx).If(when...).Then(allowed...).Else(refused...).Commit()
 		if err != nil {
 			return nil, err
 		}
@@ -91,16 +93,18 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	v = Verdict{Allowed: reply.Succeeded, Etcd: strconv.FormatUint(reply.Header.ClusterId, 16)}
 	first := len(reply.Responses) - len(reads)
-	if v.Role.Revision, err = decodeReply(reply, first, &v.Role); err != nil {
+	if v.Allowed {
+		v.Role = r.Role
+	} else if v.Role.Revision, err = decodeReply(reply, 0, &v.Role); err != nil {
 		return v, err
 	}
-	if v.Leader.Term, err = decodeReply(reply, first+1, &v.Leader); err != nil {
+	if v.Leader.Term, err = decodeReply(reply, first, &v.Leader); err != nil {
 		return v, err
 	}
-	if v.Holder.Revision, err = decodeReply(reply, first+2, &v.Holder); err != nil {
+	if v.Holder.Revision, err = decodeReply(reply, first+1, &v.Holder); err != nil {
 		return v, err
 	}
-	_, err = decodeReply(reply, first+3, &v.Head)
+	_, err = decodeReply(reply, first+2, &v.Head)
 	return v, err
 }
 

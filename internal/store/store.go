@@ -64,7 +64,9 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{m.Client}, TLS: security, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
-			DialOptions: []grpc.DialOption{transport.Reconnect()},
+			DialOptions: []grpc.DialOption{
+				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
+			},
 		})
 		if err != nil {
 			s.Close()

@@ -27,6 +27,9 @@ const (
 	// window is the credit that a receiver extends to each stream, and so the most that it buffers. It allows 200 MB/s
 	// at a round trip of 80 ms.
 	window = 16 << 20
+	// SmallWindow is for the directions that carry no rows. Any fixed window turns off gRPC's estimate of the link, which
+	// answers each lone message with a ping, and so triples the packets of a quiet stream.
+	SmallWindow = 1 << 20
 	// maxMessage bounds any one message. Larger things travel in pieces.
 	maxMessage = 64 << 20
 	// A peer that has gone silent is given up after pingEvery + pingTimeout. gRPC allows no shorter pingEvery.
@@ -118,6 +121,7 @@ func (t *Transport) NewServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingEvery, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.MaxRecvMsgSize(maxMessage),
+		grpc.StaticStreamWindowSize(SmallWindow), grpc.StaticConnWindowSize(SmallWindow),
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			if err := t.admit(ctx, call.FullMethod); err != nil {
 				return nil, wire.ToStatus(err)

@@ -42,6 +42,7 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, log 
 	// Clients come in through a listener of ours, so that they meet the same checks as at any other process.
 	options := []grpc.ServerOption{
 		grpc.Creds(t.ServerCredentials()),
+		grpc.StaticStreamWindowSize(transport.SmallWindow), grpc.StaticConnWindowSize(transport.SmallWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 	}

@@ -80,7 +80,7 @@ func (a *standIn) session(ctx context.Context, role fleet.Role) error {
 	return a.apply(ctx, role.Grid, head, stream, directives)
 }
 
-// apply sends a report at each cut and each seal, and at a target if it has received more than that.
+// apply sends a report at each cut and each seal.
 func (a *standIn) apply(ctx context.Context, grid fleet.Grid, head fleet.Marker, stream wire.Barrier_AttendClient, directives <-chan *wire.Directive) error {
 	var targets []fleet.Timestamp
 	var received fleet.Timestamp
@@ -102,7 +102,7 @@ func (a *standIn) apply(ctx context.Context, grid fleet.Grid, head fleet.Marker,
 		case directive := <-directives:
 			due = false
 			for _, u := range directive.Targets {
-				targets, due = append(targets, fleet.Timestamp(u)), received > fleet.Timestamp(u)
+				targets = append(targets, fleet.Timestamp(u))
 			}
 			for _, m := range directive.Published {
 				if m.Number > heard+1 {

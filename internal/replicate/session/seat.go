@@ -37,6 +37,7 @@ type seat struct {
 
 	mu       sync.Mutex
 	assigned fleet.Timestamp // the last target, or the node's position if that is later
+	offered  fleet.Timestamp // in the last report
 	report   *wire.Report    // the next one
 }
 
@@ -105,10 +106,11 @@ func offer[T any](ctx context.Context, queue chan<- T, value T) error {
 	}
 }
 
-// moveOn makes the node's offers start after u.
+// moveOn makes the node's offers start after u. That is news only if the last offer left out some of what it has.
 func (t *seat) moveOn(u fleet.Timestamp) {
-	t.amend(func(*wire.Report) { t.assigned = max(t.assigned, u) })
-	if _, received := t.frames.Offer(u, 0); received > u {
+	var offered fleet.Timestamp
+	t.amend(func(*wire.Report) { t.assigned, offered = max(t.assigned, u), t.offered })
+	if _, received := t.frames.Offer(u, 0); received > max(u, offered) {
 		t.wake()
 	}
 }
@@ -146,6 +148,7 @@ func (t *seat) speak(ctx context.Context) error {
 		t.report = &wire.Report{Copied: report.Copied, Earliest: report.Earliest, StoredMarker: report.StoredMarker}
 		t.mu.Unlock()
 		offer, received := t.frames.Offer(assigned, batchBytes)
+		t.amend(func(*wire.Report) { t.offered = offer })
 		report.Offer, report.Received = int64(offer), int64(received)
 		if t.stream.Send(report) != nil {
 			return nil // listen learns the reason

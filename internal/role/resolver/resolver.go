@@ -28,7 +28,8 @@ const (
 	abandonedAfter = time.Second
 	// How often prepared transactions are listed: as a rule, and while a switchover waits for them.
 	listEvery, drainEvery = 200 * time.Millisecond, 5 * time.Millisecond
-	ForgetEvery           = time.Second
+	// ForgetEvery is how often old decisions are dropped. Each time, every primary node reads the head from etcd.
+	ForgetEvery = 5 * time.Second
 	// A home that says nothing for this long is given up, and its other servers are tried.
 	answerTimeout = 2 * time.Second
 	// An idle connection to a home is closed, or every node would keep one to every other.

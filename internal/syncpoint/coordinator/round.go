@@ -15,6 +15,9 @@ import (
 const (
 	// depth makes the barrier strict.
 	depth = 1
+	// News of a marker waits for the next target, to share its message. Nothing waits for that news but a read at the
+	// newest D and a held schema change. A small fleet has little to save, so the wait is bounded by this for each node.
+	newsWaitPerNode = 400 * time.Microsecond
 	// An agent that lets outboxSize directives pile up loses its session.
 	outboxSize = 64
 	// Reports wait in their streams once inboxSize of them are queued.
@@ -39,6 +42,8 @@ type round struct {
 	head      fleet.Marker
 	tail      fleet.Marker // the newest marker that is in the ledger or on its way
 	proposals chan fleet.Marker
+	news      []*wire.Marker   // published, and not yet announced
+	newsDue   <-chan time.Time // nil while there is none
 	attendees map[fleet.NodeName]*attendee
 	stored    map[fleet.NodeName]uint64
 }
@@ -74,6 +79,8 @@ func (r *round) run() error {
 			return context.Cause(r.ctx)
 		case work := <-r.inbox:
 			work()
+		case <-r.newsDue:
+			r.broadcast(barrier.Orders{})
 		}
 	}
 }
@@ -122,8 +129,9 @@ func (r *round) step(event barrier.Event) {
 		}
 		clear(r.attendees)
 	}
-	if out.Orders.Gather || len(out.Orders.Targets) > 0 {
-		r.broadcast(directive(out.Orders))
+	// A node that is welcomed reads the head itself, so older news must not reach it.
+	if out.Orders.Gather || len(out.Orders.Targets) > 0 || len(out.Welcome) > 0 && len(r.news) > 0 {
+		r.broadcast(out.Orders)
 	}
 	for _, node := range out.Welcome {
 		r.attendees[node].welcomed = true
@@ -140,8 +148,12 @@ func (r *round) step(event barrier.Event) {
 func (r *round) published(m fleet.Marker) {
 	r.onPublish(m)
 	r.post(func() {
-		r.head = m
-		r.broadcast(&wire.Directive{Published: []*wire.Marker{wire.NewMarker(m)}})
+		r.head, r.news = m, append(r.news, wire.NewMarker(m))
+		if role := r.authority.Role; role.Phase != fleet.Open {
+			r.broadcast(barrier.Orders{}) // the round is about to end
+		} else if r.newsDue == nil {
+			r.newsDue = time.After(min(time.Duration(role.Grid), time.Duration(len(role.Nodes))*newsWaitPerNode))
+		}
 		r.step(barrier.Published{})
 		if m.Number%trimEvery == 0 {
 			r.trim()
@@ -159,7 +171,10 @@ func (r *round) trim() {
 	}
 }
 
-func (r *round) broadcast(d *wire.Directive) {
+// broadcast sends orders, and the news with them.
+func (r *round) broadcast(orders barrier.Orders) {
+	d := directive(orders)
+	d.Published, r.news, r.newsDue = r.news, nil, nil
 	for _, a := range r.attendees {
 		if a.welcomed {
 			a.send(d)
