@@ -21,6 +21,8 @@ type Report struct {
 	RecoveryP50  float64 `json:"recovery_p50_ms"`
 	RecoveryMax  float64 `json:"recovery_max_ms"`
 	AgentPeakMiB float64 `json:"agent_peak_mib"`
+	// Notes are figures that only this scenario measures.
+	Notes map[string]int64 `json:"notes,omitempty"`
 	// Figures are the scenario's own.
 	Figures map[string]float64 `json:"figures,omitempty"`
 }
@@ -35,6 +37,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "memory    %.0f MiB at most in any agent\n", r.AgentPeakMiB)
 	if len(r.Figures) > 0 {
 		fmt.Fprintf(&b, "figures   %s\n", strings.TrimPrefix(fmt.Sprint(r.Figures), "map"))
+	}
+	if len(r.Notes) > 0 {
+		fmt.Fprintf(&b, "notes     %s\n", strings.TrimPrefix(fmt.Sprint(r.Notes), "map"))
 	}
 	fmt.Fprintf(&b, "checked   %v", r.Findings)
 	return b.String()

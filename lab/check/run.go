@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -25,6 +26,8 @@ const (
 	Failed oracle.Rule = "scenario-failed"
 	// Crashed: a process ended that nobody had ended.
 	Crashed oracle.Rule = "crashed"
+	// OverBudget: an agent's resident memory was above agent.memory_mib.
+	OverBudget oracle.Rule = "over-budget"
 	// NotVerified: "tidemark verify" does not pass at the end.
 	NotVerified oracle.Rule = "not-verified"
 )
@@ -56,6 +59,7 @@ type Run struct {
 	mu         sync.Mutex
 	faults     map[string]int
 	recoveries []time.Duration
+	notes      map[string]int64
 	figures    map[string]float64
 	crashes    map[string]string // the end of each one's log
 }
@@ -66,6 +70,7 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 		Lab:    rig.Options{Dir: options.Dir, BinDir: options.BinDir, RTT: 80 * time.Millisecond},
 		Layout: payments.Layout{Nodes: 2, Shards: 80, Accounts: 2000, Seed: options.Seed},
 		Load:   payments.Load{Rate: 1000, Workers: 16},
+		Extent: options.Extent,
 	}
 	if scenario.Setup != nil {
 		scenario.Setup(&setup)
@@ -75,7 +80,7 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	}
 	r := &Run{Random: rand.New(rand.NewPCG(options.Seed, 0)), setup: setup, options: options, started: time.Now()}
 	r.brief, r.figures = options.Extent == scenario.Short, map[string]float64{}
-	r.faults, r.crashes = map[string]int{}, map[string]string{}
+	r.faults, r.crashes, r.notes = map[string]int{}, map[string]string{}, map[string]int64{}
 	r.Logf("starting %d nodes a region in %s, for the scenario %s with seed %d", setup.Layout.Nodes, options.Dir, scenario.Name, options.Seed)
 	if r.Trial, err = trial.Start(ctx, setup.Lab, setup.Layout); err != nil {
 		return report, err
@@ -150,10 +155,13 @@ func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified e
 	if unverified != nil {
 		verdict.Add(NotVerified, "%v", unverified)
 	}
+	if budget := r.memoryBudget(); report.AgentPeakMiB > float64(budget) {
+		verdict.Add(OverBudget, "an agent held %.0f MiB, and may hold %d", report.AgentPeakMiB, budget)
+	}
 	for id, log := range r.crashes {
 		verdict.Add(Crashed, "%s ended by itself:\n%s", id, log)
 	}
-	report.Faults, report.FaultsByKind = r.faultCount(), r.faults
+	report.Faults, report.FaultsByKind, report.Notes = r.faultCount(), r.faults, r.notes
 	report.Figures = r.figures
 	report.Findings = trial.FindingsOf(verdict)
 	if slices.Sort(r.recoveries); len(r.recoveries) > 0 {
@@ -229,12 +237,31 @@ func (r *Run) Recover(ctx context.Context) error {
 	if err := r.heal(ctx); err != nil {
 		return err
 	}
-	took := time.Since(began)
+	r.noteRecovery(time.Since(began))
+	return nil
+}
+
+func (r *Run) noteRecovery(took time.Duration) {
 	r.mu.Lock()
 	r.recoveries = append(r.recoveries, took)
 	r.mu.Unlock()
 	r.Logf("recovered in %.1f s, at sync point %d; %d read so far", took.Seconds(), r.Points.Newest().Number, r.sampler.read.Load())
-	return nil
+}
+
+// Note adds a figure of the scenario's own to the report. Its name ends with its unit.
+func (r *Run) Note(name string, value int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notes[name] = value
+}
+
+// memoryBudget is in MiB.
+func (r *Run) memoryBudget() int {
+	tuned := config.Config{Agent: config.Agent{MemoryMiB: 512}}
+	if r.setup.Lab.Tune != nil {
+		r.setup.Lab.Tune(&tuned)
+	}
+	return tuned.Agent.MemoryMiB
 }
 
 // Mend is Recover without the wait.

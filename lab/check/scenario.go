@@ -31,7 +31,8 @@ type Scenario struct {
 type Extent struct {
 	For    time.Duration
 	Faults int
-	Points int // read row for row
+	Points int   // read row for row
+	Bytes  int64 // for a scenario that writes one large thing
 }
 
 // Setup is the lab and the load of a scenario.
@@ -39,6 +40,7 @@ type Setup struct {
 	Lab    rig.Options // its size comes from Layout
 	Layout payments.Layout
 	Load   payments.Load
+	Extent Extent // that will be played
 }
 
 // Scenarios lists them all. The first is the default.
@@ -47,6 +49,9 @@ func Scenarios() []Scenario {
 		randomScenarios(),
 		steadyScenarios(),
 		killScenarios(),
+		laggardScenarios(),
+		bulkScenarios(),
+		damageScenarios(),
 		tamperScenarios(),
 		copyScenarios(),
 		handoffScenarios(),

@@ -33,6 +33,8 @@ type Path struct {
 type Conditions struct {
 	Paths []Path `json:"paths"`
 	Cuts  []Cut  `json:"cuts"`
+	// Garbled are the directions in which some packets arrive with one bit flipped.
+	Garbled []Cut `json:"garbled,omitempty"`
 }
 
 func (c *Conditions) path(from, to Place) Path {
@@ -44,8 +46,12 @@ func (c *Conditions) path(from, to Place) Path {
 	return Path{}
 }
 
-func (c *Conditions) severs(from, to Place) bool {
-	for _, cut := range c.Cuts {
+func (c *Conditions) severs(from, to Place) bool { return covers(c.Cuts, from, to) }
+
+func (c *Conditions) garbles(from, to Place) bool { return covers(c.Garbled, from, to) }
+
+func covers(cuts []Cut, from, to Place) bool {
+	for _, cut := range cuts {
 		if from.in(cut.From) && to.in(cut.To) {
 			return true
 		}

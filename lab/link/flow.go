@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// maxQueueing is how far ahead a flow may book a capped path, and roughly how long one packet may occupy it. A bulk
 	// flow thus delays a heartbeat only a little, as under fair queueing.
 	maxQueueing = 5 * time.Millisecond
+	// garbleOneIn leaves enough packets whole for a connection to be made and used.
+	garbleOneIn = 20
 )
 
 // packet is the result of one read: bytes, or else the end of the stream.
@@ -112,6 +115,9 @@ func (f *flow) read(ctx context.Context, source *net.TCPConn) {
 			return
 		}
 		now := f.link.current.Load()
+		if n > 0 && now.garbles(f.from, f.to) && rand.N(garbleOneIn) == 0 {
+			p.data[rand.N(n)] ^= 1 << rand.N(8)
+		}
 		p.sent = time.Now()
 		left := p.sent
 		p.due = p.sent

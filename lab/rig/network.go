@@ -113,6 +113,15 @@ func (l *Lab) PartitionOneWay(ctx context.Context, place string, to ...string) e
 	return l.changeLink(ctx, func(c *link.Conditions) { c.Cuts = append(c.Cuts, cuts...) })
 }
 
+// Garble flips a bit now and then in what one place sends to another, until Heal.
+func (l *Lab) Garble(ctx context.Context, from, to string) error {
+	cuts, err := l.cuts(from, []string{to})
+	if err != nil {
+		return err
+	}
+	return l.changeLink(ctx, func(c *link.Conditions) { c.Garbled = append(c.Garbled, cuts...) })
+}
+
 func (l *Lab) cuts(place string, others []string) ([]link.Cut, error) {
 	site, err := l.siteOf(place)
 	if err != nil {
@@ -146,7 +155,7 @@ func (l *Lab) siteOf(place string) (string, error) {
 
 // Heal ends every partition. Delay and bandwidth stay as they are.
 func (l *Lab) Heal(ctx context.Context) error {
-	return l.changeLink(ctx, func(c *link.Conditions) { c.Cuts = nil })
+	return l.changeLink(ctx, func(c *link.Conditions) { c.Cuts, c.Garbled = nil, nil })
 }
 
 // SetLink changes what Options.RTT and Options.Bandwidth set.
