@@ -96,9 +96,8 @@ func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error)
 		return s, err
 	}
 	var id change.TableID
-	var stored []byte
-	rows, _ := q.Query(ctx, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
-	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &stored}, func() error { return s.Sums.Of(id).Apply(stored) }); err != nil {
+	rows, _ := q.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(b.U))
+	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return s.Sums.Of(id).ApplyFlow(delta) }); err != nil {
 		return s, err
 	}
 	for id := range s.Tables {

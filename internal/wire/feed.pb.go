@@ -422,9 +422,11 @@ type Frame struct {
 	// If a message is too large for one frame: how many of its bytes are in the frames that follow.
 	Remaining uint64 `protobuf:"varint,4,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// The lowest and the highest commit timestamp in the whole message.
-	Low           int64  `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
-	High          int64  `protobuf:"varint,6,opt,name=high,proto3" json:"high,omitempty"`
-	Cuts          []*Cut `protobuf:"bytes,7,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Low  int64  `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
+	High int64  `protobuf:"varint,6,opt,name=high,proto3" json:"high,omitempty"`
+	Cuts []*Cut `protobuf:"bytes,7,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// CRC-32C of all the other fields. Without TLS nothing else would catch a damaged cut.
+	Checksum      uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +508,13 @@ func (x *Frame) GetCuts() []*Cut {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *Frame) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // Cut says that every commit at or below a grid line has been sent.
@@ -602,7 +611,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xc6\x01\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xe2\x01\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -610,7 +619,8 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tremaining\x18\x04 \x01(\x04R\tremaining\x12\x10\n" +
 	"\x03low\x18\x05 \x01(\x03R\x03low\x12\x12\n" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
-	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\"\xc9\x01\n" +
+	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\aR\bchecksum\"\xc9\x01\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +

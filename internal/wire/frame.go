@@ -1,6 +1,13 @@
 package wire
 
-import "github.com/tidemark-db/tidemark/internal/fleet"
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
 
 // MaxFrameRecords bounds a frame's records before compression. An ordinary message from the plugin fits in one frame.
 const MaxFrameRecords = 320 << 10
@@ -11,4 +18,26 @@ func (f *Frame) LastCut() fleet.Timestamp {
 		return 0
 	}
 	return f.Cuts[len(f.Cuts)-1].GetPosition().Value().U
+}
+
+// Sum is what the frame's checksum should be. Protobuf has no canonical encoding, so the fields are listed here.
+func (f *Frame) Sum() uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	var sum uint32
+	add := func(data []byte, numbers ...uint64) {
+		b := make([]byte, 0, 64)
+		for _, n := range append(numbers, uint64(len(data))) {
+			b = binary.BigEndian.AppendUint64(b, n)
+		}
+		sum = crc32.Update(crc32.Update(sum, table, b), table, data)
+	}
+	add(f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
+	for _, cut := range f.Cuts {
+		at := cut.GetPosition()
+		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(len(cut.Sequences)))
+		for _, id := range slices.Sorted(maps.Keys(cut.Sequences)) {
+			add(nil, uint64(id), uint64(cut.Sequences[id]))
+		}
+	}
+	return sum
 }

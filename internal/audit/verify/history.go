@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -106,10 +107,9 @@ func (w *walk) start(ctx context.Context, tx pgx.Tx) (top fleet.Timestamp, err e
 		return 0, err
 	}
 	var id int64
-	var delta []byte
-	rows, _ := tx.Query(ctx, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(top))
-	if _, err := pgx.ForEachRow(rows, []any{&id, &delta}, func() error {
-		_ = w.sums.Of(change.TableID(id)).Apply(delta) // a delta that cannot be parsed shows as a break
+	rows, _ := tx.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0`, int64(checkpoint), int64(top))
+	if err := database.EachDelta(rows, []any{&id}, func(delta change.Flow) error {
+		_ = w.sums.Of(change.TableID(id)).ApplyFlow(delta) // a delta that cannot be parsed shows as a break
 		return nil
 	}); err != nil {
 		return 0, err
@@ -133,17 +133,17 @@ func (w *walk) back(ctx context.Context, conn *pgx.Conn, batches []history.Batch
 	}
 	var u fleet.Timestamp
 	var id int64
-	var delta []byte
-	rows, _ := conn.Query(ctx, `SELECT u, table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC`,
+	rows, _ := conn.Query(ctx, `SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC`,
 		int64(batches[len(batches)-1].U), int64(from))
-	if _, err := pgx.ForEachRow(rows, []any{&u, &id, &delta}, func() error {
+	if err := database.EachDelta(rows, []any{&u, &id}, func(delta change.Flow) error {
 		if err := seeFrom(u); err != nil {
 			return err
 		}
 		var sum checksum.Sum
-		_ = sum.Apply(delta) // as above
+		counted := measured(&delta)
+		_ = sum.ApplyFlow(delta) // as above
 		w.sums.Of(change.TableID(id)).Subtract(&sum)
-		bytes += len(delta)
+		bytes += counted.size
 		return nil
 	}); err != nil {
 		return bytes, err

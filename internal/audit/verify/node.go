@@ -182,7 +182,7 @@ func (r *reader) countPast(ctx context.Context, id change.TableID, u fleet.Times
 	if _, err := r.Exec(ctx, `SAVEPOINT past`); err != nil {
 		return nil, err
 	}
-	err = r.countQuery(ctx, false, `SELECT $1::bigint, tidemark.images_at($1, $2)`, int64(id), int64(u))
+	err = r.countQuery(ctx, false, `SELECT $1::bigint, tidemark.pieces(tidemark.images_at($1, $2))`, int64(id), int64(u))
 	if isDamage(err) {
 		refusal = fmt.Errorf("%s", database.ServerError(err).Message)
 		_, err = r.Exec(ctx, `ROLLBACK TO past`)
@@ -203,7 +203,7 @@ func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp)
 			return err
 		}
 	}
-	return r.countQuery(ctx, true, `SELECT table_id, delta FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), tables)
+	return r.countQuery(ctx, true, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), tables)
 }
 
 // checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed

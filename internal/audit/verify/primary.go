@@ -120,6 +120,12 @@ type correction struct {
 	tally    *tally
 }
 
+// judge says whether the snapshot is wrong about a commit's change to a table, and whether it saw the commit.
+func (c correction) judge(commit change.Commit, table change.TableID) (wrong, saw bool) {
+	saw = commit.Timestamp <= c.clock && c.snapshot.Saw(commit.XID)
+	return c.tally.covers(table) && saw != (commit.Timestamp <= c.u), saw
+}
+
 // follow reads the log until no commit can follow that the snapshot saw.
 func (c correction) follow(log *decode.Stream, fail context.CancelCauseFunc) error {
 	silence := time.AfterFunc(markPatience, func() {
@@ -130,7 +136,7 @@ func (c correction) follow(log *decode.Stream, fail context.CancelCauseFunc) err
 	resolved := errors.New("resolved")
 	var delta change.Delta
 	for {
-		message, err := log.Next()
+		message, long, err := log.Next()
 		if err != nil {
 			return err
 		}
@@ -139,16 +145,21 @@ func (c correction) follow(log *decode.Stream, fail context.CancelCauseFunc) err
 			if r.Kind == change.KindMark && r.Mark.Resolved >= max(c.clock, c.u) {
 				return resolved
 			}
-			if r.Kind != change.KindRow || !c.tally.covers(r.Table) {
+			if r.Kind != change.KindRow {
 				return nil
 			}
-			saw := r.Commit.Timestamp <= c.clock && c.snapshot.Saw(r.Commit.XID)
-			if belongs := r.Commit.Timestamp <= c.u; saw == belongs {
+			wrong, saw := c.judge(r.Commit, r.Table)
+			if !wrong {
 				return nil
 			}
 			delta = delta[:0].Append(r.Row)
 			return c.tally.count(r.Table, delta, saw)
 		})
+		if err == nil && long != nil {
+			if wrong, saw := c.judge(long.Commit, long.Table); wrong {
+				_, err = c.tally.countLong(long.Table, long.Delta, saw)
+			}
+		}
 		if err == resolved {
 			return nil
 		} else if err != nil {

@@ -1,8 +1,11 @@
 package verify
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +46,22 @@ func (m *meter) spend(ctx context.Context, bytes int) error {
 	}
 	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
 	return sleep(ctx, time.Until(m.due))
+}
+
+// gauge counts the bytes of a delta that have been read.
+type gauge struct{ size int }
+
+func (g *gauge) Write(b []byte) (int, error) {
+	g.size += len(b)
+	return len(b), nil
+}
+
+func measured(delta *change.Flow) *gauge {
+	g := &gauge{len(delta.Head)}
+	if delta.Rest != nil {
+		delta.Rest = io.TeeReader(delta.Rest, g)
+	}
+	return g
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
@@ -110,7 +129,7 @@ func (r *reader) countStored(ctx context.Context, id change.TableID) error {
 			if err := r.yield(ctx); err != nil {
 				return err
 			}
-			if err := count(`SELECT $1::bigint, tidemark.page_images($1, $2, $3)`, int64(id), page, pagesPerQuery); err != nil {
+			if err := count(`SELECT $1::bigint, tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(id), page, pagesPerQuery); err != nil {
 				return err
 			}
 		}
@@ -118,7 +137,7 @@ func (r *reader) countStored(ctx context.Context, id change.TableID) error {
 	})
 }
 
-// countQuery counts, or takes back, what a query gives: table ids and deltas.
+// countQuery counts, or takes back, what a query gives: table ids and the pieces of deltas.
 func (r *reader) countQuery(ctx context.Context, back bool, sql string, args ...any) error {
 	if err := r.yield(ctx); err != nil {
 		return err
@@ -132,10 +151,17 @@ func (r *reader) counting(ctx context.Context, back bool, work func(count func(s
 	hashing.SetLimit(hashers)
 	err := work(func(sql string, args ...any) error {
 		var id int64
-		var scanned []byte
 		rows, _ := r.Query(ctx, sql, args...)
-		_, err := pgx.ForEachRow(rows, []any{&id, &scanned}, func() error {
-			id, delta := change.TableID(id), change.Delta(scanned)
+		return database.EachDelta(rows, []any{&id}, func(flow change.Flow) error {
+			if flow.Rest != nil {
+				counted := measured(&flow)
+				images, err := r.tally.countLong(change.TableID(id), flow, back)
+				if !back {
+					r.meter.rows.Add(images)
+				}
+				return cmp.Or(err, r.meter.spend(ctx, counted.size))
+			}
+			id, delta := change.TableID(id), change.Delta(bytes.Clone(flow.Head))
 			hashing.Go(func() error {
 				if !back {
 					var n int64
@@ -146,7 +172,6 @@ func (r *reader) counting(ctx context.Context, back bool, work func(count func(s
 			})
 			return r.meter.spend(ctx, len(delta))
 		})
-		return err
 	})
 	if hashErr := hashing.Wait(); err == nil {
 		err = hashErr

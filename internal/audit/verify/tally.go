@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/binary"
+	"io"
 	"sync"
 
 	"lukechampine.com/blake3"
@@ -66,12 +67,40 @@ func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
 	})
 }
 
+// countLong is count for a delta that is not held whole. It gives the number of its images.
+func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (images int64, err error) {
+	err = change.EachImage(delta.Reader(), func(image io.Reader, size int64, isNew bool) error {
+		if images++; size <= maxImageBytes {
+			held := make([]byte, size)
+			if _, err := io.ReadFull(image, held); err != nil {
+				return err
+			}
+			return t.count(id, change.Delta{}.Append(change.Pair{New: held}), back == isNew)
+		}
+		var sum checksum.Sum
+		salted := blake3.New(32, nil)
+		salted.Write(t.salt)
+		if err := sum.ChangeFrom(io.TeeReader(image, salted), size, isNew != back); err != nil {
+			return err
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.sums[id].Add(&sum); len(t.salt) > 0 && len(t.sketch) > 0 {
+			t.sketch.add(keyOf(salted.Sum(nil)), sum.Rows)
+		}
+		return nil
+	})
+	return images, err
+}
+
+func keyOf(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) % prime }
+
 func (t *tally) note(image change.Image, n int64) {
 	if image == nil {
 		return
 	}
 	hash := blake3.Sum256(append(append(make([]byte, 0, 256), t.salt...), image...))
-	key := binary.BigEndian.Uint64(hash[:]) % prime
+	key := keyOf(hash[:])
 	if len(t.sketch) > 0 {
 		t.sketch.add(key, n)
 	}

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -25,7 +26,8 @@ type batch struct {
 	sequences []change.TableID                // those that moved
 	changes   map[string]int64
 
-	message []byte // being put together from frames
+	message []byte         // being put together from frames
+	long    *io.PipeWriter // takes the rest of the message instead, if it is a long row
 	chunk   chunk
 	step    int32
 	flight  *flight       // the chunk before, while its lanes work
@@ -41,13 +43,8 @@ type flight struct {
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 	if fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
-		if err := b.decompress(f); err != nil {
+		if err := b.addRecords(ctx, f); err != nil {
 			return err
-		}
-		if f.Remaining == 0 {
-			if err := b.addMessage(ctx); err != nil {
-				return err
-			}
 		}
 	}
 	for _, cut := range f.Cuts {
@@ -67,10 +64,39 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 	return nil
 }
 
+func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
+	first := len(b.message) == 0 && b.long == nil
+	if err := b.decompress(f); err != nil {
+		return err
+	}
+	if b.long != nil {
+		_, err := b.long.Write(b.message)
+		if b.message = b.message[:0]; f.Remaining == 0 {
+			b.long.Close()
+			b.long = nil
+		}
+		return err
+	}
+	if size := int64(len(b.message)) + int64(f.Remaining); first && size > change.Long && f.Low == f.High {
+		if before, row := change.SplitLong(b.message, size); row != nil {
+			b.message = before
+			if err := b.addMessage(ctx); err != nil {
+				return err
+			}
+			return b.startLong(ctx, row)
+		}
+	}
+	if f.Remaining > 0 {
+		b.message = slices.Grow(b.message, int(f.Remaining))
+		return nil
+	}
+	return b.addMessage(ctx)
+}
+
 func (b *batch) decompress(f *wire.Frame) error {
 	var err error
 	if f.RecordsSize <= wire.MaxFrameRecords && f.Remaining <= maxMessage {
-		b.message = slices.Grow(b.message, int(f.RecordsSize)+int(f.Remaining))
+		b.message = slices.Grow(b.message, int(f.RecordsSize))
 		want := len(b.message) + int(f.RecordsSize)
 		if b.message, err = b.decompressor.DecodeAll(f.Records, b.message); err == nil && len(b.message) == want {
 			return nil

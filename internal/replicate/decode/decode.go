@@ -2,11 +2,14 @@
 package decode
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -22,11 +26,13 @@ import (
 
 // Stream is an open slot. One goroutine may call Next while another calls Confirm.
 type Stream struct {
-	server   config.Server
-	conn     net.Conn
-	frontend *pgproto3.Frontend
-	writing  sync.Mutex
-	detach   func() bool
+	server  config.Server
+	conn    net.Conn
+	in      *bufio.Reader
+	buffer  []byte
+	unread  int64 // of the last message
+	writing sync.Mutex
+	detach  func() bool
 }
 
 // Open starts decoding with the commits at or after from. The stream is closed when ctx ends.
@@ -82,7 +88,7 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 		conn.Close(ctx)
 		return nil, err
 	}
-	s := &Stream{server: server, conn: raw.Conn, frontend: pgproto3.NewFrontend(raw.Conn, nil)}
+	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
 	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, slot, from, from)
 	if err := s.send(&pgproto3.Query{String: command}); err != nil {
@@ -107,31 +113,90 @@ const (
 	statusUpdate  = 'r'
 )
 
-// Next waits for the plugin's next message. The caller may overwrite it, and must be done with it before the next call.
-func (s *Stream) Next() ([]byte, error) {
+// The types of the server's messages that concern us.
+const (
+	copyData        = 'd'
+	copyDone        = 'c'
+	commandComplete = 'C'
+	errorResponse   = 'E'
+)
+
+// Next waits for the plugin's next message. If that ends with a long row, the row comes apart from the other records,
+// and most of it is still to be read. The caller may overwrite the records, and must be done with both before the next
+// call.
+func (s *Stream) Next() (records []byte, long *change.LongRow, err error) {
 	for {
-		received, err := s.frontend.Receive()
+		kind, data, err := s.receive()
 		if err != nil {
-			return nil, s.explain(err)
+			return nil, nil, s.explain(err)
 		}
-		switch m := received.(type) {
-		case *pgproto3.ErrorResponse:
-			return nil, s.explain(pgconn.ErrorResponseToPgError(m))
-		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
-			return nil, s.explain(net.ErrClosed)
-		case *pgproto3.CopyData:
-			switch data := m.Data; {
-			case len(data) >= xLogDataHead && data[0] == xLogData:
-				return data[xLogDataHead:], nil
-			case len(data) == keepaliveSize && data[0] == keepalive && data[keepaliveSize-1] != 0:
-				// A server that is shutting down waits until we have seen all of its log. Saying that we have
-				// written it, with no flush position, lets it go and confirms nothing.
-				if err := s.report(fleet.LSN(binary.BigEndian.Uint64(data[1:])), 0); err != nil {
-					return nil, err
-				}
+		switch {
+		case kind == errorResponse:
+			var failure pgproto3.ErrorResponse
+			if err := failure.Decode(data); err != nil {
+				return nil, nil, s.explain(err)
+			}
+			return nil, nil, s.explain(pgconn.ErrorResponseToPgError(&failure))
+		case kind == copyDone || kind == commandComplete:
+			return nil, nil, s.explain(net.ErrClosed)
+		case kind == copyData && len(data) >= xLogDataHead && data[0] == xLogData:
+			return s.split(data[xLogDataHead:])
+		case kind == copyData && len(data) == keepaliveSize && data[0] == keepalive && data[keepaliveSize-1] != 0:
+			// A server that is shutting down waits until we have seen all of its log. Saying that we have
+			// written it, with no flush position, lets it go and confirms nothing.
+			if err := s.report(fleet.LSN(binary.BigEndian.Uint64(data[1:])), 0); err != nil {
+				return nil, nil, err
 			}
 		}
 	}
+}
+
+// receive reads a message of the server's, or the start of a long one. pgproto3 can only read it whole.
+func (s *Stream) receive() (kind byte, data []byte, err error) {
+	if _, err := s.in.Discard(int(s.unread)); err != nil {
+		return 0, nil, err
+	}
+	var header [5]byte
+	if _, err := io.ReadFull(s.in, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:])) - 4
+	if size < 0 || size > 1<<30 {
+		return 0, nil, fmt.Errorf("the server sent a message of %d bytes", size)
+	}
+	n := int(min(size, change.Long))
+	s.buffer, s.unread = slices.Grow(s.buffer[:0], n)[:n], size-int64(n)
+	_, err = io.ReadFull(s.in, s.buffer)
+	return header[0], s.buffer, err
+}
+
+func (s *Stream) split(head []byte) ([]byte, *change.LongRow, error) {
+	if s.unread == 0 {
+		return head, nil, nil
+	}
+	size := int64(len(head)) + s.unread
+	if records, long := change.SplitLong(head, size); long != nil {
+		long.Delta.Rest = rest{s}
+		return records, long, nil
+	}
+	// It is a schema change, whose statement has to be held whole in any case.
+	whole := make([]byte, size)
+	_, err := io.ReadFull(rest{s}, whole[copy(whole, head):])
+	return whole, nil, err
+}
+
+// rest reads what receive left of a long message.
+type rest struct{ *Stream }
+
+func (r rest) Read(b []byte) (int, error) {
+	if r.unread == 0 {
+		return 0, io.EOF
+	}
+	n, err := r.in.Read(b[:min(int64(len(b)), r.unread)])
+	if r.unread -= int64(n); err != nil {
+		return n, r.explain(err)
+	}
+	return n, nil
 }
 
 // Confirm lets the server forget the commits before lsn.

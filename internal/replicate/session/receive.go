@@ -20,7 +20,7 @@ const (
 
 // receive moves frames from the twin to the spool. While the spool is full it does not read, so the stream's credit runs
 // out and the twin waits.
-func (s *session) receive(ctx context.Context, from fleet.Position, frames *spool.Spool, seat *seat, confirmable func() fleet.LSN) error {
+func (s *session) receive(ctx context.Context, from fleet.Position, frames *spool.Spool, confirmable func() fleet.LSN) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	silence := time.AfterFunc(patience, func() {
@@ -59,8 +59,8 @@ func (s *session) receive(ctx context.Context, from fleet.Position, frames *spoo
 		if err != nil {
 			return explain(err)
 		}
-		if frame.Number != number {
-			return problem.New(problem.Corrupt, "could not use frame %d from the twin: frame %d was due", frame.Number, number).
+		if frame.Number != number || frame.Checksum != frame.Sum() {
+			return problem.New(problem.Corrupt, "could not use frame %d from the twin: it is damaged or missing", number).
 				WithHint("Nothing is lost: the primary sends it again. If this repeats, check what lies on the link.")
 		}
 		if frame.RecordsSize > 0 || len(frame.Cuts) > 0 {
@@ -70,9 +70,6 @@ func (s *session) receive(ctx context.Context, from fleet.Position, frames *spoo
 			if err := frames.Append(ctx, frame); err != nil {
 				return err
 			}
-		}
-		if frame.LastCut() != 0 {
-			seat.wake()
 		}
 		s.Monitor.update(func(m *Progress) {
 			m.Stage, m.Heard, m.Received = Streaming, time.Now(), max(m.Received, frame.LastCut())

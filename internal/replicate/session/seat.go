@@ -110,7 +110,7 @@ func offer[T any](ctx context.Context, queue chan<- T, value T) error {
 func (t *seat) moveOn(u fleet.Timestamp) {
 	var offered fleet.Timestamp
 	t.amend(func(*wire.Report) { t.assigned, offered = max(t.assigned, u), t.offered })
-	if _, received := t.frames.Offer(u, 0); received > max(u, offered) {
+	if offer, received := t.frames.Offer(u, 0); max(offer, received) > max(u, offered) {
 		t.wake()
 	}
 }

@@ -211,7 +211,7 @@ func (s *session) follow(ctx context.Context) error {
 		return err
 	}
 	limits := s.Config.Agent
-	frames, err := spool.Create(filepath.Join(s.Config.StateDir, string(s.Server.Name), "spool"), int64(limits.SpoolMiB)<<20, state.U)
+	frames, err := spool.Create(filepath.Join(s.Config.StateDir, string(s.Server.Name), "spool"), int64(limits.SpoolMiB)<<20, state.U, s.role.Grid, seat.wake)
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func (s *session) follow(ctx context.Context) error {
 	s.Monitor.enter(Connecting)
 	seat.start(frames, state.U)
 	books := newBooks(s, seat)
-	group.Go(func() error { return s.receive(ctx, state.Position, frames, seat, books.confirmable) })
+	group.Go(func() error { return s.receive(ctx, state.Position, frames, books.confirmable) })
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
 	group.Go(func() error { return s.applyAll(ctx, applier, frames, seat, books) })

@@ -37,7 +37,7 @@ func (s *sender) send(p parcel) error {
 	for len(p.records) > 0 || len(p.cuts) > 0 {
 		frame := &wire.Frame{}
 		if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {
-			frame.Records, frame.RecordsSize = s.compressor.EncodeAll(p.records[:size], make([]byte, 0, size/3)), uint32(size)
+			s.pack(frame, p.records[:size])
 			p.records = p.records[size:]
 			frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
 		}
@@ -48,8 +48,6 @@ func (s *sender) send(p parcel) error {
 		if err := s.sendFrame(frame); err != nil {
 			return err
 		}
-		s.counters.decodedBytes.Add(int64(frame.RecordsSize))
-		s.counters.sentBytes.Add(int64(len(frame.Records)))
 		if u := frame.LastCut(); u != 0 {
 			s.counters.shipped.Store(int64(u))
 		}
@@ -57,11 +55,18 @@ func (s *sender) send(p parcel) error {
 	return nil
 }
 
+func (s *sender) pack(frame *wire.Frame, records []byte) {
+	frame.Records, frame.RecordsSize = s.compressor.EncodeAll(records, make([]byte, 0, len(records)/3)), uint32(len(records))
+	s.counters.decodedBytes.Add(int64(len(records)))
+	s.counters.sentBytes.Add(int64(len(frame.Records)))
+}
+
 func (s *sender) sendFrame(frame *wire.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.number++
 	frame.Number = s.number
+	frame.Checksum = frame.Sum()
 	return s.stream.Send(frame)
 }
 

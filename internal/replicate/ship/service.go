@@ -154,7 +154,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	intervals := newCutter(grid, from, copied, overflow)
 	sequences := sampler{conn: conn, sent: map[int64]int64{}}
 	for {
-		message, err := log.Next()
+		message, long, err := log.Next()
 		if err != nil {
 			return err
 		}
@@ -167,6 +167,11 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		}
 		if err := out.send(p); err != nil {
 			return err
+		}
+		if long != nil {
+			if err := passLong(long, intervals, out); err != nil {
+				return err
+			}
 		}
 	}
 }

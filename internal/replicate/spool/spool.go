@@ -18,13 +18,21 @@ import (
 // maxFrames bounds the index, which is in memory, to about 16 MiB. That is over an hour of an idle node.
 const maxFrames = 250_000
 
+// uncutBytes is how many bytes of records may arrive with no cut before the spool offers them anyway.
+const uncutBytes = 8 << 20
+
 // Spool is a queue of frames.
 //
-// Its limit is soft. Appending waits while the spool is full, unless the reader cannot move without more: one interval
-// can be larger than any limit, and holding it back would stop the barrier for good.
+// One transaction can be larger than any limit, and its cut comes after it. So when much has arrived with no cut, the
+// spool offers the grid line above it ahead of time. The reader then applies frames as they come, and waits for the cut.
+//
+// Appending waits while the spool is full, unless the reader cannot move without more. The limit therefore gives way if
+// a batch's own cut lies behind a large transaction of a later batch. Holding that back would stop the barrier for good.
 type Spool struct {
-	limit int64
-	files segments
+	limit   int64
+	grid    fleet.Grid
+	offered func() // called, with the lock held, when Offer has grown
+	files   segments
 
 	mu       sync.Mutex
 	changed  chan struct{} // closed and replaced on every change
@@ -32,6 +40,9 @@ type Spool struct {
 	dropped  int // how many entries have left the front of index
 	bytes    int64
 	received fleet.Timestamp // the newest cut
+	highest  fleet.Timestamp // of any commit
+	uncut    int64           // bytes of records since that cut
+	ahead    fleet.Timestamp // the line that is offered before its cut
 	read     fleet.Timestamp // the end of the last finished Read
 	starved  bool            // a Read is waiting for a frame
 }
@@ -47,9 +58,9 @@ type entry struct {
 func (e entry) spent(u fleet.Timestamp) bool { return e.high <= u && e.lastCut <= u }
 
 // Create makes an empty spool in dir, for a stream that starts after from. It removes what an earlier one left.
-func Create(dir string, limit int64, from fleet.Timestamp) (*Spool, error) {
+func Create(dir string, limit int64, from fleet.Timestamp, grid fleet.Grid, offered func()) (*Spool, error) {
 	s := &Spool{
-		limit: limit, files: segments{dir: dir, size: min(limit/4, maxSegment)},
+		limit: limit, grid: grid, offered: offered, files: segments{dir: dir, size: min(limit/4, maxSegment)},
 		changed: make(chan struct{}), received: from, read: from,
 	}
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
@@ -81,12 +92,18 @@ func (s *Spool) full() bool { return s.bytes >= s.limit || len(s.index) >= maxFr
 func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	needed := func() bool { return s.starved || s.received <= s.read }
+	needed := func() bool { return s.starved || max(s.received, s.ahead) <= s.read }
+	if s.full() {
+		s.offerAhead()
+	}
 	if err := s.waitUntil(ctx, func() bool { return !s.full() || needed() }); err != nil {
 		return err
 	}
 	at, err := s.files.write(frame)
-	for errors.Is(err, syscall.ENOSPC) && !needed() {
+	for isFull(err) {
+		if s.offerAhead(); needed() {
+			break
+		}
 		before := s.dropped
 		if err := s.waitUntil(ctx, func() bool { return s.dropped > before || needed() }); err != nil {
 			return err
@@ -98,10 +115,28 @@ func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
 	}
 	s.index = append(s.index, entry{at, frame.RecordsSize, fleet.Timestamp(frame.Low), fleet.Timestamp(frame.High), frame.LastCut()})
 	s.bytes += int64(at.size)
-	s.received = max(s.received, frame.LastCut())
+	s.highest = max(s.highest, fleet.Timestamp(frame.High))
+	if cut := frame.LastCut(); cut != 0 {
+		s.received, s.uncut = max(s.received, cut), 0
+		s.offered()
+	} else if s.uncut += int64(frame.RecordsSize); s.uncut >= uncutBytes {
+		s.offerAhead()
+	}
 	s.starved = false
 	s.announce()
 	return nil
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+func (s *Spool) offerAhead() {
+	if line := s.grid.Ceil(s.highest); line > s.ahead {
+		s.ahead = line
+		s.offered()
+		s.announce()
+	}
 }
 
 // Read visits, in order, the frames that hold commits or cuts between the last Read and through. It waits for those
@@ -146,6 +181,9 @@ func (s *Spool) Read(ctx context.Context, through fleet.Timestamp, visit func(*w
 func (s *Spool) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.Timestamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.received <= u {
+		return max(s.received, s.ahead), s.received
+	}
 	for _, e := range s.index {
 		if e.spent(u) {
 			continue
@@ -157,11 +195,11 @@ func (s *Spool) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.Ti
 	return s.received, s.received
 }
 
-// WaitBeyond returns once a cut above u has been received.
+// WaitBeyond returns once there is an offer above u.
 func (s *Spool) WaitBeyond(ctx context.Context, u fleet.Timestamp) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.waitUntil(ctx, func() bool { return s.received > u })
+	return s.waitUntil(ctx, func() bool { return max(s.received, s.ahead) > u })
 }
 
 func (s *Spool) announce() {

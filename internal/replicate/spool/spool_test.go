@@ -7,11 +7,14 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
+
+const grid = fleet.Grid(10 * time.Microsecond)
 
 // frame has 1,000 bytes of commits from low to high, and a cut unless that is 0.
 func frame(number uint64, low, high, cut int64) *wire.Frame {
@@ -23,7 +26,7 @@ func frame(number uint64, low, high, cut int64) *wire.Frame {
 }
 
 func create(t *testing.T, limit int64, frames ...*wire.Frame) *Spool {
-	s, err := Create(filepath.Join(t.TempDir(), "spool"), limit, 0)
+	s, err := Create(filepath.Join(t.TempDir(), "spool"), limit, 0, grid, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,14 +64,52 @@ func TestABatchReadsOnlyTheFramesThatConcernIt(t *testing.T) {
 
 func TestAFullSpoolWaitsButNeverStarvesTheBarrier(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// One interval is larger than the whole spool.
-		s := create(t, 1500, frame(1, 5, 5, 0), frame(2, 5, 5, 0), frame(3, 5, 5, 0), frame(4, 5, 5, 10))
-		appended := make(chan error, 1)
-		go func() { appended <- s.Append(t.Context(), frame(5, 15, 15, 20)) }()
-		if synctest.Wait(); len(appended) > 0 {
+		// The cut for 10 lies behind a transaction of the next interval, which is larger than the whole spool.
+		s := create(t, 1500, frame(1, 5, 5, 0), frame(2, 15, 15, 0))
+		appended := appendAll(t, s, frame(3, 15, 15, 0), frame(4, 15, 15, 10), frame(5, 15, 15, 20))
+		if synctest.Wait(); s.Size() > 2500 {
 			t.Fatal("a full spool took a frame that the reader did not need yet")
 		}
-		expect(t, s, 20, 1, 2, 3, 4, 5)
+		expect(t, s, 10, 1, 4)
+		expect(t, s, 20, 2, 3, 4, 5)
+		<-appended
+	})
+}
+
+func appendAll(t *testing.T, s *Spool, frames ...*wire.Frame) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for _, f := range frames {
+			if err := s.Append(t.Context(), f); err != nil {
+				t.Error(err)
+			}
+		}
+	}()
+	return done
+}
+
+func TestATransactionLargerThanTheSpoolPassesThroughIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := create(t, 4000)
+		appended := appendAll(t, s, append(slices.Repeat([]*wire.Frame{frame(1, 15, 15, 0)}, 100), frame(2, 0, 0, 30))...)
+		if err := s.WaitBeyond(t.Context(), 0); err != nil {
+			t.Fatal(err)
+		}
+		if offer, received := s.Offer(0, 1<<20); offer != 20 || received != 0 {
+			t.Fatalf("offered %v of %v", offer, received)
+		}
+		read := 0
+		err := s.Read(t.Context(), 20, func(*wire.Frame) error {
+			if synctest.Wait(); s.Size() > 5100 {
+				t.Errorf("the spool holds %d bytes", s.Size())
+			}
+			read++
+			return nil
+		})
+		if <-appended; err != nil || read != 101 {
+			t.Fatalf("read %d frames: %v", read, err)
+		}
 	})
 }
 

@@ -1,0 +1,39 @@
+package checksum
+
+import (
+	"io"
+
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+)
+
+// ApplyFlow is Apply for a delta of any size. After an error the Sum is useless.
+func (s *Sum) ApplyFlow(f change.Flow) error {
+	if f.Rest == nil {
+		return s.Apply(f.Head)
+	}
+	return s.ApplyFrom(f.Reader())
+}
+
+// ApplyFrom is Apply for a delta that is read as it is hashed.
+func (s *Sum) ApplyFrom(delta io.Reader) error {
+	return change.EachImage(delta, s.ChangeFrom)
+}
+
+// ChangeFrom puts one image in, or takes it out.
+func (s *Sum) ChangeFrom(image io.Reader, size int64, isNew bool) error {
+	var stretched lanes
+	hasher := blake3.New(len(stretched), nil)
+	if _, err := io.CopyBuffer(hasher, image, make([]byte, min(size+1, 64<<10))); err != nil {
+		return err
+	}
+	if stretched = lanes(hasher.Sum(nil)); isNew {
+		addLanes(&s.lanes, &stretched)
+		s.Rows++
+	} else {
+		subtractLanes(&s.lanes, &stretched)
+		s.Rows--
+	}
+	return nil
+}

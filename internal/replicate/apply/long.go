@@ -1,0 +1,47 @@
+package apply
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+// startLong makes a long row a step of its own, after all that came before it. The row is never held: each frame of it
+// is hashed and sent to the server as it is written to b.long.
+func (b *batch) startLong(ctx context.Context, row *change.LongRow) (err error) {
+	if err := b.flush(ctx); err != nil {
+		return err
+	}
+	if err := b.join(); err != nil {
+		return err
+	}
+	conn := b.conn
+	if !b.inTransaction {
+		if conn, err = b.lane(ctx, 0); err != nil {
+			return err
+		}
+	}
+	b.step++
+	b.changes[b.state.Definitions[row.Table].Schema]++
+	sql := fmt.Sprintf(`SELECT tidemark.apply(%d, %d, %d, ARRAY[%d::bigint], ARRAY[$1])`, b.term, int64(b.end.U), b.step, int64(row.Table))
+
+	rest, long := io.Pipe()
+	row.Delta.Rest, b.long = rest, long
+	sums := checksum.Sums{}
+	b.flight = &flight{lanes: &errgroup.Group{}, sums: []checksum.Sums{sums}}
+	b.flight.lanes.Go(func() error {
+		defer context.AfterFunc(ctx, func() { long.CloseWithError(context.Cause(ctx)) })()
+		err := database.ExecLong(ctx, conn, sql, row.Size, func(server io.Writer) error {
+			return sums.Of(row.Table).ApplyFrom(io.TeeReader(row.Delta.Reader(), server))
+		})
+		rest.CloseWithError(err)
+		return err
+	})
+	return nil
+}
