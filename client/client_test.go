@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -107,4 +108,24 @@ func TestRunsAgainWhatAnAgentTookForAbandoned(t *testing.T) {
 	if _, err := c.Commit(t.Context(), first, client.Part{Shard: "shard_b", Batch: &conflict}); !errors.Is(err, client.ErrRefused) || attempts != 1 {
 		t.Errorf("the caller's own serialization failure took %d attempts, and gave %v", attempts, err)
 	}
+}
+
+// The examples need servers, which an example cannot start for itself.
+func TestExamples(t *testing.T) {
+	const shard = `CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.accounts (id int PRIMARY KEY, balance bigint); INSERT INTO %[1]s.accounts VALUES (%d, 1000)`
+	n0, n1 := startPrimary(t, "n0", fmt.Sprintf(shard, "shard_0003", 17)), startPrimary(t, "n1", fmt.Sprintf(shard, "shard_0042", 90))
+	t.Setenv("NODE_0", n0.Conninfo("postgres"))
+	t.Setenv("NODE_1", n1.Conninfo("postgres"))
+	expect := func(debited, credited int) {
+		t.Helper()
+		const total = `SELECT coalesce(sum(balance), 0) FROM %s.accounts`
+		a, b := ask[int](t, n0.Connect("postgres"), fmt.Sprintf(total, "shard_0003")), ask[int](t, n1.Connect("postgres"), fmt.Sprintf(total, "shard_0042"))
+		if a != debited || b != credited {
+			t.Fatalf("the balances are %d and %d", a, b)
+		}
+	}
+	ExampleClient_Commit()
+	expect(900, 1100)
+	ExampleClient_Transact()
+	expect(0, 2000)
 }

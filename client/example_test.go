@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,9 +14,10 @@ import (
 
 // A transfer between two shards. It has one timestamp even if they are on different nodes.
 func ExampleClient_Commit() {
+	// Each conninfo names the node's servers in both regions: "host=east-n0,west-n0 dbname=payments".
 	c, err := client.New(client.Config{Servers: []client.Server{
-		{Node: "n0", Conninfo: "host=east-n0,west-n0 dbname=payments"},
-		{Node: "n1", Conninfo: "host=east-n1,west-n1 dbname=payments"},
+		{Node: "n0", Conninfo: os.Getenv("NODE_0")},
+		{Node: "n1", Conninfo: os.Getenv("NODE_1")},
 	}})
 	if err != nil {
 		log.Fatal(err)
@@ -35,4 +37,27 @@ func ExampleClient_Commit() {
 	default:
 		fmt.Println("committed at", receipt.Timestamp)
 	}
+}
+
+// Closing an account: what is written on one node depends on what was read on another.
+func ExampleClient_Transact() {
+	c, err := client.New(client.Config{Servers: []client.Server{
+		{Node: "n0", Conninfo: os.Getenv("NODE_0")},
+		{Node: "n1", Conninfo: os.Getenv("NODE_1")},
+	}})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	ctx := context.Background()
+	receipt, err := c.Transact(ctx, []string{"shard_0003", "shard_0042"}, pgx.TxOptions{}, func(tx client.Tx) error {
+		var rest int64
+		if err := tx.On("shard_0003").QueryRow(ctx, `DELETE FROM shard_0003.accounts WHERE id = $1 RETURNING balance`, 17).Scan(&rest); err != nil {
+			return err
+		}
+		_, err := tx.On("shard_0042").Exec(ctx, `UPDATE shard_0042.accounts SET balance = balance + $2 WHERE id = $1`, 90, rest)
+		return err
+	})
+	fmt.Println(receipt.Outcome, err)
 }

@@ -4,8 +4,9 @@
 -- A row without a timestamp is a refusal. Refusals are rare and are kept for good, because nothing bounds how late a
 -- paused client may try to commit.
 CREATE TABLE tidemark.decisions (
-    gid text COLLATE "C" PRIMARY KEY,
-    ts  bigint
+    gid     text COLLATE "C" PRIMARY KEY,
+    ts      bigint,
+    decider text -- the role that committed, unless it was a superuser
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 CREATE INDEX ON tidemark.decisions (ts);
 
@@ -31,6 +32,13 @@ BEGIN
     RETURN decided;
 END $$;
 
+-- It is volatile, so that it sees the decision that resolve() has just waited for in the same statement.
+CREATE FUNCTION tidemark.decider(gid text) RETURNS text
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT d.decider FROM tidemark.decisions d WHERE d.gid = decider.gid);
+END $$;
+
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER
@@ -38,4 +46,4 @@ SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqs
     DELETE FROM tidemark.decisions WHERE ts <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.forget_decisions FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.decider, tidemark.forget_decisions FROM PUBLIC;

@@ -121,6 +121,8 @@ func TestCommitThatIsNotSafeGetsNoReply(t *testing.T) {
 				if got := <-answer; got != "cut off" {
 					t.Errorf("the client got %q", got)
 				}
+				// A backend that crashed would have closed the connection too.
+				commitExpectLog(t, s, map[bool]string{true: "replica was cancelled", false: "lease ran out"}[fault == "cancelled"])
 			})
 		}
 	}

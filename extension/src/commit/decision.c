@@ -5,6 +5,10 @@
  * The home's commit and a resolver's refusal each insert the gid into
  * tidemark.decisions.  It is the primary key, so only one of them can.  The
  * commit's row holds its timestamp, and so is written at the last moment.
+ *
+ * Any role can read a gid in pg_prepared_xacts, and we cannot know here whose
+ * it is.  So the row also names the role that decided, and a resolver commits
+ * only that role's prepared transactions on its word.
  */
 #include "postgres.h"
 
@@ -101,14 +105,17 @@ void
 tm_decision_write(int64 ts)
 {
 	MemoryContext context = CurrentMemoryContext;
-	Datum		values[2];
-	bool		nulls[2] = {false, false};
+	Datum		values[3];
+	bool		nulls[3] = {false, false, false};
 	Relation	table;
 
 	if (!tm_decision_pending())
 		return;
 	values[0] = CStringGetTextDatum(decision.gid);
 	values[1] = Int64GetDatum(ts);
+	/* As with COMMIT PREPARED, a superuser may speak for anyone. */
+	nulls[2] = superuser();
+	values[2] = CStringGetTextDatum(GetUserNameFromId(GetUserId(), false));
 	table = table_open(decision.table, RowExclusiveLock);
 	PG_TRY();
 	{

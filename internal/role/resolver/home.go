@@ -14,7 +14,8 @@ import (
 // decision is a home's final word.
 type decision struct {
 	GID       string
-	Timestamp *int64 // nil if it is refused
+	Timestamp *int64  // nil if it is refused
+	Decider   *string // the role that committed; nil for a superuser
 }
 
 // home is the node that decides some transactions.
@@ -70,7 +71,7 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 
 // ask reads to the end of the reply, which comes only once the answers are durable.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, tidemark.resolve(gid) FROM unnest($1::text[]) gid`, gids)
+	rows, _ := conn.Query(ctx, `SELECT gid, tidemark.resolve(gid), tidemark.decider(gid) FROM unnest($1::text[]) gid`, gids)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 }
 

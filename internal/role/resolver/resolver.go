@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -82,15 +81,17 @@ func (env Env) watch(ctx context.Context) error {
 			}
 		}
 		rows, _ := conn.Query(ctx, `
-			SELECT gid, clock_timestamp() - prepared FROM pg_prepared_xacts
-			WHERE database = current_database() AND gid ~ '^tidemark:[^:@]+:[^@]+$' ORDER BY gid`)
+			SELECT gid, clock_timestamp() - prepared FROM pg_prepared_xacts WHERE database = current_database() ORDER BY gid`)
 		listed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[prepared])
 		if err != nil {
 			return fmt.Errorf("could not list prepared transactions: %w", err)
 		}
 		overdue := map[fleet.NodeName][]string{}
 		for _, gid := range waiting.overdue(listed, time.Now(), grace) {
-			name := fleet.NodeName(strings.Split(gid, ":")[1])
+			name, ours := homeOf(gid)
+			if !ours {
+				continue
+			}
 			if len(env.Cluster.Node(name).Servers) == 0 {
 				name = "" // clients choose these names, so they share one worker
 			}
@@ -163,7 +164,10 @@ func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []st
 }
 
 func (env Env) finish(ctx context.Context, local *pgx.Conn, d decision) error {
-	var err error
+	err := checkDecider(ctx, local, d)
+	if err != nil {
+		return err
+	}
 	if d.Timestamp != nil {
 		_, err = local.Exec(ctx, "COMMIT PREPARED $1", pgx.QueryExecModeSimpleProtocol, fmt.Sprintf("%s@%d", d.GID, *d.Timestamp))
 	} else {
@@ -186,6 +190,26 @@ func (env Env) finish(ctx context.Context, local *pgx.Conn, d decision) error {
 		env.Log.Info("finished an abandoned transaction", "gid", d.GID, "committed", d.Timestamp != nil)
 	}
 	return nil
+}
+
+// checkDecider fails if the home was committed by another role than the one that prepared here. That is an intruder, whose
+// word must not commit this part, or a client with two roles, whose part must not be rolled back. We cannot tell which.
+func checkDecider(ctx context.Context, local *pgx.Conn, d decision) error {
+	if d.Decider == nil {
+		return nil
+	}
+	var owner string
+	err := local.QueryRow(ctx, `SELECT coalesce(owner, '') FROM pg_prepared_xacts WHERE gid = $1`, d.GID).Scan(&owner)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows): // its client got there first
+		return nil
+	case err != nil || owner == *d.Decider:
+		return err
+	}
+	return problem.New(problem.Refused, "cannot finish %q: role %q prepared it, but role %q decided it", d.GID, owner, *d.Decider).
+		WithDetail("It holds back every sync point.").
+		WithHint("If both roles are one client's, run COMMIT PREPARED '%s@%d', and give that client one role on all nodes. "+
+			"Otherwise the decision is forged: run ROLLBACK PREPARED.", d.GID, *d.Timestamp)
 }
 
 // forget drops the decisions that nobody can need: no node is still prepared below a published U.
