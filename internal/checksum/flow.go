@@ -1,6 +1,7 @@
 package checksum
 
 import (
+	"cmp"
 	"io"
 
 	"lukechampine.com/blake3"
@@ -14,6 +15,24 @@ func (s *Sum) ApplyFlow(f change.Flow) error {
 		return s.Apply(f.Head)
 	}
 	return s.ApplyFrom(f.Reader())
+}
+
+// Watch hashes a delta while use reads all of it.
+func Watch(f change.Flow, use func(change.Flow) error) (*Sum, error) {
+	sum := new(Sum)
+	if f.Rest == nil {
+		return sum, cmp.Or(sum.Apply(f.Head), use(f))
+	}
+	seen, shown := io.Pipe()
+	hashed := make(chan error)
+	go func() {
+		err := sum.ApplyFrom(seen)
+		seen.CloseWithError(err)
+		hashed <- err
+	}()
+	err := use(change.Flow{Rest: io.TeeReader(f.Reader(), shown)})
+	shown.CloseWithError(err)
+	return sum, cmp.Or(err, <-hashed)
 }
 
 // ApplyFrom is Apply for a delta that is read as it is hashed.

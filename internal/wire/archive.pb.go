@@ -245,10 +245,14 @@ func (x *ArchivedChanges) GetChanges() []*ArchivedChange {
 
 // ArchivedChange is a delta of a table, or the JSON of a schema change. In a base, u is 0.
 type ArchivedChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	U             int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
-	Table         int64                  `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
-	Delta         []byte                 `protobuf:"bytes,3,opt,name=delta,proto3" json:"delta,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	U     int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
+	Table int64                  `protobuf:"fixed64,2,opt,name=table,proto3" json:"table,omitempty"`
+	Delta []byte                 `protobuf:"bytes,3,opt,name=delta,proto3" json:"delta,omitempty"`
+	// The delta goes on in the first change of the next block.
+	More bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// Each of its pairs is to be swapped.
+	Invert        bool `protobuf:"varint,5,opt,name=invert,proto3" json:"invert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +306,20 @@ func (x *ArchivedChange) GetDelta() []byte {
 		return x.Delta
 	}
 	return nil
+}
+
+func (x *ArchivedChange) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ArchivedChange) GetInvert() bool {
+	if x != nil {
+		return x.Invert
+	}
+	return false
 }
 
 // BaseManifest is the one block of a base snapshot's manifest.
@@ -486,11 +504,13 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
 	"\asummary\x18\x04 \x01(\fR\asummary\"H\n" +
 	"\x0fArchivedChanges\x125\n" +
-	"\achanges\x18\x01 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\achanges\"J\n" +
+	"\achanges\x18\x01 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\achanges\"v\n" +
 	"\x0eArchivedChange\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x10R\x05table\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\fR\x05delta\"\x83\x03\n" +
+	"\x05delta\x18\x03 \x01(\fR\x05delta\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
+	"\x06invert\x18\x05 \x01(\bR\x06invert\"\x83\x03\n" +
 	"\fBaseManifest\x12+\n" +
 	"\x06marker\x18\x01 \x01(\v2\x13.tidemark.v1.MarkerR\x06marker\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1a.tidemark.v1.ArchivedBatchR\x05batch\x12/\n" +

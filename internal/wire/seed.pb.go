@@ -222,13 +222,15 @@ func (*SeedReleased) Descriptor() ([]byte, []int) {
 	return file_internal_wire_seed_proto_rawDescGZIP(), []int{3}
 }
 
-// Parcel is a part of a Zstandard frame, or else a digest.
+// Parcel is a part of a Zstandard frame, a digest, or the start of a long delta.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// The frame goes on in the next parcel.
-	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	More   bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If this is set, the frames that follow are the pieces of one delta of this size.
+	LongSize      int64 `protobuf:"varint,4,opt,name=long_size,json=longSize,proto3" json:"long_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *Parcel) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Parcel) GetLongSize() int64 {
+	if x != nil {
+		return x.LongSize
+	}
+	return 0
 }
 
 // CopyPiece is the rows that a range of a table's pages holds in the snapshot.
@@ -595,11 +604,12 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\vSeedRelease\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\"\x0e\n" +
-	"\fSeedReleased\"H\n" +
+	"\fSeedReleased\"e\n" +
 	"\x06Parcel\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"V\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
+	"\tlong_size\x18\x04 \x01(\x03R\blongSize\"V\n" +
 	"\tCopyPiece\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +

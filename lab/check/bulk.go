@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -26,10 +28,14 @@ func bulkScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Tune = func(c *config.Config) { c.Agent.SpoolMiB = 64 } },
 		Play:  hugeTransaction,
 	}, {
-		Name: "huge-row", Summary: "a row of 100 MB of random bytes is inserted, updated, verified and deleted",
+		Name: "huge-row", Summary: "a row of 100 MB of random bytes is copied, inserted, updated, verified and deleted",
 		Full: Extent{Bytes: 100e6}, Short: Extent{Bytes: 40e6},
-		// The short form has a smaller budget to go with its smaller row.
 		Setup: func(s *Setup) {
+			s.Lab.Populate = func(ctx context.Context, lab *rig.Lab) error {
+				return trial.Exec(ctx, lab.Leaders(topology.East)[1].Conninfo,
+					"CREATE SCHEMA copied; CREATE TABLE copied.items AS SELECT "+noise(0, s.Extent)+" body")
+			}
+			// The short form has a smaller budget to go with its smaller row.
 			if s.Extent.Bytes != 0 && s.Extent.Bytes < 100e6 {
 				s.Lab.Tune = func(c *config.Config) { c.Agent.MemoryMiB = 256 }
 			}
@@ -93,12 +99,14 @@ func hugeTransaction(ctx context.Context, r *Run) error {
 	return r.expectSideRows(ctx, rows)
 }
 
+// noise is SQL for a bytea that does not compress. As an image it is hexadecimal, and so twice the size.
+func noise(seed int, extent Extent) string {
+	return fmt.Sprintf("(SELECT string_agg(sha512(int4send(%d + i)), '') FROM generate_series(1, %d) i)", seed, cmp.Or(extent.Bytes, 100e6)/64)
+}
+
 func hugeRow(ctx context.Context, r *Run) error {
 	if err := r.createSideTable(ctx, "version int, body bytea"); err != nil {
 		return err
-	}
-	noise := func(from int) string {
-		return fmt.Sprintf("(SELECT string_agg(sha512(int4send(%d + i)), '') FROM generate_series(1, %d) i)", from, cmp.Or(r.options.Extent.Bytes, 100e6)/64)
 	}
 	// An agent that starts hashes its newest history again, and a deep verification reads the stored row.
 	restart := func() error { return r.killAndRecover(ctx, "agent:"+r.Lab.Leaders(r.Standby())[0].Name) }
@@ -108,8 +116,8 @@ func hugeRow(ctx context.Context, r *Run) error {
 		then      func() error
 		rows      int64
 	}{
-		{"insert", "INSERT INTO " + sideTable + " VALUES (1, 1, " + noise(0) + "), (2, 1, 'small')", verify, 2},
-		{"update", "UPDATE " + sideTable + " SET body = " + noise(1e9) + " WHERE id = 1", restart, 2},
+		{"insert", "INSERT INTO " + sideTable + " VALUES (1, 1, " + noise(0, r.options.Extent) + "), (2, 1, 'small')", verify, 2},
+		{"update", "UPDATE " + sideTable + " SET body = " + noise(1e9, r.options.Extent) + " WHERE id = 1", restart, 2},
 		{"touch", "UPDATE " + sideTable + " SET version = 2", nil, 2},
 		{"delete", "DELETE FROM " + sideTable + " WHERE id = 1", nil, 1},
 	} {

@@ -61,9 +61,16 @@ func Conninfos(servers []rig.Server) []string {
 	return conninfos
 }
 
-// Start brings up a lab with the payments data. The record goes into the folder "record" in the lab's own.
+// Start brings up a lab with the payments data, and whatever the options add. The record goes into the folder "record" in the lab's own.
 func Start(ctx context.Context, options rig.Options, layout payments.Layout) (*Trial, error) {
-	options.Nodes, options.Shards, options.Populate, options.Tethered = layout.Nodes, layout.Shards, Populate(layout), true
+	options.Nodes, options.Shards, options.Tethered = layout.Nodes, layout.Shards, true
+	more := options.Populate
+	options.Populate = func(ctx context.Context, lab *rig.Lab) error {
+		if err := Populate(layout)(ctx, lab); err != nil || more == nil {
+			return err
+		}
+		return more(ctx, lab)
+	}
 	lab, err := rig.Up(ctx, options)
 	if err != nil {
 		return nil, err

@@ -188,8 +188,16 @@ func (r *Reader) fill(n int) error {
 	return unavailable("read from", err)
 }
 
-// Next reads a block into m, or skips it if m is nil. It is false at the end.
+// Next reads a block into m, or skips it if m is nil. It is false at the end. Changes come with whole deltas.
 func (r *Reader) Next(m proto.Message) (bool, error) {
+	more, err := r.next(m)
+	if changes, ok := m.(*wire.ArchivedChanges); ok && more {
+		err = r.join(changes)
+	}
+	return more && err == nil, err
+}
+
+func (r *Reader) next(m proto.Message) (bool, error) {
 	start := r.offset
 	r.block.Reset()
 	r.block.Write(r.chain[:])

@@ -125,8 +125,8 @@ func (r *round) divide(ctx context.Context, tables []change.TableID) (loads [][]
 	return loads, err
 }
 
-// adder puts a delta into a part.
-type adder func(change.TableID, change.Delta) error
+// adder puts a delta, or its inverse, into a part.
+type adder func(table change.TableID, delta change.Flow, inverse bool) error
 
 // storePart writes what read gives. If the server cuts that short, the part is dropped, and its tables will not add up.
 func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tables []change.TableID,
@@ -143,12 +143,18 @@ func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tabl
 	sums, bytes := checksum.Sums{}, 0
 	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '`+r.export+`'`)
 	if err == nil {
-		err = read(ctx, conn, tables, func(table change.TableID, delta change.Delta) error {
-			if err := sums.Of(table).Apply(delta); err != nil {
+		err = read(ctx, conn, tables, func(table change.TableID, delta change.Flow, inverse bool) error {
+			sum, err := checksum.Watch(delta, func(delta change.Flow) error {
+				size, err := w.Delta(0, table, delta, inverse)
+				bytes += size
 				return err
+			})
+			if inverse {
+				sums.Of(table).Subtract(sum)
+			} else {
+				sums.Of(table).Add(sum)
 			}
-			bytes += len(delta)
-			return w.Change(&wire.ArchivedChange{Table: int64(table), Delta: delta})
+			return err
 		})
 	}
 	database.Close(conn)
@@ -192,16 +198,13 @@ func (r *round) readInverse(ctx context.Context, conn *pgx.Conn, tables []change
 		return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
 			WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
 	}
-	rows, _ := conn.Query(ctx, `SELECT u, table_id, delta FROM tidemark.history WHERE u > $1 AND table_id <> 0 ORDER BY u, step`, int64(r.base.At.U))
-	return eachChange(rows, func(c *wire.ArchivedChange) error {
-		if _, wanted := slices.BinarySearch(tables, change.TableID(c.Table)); !wanted {
+	var table change.TableID
+	rows, _ := conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0 ORDER BY u, step`, int64(r.base.At.U))
+	return database.EachDelta(rows, []any{(*int64)(&table)}, func(delta change.Flow) error {
+		if _, wanted := slices.BinarySearch(tables, table); !wanted {
 			return nil
 		}
-		inverse := make(change.Delta, 0, len(c.Delta))
-		if err := change.Delta(c.Delta).Each(func(p change.Pair) { inverse = inverse.Append(change.Pair{Old: p.New, New: p.Old}) }); err != nil {
-			return err
-		}
-		return add(change.TableID(c.Table), inverse)
+		return add(table, delta, true)
 	})
 }
 
@@ -210,9 +213,8 @@ func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, 
 		return err
 	}
 	for _, p := range pieces {
-		var delta []byte
-		rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, int64(p.table), p.first, p.pages)
-		_, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return add(p.table, delta) })
+		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(p.table), p.first, p.pages)
+		err := database.EachDelta(rows, nil, func(delta change.Flow) error { return add(p.table, delta, false) })
 		if database.ServerError(err).SeverityUnlocalized == "ERROR" {
 			r.note(err)
 		} else if err != nil {

@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -59,9 +61,13 @@ func (s *shift) writeSegment(ctx context.Context, from archive.Point) (segment a
 		}
 		// Newest first, which is how a restore reads them.
 		rows, _ := tx.Query(ctx, `
-			SELECT u, table_id, delta FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC, step DESC`,
+			SELECT u, table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND u <= $2 AND table_id <> 0 ORDER BY u DESC, step DESC`,
 			int64(from.U), int64(segment.To.U))
-		return eachChange(rows, w.Change)
+		var u, table int64
+		return database.EachDelta(rows, []any{&u, &table}, func(delta change.Flow) error {
+			_, err := w.Delta(u, change.TableID(table), delta, false)
+			return err
+		})
 	})
 	if w != nil {
 		defer w.Close()

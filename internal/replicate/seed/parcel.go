@@ -1,6 +1,10 @@
 package seed
 
 import (
+	"bufio"
+	"bytes"
+	"io"
+
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -38,6 +42,20 @@ func (p packer) pack(b []byte) error {
 	return nil
 }
 
+// packLong sends a delta of the given size in pieces, as write produces it.
+func (p packer) packLong(size int64, write func(io.Writer) error) error {
+	if err := p.send(&wire.Parcel{LongSize: size}); err != nil {
+		return err
+	}
+	pieces := bufio.NewWriterSize(p, parcelSize/2)
+	if err := write(pieces); err != nil {
+		return err
+	}
+	return pieces.Flush()
+}
+
+func (p packer) Write(piece []byte) (int, error) { return len(piece), p.pack(piece) }
+
 // unpacker is the inverse of packer.
 type unpacker struct {
 	receive func() (*wire.Parcel, error)
@@ -52,16 +70,37 @@ func newUnpacker(receive func() (*wire.Parcel, error)) unpacker {
 	return unpacker{receive, decoder}
 }
 
-// unpack gives the next byte string, or else a digest.
-func (u unpacker) unpack() (b, digest []byte, err error) {
+// long reads what follows a parcel with a LongSize.
+func (u unpacker) long(size int64) io.Reader { return io.LimitReader(&longReader{from: u}, size) }
+
+type longReader struct {
+	from  unpacker
+	piece bytes.Reader
+}
+
+func (r *longReader) Read(b []byte) (int, error) {
+	for r.piece.Len() == 0 {
+		piece, other, err := r.from.unpack()
+		if err != nil {
+			return 0, err
+		} else if other != nil {
+			return 0, io.ErrUnexpectedEOF
+		}
+		r.piece.Reset(piece)
+	}
+	return r.piece.Read(b)
+}
+
+// unpack gives the next byte string, or else a parcel that holds something other than data.
+func (u unpacker) unpack() (b []byte, other *wire.Parcel, err error) {
 	var frame []byte
 	for more := true; more; {
 		parcel, err := u.receive()
 		if err != nil {
 			return nil, nil, wire.FromStatus(err)
 		}
-		if len(parcel.Digest) > 0 {
-			return nil, parcel.Digest, nil
+		if len(parcel.Digest) > 0 || parcel.LongSize > 0 {
+			return nil, parcel, nil
 		}
 		if frame, more = append(frame, parcel.Data...), parcel.More; len(frame) > maxUnpacked+parcelSize {
 			return nil, nil, problem.New(problem.Corrupt, "could not read the copy: the twin sent a frame with no end")

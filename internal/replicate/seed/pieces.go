@@ -3,11 +3,13 @@ package seed
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -139,12 +141,22 @@ func (c *copier) copyPieces(ctx context.Context, handle string) error {
 func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, in unpacker) error {
 	var sum checksum.Sum
 	for {
-		delta, theirs, err := in.unpack()
+		delta, other, err := in.unpack()
 		if err != nil {
 			return fmt.Errorf("could not read rows from the twin: %w", err)
 		}
-		if theirs != nil {
-			if sum.Digest() != fleet.DigestFrom(theirs) {
+		if size := other.GetLongSize(); size > 0 {
+			sql, before := fmt.Sprintf(`SELECT tidemark.apply(%d, NULL, 0, ARRAY[%d::bigint], ARRAY[$1])`, c.Term, piece.Table), sum.Rows
+			if err := database.ExecLong(ctx, tx.Conn(), sql, size, func(server io.Writer) error {
+				return sum.ApplyFrom(io.TeeReader(in.long(size), server))
+			}); err != nil {
+				return err
+			}
+			c.report(func(p *Progress) { p.Rows, p.Bytes = p.Rows+sum.Rows-before, p.Bytes+size })
+			continue
+		}
+		if other != nil {
+			if sum.Digest() != fleet.DigestFrom(other.Digest) {
 				return problem.New(problem.Corrupt, "could not copy table %d: the rows that arrived are not those that were read", piece.Table)
 			}
 			break

@@ -1,13 +1,14 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -219,13 +220,14 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 			return err
 		}
 		var sum checksum.Sum
-		var delta pgtype.DriverBytes
-		rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, piece.Table, piece.FirstPage, piece.Pages)
-		if _, err := pgx.ForEachRow(rows, []any{&delta}, func() error {
-			if err := sum.Apply(change.Delta(delta)); err != nil {
-				return err
+		var size int64
+		rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
+			piece.Table, piece.FirstPage, piece.Pages)
+		if err := database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
+			if delta.Rest != nil {
+				return out.packLong(size, func(w io.Writer) error { return sum.ApplyFrom(io.TeeReader(delta.Reader(), w)) })
 			}
-			return out.pack(delta)
+			return cmp.Or(sum.Apply(delta.Head), out.pack(delta.Head))
 		}); err != nil {
 			return err
 		}
