@@ -23,7 +23,7 @@ lease: 6s
 # Optional. What each agent may use.
 agent:
   memory_mib: 512  # for changes in flight; what does not fit waits in the spool
-  spool_mib: 4096  # on disk; what does not fit waits in the primary's WAL
+  spool_mib: 4096  # on disk; what does not fit waits in the primary's WAL, unless a sync point needs it
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
   reader_patience: 2s # then a session on the standby that holds up a schema change is ended
