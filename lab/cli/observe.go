@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/lab/bench"
+	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -58,5 +59,39 @@ func mergeCommand() *cobra.Command {
 	}
 	cmd.Flags().DurationVar(&warmup, "warmup", 10*time.Second, "leave out this much after the last generator started")
 	cmd.Flags().StringVar(&seriesPath, "series", "", "write age over time to this file, as CSV")
+	return cmd
+}
+
+func reconcileCommand() *cobra.Command {
+	var dir, cluster string
+	var cut bench.Cut
+	cmd := &cobra.Command{
+		Use:   "reconcile RECORD",
+		Short: `Check the file of one "load --record" against a cluster's ledgers`,
+		Long:  "Run this after the load, which may have spanned one handoff. It also gives the longest gap in writes.",
+		Example: `  tidemark-lab reconcile --dir lab --cluster west load.transfers
+  tidemark-lab reconcile --dir lab --cluster west --failed east --at 1799051496000000 load.transfers`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			lab, err := rig.Open(dir)
+			if err != nil {
+				return err
+			}
+			layout, err := payments.ReadLayout(dir)
+			if err != nil {
+				return err
+			}
+			result, err := bench.Reconcile(cmd.Context(), lab.Leaders(cluster), layout, args[0], cut)
+			if err != nil {
+				return err
+			}
+			return printReport(cmd, result, result.Violations)
+		},
+	}
+	dirFlag(cmd, &dir)
+	cmd.Flags().StringVar(&cluster, "cluster", topology.West, "the cluster to read")
+	cmd.Flags().StringVar(&cut.Cluster, "failed", "", "the cluster that was failed over from")
+	cmd.Flags().Int64Var(&cut.U, "at", 0, "the U that the failover reported")
+	cmd.MarkFlagsRequiredTogether("failed", "at")
 	return cmd
 }

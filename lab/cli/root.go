@@ -36,6 +36,7 @@ func Main(version string) int {
 		judgeCommand(),
 		benchCommand(), crowdCommand(),
 		observeCommand(),
+		reconcileCommand(),
 		mergeCommand(),
 		spareCommand(),
 		topologyCommand(),
