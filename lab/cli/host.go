@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,11 @@ func hostCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return start.run(cmd, func(ctx context.Context, o rig.Options) (*rig.Lab, error) { return rig.UpHost(ctx, o, t, name) })
+			return start.run(cmd, func(ctx context.Context, o rig.Options) (*rig.Lab, error) {
+				// The lab copies its files without syncing them, and this machine may have its power cut.
+				defer syscall.Sync()
+				return rig.UpHost(ctx, o, t, name)
+			})
 		},
 	}
 	start.add(cmd)
