@@ -1,0 +1,93 @@
+# Prometheus alert rules for Tidemark. Scrape the "http" address of every agent and coordinator in a job named tidemark.
+# Each runbook is a file of docs/runbooks. alerts_test.yml tests the rules: promtool test rules alerts_test.yml
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkPrimaryRefusesWrites
+        expr: tidemark_server_primary == 1 and tidemark_server_writable == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} is a leader of the primary, and has no lease"
+          runbook: fenced-primary.md
+
+      - alert: TidemarkDiverged
+        expr: max by (deployment, node, shard) (tidemark_failing{code="diverged"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} on node {{ $labels.node }} differs from the primary"
+          runbook: diverged.md
+
+      # This one has no label that changes, so a cause that keeps moving cannot keep it from firing.
+      - alert: TidemarkSyncPointsStalled
+        expr: min by (deployment) (tidemark_sync_point_age_seconds) > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A failover now would lose {{ $value | humanizeDuration }} of commits"
+          runbook: stalled-sync-points.md
+
+      - alert: TidemarkHeldBack
+        expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!="copying"})
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Sync points are held at {{ $labels.stage }}
+            {{- with $labels.shard }} by {{ . }}{{ end }}{{ with $labels.node }} on node {{ . }}{{ end }}: {{ $labels.code }}
+          runbook: stalled-sync-points.md
+
+      - alert: TidemarkStandbyUnwatched
+        expr: count by (deployment) (tidemark_build_info) unless count by (deployment) (tidemark_verdict)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator of the standby can be scraped, so sync points may have stopped unseen
+          runbook: stalled-sync-points.md
+
+      - alert: TidemarkSlotNearItsLimit
+        expr: tidemark_retained_wal_bytes / (tidemark_retained_wal_limit_bytes > 0) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slot on {{ $labels.server }} holds {{ $value | humanizePercentage }} of the WAL that it may"
+          runbook: lost-slot.md
+
+      - alert: TidemarkEtcdMemberDown
+        expr: max by (deployment) (tidemark_etcd_members_up) < max by (deployment) (tidemark_etcd_members)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} members of etcd are up, and writes stop without a majority"
+          runbook: lost-witness.md
+
+      - alert: TidemarkProcessDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+          runbook: stalled-sync-points.md
+
+      - alert: TidemarkWorkFailing
+        expr: max by (deployment, server, work, code) (tidemark_failing{code!="diverged", work!="replication"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.work }} keeps failing on {{ $labels.server }}: {{ $labels.code }}"
+          runbook: ../reference/errors.md
+
+      - alert: TidemarkShardOwnedTwice
+        expr: max by (deployment) (tidemark_warnings{code="shard_owned_twice"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard exists on more than one node; "tidemark status" names it
+          runbook: stalled-sync-points.md
+
+      - alert: TidemarkCertificateExpiring
+        expr: min by (deployment) (tidemark_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate expires in {{ $value | humanizeDuration }}"
+          runbook: certificates.md

@@ -1,0 +1,67 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy deployment raises nothing, even through a switchover
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_server_primary{deployment="d",server="e"}', values: 1x9 0x60}
+      - {series: 'tidemark_server_writable{deployment="d",server="e"}', values: 1x8 0x61}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="d"}', values: 0.1x8 2 0.1x60}
+      - {series: 'tidemark_holding_back{deployment="d",stage="publish",code="handoff"}', values: _x9 1 stale}
+      - {series: 'tidemark_build_info{deployment="d"}', values: 1x70}
+      - {series: 'tidemark_verdict{deployment="d",verdict="healthy"}', values: 1x70}
+      - {series: 'tidemark_retained_wal_bytes{deployment="d"}', values: 1000x70}
+      - {series: 'tidemark_retained_wal_limit_bytes{deployment="d"}', values: 0x70}
+      - {series: 'tidemark_etcd_members{deployment="d"}', values: 3x70}
+      - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 3x70}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 9000000x70}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 16m, exp_samples: []}
+
+  - name: a lagging shard is named once, though two coordinators report it
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_holding_back{deployment="d",coordinator="a",node="n3",shard="shard_0137",stage="apply",code="lock_wait"}', values: 1x8}
+      - {series: 'tidemark_holding_back{deployment="d",coordinator="b",node="n3",shard="shard_0137",stage="apply",code="lock_wait"}', values: 1x8}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="d"}', values: 0+15x8}
+    alert_rule_test:
+      - alertname: TidemarkHeldBack
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: warning, deployment: d, node: n3, shard: shard_0137, stage: apply, code: lock_wait}
+            exp_annotations: {summary: "Sync points are held at apply by shard_0137 on node n3: lock_wait", runbook: stalled-sync-points.md}
+      - {alertname: TidemarkSyncPointsStalled, eval_time: 1m, exp_alerts: []}
+      - alertname: TidemarkSyncPointsStalled
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: d}
+            exp_annotations: {summary: A failover now would lose 1m 30s of commits, runbook: stalled-sync-points.md}
+
+  - name: every other rule fires for its own cause
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_server_primary{deployment="d",server="e"}', values: 1x70}
+      - {series: 'tidemark_server_writable{deployment="d",server="e"}', values: 0x70}
+      - {series: 'tidemark_failing{deployment="d",node="n1",shard="shard_0042",code="diverged",work="replication"}', values: 1x70}
+      - {series: 'tidemark_failing{deployment="d",server="w",code="other",work="archive"}', values: 1x70}
+      - {series: 'tidemark_build_info{deployment="d"}', values: 1x70}
+      - {series: 'tidemark_retained_wal_bytes{deployment="d"}', values: 600x70}
+      - {series: 'tidemark_retained_wal_limit_bytes{deployment="d"}', values: 1000x70}
+      - {series: 'tidemark_etcd_members{deployment="d"}', values: 3x70}
+      - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 2x70}
+      - {series: 'up{job="tidemark"}', values: 0x70}
+      - {series: 'tidemark_warnings{deployment="d",code="shard_owned_twice"}', values: 1x70}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 90000x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="TidemarkPrimaryRefusesWrites"}', value: 1}
+          - {labels: '{alertname="TidemarkDiverged"}', value: 1}
+          - {labels: '{alertname="TidemarkStandbyUnwatched"}', value: 1}
+          - {labels: '{alertname="TidemarkSlotNearItsLimit"}', value: 1}
+          - {labels: '{alertname="TidemarkEtcdMemberDown"}', value: 1}
+          - {labels: '{alertname="TidemarkProcessDown"}', value: 1}
+          - {labels: '{alertname="TidemarkWorkFailing"}', value: 1}
+          - {labels: '{alertname="TidemarkShardOwnedTwice"}', value: 1}
+          - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
