@@ -1,11 +1,12 @@
 # make demo    shows the whole story on this machine
 # make test    runs the linters and every test
+# make deb     gives the Debian packages, in dist/
 # make build   gives bin/tidemark, bin/tidemark-lab and the extension
 PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_config)
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: build extension programs test lint demo generate clean deps-build deps-test
+.PHONY: deb build extension programs test lint demo generate clean deps-build deps-test
 
 build: extension programs
 
@@ -20,6 +21,9 @@ extension: deps-build
 
 demo: build
 	bin/tidemark-lab demo
+
+deb: build
+	packaging/debian/build dist
 
 test: deps-test build lint
 	go test -race -timeout 80m ./...
@@ -37,7 +41,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages spin libfaketime python3 openssl
+	@scripts/install-packages spin libfaketime python3 openssl chromium openssl pgbouncer prometheus python3-psycopg
 
 clean:
 	$(MAKE) -s -C extension clean

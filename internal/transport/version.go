@@ -40,5 +40,5 @@ func (v versions) accept(ctx context.Context) error {
 	}
 	return problem.New(problem.Incompatible, "cannot talk to a caller of another release").
 		WithDetail("It speaks versions %d to %d of the protocol, and this process %d to %d.", theirs.oldest, theirs.newest, v.oldest, v.newest).
-		WithHint(`Upgrade the older of the two, without skipping a release. "tidemark status --all" shows what each runs.`)
+		WithHint(`Upgrade the older of the two, without skipping a release.`)
 }

@@ -1,0 +1,150 @@
+package status
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+var now = time.Date(2027, 1, 4, 3, 0, 0, 0, time.UTC)
+
+func ago(d time.Duration) int64 { return now.Add(-d).UnixMicro() }
+
+// dense is a survey of 60 nodes of 40 shards, all well, whose newest sync point has this age.
+func dense(age time.Duration) *Survey {
+	s := &Survey{
+		Config: &config.Config{Clusters: []config.Cluster{{Name: "east"}, {Name: "west", Coordinators: []config.Coordinator{{Name: "c"}}}}}, At: now,
+		Etcd: make([]store.MemberHealth, 3), Agents: map[fleet.ServerName]Answer{}, Coordinators: map[string]Answer{"c": {Status: &wire.ProcessStatus{Publishing: true}}},
+	}
+	s.Role = fleet.Role{Epoch: 7, Reign: 7, Phase: fleet.Open, Primary: "east", Standby: "west", Grid: fleet.Grid(20 * time.Millisecond)}
+	s.Head = fleet.Marker{Number: 811, Epoch: 7, U: fleet.Timestamp(ago(age)), Time: now.Add(-age)}
+	for n := range 60 {
+		node := fleet.NodeName(fmt.Sprint("n", n))
+		s.Role.Nodes = append(s.Role.Nodes, node)
+		var shards []string
+		for i := range 40 {
+			shards = append(shards, fmt.Sprintf("shard_%04d", 40*n+i))
+		}
+		for i, cluster := range s.Config.Clusters {
+			name := fleet.ServerName(fmt.Sprint(cluster.Name, "-", node))
+			s.Config.Clusters[i].Nodes = append(cluster.Nodes, config.Node{Name: node, Servers: []config.Server{{Name: name}}})
+			s.Agents[name] = Answer{At: now, Status: &wire.ProcessStatus{
+				Database: &wire.Database{Shards: shards, Writable: i == 0, LeaseMs: 5000, Clock: ago(0), Resolved: ago(10 * time.Millisecond)},
+				Shipping: &wire.Shipping{Connected: true, Shipped: ago(20 * time.Millisecond)},
+				Applying: &wire.Applying{Stage: "streaming", Received: ago(60 * time.Millisecond), Applied: ago(age), LastBatchMs: 3},
+			}}
+		}
+	}
+	return s
+}
+
+const stall = 9 * time.Second
+
+// fault spoils one node's answers, and says what the report must make of it.
+type fault struct {
+	stage Stage
+	code  string
+	shard string // if it can be pinpointed
+	spoil func(primary, standby *Answer)
+}
+
+func faults() []fault {
+	starve := func(p, s *Answer) { p.Status.Shipping.Shipped, s.Status.Applying.Received = ago(stall), ago(stall) }
+	unmarked := func(p, s *Answer) { starve(p, s); p.Status.Database.Resolved = ago(stall) }
+	return []fault{
+		{StageApply, "agent_down", "", func(_, s *Answer) { s.Status, s.Err = nil, context.DeadlineExceeded }},
+		{StageShip, "agent_down", "", func(p, s *Answer) { starve(p, s); p.Status, p.Err = nil, context.DeadlineExceeded }},
+		{StageMark, "server_down", "", func(p, s *Answer) {
+			starve(p, s)
+			p.Status.Database = &wire.Database{Failure: &wire.Failure{Code: "unreachable"}}
+		}},
+		{StageMark, "prepared", "x", func(p, s *Answer) { unmarked(p, s); p.Status.Database.Prepared = &wire.Hold{Shards: []string{"x"}} }},
+		{StageMark, "no_replica", "", func(p, s *Answer) { starve(p, s); p.Status.Database.LacksReplica = true }},
+		{StageMark, "commit_in_flight", "", unmarked},
+		{StageMark, "clock_behind", "", func(p, s *Answer) { unmarked(p, s); p.Status.Database.Clock = ago(stall) }},
+		{StageShip, "ship_behind", "", starve},
+		{StageLink, "link_slow", "", func(_, s *Answer) { s.Status.Applying.Received = ago(stall) }},
+		{StageLink, "link_down", "", func(p, s *Answer) { starve(p, s); s.Status.Applying.Stage = "connecting" }},
+		{StageCopy, "copying", "", func(_, s *Answer) { s.Status.Applying.Copy = &wire.Copy{Stage: "rows", Done: 1, Total: 2} }},
+		{StageApply, "lock_wait", "x", func(_, s *Answer) { s.Status.Database.Blocker = &wire.Hold{Shards: []string{"x"}} }},
+		{StageApply, "apply_slow", "", func(_, s *Answer) { s.Status.Applying.BatchMs = 8000 }},
+		{StageApply, "hot_shard", "x", func(_, s *Answer) {
+			a := s.Status.Applying
+			a.BatchMs, a.LastBatchMs, a.BusiestShard, a.BusiestShare = 900, 900, "x", 0.9
+		}},
+		{StageApply, "diverged", "x", func(_, s *Answer) {
+			s.Status.Applying.Failure = &wire.Failure{Code: "diverged", Shard: "x", Table: "t"}
+		}},
+	}
+}
+
+func TestExactlyTheSpoiledNodesAreBlamedOnOneScreen(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, all := dense(stall), faults()
+		spoiled := rapid.MapOfN(rapid.IntRange(0, 59), rapid.IntRange(0, len(all)-1), 1, 60).Draw(t, "faults")
+		for n := range 60 {
+			east, west := fleet.ServerName(fmt.Sprint("east-n", n)), fleet.ServerName(fmt.Sprint("west-n", n))
+			primary, standby := s.Agents[east], s.Agents[west]
+			if i, ok := spoiled[n]; ok {
+				all[i].spoil(&primary, &standby)
+			} else if n%2 == 0 { // its spool has filled while it waited, which is not its fault
+				standby.Status.Applying.SpoolFull, standby.Status.Applying.Received = true, ago(stall/2)
+				primary.Status.Database.RetainedWalBytes, primary.Status.Database.RetainedWalLimit = 9, 10
+			}
+			s.Agents[east], s.Agents[west] = primary, standby
+		}
+		s.Etcd[0].Err, s.Coordinators["c"].Status.CertificateExpiresUnix = context.DeadlineExceeded, now.Unix()
+		r := Diagnose(s)
+		if len(r.HoldingBack) != len(spoiled) {
+			t.Fatalf("%d nodes are blamed, not %d", len(r.HoldingBack), len(spoiled))
+		}
+		for n, i := range spoiled {
+			want := all[i]
+			h := r.HoldingBack[slices.IndexFunc(r.HoldingBack, func(h Holdup) bool { return string(h.Node) == fmt.Sprint("n", n) })]
+			if h.Stage != want.stage || h.Code != want.code || h.Hint == "" || h.Pinpointed != (want.shard != "") || !h.Pinpointed && len(h.Shards) != 40 {
+				t.Fatalf("%s at %s was taken for %+v", want.code, want.stage, h)
+			}
+		}
+		var screen bytes.Buffer
+		if r.Print(&screen, false); strings.Count(screen.String(), "\n") > 24 {
+			t.Fatalf("it does not fit on a screen:\n%s", &screen)
+		}
+	})
+}
+
+func TestVerdicts(t *testing.T) {
+	silent := Answer{Err: context.DeadlineExceeded, At: now}
+	for _, c := range []struct {
+		want  Verdict
+		age   time.Duration
+		spoil func(*Survey)
+	}{
+		{Healthy, time.Second / 10, func(*Survey) {}},
+		{Degraded, time.Second / 10, func(s *Survey) { s.Agents["west-n3"] = silent }}, // only we cannot reach it
+		{Stalled, stall, func(s *Survey) { s.Agents["west-n3"] = silent }},
+		{Stalled, stall, func(*Survey) {}},
+		{Stalled, stall, func(s *Survey) { s.Head.U = fleet.Timestamp(ago(-time.Hour)) }}, // a fast clock hides nothing
+		{Lagging, stall, func(s *Survey) { s.Head.Time = now }},
+		{Fenced, time.Second / 10, func(s *Survey) { s.Agents["east-n3"].Status.Database.Writable = false }},
+		{HandingOver, stall, func(s *Survey) { s.Role.Phase = fleet.Revoked }},
+		{NoStandby, stall, func(s *Survey) { s.Role.Diverged, s.Head.Epoch = true, 6 }},
+		{Unknown, stall, func(s *Survey) { s.Role, s.EtcdErr = fleet.Role{}, context.DeadlineExceeded }},
+	} {
+		s := dense(c.age)
+		c.spoil(s)
+		if r := Diagnose(s); r.Verdict != c.want || (len(r.HoldingBack) > 0) != (c.age == stall) {
+			t.Errorf("want %s, got %s: %+v", c.want, r.Verdict, r.HoldingBack)
+		}
+	}
+}
