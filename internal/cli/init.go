@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -50,7 +51,7 @@ nodes is added. Run "tidemark doctor" first.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(o.commentary(), "%s -> %s, epoch %d: %d nodes, %d of them new\n", role.Primary, role.Standby, role.Epoch, len(role.Nodes), len(added))
+			fmt.Fprintf(o.commentary(), "%s -> %s, epoch %d: %s, %d new\n", role.Primary, role.Standby, role.Epoch, english.Plural(len(role.Nodes), "node", ""), len(added))
 			result := map[string]any{"primary": role.Primary, "epoch": role.Epoch, "nodes": len(role.Nodes), "added": len(added)}
 			if !wait {
 				return o.print(result, func(io.Writer) {})
@@ -79,7 +80,7 @@ func (o *options) rehearseInit(ctx context.Context, d *deployment, primary fleet
 	}
 	result := map[string]any{"primary": role.Primary, "epoch": role.Epoch, "nodes": len(role.Nodes), "added": len(added), "dry_run": true, "steps": steps}
 	return o.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "%s -> %s, epoch %d: %d nodes, %d of them new\n", role.Primary, role.Standby, role.Epoch, len(role.Nodes), len(added))
+		fmt.Fprintf(w, "%s -> %s, epoch %d: %s, %d new\n", role.Primary, role.Standby, role.Epoch, english.Plural(len(role.Nodes), "node", ""), len(added))
 		for _, step := range steps {
 			fmt.Fprintf(w, "  would %s\n", step)
 		}

@@ -86,7 +86,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 }
 
 func witnessCommand(o *options) *cobra.Command {
-	return o.process(&cobra.Command{
+	var replace bool
+	cmd := o.process(&cobra.Command{
 		Use:     "witness",
 		Short:   "Run a member of etcd",
 		Long:    "Run one in each region and one at a third site, unless you have such an etcd already.",
@@ -96,6 +97,8 @@ func witnessCommand(o *options) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return witness.Run(ctx, cfg, member, o.log)
+		return witness.Run(ctx, cfg, member, replace, o.log)
 	})
+	cmd.Flags().BoolVar(&replace, "replace", false, "first take the place of this member, which has lost its disk")
+	return cmd
 }

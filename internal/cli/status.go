@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,13 +23,15 @@ func statusCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say who is primary, how fresh the standby is, and what holds it back",
-		Long: `Ask etcd, every agent and every coordinator, and open with a verdict. The answer comes within two seconds, whatever is
+		Long: `Ask etcd, every agent and every coordinator, and open with a verdict. It waits 1.5 seconds for whatever is
 down. It exits with 0 whenever it has a verdict on the deployment, good or bad, unless --check is given.`,
 		Example: `  tidemark status
   tidemark status --watch
   tidemark status --json | jq .holding_back`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// The work is small. With a thread for each core, a busy machine spends seconds on their waiting for each other.
+			runtime.GOMAXPROCS(min(4, runtime.GOMAXPROCS(0)))
 			d, err := o.connect()
 			if err != nil {
 				return err

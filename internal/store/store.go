@@ -9,7 +9,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -142,10 +144,24 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 					return zero, context.Cause(caller)
 				}
 				return zero, problem.New(problem.Unreachable, "could not reach a quorum of etcd: %w", cmp.Or(lastErr, ctx.Err())).
+					WithDetail("%s", s.handshakeFailure()).
 					WithHint("A majority of etcd's %d members must be up and in touch. Check the witness and the links.", len(s.members))
 			}
 		}
 	}
+}
+
+// handshakeFailure says if a member cannot be reached because of a certificate. etcd's client hides that: it waits for a
+// connection until the deadline.
+func (s *Store) handshakeFailure() string {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Millisecond)
+	defer cancel()
+	for _, m := range s.Members(ctx) {
+		if text := fmt.Sprint(m.Err); strings.Contains(text, "handshake failed") || strings.Contains(text, "tls:") {
+			return fmt.Sprintf("TLS with member %q fails: %s", m.Name, text)
+		}
+	}
+	return ""
 }
 
 // refused recognises a member's verdict on the caller's role, which asking again cannot change.

@@ -74,6 +74,8 @@ func allowed(caller identity.Identity, method string, changed []store.Span) bool
 			caller.Role == identity.Agent && !slices.ContainsFunc(changed, func(s store.Span) bool { return s.Decisive(caller.Deployment) })
 	case "Lease/LeaseGrant", "Lease/LeaseKeepAlive", "Lease/LeaseRevoke", "Maintenance/MoveLeader":
 		return caller.Role == identity.Coordinator
+	case "Cluster/MemberAdd", "Cluster/MemberRemove":
+		return caller.Role == identity.Etcd
 	}
 	return false
 }

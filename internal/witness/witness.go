@@ -22,13 +22,16 @@ import (
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
-// Run serves as a member until ctx ends.
-func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, log *slog.Logger) error {
+// Run serves as a member until ctx ends. With replace, it first takes the place of a member that has lost its disk.
+func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
 	t, err := transport.New(cfg, member.Name)
 	if err != nil {
 		return err
 	}
 	settings, err := configure(cfg, member)
+	if err == nil && replace {
+		err = rejoinAsNew(ctx, cfg, t, settings)
+	}
 	if err != nil {
 		return err
 	}

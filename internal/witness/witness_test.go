@@ -7,6 +7,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -65,12 +68,13 @@ func rawClient(t *testing.T, cfg *config.Config, security *tls.Config) *clientv3
 }
 
 func TestEtcdEnforcesRoles(t *testing.T) {
+	t.Parallel()
 	cfg, ctx := newConfig(t), t.Context()
 	var members sync.WaitGroup
 	t.Cleanup(members.Wait)
 	for _, member := range cfg.Etcd {
 		members.Go(func() {
-			if err := Run(ctx, cfg, member, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
+			if err := Run(ctx, cfg, member, false, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
 				t.Error(err)
 			}
 		})
@@ -106,7 +110,9 @@ func TestEtcdEnforcesRoles(t *testing.T) {
 				_, attempts[what] = c.Do(ctx, op)
 			}
 			_, attempts["compact"] = c.Compact(ctx, role.Revision)
-			_, attempts["add a member"] = c.MemberAdd(ctx, []string{"https://127.0.0.1:1"})
+			if name != "west" { // a member may replace itself
+				_, attempts["add a member"] = c.MemberAdd(ctx, []string{"https://127.0.0.1:1"})
+			}
 			_, attempts["grant a lease"] = c.Grant(ctx, 5)
 			_, attempts["enable auth"] = c.AuthEnable(ctx)
 			for what, err := range attempts {
@@ -157,4 +163,47 @@ func TestEtcdEnforcesRoles(t *testing.T) {
 	if now, err := operator.Role(ctx); err != nil || now.Revision != role.Revision {
 		t.Errorf("the role record is now %+v, %v", now, err)
 	}
+}
+
+func TestAMemberThatLostItsDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	cfg, ctx := newConfig(t), t.Context()
+	start := func(i int, replace bool) (stop func()) {
+		ctx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() {
+			if err := Run(ctx, cfg, cfg.Etcd[i], replace, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
+				t.Error(problem.Render(err))
+			}
+		})
+		t.Cleanup(running.Wait)
+		return func() { cancel(); running.Wait() }
+	}
+	stopEast, _, stopNorth := start(0, false), start(1, false), start(2, false)
+	s := openStore(t, cfg, "operator")
+	advance := func(to fleet.Epoch) {
+		pgtest.Eventually(t, "the role record has advanced", func() bool {
+			role, _ := s.Role(ctx)
+			if role.Epoch == to-1 {
+				role, _ = s.SwapRole(ctx, fleet.Role{Epoch: to, Revision: role.Revision})
+			}
+			return role.Epoch == to
+		})
+	}
+	northServes := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return slices.ContainsFunc(s.Members(ctx), func(m store.MemberHealth) bool { return m.Name == "north" && m.Err == nil })
+	}
+	advance(1)
+	pgtest.Eventually(t, "north serves", northServes)
+	stopNorth()
+	if err := Run(ctx, cfg, cfg.Etcd[2], true, slog.New(slog.DiscardHandler)); !problem.Has(err, problem.Refused) {
+		t.Fatalf("replacing a member that has its data: %v", err)
+	}
+	pgtest.Must(t, os.RemoveAll(filepath.Join(cfg.StateDir, "north")))
+	start(2, true)
+	pgtest.Eventually(t, "the new north serves", northServes)
+	stopEast() // a quorum now needs the new member
+	advance(2)
 }

@@ -28,6 +28,9 @@ func (s *stage) start(ctx context.Context) (err error) {
 		return err
 	}
 	s.Follow(ctx, topology.Clusters()...)
+	if err := s.openConsole(ctx); err != nil {
+		return err
+	}
 	return s.tidemark(ctx, "status")
 }
 

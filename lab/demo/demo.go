@@ -52,14 +52,15 @@ func story() []act {
 type stage struct {
 	Options
 	*trial.Trial
-	transfers *trial.Load
+	transfers    *trial.Load
+	closeConsole func()
 }
 
 // Play runs the whole story, and stops all that it started.
 func Play(ctx context.Context, options Options) (err error) {
-	s := &stage{Options: options}
+	s := &stage{Options: options, closeConsole: func() {}}
 	defer func() {
-		if s.Trial != nil {
+		if s.closeConsole(); s.Trial != nil {
 			err = errors.Join(err, s.Close())
 		}
 	}()

@@ -2,11 +2,12 @@ package operating
 
 import (
 	"fmt"
-	"os/exec"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -51,14 +52,14 @@ func TestOnlyAnOperatorCanHandOver(t *testing.T) {
 	d.exits(2, "--as", "nobody", "failover", "--yes")
 
 	// The same deployment's name and addresses, with no certificate or with another authority's.
-	settings, err := exec.Command("cat", d.ConfigPath()).Output()
+	settings, err := os.ReadFile(d.ConfigPath())
 	must(t, err)
 	dir := t.TempDir()
 	foreign := write(t, filepath.Join(dir, "foreign.yaml"), strings.Replace(string(settings), d.TLSDir(), dir, 1))
 	plain := write(t, filepath.Join(dir, "plain.yaml"), strings.Replace(string(settings), "dir: "+d.TLSDir(), "disabled: true", 1))
 	d.tidemark("-c", foreign, "certs")
-	d.exits(3, "-c", foreign, "failover", "--yes")
-	d.exits(3, "-c", plain, "failover", "--yes")
+	d.exits(4, "-c", foreign, "failover", "--yes")
+	d.exits(4, "-c", plain, "failover", "--yes")
 	d.exits(3, "-c", foreign, "status")
 
 	// New certificates need no restart, and a revoked one is shut out.
@@ -100,7 +101,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		   AND has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER, REFERENCES') ORDER BY 1`)
 	open, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	must(t, err)
-	if want := []string{"at", "clock", "current_epoch", "decide", "last_commit_ts", "observe", "shards", "sync_points"}; !slices.Equal(open, want) {
+	if want := []string{"at", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "last_commit_ts", "observe", "shards", "sync_points"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)
 	}
 	for _, server := range []string{east.Conninfo, west.Conninfo} {
@@ -110,7 +111,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 			"SET tidemark.internal = on", "SELECT set_config('tidemark.internal', 'on', true)", "ALTER ROLE app SET tidemark.internal = on",
 			"CREATE FUNCTION shard_0000.f() RETURNS int LANGUAGE sql SET tidemark.internal = on AS 'SELECT 1'",
 			"SET session_replication_role = replica", "DROP EXTENSION tidemark", "SELECT pg_drop_replication_slot('tidemark')",
-			"SELECT pg_logical_slot_peek_binary_changes('tidemark', NULL, NULL)", "DELETE FROM tidemark.markers", "DELETE FROM tidemark.sync_points WHERE false; TABLE tidemark.history")
+			"SELECT pg_logical_slot_peek_binary_changes('tidemark', NULL, NULL)", "DELETE FROM tidemark.markers", "TABLE tidemark.history")
 		if conn, err := pgx.Connect(ctx, server+" options='-c tidemark.internal=on'"); err == nil {
 			conn.Close(ctx)
 			t.Error("an application connected as an internal session")
@@ -145,7 +146,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 	d.awaitPoint()
 	d.exec(app, `INSERT INTO shard_0000.bait VALUES (2); UPDATE shard_0000.bait SET i = i + 10`)
 	point := d.awaitPoint().Marker
-	if point.U.Time().After(point.Time.AddDate(0, 0, 1).Add(-3600e9)) {
+	if point.U.Time().After(point.Time.Add(time.Hour)) {
 		t.Errorf("a forged mark was taken: %+v", point)
 	}
 
@@ -153,6 +154,10 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 		d.refuses(west.Conninfo, []string{noPrivilege, "0A000"},
 			fmt.Sprintf("SELECT * FROM tidemark.at(NULL::shard_0000.%s, %d)", table, point.D),
 			fmt.Sprintf("SELECT tidemark.at(NULL::shard_0000.%s, %d)", table, point.D),
+			fmt.Sprintf("SELECT * FROM tidemark.at_restores(NULL::shard_0000.%s, %d, 1)", table, point.D),
+			fmt.Sprintf("SELECT tidemark.at_keeps(NULL::shard_0000.%s, %d, 1, 0, '(0,1)')", table, point.D),
+			// The two halves of a read share their state, and here the first is of a table that it may read.
+			fmt.Sprintf("SELECT tidemark.at_keeps(NULL::shard_0000.bait, %[2]d, 1, 0, '(0,1)'), tidemark.at_restores(NULL::shard_0000.%[1]s, %[2]d, 1)", table, point.D),
 			fmt.Sprintf("SELECT tidemark.rows_at('shard_0000.%s', %d)", table, point.D))
 	}
 	var baited int

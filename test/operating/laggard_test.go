@@ -90,9 +90,9 @@ func TestStatusTheConsoleAndAnAlertNameALaggingShard(t *testing.T) {
 	})
 	for pattern, want := range map[string]int{
 		`data-shard=`: 9, `data-shard="shard_0005" class="culprit"`: 1, `data-shard="[^"]*" class="culprit"`: 1, `class="held">apply<`: 1,
-		`<polyline`: 1, `✓ linked`: 8, `<img src="x"`: 0, `(src|href)="(https?:)?//`: 0,
+		`<polyline`: 1, `<table>`: 1, `✗ broken`: 0, `<img src="x"`: 0, `(src|href)="(https?:)?//`: 0,
 	} {
-		if got := len(regexp.MustCompile(pattern).FindAllString(page, -1)); got != want && !(pattern == `✓ linked` && got > 0) {
+		if got := len(regexp.MustCompile(pattern).FindAllString(page, -1)); got != want {
 			t.Errorf("the page has %s %d times, not %d", pattern, got, want)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 )
 
 // These bounds keep a report to 24 lines for a fleet of any size, with one thing wrong or with everything.
@@ -59,8 +60,8 @@ func (r *Report) printFacts(w io.Writer) {
 			writable++
 		}
 	}
-	fmt.Fprintf(w, "\n%s shards, %d of %d nodes writable, %d of %d etcd members up, coordinator %s\n",
-		humanize.Comma(int64(shards)), writable, len(r.Nodes), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
+	fmt.Fprintf(w, "\n%s %s, %d of %d nodes writable, %d of %d etcd members up, coordinator %s\n",
+		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), writable, len(r.Nodes), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
 }
 
 // printHoldups tells a cause that many nodes share once.

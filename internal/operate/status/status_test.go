@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -146,5 +147,17 @@ func TestVerdicts(t *testing.T) {
 		if r := Diagnose(s); r.Verdict != c.want || (len(r.HoldingBack) > 0) != (c.age == stall) {
 			t.Errorf("want %s, got %s: %+v", c.want, r.Verdict, r.HoldingBack)
 		}
+	}
+}
+
+func TestASurveyOutlastsItsPatienceOnlyWhileAnswersCome(t *testing.T) {
+	for lastAnswer, want := range map[time.Duration]time.Duration{0: Patience, 4 * time.Second: 4*time.Second + Patience/3} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			awaitSilence(t.Context(), Patience, func() int64 { return int64(min(time.Since(began), lastAnswer)) })
+			if took := time.Since(began); (took - want).Abs() > Patience/10 {
+				t.Errorf("with answers until %v it waited %v", lastAnswer, took)
+			}
+		})
 	}
 }

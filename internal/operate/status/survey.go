@@ -1,6 +1,6 @@
 // Package status tells how a deployment is, and what holds its sync points back.
 //
-// Take asks etcd and every process at once, and waits for none of them beyond one short deadline. Diagnose turns the
+// Take asks etcd and every process at once, and waits for none of them beyond a short silence. Diagnose turns the
 // answers, and the silences, into a Report. It is a pure function, and the command, the console and the alerts all use
 // it, so they cannot disagree.
 package status
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -62,10 +64,17 @@ type Survey struct {
 	Coordinators map[string]Answer
 }
 
-// Take surveys a deployment. It returns as soon as all have answered, or else after patience.
+// Take surveys a deployment. It returns as soon as all have answered, or else after patience, unless answers are still
+// coming in then.
 func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var answers atomic.Int64
+	go func() {
+		awaitSilence(ctx, patience, answers.Load)
+		giveUp(problem.New(problem.Unreachable, "could not reach a quorum of etcd in time").
+			WithHint("A majority of its members must be up and in touch. Check the witness and the links."))
+	}()
 	s := &Survey{Config: from.Config, Agents: map[fleet.ServerName]Answer{}, Coordinators: map[string]Answer{}}
 	var all sync.WaitGroup
 	var mu sync.Mutex
@@ -76,6 +85,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 				mu.Lock()
 				defer mu.Unlock()
 				s.Agents[server.Name] = answer
+				answers.Add(1)
 			})
 		}
 		for _, coordinator := range cluster.Coordinators {
@@ -84,6 +94,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 				mu.Lock()
 				defer mu.Unlock()
 				s.Coordinators[coordinator.Name] = answer
+				answers.Add(1)
 			})
 		}
 	}
@@ -99,6 +110,25 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		s.recall()
 	}
 	return s
+}
+
+// awaitSilence returns once patience is over and no answer has come for a third of it. On a busy machine the caller may
+// be the slow one, and must not report a fleet as down that it has had no time to ask. So time is counted in ticks, which
+// are dropped while this process does not run.
+func awaitSilence(ctx context.Context, patience time.Duration, answers func() int64) {
+	const ticks = 30
+	tick := time.Tick(patience / ticks)
+	var seen int64
+	for passed, quiet := 0, 0; passed < ticks || quiet < ticks/3; passed, quiet = passed+1, quiet+1 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if now := answers(); now != seen {
+			seen, quiet = now, 0
+		}
+	}
 }
 
 // readEtcd reads again while it waits for a silent process, so that the age shows whether that process matters.
@@ -153,7 +183,7 @@ func ask(ctx context.Context, t *transport.Transport, address string) (a Answer)
 // Reason puts a failure to reach a process in a few words.
 func Reason(err error) string {
 	text := err.Error()
-	if errors.Is(err, context.DeadlineExceeded) || grpcstatus.Code(err) == codes.DeadlineExceeded {
+	if code := grpcstatus.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded) {
 		return "no answer in time"
 	}
 	if strings.Contains(text, "connection refused") {

@@ -18,7 +18,7 @@ export function drawChart({ ages, late_ms }) {
     rule(line, "grid"), svg("text", { x: left - 6, y: y(line) + 4, "text-anchor": "end" }, span(line)),
   ]);
   for (let ago = 0; ago < minutes * 60_000; ago += minutes > 2 ? 60_000 : 15_000) {
-    parts.push(svg("text", { x: x(ago), y: height - 4, "text-anchor": ago ? "middle" : "end" }, ago ? `${span(ago)} ago` : "now"));
+    parts.push(svg("text", { x: x(ago), y: height - 4, "text-anchor": ago ? "middle" : "end" }, ago ? `${ago / 1000} s ago` : "now"));
   }
   parts.push(rule(late_ms, "late"), svg("text", { class: "late", x: left + 4, y: y(late_ms) - 5 }, "late"));
   if (values.length > 1) {
