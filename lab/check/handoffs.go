@@ -79,7 +79,7 @@ func (r *Run) Rejoin(ctx context.Context, failover oracle.Handoff) error {
 	if told.Point != failover.Point {
 		return fmt.Errorf("the failover reported sync point %d, but the rejoin %d", failover.Point, told.Point)
 	}
-	return nil
+	return r.AddLosses(failover, int(told.Lost), report)
 }
 
 func switchover(ctx context.Context, r *Run) error {

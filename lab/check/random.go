@@ -10,7 +10,7 @@ func randomScenarios() []Scenario {
 	return []Scenario{{
 		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once",
 		Full: Extent{For: 2 * time.Minute}, Short: Extent{Faults: 8},
-		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards = 3, 60 },
+		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards, s.Audit = 3, 60, true },
 		Play:  Draw(Faults()),
 	}}
 }

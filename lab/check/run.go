@@ -124,6 +124,11 @@ func (r *Run) play(ctx context.Context, scenario Scenario) error {
 	sampling, stop := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() { r.sampler.run(sampling) })
+	if r.setup.Audit {
+		sampler.Go(func() { r.ProbeEveryServer(sampling) })
+		sampler.Go(func() { r.sampler.watchLandings(sampling) })
+		sampler.Go(func() { r.sampler.readWhole(sampling) })
+	}
 	defer sampler.Wait()
 	defer stop()
 	if err := errors.Join(scenario.Play(ctx, r), r.sampler.stuck()); err != nil {

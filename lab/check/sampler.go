@@ -70,6 +70,30 @@ func (s *sampler) run(ctx context.Context) {
 	}
 }
 
+// readWhole now and then reads a sync point so that its checksum can be worked out, which takes the judge about a second.
+func (s *sampler) readWhole(ctx context.Context) {
+	for pause := time.Second; trial.Sleep(ctx, pause) == nil; pause = min(2*pause, 10*time.Second) {
+		// A point that cannot be read is the business of run.
+		_ = trial.Until(ctx, readPatience, func(ctx context.Context) error {
+			s.reading.Lock()
+			defer s.reading.Unlock()
+			if point := s.trial.Points.Newest(); s.readable(point) {
+				return s.trial.CaptureWhole(ctx, point)
+			}
+			return nil
+		})
+	}
+}
+
+// watchLandings asks each standby node how far it has applied, as soon as a sync point is seen.
+func (s *sampler) watchLandings(ctx context.Context) {
+	var nodes sync.WaitGroup
+	defer nodes.Wait()
+	for _, server := range s.trial.Lab.Leaders(s.trial.Standby()) {
+		nodes.Go(func() { s.trial.WatchLandings(ctx, server.Node, s.readable) })
+	}
+}
+
 // readable reports whether a sync point is of this reign and of every node's copy. Live history serves no other.
 func (s *sampler) readable(point oracle.Sighting) bool {
 	return point.Number > s.trial.Reign().Point && point.Number >= s.oldest.Load()

@@ -40,6 +40,8 @@ type Setup struct {
 	Lab    rig.Options // its size comes from Layout
 	Layout payments.Layout
 	Load   payments.Load
+	// Audit adds the probes, the landings and the checksums. The scenario must then never need a cluster to be quiet.
+	Audit  bool
 	Extent Extent // that will be played
 }
 
@@ -57,6 +59,7 @@ func Scenarios() []Scenario {
 		handoffScenarios(),
 		roleScenarios(),
 		leaseScenarios(),
+		overlapScenarios(),
 		migrationScenarios(),
 	)
 }
@@ -76,6 +79,7 @@ func Faults() []Fault {
 	return slices.Concat(
 		killFaults(),
 		outageFaults(),
+		overlapFaults(),
 		linkFaults(),
 		handoffFaults(),
 	)

@@ -121,8 +121,7 @@ func (b *book) belongs(t *payments.Transfer, legs uint8, s *Snapshot, this *samp
 		b.judgeUnknown(t, present, s, this)
 		return present
 	}
-	n := b.reigns.of(t)
-	kept := n >= 0 && t.Timestamp <= b.reigns[n].keptThrough
+	kept := b.kept(t)
 	wanted := kept && t.Timestamp <= s.U
 	switch {
 	case wanted && !present:

@@ -8,6 +8,7 @@ package oracle
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/lab/payments"
 )
@@ -53,9 +54,13 @@ type History struct {
 	FirstPrimary string          `json:"first_primary"`
 	Handoffs     []Handoff       `json:"handoffs"`
 	Listings     []Listing       `json:"listings"`
+	Probes       []Probe         `json:"probes,omitempty"`
+	Stalls       []Stall         `json:"stalls,omitempty"`
+	Landings     []Landing       `json:"landings,omitempty"`
+	Losses       []LossReport    `json:"losses,omitempty"`
 	// ClockLead is the most by which a server's clock was put ahead on purpose, in microseconds.
 	ClockLead int64 `json:"clock_lead"`
-	// Transfers must be every transfer ever sent to the data.
+	// Transfers must be every transfer ever sent to the data, but for the probes.
 	Transfers []payments.Transfer `json:"-"`
 	// Snapshots come in rising order of U, one at a time, because together they may not fit in memory.
 	Snapshots iter.Seq2[*Snapshot, error] `json:"-"`
@@ -76,20 +81,27 @@ const (
 	RefusedWrite  Rule = "refused-write"  // a transfer is present although its client was told that it failed
 	TornWrite     Rule = "torn-write"     // only one leg of a transfer is present
 	UnstableWrite Rule = "unstable-write" // a transfer of unknown outcome came and went, or two reads at one U disagree
+	WrongOrder    Rule = "wrong-order"    // a transfer's timestamp is not above that of one which it followed
+	WrongChecksum Rule = "wrong-checksum" // a sync point's checksum is not that of its rows
 
 	// P2: sync points only move forward.
 	LostPoint     Rule = "lost-point"
 	RepeatedPoint Rule = "repeated-point"
 	BackwardPoint Rule = "backward-point"
 	ChangedPoint  Rule = "changed-point"
+	EarlyPoint    Rule = "early-point" // published before a node had applied it
 
 	// P3: one writable side.
 	StaleWrite Rule = "stale-write"
+	StaleEpoch Rule = "stale-epoch"
 
 	// P4: handoffs.
-	LostWrite     Rule = "lost-write"     // a switchover dropped an acknowledged transfer
-	RevivedWrite  Rule = "revived-write"  // a transfer beyond a handoff's point is present after it
-	WrongHandover Rule = "wrong-handover" // the reported point is not the last one of the old primary
+	LostWrite       Rule = "lost-write"       // a switchover dropped an acknowledged transfer
+	RevivedWrite    Rule = "revived-write"    // a transfer beyond a handoff's point is present after it
+	WrongHandover   Rule = "wrong-handover"   // the reported point is not the last one of the old primary
+	UnsafeWrite     Rule = "unsafe-write"     // a transfer was acknowledged that no replica had
+	UnreportedWrite Rule = "unreported-write" // a failover lost an acknowledged transfer, and the report lacks it
+	WrongReport     Rule = "wrong-report"     // the report has what was not lost, or part of a transfer
 )
 
 // Violation is one breach of a promise.
@@ -107,8 +119,10 @@ const examplesPerRule = 5
 type Verdict struct {
 	PointsChecked int // distinct sync points compared row for row
 	RowsChecked   int64
-	Counts        map[Rule]int
-	Examples      []Violation
+	// Tried counts the occasions on which the rarer rules could have been broken. A rule with none has shown nothing.
+	Tried    map[string]int
+	Counts   map[Rule]int
+	Examples []Violation
 }
 
 // Add counts a violation.
@@ -132,10 +146,23 @@ func (v *Verdict) Violations() int {
 
 // Judge checks a history against every rule. An error means that the record could not be judged.
 func Judge(h History) (Verdict, error) {
-	var v Verdict
+	v := Verdict{Tried: map[string]int{}}
+	h.Transfers = slices.Clip(h.Transfers)
+	for _, probe := range h.Probes {
+		h.Transfers = append(h.Transfers, probe.Transfer)
+	}
 	points := judgeListings(&v, h.Listings)
+	judgeLandings(&v, h.Landings)
+	judgeEpochs(&v, h)
 	reigns := judgeHandoffs(&v, h, points)
 	book := newBook(&v, h, reigns)
+	book.judgeStalls(h.Stalls)
+	if len(points) > 0 { // without Tidemark, transfers have no timestamps
+		book.judgeOrder(h.Probes)
+	}
+	for _, report := range h.Losses {
+		book.judgeLosses(report, h.Handoffs)
+	}
 	if h.Snapshots == nil {
 		return v, nil
 	}
@@ -146,6 +173,9 @@ func Judge(h History) (Verdict, error) {
 		}
 		if err := book.judge(snapshot); err != nil {
 			return v, err
+		}
+		if snapshot.Nodes != nil {
+			judgeChecksum(&v, snapshot, h.Layout, points[snapshot.Point])
 		}
 		if snapshot.Point != 0 {
 			checked[snapshot.Point] = true

@@ -33,3 +33,19 @@ func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
 	}
 	return known
 }
+
+// Landing is how far a standby node had applied, asked after a sync point was seen.
+type Landing struct {
+	Point, U int64
+	Server   string
+	Applied  int64 // the U of its newest sealed batch
+}
+
+// judgeLandings catches what a read at D cannot, since that waits for a node which is a little late.
+func judgeLandings(v *Verdict, landings []Landing) {
+	for _, l := range landings {
+		if v.Tried["landings"]++; l.Applied < l.U {
+			v.Add(EarlyPoint, "sync point %d (U %d) was published, and then %s had applied only %d", l.Point, l.U, l.Server, l.Applied)
+		}
+	}
+}

@@ -2,8 +2,11 @@ package oracle
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +26,8 @@ type Snapshot struct {
 	U       int64
 	Existed int64 // a time by which this state is known to have existed, or 0
 	Shards  []Shard
+	// Nodes names the sync point's nodes, if Shards is all that they held. Its checksum is then worked out again.
+	Nodes []string
 }
 
 // Shard is the rows of one schema. It owns the accounts from First up to, but without, End.
@@ -54,6 +59,32 @@ type Cluster map[string]string
 func ReadAt(ctx context.Context, standby Cluster, layout payments.Layout, at Sighting) (*Snapshot, error) {
 	s := &Snapshot{Name: fmt.Sprintf("the standby at sync point %d (U %d, D %d)", at.Number, at.U, at.D), Point: at.Number, U: at.U, Existed: at.Seen}
 	return s, s.read(ctx, standby, layout, func(table string) string { return fmt.Sprintf("tidemark.at(NULL::%s, %d)", table, at.D) })
+}
+
+// ReadWhole is ReadAt for a deployment whose tables have never been altered. It also finds out whether the payments
+// data is all that the sync point holds.
+func ReadWhole(ctx context.Context, standby Cluster, layout payments.Layout, at Sighting) (*Snapshot, error) {
+	s, err := ReadAt(ctx, standby, layout, at)
+	if err != nil {
+		return nil, err
+	}
+	var nodes, tables int
+	for _, conninfo := range standby {
+		conn, err := pgx.Connect(ctx, conninfo)
+		if err != nil {
+			return nil, err
+		}
+		var here int
+		err = conn.QueryRow(ctx, "SELECT nodes, (SELECT count(*) FROM tidemark.tables_at($1)) FROM tidemark.sync_points WHERE d = $1", at.D).Scan(&nodes, &here)
+		if err = errors.Join(err, conn.Close(ctx)); err != nil {
+			return nil, err
+		}
+		tables += here
+	}
+	if nodes == len(standby) && tables == 3*len(s.Shards) {
+		s.Nodes = slices.Sorted(maps.Keys(standby))
+	}
+	return s, nil
 }
 
 // ReadTables reads a cluster's tables as they are. Nothing may be writing, and they must equal the snapshot at u.

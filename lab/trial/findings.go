@@ -18,12 +18,13 @@ type Findings struct {
 	RowsChecked   int64               `json:"rows_checked"`
 	Violations    int                 `json:"violations"`
 	ByRule        map[oracle.Rule]int `json:"violations_by_rule,omitempty"`
+	Tried         map[string]int      `json:"tried,omitempty"`
 	Examples      []oracle.Violation  `json:"-"`
 }
 
 // FindingsOf sums up a verdict.
 func FindingsOf(v oracle.Verdict) Findings {
-	return Findings{v.PointsChecked, v.RowsChecked, v.Violations(), v.Counts, v.Examples}
+	return Findings{v.PointsChecked, v.RowsChecked, v.Violations(), v.Counts, v.Tried, v.Examples}
 }
 
 func (f Findings) String() string {

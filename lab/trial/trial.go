@@ -40,6 +40,7 @@ type Trial struct {
 	handoffs []oracle.Handoff
 	listings []oracle.Listing
 	lead     time.Duration
+	audit    oracle.History // only its probes, stalls, landings and losses
 }
 
 // Populate is the hook that fills a new lab with the payments data.
@@ -166,6 +167,7 @@ func (t *Trial) Standby() string {
 func (t *Trial) Judge() (oracle.Verdict, error) {
 	t.mu.Lock()
 	history := oracle.History{Layout: t.Layout, FirstPrimary: topology.East, Handoffs: t.handoffs, Listings: t.listings, ClockLead: t.lead.Microseconds()}
+	history.Probes, history.Stalls, history.Landings, history.Losses = t.audit.Probes, t.audit.Stalls, t.audit.Landings, t.audit.Losses
 	t.mu.Unlock()
 	if t.Points != nil {
 		history.Listings = append(t.Points.Listings(), history.Listings...)

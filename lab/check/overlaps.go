@@ -1,0 +1,134 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// overlapScenarios hand the role across while something else is still going on.
+func overlapScenarios() []Scenario {
+	return []Scenario{{
+		Name: "held-commit", Summary: "commits wait for frozen replicas while their primary is replaced; none may be acknowledged when those wake",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Audit = 1, 20, true },
+		Play:  repeat(heldCommit),
+	}, {
+		Name: "overlaps", Summary: "handoffs from a primary that runs on, from a lab that has not recovered, and after clock steps, with every server probed",
+		Full: Extent{Faults: 20}, Short: Extent{Faults: 4},
+		Setup: func(s *Setup) { s.Layout.Shards, s.Audit = 20, true },
+		Play: func(ctx context.Context, r *Run) error {
+			for r.More() {
+				for _, inject := range []func(context.Context, *Run) error{clockStep, unhealedSwitchover, livePrimary, unhealedFailover} {
+					if err := errors.Join(r.Linger(ctx, time.Second, 2*time.Second), inject(ctx, r)); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		},
+	}}
+}
+
+func overlapFaults() []Fault {
+	return []Fault{
+		{Name: "held-commit", Weight: 1, Alone: true, Inject: heldCommit},
+		{Name: "live-primary", Weight: 1, Alone: true, Inject: livePrimary},
+		{Name: "unhealed-failover", Weight: 1, Inject: unhealedFailover},
+		{Name: "unhealed-switchover", Weight: 2, Inject: unhealedSwitchover},
+		{Name: "clock-step", Weight: 2, Inject: clockStep},
+	}
+}
+
+// heldCommit lets commits pass the fence, and become safe only after the other side has opened.
+func heldCommit(ctx context.Context, r *Run) error {
+	if r.setup.Lab.Replicas == 0 {
+		return nil
+	}
+	old := r.Primary()
+	replicas := "replica:server:" + old
+	loyal, err := r.StartLoad(ctx, payments.Load{Workers: 16, Patience: trial.Patience, Cluster: old})
+	if err != nil {
+		return err
+	}
+	r.Fault("held-commit", old)
+	if err := r.Lab.Pause(ctx, replicas); err != nil {
+		return err
+	}
+	stall := oracle.Stall{Cluster: old, From: trial.Now()}
+	loyal.SetRate(300)
+	if err := errors.Join(r.Linger(ctx, 500*time.Millisecond, time.Second), r.Lab.Partition(ctx, old)); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	stall.Until = trial.Now()
+	r.AddStall(stall)
+	if err := errors.Join(r.Lab.Resume(ctx, replicas), r.Linger(ctx, 2*time.Second, 3*time.Second), loyal.Abort()); err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
+}
+
+// livePrimary replaces a primary that is well. If it is cut off, only its lease stops it.
+func livePrimary(ctx context.Context, r *Run) error {
+	if r.Random.IntN(3) == 0 {
+		r.Fault("live-primary", r.Primary())
+	} else {
+		r.Fault("live-primary", r.Primary()+", cut off")
+		if err := r.Lab.Partition(ctx, r.Primary()); err != nil {
+			return err
+		}
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, time.Second, 2*time.Second); err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
+}
+
+// unhealedFailover loses the primary's region while the lab is still recovering from whatever came before.
+func unhealedFailover(ctx context.Context, r *Run) error {
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	r.Fault("unhealed-failover", "from "+r.Primary())
+	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
+}
+
+func unhealedSwitchover(ctx context.Context, r *Run) error {
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	r.Fault("unhealed-switchover", "to "+r.Standby())
+	_, err := r.Handoff(ctx, "switchover")
+	return err
+}
+
+// clockStep leaves one server's wall clock wrong. Any two stay within tidemark.max_clock_skew of each other.
+func clockStep(ctx context.Context, r *Run) error {
+	victim, offset := r.Pick(topology.Server, topology.Clusters()...), time.Duration(r.Random.IntN(5000)-4000)*time.Millisecond
+	r.Fault("clock-step", fmt.Sprint(victim, " to ", offset))
+	if err := errors.Join(r.Lab.Start(ctx, victim), r.SetClock(ctx, offset, victim)); err != nil {
+		return err
+	}
+	return r.Linger(ctx, 0, time.Second)
+}

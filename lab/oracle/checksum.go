@@ -1,0 +1,118 @@
+package oracle
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+)
+
+// This file was written from docs/reference/checksum.md alone.
+
+type digest = [32]byte
+
+type tableSum struct {
+	lanes [1024]uint16
+	rows  uint64
+}
+
+// add takes a row with no NULLs, whose columns have the ids 1, 2 and so on.
+func (t *tableSum) add(values ...string) {
+	var image []byte
+	for i, value := range values {
+		image = append(binary.AppendUvarint(binary.AppendUvarint(image, uint64(i+1)), uint64(len(value))), value...)
+	}
+	t.addImage(image)
+}
+
+func (t *tableSum) addImage(image []byte) {
+	var stretched [2048]byte
+	hasher := blake3.New(len(stretched), nil)
+	hasher.Write(image)
+	hasher.Sum(stretched[:0])
+	for i := range t.lanes {
+		t.lanes[i] += binary.LittleEndian.Uint16(stretched[2*i:])
+	}
+	t.rows++
+}
+
+func (t *tableSum) digest() digest {
+	var text []byte
+	for _, lane := range t.lanes {
+		text = binary.LittleEndian.AppendUint16(text, lane)
+	}
+	return blake3.Sum256(binary.BigEndian.AppendUint64(text, t.rows))
+}
+
+func rollUp(level string, parts map[string]digest) digest {
+	text := []byte("tidemark " + level + " 1\x00")
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		part := parts[name]
+		text = append(append(binary.BigEndian.AppendUint32(text, uint32(len(name))), name...), part[:]...)
+	}
+	return blake3.Sum256(text)
+}
+
+// tables gives the digest of each of the shard's tables that has rows.
+func (s *Shard) tables(layout payments.Layout) map[string]digest {
+	text := func(n int64) string { return strconv.FormatInt(n, 10) }
+	var bounds, accounts, ledger tableSum
+	if s.First != 0 || s.End != 0 {
+		bounds.add(text(s.First), text(s.End))
+	}
+	for _, row := range s.Accounts {
+		accounts.add(text(row.ID), text(row.Balance), layout.Holder(row.ID))
+	}
+	for _, row := range s.Ledger {
+		created := time.UnixMicro(row.CreatedAt).UTC().Format("2006-01-02 15:04:05.999999-07")
+		ledger.add(text(row.ID), text(row.Account), text(row.Counterparty), text(row.Amount), created, layout.Memo(row.ID))
+	}
+	digests := map[string]digest{}
+	for name, sum := range map[string]*tableSum{"bounds": &bounds, "accounts": &accounts, "ledger": &ledger} {
+		if sum.rows > 0 {
+			digests[name] = sum.digest()
+		}
+	}
+	return digests
+}
+
+// checksum is what a sync point with exactly these rows must carry.
+func (s *Snapshot) checksum(layout payments.Layout) string {
+	nodes := map[string]digest{}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	for _, node := range s.Nodes {
+		group.Go(func() {
+			schemas := map[string]digest{}
+			for _, shard := range s.Shards {
+				if shard.Node != node {
+					continue
+				}
+				if tables := shard.tables(layout); len(tables) > 0 {
+					schemas[shard.Name] = rollUp("schema", tables)
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			nodes[node] = rollUp("node", schemas)
+		})
+	}
+	group.Wait()
+	fleet := rollUp("fleet", nodes)
+	return hex.EncodeToString(fleet[:])
+}
+
+// judgeChecksum ties the published checksum to rows that the other rules have tied to the clients' record.
+func judgeChecksum(v *Verdict, s *Snapshot, layout payments.Layout, published Point) {
+	v.Tried["checksums"]++
+	if want := s.checksum(layout); published.Checksum != want {
+		v.Add(WrongChecksum, "%s has rows with the checksum %s, but %q was published", s.Name, want, published.Checksum)
+	}
+}

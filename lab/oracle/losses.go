@@ -1,0 +1,132 @@
+package oracle
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/tidemark-db/tidemark/lab/payments"
+)
+
+// LossReport is what "rejoin --lost-writes" said that a failover had cost.
+type LossReport struct {
+	Epoch int64 // that the failover began
+	Count int   // as the command printed it
+	Lines []LostTransaction
+}
+
+// LostTransaction is one line of a report, less what is not payments data.
+type LostTransaction struct {
+	Timestamp int64
+	Entries   []LostEntry
+	Moves     []Move
+}
+
+// LostEntry is a ledger row that was inserted.
+type LostEntry struct{ ID, Account, Amount int64 }
+
+// Move is a change of one balance.
+type Move struct{ Account, By int64 }
+
+// ReadLostWrites parses the file that rejoin writes.
+func ReadLostWrites(path string) ([]LostTransaction, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	number := func(text string) int64 {
+		n, _ := strconv.ParseInt(text, 10, 64) // a wrong value then fits no transfer
+		return n
+	}
+	var all []LostTransaction
+	for lines := json.NewDecoder(file); lines.More(); {
+		var line struct {
+			Timestamp int64 `json:"timestamp,string"`
+			Changes   []struct {
+				Op, Table     string
+				Before, After map[string]string
+			}
+		}
+		if err := lines.Decode(&line); err != nil {
+			return nil, fmt.Errorf("cannot read %s: %w", path, err)
+		}
+		lost := LostTransaction{Timestamp: line.Timestamp}
+		for _, c := range line.Changes {
+			switch {
+			case c.Table == "ledger" && c.Op == "insert":
+				lost.Entries = append(lost.Entries, LostEntry{number(c.After["id"]), number(c.After["account"]), number(c.After["amount"])})
+			case c.Table == "accounts" && c.Op == "update":
+				lost.Moves = append(lost.Moves, Move{number(c.After["id"]), number(c.After["balance"]) - number(c.Before["balance"])})
+			}
+		}
+		all = append(all, lost)
+	}
+	return all, nil
+}
+
+// judgeLosses checks a report both ways: it has all of every acknowledged transfer that was lost, and nothing but whole
+// transfers that were or may have been.
+func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
+	n := slices.IndexFunc(handoffs, func(h Handoff) bool { return h.Epoch == report.Epoch }) // the reign that it ended
+	if n < 0 {
+		b.verdict.Add(WrongReport, "there is a report for epoch %d, which no handoff began", report.Epoch)
+		return
+	}
+	wrong := func(format string, args ...any) {
+		b.verdict.Add(WrongReport, "the report for epoch %d %s", report.Epoch, fmt.Sprintf(format, args...))
+	}
+	if report.Count != len(report.Lines) {
+		wrong("has %d lines, and the command counted %d", len(report.Lines), report.Count)
+	}
+	type stamped struct {
+		timestamp int64
+		Move
+	}
+	moves, entries, stamps := map[stamped]bool{}, map[LostEntry]int{}, map[int64]int64{}
+	for i, line := range report.Lines {
+		if line.Timestamp <= b.reigns[n].keptThrough {
+			wrong("has a transaction at %d, which the failover kept", line.Timestamp)
+		}
+		if i > 0 && line.Timestamp < report.Lines[i-1].Timestamp {
+			wrong("is not in order at %d", line.Timestamp)
+		}
+		for _, move := range line.Moves {
+			moves[stamped{line.Timestamp, move}] = true
+		}
+		for _, entry := range line.Entries {
+			id := payments.TransferOf(entry.ID)
+			if _, known := b.index[id]; !known {
+				wrong("has %+v, which no client sent", entry)
+			} else if other, ok := stamps[id]; ok && other != line.Timestamp {
+				wrong("has transfer %d at both %d and %d", id, other, line.Timestamp)
+			}
+			entries[entry]++
+			stamps[id] = line.Timestamp
+		}
+	}
+	for i := range b.transfers {
+		t := &b.transfers[i]
+		stamp, listed := stamps[t.ID]
+		lost := t.Outcome == payments.Acknowledged && b.reigns.of(t) == n && !b.kept(t)
+		if !listed {
+			if lost {
+				b.verdict.Add(UnreportedWrite, "the report for epoch %d lacks %s", report.Epoch, t)
+			}
+			continue
+		}
+		b.verdict.Tried["lost_transfers"]++
+		whole := moves[stamped{stamp, Move{t.Debit, -t.Amount}}] && moves[stamped{stamp, Move{t.Credit, t.Amount}}]
+		for _, entry := range t.Entries() {
+			whole = whole && entries[LostEntry{entry.ID, entry.Account, entry.Amount}] == 1
+		}
+		switch {
+		case t.Outcome != payments.Unknown && (!lost || stamp != t.Timestamp):
+			wrong("has, at %d, %s", stamp, t)
+		case !whole:
+			wrong("does not have each change of %s once", t)
+		}
+	}
+}
