@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"cmp"
+	"encoding/hex"
 	"maps"
 	"os/exec"
 	"slices"
@@ -75,6 +77,30 @@ func (s *story) fill(snapshot int, ids ...int) {
 }
 
 func (s *story) shard(snapshot, shard int) *Shard { return &s.snapshots[snapshot].Shards[shard] }
+
+// probe adds one that the new primary acknowledged after the last sync point.
+func (s *story) probe() *Probe {
+	s.snapshots = s.snapshots[:3]
+	s.Probes = []Probe{{Epoch: 2, Transfer: payments.Transfer{
+		ID: 99, Debit: 2, Credit: 3, Amount: 1, Sent: 600, Ended: 605, Outcome: payments.Acknowledged, Timestamp: 602, Cluster: "west",
+	}}}
+	return &s.Probes[0]
+}
+
+// report has the rejoin list these transfers.
+func (s *story) report(ids ...int) *LossReport {
+	report := LossReport{Epoch: 2, Count: len(ids)}
+	for _, id := range ids {
+		t := s.Transfers[id]
+		line := LostTransaction{Timestamp: cmp.Or(t.Timestamp, 262), Moves: []Move{{t.Debit, -t.Amount}, {t.Credit, t.Amount}}}
+		for _, entry := range t.Entries() {
+			line.Entries = append(line.Entries, LostEntry{entry.ID, entry.Account, entry.Amount})
+		}
+		report.Lines = append(report.Lines, line)
+	}
+	s.Losses = []LossReport{report}
+	return &s.Losses[0]
+}
 
 // judge goes through a folder, as a real run does.
 func (s *story) judge(t *testing.T) Verdict {
@@ -170,6 +196,43 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a failover keeps too much":             {func(s *story) { s.fill(3, local, cross, maybe, after, lost) }, []Rule{RevivedWrite, WrongBalance}},
 		"a failover keeps an unknown transfer":  {func(s *story) { s.fill(3, local, cross, maybe, after, maybeLost) }, []Rule{RevivedWrite}},
 		"a failover reports an earlier point":   {func(s *story) { s.Handoffs[0].Point = 1 }, []Rule{WrongHandover, RevivedWrite, WrongBalance}},
+
+		"a timestamp is below that of the account's last transfer": {func(s *story) {
+			s.Transfers[local].Timestamp, s.Transfers[cross].Timestamp, s.snapshots = 100, 99, s.snapshots[1:]
+		}, []Rule{WrongOrder}},
+		"a timestamp is below that of the node's last transfer": {func(s *story) {
+			s.Transfers[local].Server, s.Transfers[cross].Server = "east-n0-a", "east-n0-b"
+			s.Transfers[cross].Debit, s.Transfers[cross].Credit, s.Transfers[cross].Timestamp, s.snapshots = 2, 3, 99, nil
+		}, []Rule{WrongOrder}},
+		"a lost transfer orders nothing":    {func(s *story) { s.ClockLead, s.Transfers[lost].Timestamp = 1000, 900 }, nil},
+		"a probe is right":                  {func(s *story) { p := s.probe(); p.Stated, p.Observed, p.Saw = 2, 601, after }, nil},
+		"a probe is below what it observed": {func(s *story) { s.probe().Observed = 602 }, []Rule{WrongOrder}},
+		"a probe is below what it read": {func(s *story) {
+			s.probe().Saw, s.Transfers[after].Ended, s.Transfers[after].Timestamp = after, 700, 650
+		}, []Rule{WrongOrder}},
+		"a probe reads a refused transfer":    {func(s *story) { s.probe().Saw = refused }, []Rule{RefusedWrite}},
+		"a probe states an old epoch":         {func(s *story) { s.probe().Stated = 1 }, []Rule{StaleEpoch}},
+		"a probe's server is in an old epoch": {func(s *story) { p := s.probe(); p.Stated, p.Epoch = 1, 1 }, []Rule{StaleEpoch}},
+		"a probe commits on the old side":     {func(s *story) { s.probe().Cluster = "east" }, []Rule{StaleWrite}},
+
+		"a node has applied its point":       {func(s *story) { s.Landings = []Landing{{Point: 2, U: 200, Applied: 200}} }, nil},
+		"a node has not applied its point":   {func(s *story) { s.Landings = []Landing{{Point: 2, U: 200, Applied: 100}} }, []Rule{EarlyPoint}},
+		"a checksum is not that of the rows": {func(s *story) { s.snapshots[0].Nodes = []string{""} }, []Rule{WrongChecksum}},
+
+		"a commit does not wait for the replica": {func(s *story) { s.Stalls = []Stall{{"east", 240, 290}} }, []Rule{UnsafeWrite}},
+		"a commit waits for the replica":         {func(s *story) { s.Stalls = []Stall{{"east", 240, 254}} }, nil},
+		"a commit is safe only after the handoff": {func(s *story) {
+			s.Stalls, s.Transfers[lost].Ended = []Stall{{"east", 240, 590}}, 600
+		}, []Rule{StaleWrite}},
+
+		"a report is right":                     {func(s *story) { s.report(lost) }, nil},
+		"a report has an unknown transfer":      {func(s *story) { s.report(lost, maybeLost) }, nil},
+		"a report lacks a transfer":             {func(s *story) { s.report(maybeLost) }, []Rule{UnreportedWrite}},
+		"a report has a transfer that was kept": {func(s *story) { s.report(cross, lost) }, []Rule{WrongReport}},
+		"a report has a refused transfer":       {func(s *story) { s.report(lost, refused) }, []Rule{WrongReport}},
+		"a report has a transfer twice":         {func(s *story) { s.report(lost, lost) }, []Rule{WrongReport}},
+		"a report lacks a change of balance":    {func(s *story) { l := &s.report(lost).Lines[0]; l.Moves = l.Moves[:1] }, []Rule{WrongReport}},
+		"a report is miscounted":                {func(s *story) { s.report(lost).Count++ }, []Rule{WrongReport}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -194,5 +257,19 @@ func TestSharesNoCodeWithTheReplicator(t *testing.T) {
 		if strings.Contains(dependency, "/tidemark/internal/") {
 			t.Errorf("the oracle depends on %s", dependency)
 		}
+	}
+}
+
+func TestChecksumOfTheReferencePage(t *testing.T) {
+	t.Parallel()
+	var accounts, ledger tableSum
+	accounts.addImage([]byte("\x01\x017\x04\x03Ann"))
+	accounts.addImage([]byte("\x01\x018\x02\x06-12.50\x04\x00"))
+	ledger.add()
+	ledger.add()
+	shard := rollUp("schema", map[string]digest{"accounts": accounts.digest(), "ledger": ledger.digest()})
+	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
+	if got, want := hex.EncodeToString(fleet[:]), "56a4b4a3091a3b8f34c482d62227c0b95565020cc5b3c92661fdce7375c9aef2"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
