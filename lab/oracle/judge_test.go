@@ -209,6 +209,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a probe is below what it observed": {func(s *story) { s.probe().Observed = 602 }, []Rule{WrongOrder}},
 		"a probe is below what it read": {func(s *story) {
 			s.probe().Saw, s.Transfers[after].Ended, s.Transfers[after].Timestamp = after, 700, 650
+			s.fill(2, local, cross, maybe)
 		}, []Rule{WrongOrder}},
 		"a probe reads a refused transfer":    {func(s *story) { s.probe().Saw = refused }, []Rule{RefusedWrite}},
 		"a probe states an old epoch":         {func(s *story) { s.probe().Stated = 1 }, []Rule{StaleEpoch}},
