@@ -83,6 +83,12 @@ func (t Table) names() []string {
 	return names
 }
 
+// Supervised reports whether the supervisor is there.
+func (t Table) Supervised() bool {
+	id, ok := t.Lookup(supervisorName)
+	return ok && id.State() != Gone
+}
+
 // InUse reports whether any recorded process still exists.
 func (t Table) InUse() bool {
 	for _, name := range t.names() {

@@ -125,6 +125,11 @@ func (l *Lab) Restart(ctx context.Context, targets ...string) error {
 
 // Mend ends every partition, wakes what is paused and starts what is down.
 func (l *Lab) Mend(ctx context.Context) error {
+	if !l.table.Supervised() { // the machine itself went down
+		if err := l.supervise(false); err != nil {
+			return err
+		}
+	}
 	if l.linked() {
 		if err := l.Heal(ctx); err != nil {
 			return err
