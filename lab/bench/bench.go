@@ -42,7 +42,7 @@ type Size struct {
 
 // Sizes lists those that fit on one machine.
 func Sizes() []Size {
-	return []Size{{"small", 2, 2000, 1000}, {"local", 4, 25_000, 20_000}, {"dense", 60, 2000, 10_000}}
+	return []Size{{"small", 2, 2000, 1000}, {"local", 4, 25_000, 20_000}, {"dense", 60, 2000, 10_000}, {LargeSize, 1, 0, 5000}}
 }
 
 // Workers is how many transfers may be in flight on each node: enough for the rate at a latency of 10 ms.
@@ -68,11 +68,17 @@ type run struct {
 	Options
 	replicator replicator
 	peakMemory func() float64
+	firstCopy  time.Duration // from enrolling to the first sync point
 }
 
 func start(ctx context.Context, o Options) (*run, error) {
 	r := &run{Options: o}
-	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) { r.logf("%s", step) }}
+	var enrolled time.Time
+	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) {
+		if r.logf("%s", step); step == rig.Enrolling {
+			enrolled = time.Now()
+		}
+	}}
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
 	var err error
@@ -80,6 +86,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.firstCopy = time.Since(enrolled)
 	r.peakMemory = trial.WatchAgentMemory(r.Lab)
 	r.replicator = o.Peer.replicator(r.Trial)
 	if err = r.replicator.start(ctx); err == nil {
@@ -181,15 +188,21 @@ func Age(ctx context.Context, o Options) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
+	return r.score(ctx, w, func(*oracle.Verdict) {})
+}
+
+// score reports a window at a fixed rate, and judges it by the usual rules and then by more.
+func (r *run) score(ctx context.Context, w *window, more func(*oracle.Verdict)) (Report, error) {
 	report, series, err := r.report(w)
-	if err == nil && o.Series != "" {
-		err = trial.WriteSeries(o.Series, series)
+	if err == nil && r.Series != "" {
+		err = trial.WriteSeries(r.Series, series)
 	}
 	if err != nil {
 		return report, err
 	}
 	verdict, err := r.judge(ctx, w)
-	JudgeRate(&verdict, report.Traffic, float64(o.Rate))
+	JudgeRate(&verdict, report.Traffic, float64(r.Rate))
+	more(&verdict)
 	report.Findings = trial.FindingsOf(verdict)
 	return report, err
 }

@@ -24,6 +24,7 @@ type Report struct {
 	PointsPerSecond float64 `json:"points_per_s"`
 	AgentPeakMiB    float64 `json:"agent_peak_mib"`
 	Usage
+	Storage *Storage `json:"storage,omitempty"`
 	trial.Findings
 	Machine string `json:"machine"`
 	Commit  string `json:"commit"`
@@ -40,6 +41,9 @@ func (r Report) String() string {
 		line("drain", "%.0f transfers a second, from a backlog of %d", r.Drained, r.Transactions)
 	} else {
 		line("age", "%v", r.Age)
+	}
+	if r.Storage != nil {
+		line("data", "%v", r.Storage)
 	}
 	line("load", "%v", r.Traffic)
 	line("points", "%.1f a second", r.PointsPerSecond)

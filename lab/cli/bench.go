@@ -18,7 +18,7 @@ func benchCommand() *cobra.Command {
 	var o bench.Options
 	var workload string
 	var drain, cost bool
-	var backlog int64
+	var backlog, memoryMiB int64
 	var cores, rounds int
 	cmd := &cobra.Command{
 		Use:   "bench",
@@ -27,11 +27,15 @@ func benchCommand() *cobra.Command {
 		Example: `  tidemark-lab bench --size small
   tidemark-lab bench --size local --peer logical --series age.csv
   tidemark-lab bench --size local --drain --workload hot
+  tidemark-lab bench --size large --memory 4096
   tidemark-lab bench --size local --nodes 2 --cost`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := completeBench(&o); err != nil {
 				return err
+			}
+			if o.Name == bench.LargeSize && (drain || cost || o.Peer != bench.Tidemark) {
+				return problem.New(problem.BadConfig, "cannot measure the size large with --drain, --cost or --peer").WithHint("Leave those out.")
 			}
 			if o.Hot, err = isHot(workload); err != nil {
 				return err
@@ -40,6 +44,9 @@ func benchCommand() *cobra.Command {
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				o.Dir, o.Seed = dir, judged.seed
 				switch {
+				case o.Name == bench.LargeSize:
+					report, err := bench.Large(cmd.Context(), o, memoryMiB<<20)
+					return report, report.Violations, err
 				case cost:
 					report, err := bench.Cost(cmd.Context(), o, cmp.Or(cores, min(4*o.Nodes, runtime.NumCPU()/2)), rounds)
 					return report, report.Violations, err
@@ -54,7 +61,8 @@ func benchCommand() *cobra.Command {
 	}
 	judged.add(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&o.Name, "size", "small", "small, local or dense")
+	flags.StringVar(&o.Name, "size", "small", "small, local, dense or large")
+	flags.Int64Var(&memoryMiB, "memory", 0, "with --size large: hold all of the machine's memory but this many MiB (default: hold none)")
 	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in each region, of 40 shards each (default: the size's)")
 	flags.IntVar(&o.Accounts, "accounts", 0, "accounts in each shard (default: the size's)")
 	flags.Int64Var(&o.Rate, "rate", 0, "transfers offered a second (default: the size's)")
@@ -78,7 +86,7 @@ func completeBench(o *bench.Options) error {
 	i := slices.IndexFunc(bench.Sizes(), func(s bench.Size) bool { return s.Name == o.Name })
 	if i < 0 {
 		return problem.New(problem.BadConfig, "cannot run the size %q on one machine", o.Name).
-			WithHint(`Choose small, local or dense. For full, see "Several machines" in docs/benchmark.md.`)
+			WithHint(`Choose small, local, dense or large. For full, see "Several machines" in docs/benchmark.md.`)
 	}
 	size := bench.Sizes()[i]
 	o.Nodes, o.Accounts, o.Rate = cmp.Or(o.Nodes, size.Nodes), cmp.Or(o.Accounts, size.Accounts), cmp.Or(o.Rate, size.Rate)

@@ -49,6 +49,9 @@ type Options struct {
 	onlyEast bool
 }
 
+// Enrolling is the step at which Tidemark first sees the servers, and the first copy begins.
+const Enrolling = "enrolling the servers"
+
 func (o Options) say(step string) {
 	if o.Progress != nil {
 		o.Progress(step)
@@ -150,7 +153,7 @@ func (l *Lab) enrol(ctx context.Context, o Options) error {
 	if o.Mode != Replicated {
 		return nil
 	}
-	o.say("enrolling the servers")
+	o.say(Enrolling)
 	for _, member := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Etcd }) {
 		if err := l.whileNoneCrashed(ctx, member.ID()+" listens", func() error { return listening(ctx, member) }); err != nil {
 			return err
