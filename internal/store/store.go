@@ -40,6 +40,8 @@ const (
 type Store struct {
 	prefix  string
 	members []member // nearest first
+	feeds   feeds
+	end     context.CancelFunc
 	detour  atomic.Pointer[detour]
 	counted atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
 }
@@ -57,6 +59,8 @@ type detour struct {
 // Open connects lazily, so it works while etcd is away. site is where the caller runs, or empty if that is unknown.
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
 	s := &Store{prefix: keyPrefix(cfg.Deployment)}
+	s.feeds = feeds{source: s.watchMembers, byKey: map[string]*feed{}}
+	s.feeds.life, s.end = context.WithCancel(context.Background())
 	for _, m := range cfg.Etcd {
 		security, err := t.EtcdTLS(m)
 		if err != nil {
@@ -92,6 +96,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 
 // Close drops the connections.
 func (s *Store) Close() {
+	s.end()
 	for _, m := range s.members {
 		m.client.Close()
 	}

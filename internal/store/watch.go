@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,7 +14,7 @@ const rewatchAfter = 200 * time.Millisecond
 // key gives the zero value, with revision 0.
 //
 // It listens to every member and takes whichever speaks first, so that no single member can hide a change. Values only
-// move forward, but may be stale: a decision that needs the present value must compare revisions in a transaction.
+// move forward, but even the first may be stale: a decision that needs the present value must compare revisions in a transaction.
 func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T, int64)) <-chan T {
 	return watchQueued(ctx, s, key, 1, setRevision)
 }
@@ -23,21 +22,11 @@ func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T
 // watchQueued is watch for a reader who wants every value. It sees the newest few if it is slow.
 func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setRevision func(*T, int64)) <-chan T {
 	values := make(chan T, few)
-	var mu sync.Mutex
-	var asOf int64
-	delivered := int64(-1)
-	offer := func(storeRevision, keyRevision int64, text []byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		if storeRevision < asOf {
-			return
-		}
-		asOf = storeRevision
+	s.feeds.follow(ctx, key, func(keyRevision int64, text []byte) {
 		var value T
-		if keyRevision == delivered || keyRevision != 0 && decode([]byte(key), text, &value) != nil {
+		if keyRevision != 0 && decode([]byte(key), text, &value) != nil {
 			return
 		}
-		delivered = keyRevision
 		setRevision(&value, keyRevision)
 		if len(values) == few {
 			select {
@@ -46,7 +35,11 @@ func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setR
 			}
 		}
 		values <- value
-	}
+	})
+	return values
+}
+
+func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {
 	for _, m := range s.members {
 		go func() {
 			for ctx.Err() == nil {
@@ -58,10 +51,9 @@ func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setR
 			}
 		}()
 	}
-	return values
 }
 
-func watchMember(ctx context.Context, c *clientv3.Client, key string, offer func(storeRevision, keyRevision int64, text []byte)) {
+func watchMember(ctx context.Context, c *clientv3.Client, key string, offer offerFunc) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	getCtx, cancelGet := context.WithTimeout(ctx, requestTimeout)
