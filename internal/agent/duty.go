@@ -41,7 +41,7 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 		return nil
 	}
 	d := duty{Agent: a, config: a.config, role: role}
-	if fresh, err := config.Load(a.config.Path); err == nil {
+	if fresh, err := a.config.Reload(); err == nil {
 		d.config = fresh
 	} else {
 		a.log.Warn("could not read the configuration again, so the old one stays in use", "error", err)

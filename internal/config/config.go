@@ -5,6 +5,7 @@
 package config
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -27,7 +28,8 @@ type Config struct {
 	Clusters       []Cluster     `yaml:"clusters"`
 
 	// Path is the file that this was read from.
-	Path string `yaml:"-"`
+	Path   string            `yaml:"-"`
+	digest [sha256.Size]byte // of that file
 }
 
 // Agent bounds what each agent may use.

@@ -85,6 +85,7 @@ func TestExampleShowsTheDefaults(t *testing.T) {
 	for _, c := range []*Config{example, defaults} {
 		c.Deployment, c.Path, c.ExcludeSchemas, c.Archive.URL, c.Etcd, c.Clusters = "", "", nil, "", nil, nil
 	}
+	example.digest = defaults.digest
 	if !reflect.DeepEqual(example, defaults) {
 		t.Errorf("the example says %+v,\nbut the defaults are %+v", example, defaults)
 	}
@@ -143,4 +144,25 @@ func FuzzParse(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestReloadParsesOnlyAChangedFile(t *testing.T) {
+	path := t.TempDir() + "/tidemark.yaml"
+	write := func(text string) {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write(minimal)
+	first, err := Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if again, err := first.Reload(); again != first {
+		t.Errorf("an unchanged file was parsed again (%v)", err)
+	}
+	write(strings.Replace(minimal, "deployment: d", "deployment: e", 1))
+	if again, err := first.Reload(); err != nil || again.Deployment != "e" {
+		t.Errorf("a changed file gave %+v, %v", again, err)
+	}
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -29,11 +30,20 @@ func Load(path string) (*Config, error) {
 		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).
 			WithDetail("%v", err).WithHint("Compare it with tidemark.example.yaml.")
 	}
-	c.Path = path
+	c.Path, c.digest = path, sha256.Sum256(text)
 	if !filepath.IsAbs(c.TLS.Dir) {
 		c.TLS.Dir = filepath.Join(filepath.Dir(path), c.TLS.Dir)
 	}
 	return c, nil
+}
+
+// Reload gives the configuration that the file now holds, which is c itself if the file has not changed. Agents do this
+// inside a switchover's gap in writes, and a large fleet's file is slow to parse.
+func (c *Config) Reload() (*Config, error) {
+	if text, err := os.ReadFile(c.Path); err == nil && sha256.Sum256(text) == c.digest {
+		return c, nil
+	}
+	return Load(c.Path)
 }
 
 // Parse is Load for text that is already in memory. Unknown keys are errors.
