@@ -33,10 +33,15 @@ type journal struct {
 	points []point
 
 	lastSettled   time.Time
-	epochs        map[fleet.NodeName]fleet.Epoch // of each node's newest lease
+	leases        map[fleet.NodeName]grant // the newest
 	lastOpened    time.Time
 	writesStopped time.Time
 	lastClock     fleet.Timestamp
+}
+
+type grant struct {
+	epoch fleet.Epoch
+	asked time.Time
 }
 
 // point is a marker as an observer in the standby's region saw it.
@@ -46,7 +51,7 @@ type point struct {
 }
 
 func newJournal(nodes []fleet.NodeName) *journal {
-	return &journal{nodes: nodes, seals: map[fleet.Timestamp]map[fleet.NodeName]time.Time{}, epochs: map[fleet.NodeName]fleet.Epoch{}}
+	return &journal{nodes: nodes, seals: map[fleet.Timestamp]map[fleet.NodeName]time.Time{}, leases: map[fleet.NodeName]grant{}}
 }
 
 func digestOf(node fleet.NodeName, u fleet.Timestamp) (d fleet.Digest) {
@@ -90,15 +95,16 @@ func (j *journal) settled(node fleet.NodeName, u fleet.Timestamp) {
 	}
 }
 
-// granted takes a lease that came so long after the one before was asked for.
-func (j *journal) granted(role fleet.Role, node fleet.NodeName, after time.Duration) {
+// granted takes a lease. It runs from when it was asked for.
+func (j *journal) granted(role fleet.Role, node fleet.NodeName, asked time.Time) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.epochs[node] != role.Epoch {
-		j.epochs[node], j.lastOpened = role.Epoch, time.Now()
-	} else if after > role.Lease {
-		j.verdict.Add(Lapsed, "node %s had no renewal for %v", node, after)
+	if last := j.leases[node]; last.epoch != role.Epoch {
+		j.lastOpened = time.Now()
+	} else if time.Since(last.asked) > role.Lease {
+		j.verdict.Add(Lapsed, "node %s had no renewal from %s to %s", node, last.asked.UTC().Format(time.TimeOnly), time.Now().UTC().Format(time.TimeOnly))
 	}
+	j.leases[node] = grant{role.Epoch, asked}
 }
 
 // stopWrites gives the clock of a node that seals its epoch.

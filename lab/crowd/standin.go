@@ -106,7 +106,7 @@ func (a *standIn) startPrimary(ctx context.Context, group *errgroup.Group, role 
 // renew closes leased at the first grant.
 func (a *standIn) renew(ctx context.Context, role fleet.Role, leased chan struct{}) error {
 	renewal := store.Renewal{Role: role, Node: a.server.Node, Leader: a.leader}
-	for last := time.Now(); ; {
+	for {
 		asked := time.Now()
 		renewal.Ceiling, renewal.Sealed = fleet.TimestampAt(asked), role.Phase == fleet.Draining
 		verdict, err := a.store.Renew(ctx, renewal)
@@ -115,8 +115,8 @@ func (a *standIn) renew(ctx context.Context, role fleet.Role, leased chan struct
 		}
 		news := verdict.Holder != renewal.Holder
 		if renewal.Holder = verdict.Holder; verdict.Allowed {
-			a.journal.granted(role, a.server.Node, time.Since(last))
-			if last = asked; leased != nil {
+			a.journal.granted(role, a.server.Node, asked)
+			if leased != nil {
 				close(leased)
 				leased = nil
 			}
