@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -26,23 +25,27 @@ import (
 // externalEtcdTrust is the file in tls.dir that names the authority of an etcd that has one of its own.
 const externalEtcdTrust = "etcd-ca.crt"
 
+// audience is who may call a method.
+type audience string
+
 const (
-	statusService  = "tidemark.v1.Status"
-	feedService    = "tidemark.v1.Feed"
-	seedService    = "tidemark.v1.Seed"
-	barrierService = "tidemark.v1.Barrier"
-	auditService   = "tidemark.v1.Audit"
+	everyone  audience = "anyone in the deployment"
+	operators audience = "operators"
+	agents    audience = "agents"
+	twins     audience = "the agents of this node"
 )
 
-// mayCall lists the roles that may call a service. A service that is not named here is closed to viewers.
-func mayCall(service string) []identity.Role {
-	switch service {
-	case statusService:
-		return []identity.Role{identity.Viewer, identity.Operator, identity.Coordinator, identity.Agent}
-	case feedService, seedService, barrierService:
-		return []identity.Role{identity.Agent}
+// audienceOf keeps whatever carries rows between twins. A method that is not named here is for operators alone.
+func audienceOf(method string) audience {
+	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
+	case service == "Status":
+		return everyone
+	case service == "Barrier", service == "Gossip":
+		return agents
+	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && call == "Scan":
+		return twins
 	}
-	return []identity.Role{identity.Operator, identity.Coordinator, identity.Agent}
+	return operators
 }
 
 // admit decides whether a call may reach its handler.
@@ -52,15 +55,11 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 		if err != nil {
 			return err
 		}
-		service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-		if !slices.Contains(mayCall(service), caller.Role) {
-			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).
-				WithHint("It takes a certificate with one of the roles %v.", mayCall(service))
-		}
-		if service == feedService || service == seedService || service == auditService && caller.Role != identity.Operator { // they carry rows, which only the twin needs
-			if err := RequireAgentOf(ctx, t.who.Node); err != nil {
-				return err
-			}
+		switch a, isAgent := audienceOf(method), caller.Role == identity.Agent; {
+		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent, a == twins && isAgent && caller.Node == t.who.Node:
+		default:
+			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).WithDetail("It is for %s.", a).
+				WithHint("A person needs an operator's certificate, with --as. For a process, check the addresses in its configuration.")
 		}
 	}
 	return spoken.accept(ctx)

@@ -11,8 +11,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
@@ -50,6 +54,23 @@ func TestOnlyAnOperatorCanHandOver(t *testing.T) {
 	}
 	d.exits(5, "--as", "viewer", "recopy", "--node", "n0", "--yes")
 	d.exits(2, "--as", "nobody", "failover", "--yes")
+
+	// The commands refuse early. One that did not would meet the same answer at the agents.
+	cfg, err := config.Load(d.ConfigPath())
+	must(t, err)
+	for _, name := range []string{"viewer", "west-n1-a", "west-c0"} {
+		thief, err := transport.New(cfg, name)
+		must(t, err)
+		conn, err := thief.Shared(cfg.Cluster("east").Node("n0").Servers[0].Address)
+		must(t, err)
+		for _, method := range []string{"Feed/Ship", "Seed/Open", "Seed/Read", "Audit/Scan", "Audit/Check", "Audit/Mend", "Reign/Base"} {
+			err := wire.FromStatus(conn.Invoke(t.Context(), "/tidemark.v1."+method, &wire.StatusRequest{}, &wire.StatusRequest{}))
+			if !problem.Has(err, problem.Forbidden) {
+				t.Errorf("%s calling %s of another node: %v", name, method, err)
+			}
+		}
+		thief.Close()
+	}
 
 	// The same deployment's name and addresses, with no certificate or with another authority's.
 	settings, err := os.ReadFile(d.ConfigPath())

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/operate/status"
@@ -127,9 +128,25 @@ func TestStatusTheConsoleAndAnAlertNameALaggingShard(t *testing.T) {
 	d.awaitPoint()
 }
 
+// followPoints gives how far "points --follow" has printed 1, 2, 3 and so on, with none skipped or repeated.
+func (d *deployment) followPoints() *atomic.Uint64 {
+	cmd := d.Tidemark(d.t.Context(), "--as", "viewer", "points", "--follow", "--json")
+	out, err := cmd.StdoutPipe()
+	must(d.t, err)
+	d.daemon(cmd)
+	var newest atomic.Uint64
+	go func() {
+		var point struct{ Number uint64 }
+		for lines := json.NewDecoder(out); lines.Decode(&point) == nil && newest.CompareAndSwap(point.Number-1, point.Number); {
+		}
+	}()
+	return &newest
+}
+
 func TestStatusNamesEachFault(t *testing.T) {
 	d, ctx := start(t), t.Context()
 	d.load()
+	followed := d.followPoints()
 	for _, c := range []struct {
 		fault func() error
 		node  string
@@ -155,7 +172,9 @@ func TestStatusNamesEachFault(t *testing.T) {
 		must(t, d.Mend(ctx))
 	}
 
-	d.awaitPoint()
+	last := d.awaitPoint().Point
+	pgtest.Eventually(t, "the follower has printed every sync point", func() bool { return followed.Load() >= last })
+
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), "CREATE SCHEMA shard_0006")
 	d.await("the shard with two owners is named", func(r *status.Report) bool {
 		return slices.ContainsFunc(r.Warnings, func(w status.Warning) bool { return slices.Equal(w.Subjects, []string{"shard_0006 (n0, n1)"}) })

@@ -1,0 +1,49 @@
+package operating
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestRemovalRefusesNoWriteAndLeavesOneWritableSide(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	const update = "UPDATE shard_0000.accounts SET balance = balance + 1 WHERE id = 0"
+	var stop atomic.Bool
+	var writer sync.WaitGroup
+	conn := d.connect(d.Leaders("east")[0].Conninfo)
+	var newest atomic.Int64 // when the last write that was acknowledged began
+	writer.Go(func() {
+		for ; !stop.Load(); time.Sleep(5 * time.Millisecond) {
+			began := time.Now()
+			if _, err := conn.Exec(ctx, update); err != nil {
+				t.Errorf("a write failed: %v", err)
+				newest.Store(1 << 62)
+				return
+			}
+			newest.Store(began.UnixNano())
+		}
+	})
+	defer writer.Wait()
+	defer stop.Store(true)
+
+	d.tidemark("remove", "--dry-run")
+	d.awaitPoint()
+	d.tidemark("remove", "--yes")
+	leasesEnd := time.Now().Add(7 * time.Second)
+	pgtest.Eventually(t, "writes have outlived the last lease", func() bool { return newest.Load() > leasesEnd.UnixNano() })
+
+	// The agents are still running, and must leave things as they are.
+	d.exits(8, "failover", "--yes")
+	d.refuses(d.Leaders("west")[0].Conninfo, []string{fenced}, update)
+	for _, server := range d.Servers() {
+		var slots int
+		must(t, d.connect(server.AdminConninfo).QueryRow(ctx, `SELECT count(*) FROM pg_replication_slots`).Scan(&slots))
+		if slots != 0 {
+			t.Errorf("%s still has a slot", server.Name)
+		}
+	}
+}
