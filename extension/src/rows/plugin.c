@@ -17,6 +17,7 @@
 #include "postmaster/interrupt.h"
 #include "replication/logical.h"
 #include "replication/origin.h"
+#include "replication/snapbuild.h"
 #include "storage/fd.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
@@ -26,6 +27,7 @@
 #include "utils/rel.h"
 #include "utils/wait_event.h"
 
+#include "rows/continuity.h"
 #include "rows/image.h"
 #include "tidemark.h"
 
@@ -48,6 +50,7 @@ typedef struct Decoder
 {
 	char	   *prefix;			/* of our own logical messages */
 	bool		eager;			/* send at each commit too */
+	XLogRecPtr	unproven_from;	/* until nothing after it can be skipped */
 	int			settings_level; /* to restore at the end, or 0 */
 	StringInfoData records;		/* not sent yet */
 	bool		began;			/* records has this transaction's B */
@@ -137,6 +140,7 @@ read_options(LogicalDecodingContext *ctx, Decoder *decoder)
 						(errcode(ERRCODE_TM_STREAM_GAP),
 						 errmsg("cannot decode from %X/%X", LSN_FORMAT_ARGS(from)),
 						 errdetail("The slot has been confirmed up to %X/%X.", LSN_FORMAT_ARGS(confirmed))));
+			decoder->unproven_from = from;
 		}
 		else if (strcmp(option->defname, "eager") == 0)
 			decoder->eager = defGetBoolean(option);
@@ -163,7 +167,10 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 
 	/* A SQL call can end at any record, with no chance for a last write. */
 	decoder->eager = from_sql;
+	if (!SnapBuildXactNeedsSkip(ctx->snapshot_builder, ctx->slot->data.confirmed_flush))
+		decoder->unproven_from = ctx->slot->data.confirmed_flush;
 	read_options(ctx, decoder);
+	tm_distrust_later_snapshots(ctx);
 
 	if (from_sql)
 		decoder->settings_level = tm_fix_settings();
@@ -183,11 +190,24 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	MemoryContextSwitchTo(ctx->context);
 }
 
+/* Filters nothing.  It is the one callback that comes before anything is kept or sent. */
+static bool
+on_record(LogicalDecodingContext *ctx, RepOriginId origin)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+
+	if (decoder->unproven_from != InvalidXLogRecPtr && tm_decodes_all_from(ctx, decoder->unproven_from))
+		decoder->unproven_from = InvalidXLogRecPtr;
+	return false;
+}
+
 static void
 on_shutdown(LogicalDecodingContext *ctx)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 
+	/* All that there was to read may have been skipped. */
+	(void) on_record(ctx, InvalidRepOriginId);
 	if (decoder->settings_level != 0)
 		tm_restore_settings(decoder->settings_level);
 }
@@ -381,6 +401,7 @@ _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 {
 	callbacks->startup_cb = on_startup;
 	callbacks->shutdown_cb = on_shutdown;
+	callbacks->filter_by_origin_cb = on_record;
 	callbacks->begin_cb = on_begin;
 	callbacks->change_cb = on_change;
 	callbacks->message_cb = on_message;

@@ -128,7 +128,7 @@ func (f *follower) decision(ctx context.Context, gid string) (decided fleet.Time
 }
 
 // readLog visits every change that was committed above the base, in log order, without moving the slot. It is false if
-// there is no slot.
+// there is no slot, or one that would skip commits.
 func (f *follower) readLog(ctx context.Context, visit func(*change.Record) error) (found bool, err error) {
 	conn, err := database.Connect(ctx, f.Server, "rejoin")
 	if err != nil {
@@ -152,5 +152,8 @@ func (f *follower) readLog(ctx context.Context, visit func(*change.Record) error
 			return visit(r)
 		})
 	})
+	if database.ServerError(err).Code == database.SlotAhead {
+		return false, nil
+	}
 	return true, err
 }
