@@ -49,7 +49,11 @@ func (g guard) admit(ctx context.Context, method string, request any) error {
 	}
 	method = strings.TrimPrefix(method, "/etcdserverpb.")
 	changed := writes(request)
-	if !allowed(caller, method, changed) {
+	permitted := allowed(caller, method, changed)
+	if r, ok := request.(interface{ GetMember() string }); ok { // members speak to each other, each only for itself
+		permitted = caller.Role == identity.Etcd && caller.Name == r.GetMember()
+	}
+	if !permitted {
 		g.log.Warn("refused a request", "role", caller.Role, "name", caller.Name, "method", method, "keys", changed)
 		return problem.New(problem.Forbidden, "cannot let %v do this in etcd", caller).
 			WithDetail("The request was %s, and would have written %v.", method, changed).
@@ -74,8 +78,6 @@ func allowed(caller identity.Identity, method string, changed []store.Span) bool
 			caller.Role == identity.Agent && !slices.ContainsFunc(changed, func(s store.Span) bool { return s.Decisive(caller.Deployment) })
 	case "Lease/LeaseGrant", "Lease/LeaseKeepAlive", "Lease/LeaseRevoke", "Maintenance/MoveLeader":
 		return caller.Role == identity.Coordinator
-	case "Cluster/MemberAdd", "Cluster/MemberRemove":
-		return caller.Role == identity.Etcd
 	}
 	return false
 }

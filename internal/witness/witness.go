@@ -4,15 +4,21 @@ package witness
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
@@ -20,27 +26,35 @@ import (
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Run serves as a member until ctx ends. With replace, it first takes the place of a member that has lost its disk.
+// Run serves as a member until ctx ends.
+//
+// etcd is not started before the other members have confirmed that its disk is the latest. If it is not, the member is
+// replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright.
 func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
 	t, err := transport.New(cfg, member.Name)
 	if err != nil {
 		return err
 	}
 	settings, err := configure(cfg, member)
-	if err == nil && replace {
-		err = rejoinAsNew(ctx, cfg, t, settings)
-	}
 	if err != nil {
 		return err
 	}
-	etcd, err := embed.StartEtcd(settings)
-	if err != nil {
-		return problem.New(problem.BadConfig, "cannot start etcd member %q: %w", member.Name, err).
-			WithHint("Check that its addresses are free, and that %s can be written.", settings.Dir)
+	if entries, _ := os.ReadDir(settings.Dir); replace && len(entries) > 0 {
+		return problem.New(problem.Refused, "cannot replace etcd member %q: it has data", settings.Name).
+			WithHint("Start it without --replace. If the data is damaged, move %s away first.", settings.Dir)
 	}
-	defer etcd.Close()
+	disk, err := loadPulses(settings.Dir)
+	if err != nil {
+		return err
+	}
+	others, err := dialPeers(cfg, member.Name, t, log)
+	if err != nil {
+		return err
+	}
+	defer others.close()
 
 	// Clients come in through a listener of ours, so that they meet the same checks as at any other process.
 	options := []grpc.ServerOption{
@@ -52,34 +66,133 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, repl
 	if !cfg.TLS.Disabled {
 		options = append(options, guard{t, log}.options()...)
 	}
-	clients := v3rpc.Server(etcd.Server, nil, nil, options...)
-	defer clients.Stop()
-	served := make(chan error, 1)
-	for ready := etcd.Server.ReadyNotify(); ; {
+	m := &process{service: service{config: cfg, pulses: disk, log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.run(groupCtx, group) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// process is one life of a member.
+type process struct {
+	service
+	member   config.EtcdMember
+	settings *embed.Config
+	others   *peers
+	options  []grpc.ServerOption
+	replace  bool
+}
+
+func (m *process) run(ctx context.Context, group *errgroup.Group) error {
+	// Members that start together must answer each other before any of them can run etcd.
+	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return errStarting }))...)
+	wire.RegisterWitnessServer(lobby, m.service)
+	defer lobby.Stop()
+	lobbyClosed := make(chan struct{})
+	group.Go(func() error {
+		defer close(lobbyClosed)
+		if err := transport.Serve(ctx, lobby, m.member.ListenClient); !errors.Is(err, grpc.ErrServerStopped) {
+			return err
+		}
+		return nil
+	})
+
+	if err := m.checkDisk(ctx); err != nil {
+		return err
+	}
+	etcd, err := embed.StartEtcd(m.settings)
+	if err != nil {
+		return problem.New(problem.BadConfig, "cannot start etcd member %q: %w", m.member.Name, err).
+			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
+	}
+	defer etcd.Close()
+	group.Go(func() error { return m.others.keepBeating(ctx, m.pulses) })
+	group.Go(func() error {
 		select {
-		case <-ready:
-			ready = nil
-			log.Info("serving clients", "address", member.ListenClient)
-			go func() { served <- transport.Serve(ctx, clients, member.ListenClient) }()
 		case <-ctx.Done():
 			return nil
 		case <-etcd.Server.StopNotify():
-			return problem.New(problem.Superseded, "etcd member %q has stopped", member.Name).WithHint("Its log above says why.")
-		case err := <-served:
-			return err
+			return problem.New(problem.Superseded, "etcd member %q has stopped", m.member.Name).
+				WithHint("Its log above says why. Started without %s, it takes a new copy from the other members.", m.settings.Dir)
 		case err := <-etcd.Err():
 			return err
 		}
+	})
+	if err := m.catchUp(ctx, etcd.Server); err != nil {
+		return err
 	}
+
+	m.etcd = etcd.Server
+	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
+	wire.RegisterWitnessServer(clients, m.service)
+	lobby.Stop()
+	<-lobbyClosed
+	m.log.Info("serving clients", "address", m.member.ListenClient)
+	return transport.Serve(ctx, clients, m.member.ListenClient)
+}
+
+// checkDisk leaves the settings and the folder ready for etcd. A crash at any step leaves a disk that is outdated still.
+func (m *process) checkDisk(ctx context.Context) error {
+	own, dir := m.pulses.own(), m.settings.Dir
+	if _, err := os.Stat(filepath.Join(dir, "member")); err != nil {
+		own = 0
+	}
+	if !m.replace {
+		if v, err := m.others.judge(ctx, own); v != outdated {
+			return err
+		}
+	}
+	m.log.Warn("this member's disk is old or empty, so it will be removed from etcd and added again", "count", own, "heard", m.others.heard.Load())
+	rest, err := m.others.readmit(ctx)
+	if err != nil {
+		return err
+	}
+	// Only now is it certain that a quorum has all that is in here.
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	m.settings.ClusterState = embed.ClusterStateFlagExisting
+	m.settings.InitialCluster = m.member.Name + "=" + peerURL(m.config, m.member.Peer).String()
+	for i, peer := range rest {
+		m.settings.InitialCluster += fmt.Sprintf(",peer-%d=%s", i, peer) // etcd matches them by URL
+	}
+	return nil
+}
+
+// catchUp returns once the member has a vote. The leader refuses that to a learner that is behind.
+func (m *process) catchUp(ctx context.Context, etcd *etcdserver.EtcdServer) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-etcd.ReadyNotify():
+	}
+	for etcd.IsLearner() {
+		call, cancel := context.WithTimeout(ctx, readmitPatience)
+		_, err := etcd.PromoteMember(call, uint64(etcd.MemberID()))
+		cancel()
+		m.log.Info("asked for a vote", "error", err)
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func peerURL(cfg *config.Config, address string) *url.URL {
+	if cfg.TLS.Disabled {
+		return &url.URL{Scheme: "http", Host: address}
+	}
+	return &url.URL{Scheme: "https", Host: address}
 }
 
 func configure(cfg *config.Config, member config.EtcdMember) (*embed.Config, error) {
 	s := embed.NewConfig()
-	scheme := "http"
 	if !cfg.TLS.Disabled {
-		scheme, s.PeerTLSInfo = "https", peerTLS(cfg.TLS.Dir, member.Name)
+		s.PeerTLSInfo = peerTLS(cfg.TLS.Dir, member.Name)
 	}
-	at := func(address string) []url.URL { return []url.URL{{Scheme: scheme, Host: address}} }
+	at := func(address string) []url.URL { return []url.URL{*peerURL(cfg, address)} }
 	var peers []string
 	for _, m := range cfg.Etcd {
 		if m.Peer == "" {

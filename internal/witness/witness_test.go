@@ -110,9 +110,8 @@ func TestEtcdEnforcesRoles(t *testing.T) {
 				_, attempts[what] = c.Do(ctx, op)
 			}
 			_, attempts["compact"] = c.Compact(ctx, role.Revision)
-			if name != "west" { // a member may replace itself
-				_, attempts["add a member"] = c.MemberAdd(ctx, []string{"https://127.0.0.1:1"})
-			}
+			_, attempts["add a member"] = c.MemberAdd(ctx, []string{"https://127.0.0.1:1"})
+			_, attempts["replace another member"] = wire.NewWitnessClient(c.ActiveConnection()).Readmit(ctx, &wire.ReadmitRequest{Member: "north"})
 			_, attempts["grant a lease"] = c.Grant(ctx, 5)
 			_, attempts["enable auth"] = c.AuthEnable(ctx)
 			for what, err := range attempts {

@@ -46,8 +46,8 @@ func OneMachine(shape Shape) (*Topology, error) {
 	for i := range t.Processes {
 		p := &t.Processes[i]
 		p.LinkPorts = map[string]int{}
-		for _, site := range Clusters() { // the witness site calls nobody but its peers
-			if site != p.Site {
+		for _, site := range Sites() {
+			if site != p.Site && (site != Witness || p.Kind == Etcd) { // the witness site calls nobody but its peers
 				p.LinkPorts[site] = 0
 			}
 		}

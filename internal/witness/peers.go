@@ -1,0 +1,170 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// pulseEvery is the least age at which a disk is found to be old.
+	pulseEvery = 250 * time.Millisecond
+	// callPatience bounds a pulse, and so how long a starting member waits for a peer that it can do without.
+	callPatience    = 1500 * time.Millisecond
+	readmitPatience = 10 * time.Second
+)
+
+// peers are the other members, as one member calls them.
+type peers struct {
+	self  string
+	conns []*grpc.ClientConn
+	log   *slog.Logger
+	// heard is the highest count of ours that any of them has told of.
+	heard atomic.Uint64
+}
+
+func dialPeers(cfg *config.Config, self string, t *transport.Transport, log *slog.Logger) (*peers, error) {
+	p := &peers{self: self, log: log}
+	for _, m := range cfg.Etcd {
+		if m.Name == self {
+			continue
+		}
+		security := insecure.NewCredentials()
+		settings, err := t.EtcdTLS(m)
+		if settings != nil {
+			security = credentials.NewTLS(settings)
+		}
+		var conn *grpc.ClientConn
+		if err == nil {
+			conn, err = grpc.NewClient("passthrough:///"+m.Client, grpc.WithTransportCredentials(security), transport.Reconnect(),
+				grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}))
+		}
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.conns = append(p.conns, conn)
+	}
+	return p, nil
+}
+
+func (p *peers) close() {
+	for _, conn := range p.conns {
+		conn.Close()
+	}
+}
+
+func (p *peers) pulse(ctx context.Context, conn *grpc.ClientConn, count uint64) (*wire.PulseReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	reply, err := wire.NewWitnessClient(conn).Pulse(ctx, &wire.PulseRequest{Member: p.self, Count: count}, grpc.WaitForReady(true))
+	if status.Code(err) == codes.Unimplemented {
+		return &wire.PulseReply{}, nil // a plain etcd, which can vouch for nothing
+	}
+	for seen := p.heard.Load(); seen < reply.GetHeard() && !p.heard.CompareAndSwap(seen, reply.Heard); {
+		seen = p.heard.Load()
+	}
+	return reply, err
+}
+
+// judge asks until the peers' answers settle whether a disk with this count is the member's latest.
+func (p *peers) judge(ctx context.Context, own uint64) (verdict, error) {
+	for round, began := 1, time.Now(); ; round++ {
+		var mu sync.Mutex
+		var heard []uint64
+		var calls sync.WaitGroup
+		for _, conn := range p.conns {
+			calls.Go(func() {
+				if reply, err := p.pulse(ctx, conn, 0); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					heard = append(heard, reply.Heard)
+				}
+			})
+		}
+		calls.Wait()
+		if v := judgeDisk(own, heard, len(p.conns), time.Since(began) >= callPatience); v != undecided {
+			return v, nil
+		}
+		if round%10 == 2 {
+			p.log.Warn("waiting for the other members to confirm that this disk is not an old one", "answered", len(heard), "of", len(p.conns))
+		}
+		if err := pause(ctx); err != nil {
+			return undecided, err
+		}
+	}
+}
+
+// readmit has a peer replace this member by a new one, and gives the peer URLs of the rest. That takes a quorum of the rest.
+func (p *peers) readmit(ctx context.Context) ([]string, error) {
+	for round := 0; ; round++ {
+		var failures []error
+		for _, conn := range p.conns {
+			known, err := p.pulse(ctx, conn, 0)
+			if err == nil {
+				var reply *wire.ReadmitReply
+				call, cancel := context.WithTimeout(ctx, readmitPatience)
+				reply, err = wire.NewWitnessClient(conn).Readmit(call, &wire.ReadmitRequest{Member: p.self, MemberId: known.MemberId})
+				if cancel(); err == nil {
+					return reply.Peers, nil
+				}
+			}
+			failures = append(failures, err)
+		}
+		if round%20 == 0 {
+			p.log.Warn("could not be added to etcd again yet; that needs a quorum of the other members", "error", errors.Join(failures...))
+		}
+		if err := pause(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// keepBeating fails only if the disk does.
+func (p *peers) keepBeating(ctx context.Context, disk *pulses) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	var durable atomic.Uint64
+	for _, conn := range p.conns {
+		callers.Go(func() {
+			for pause(ctx) == nil {
+				_, _ = p.pulse(ctx, conn, durable.Load()) // the next one says more
+			}
+		})
+	}
+	return supervise.Every(ctx, pulseEvery, func(context.Context) error {
+		count, err := disk.beat(p.heard.Load())
+		if err != nil {
+			return fmt.Errorf("could not date the disk: %w", err)
+		}
+		durable.Store(count)
+		return nil
+	})
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pulseEvery):
+		return nil
+	}
+}

@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// pulses is how a member's disk is dated. Raft cannot tell that a member has forgotten a vote or an entry, and the member
+// cannot tell either. So each counts on its disk while it runs, and tells the others, who remember it on theirs. A member
+// whose count is below what another has heard is running from an older disk.
+//
+// The file lies in etcd's own folder, so that the two are restored and lost together.
+type pulses struct {
+	path string
+
+	mu     sync.Mutex
+	counts counts
+}
+
+type counts struct {
+	Own   uint64            `json:"own"`
+	Heard map[string]uint64 `json:"heard"`
+}
+
+// loadPulses takes a file that it cannot parse for none, which dates the disk as old.
+func loadPulses(dir string) (*pulses, error) {
+	p := &pulses{path: filepath.Join(dir, "pulses.json")}
+	text, err := os.ReadFile(p.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if json.Unmarshal(text, &p.counts) != nil || p.counts.Heard == nil {
+		p.counts = counts{Heard: map[string]uint64{}}
+	}
+	return p, nil
+}
+
+func (p *pulses) own() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.counts.Own
+}
+
+// hear notes another member's count, and gives its highest.
+func (p *pulses) hear(member string, count uint64) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.counts.Heard[member] = max(p.counts.Heard[member], count)
+	return p.counts.Heard[member]
+}
+
+// beat raises the own count above floor, and gives it once it is durable.
+func (p *pulses) beat(floor uint64) (uint64, error) {
+	p.mu.Lock()
+	p.counts.Own = max(p.counts.Own, floor) + 1
+	own := p.counts.Own
+	text, err := json.Marshal(p.counts)
+	p.mu.Unlock()
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.Create(p.path + ".new")
+	if err != nil {
+		return 0, err
+	}
+	_, err = file.Write(text)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	if err := os.Rename(file.Name(), p.path); err != nil {
+		return 0, err
+	}
+	dir, err := os.Open(filepath.Dir(p.path))
+	if err != nil {
+		return 0, err
+	}
+	return own, errors.Join(dir.Sync(), dir.Close())
+}
+
+// verdict is what the peers' answers say of a member's disk.
+type verdict int
+
+const (
+	undecided verdict = iota
+	current
+	outdated
+)
+
+// judgeDisk takes the member's own count, and what each peer that answered has heard of it.
+//
+// Enough peers for a quorum must answer, which costs nothing: the member could not serve without them. The rest are given
+// until patience has run out. An empty disk needs all, or two empty ones could found a second cluster behind the third.
+func judgeDisk(own uint64, heard []uint64, peers int, patienceOver bool) verdict {
+	for _, count := range heard {
+		if count > own {
+			return outdated
+		}
+	}
+	if len(heard) == peers || own > 0 && patienceOver && 2*(len(heard)+1) > peers+1 {
+		return current
+	}
+	return undecided
+}
