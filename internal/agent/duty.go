@@ -27,6 +27,9 @@ import (
 // pollEvery is how soon an agent notices that its server has been promoted, or has gone.
 const pollEvery = 100 * time.Millisecond
 
+// slotEvery is how soon a replica's agent notices a new copy of the slot.
+const slotEvery = 500 * time.Millisecond
+
 // duty is the work for one revision of the role record and one life of the server.
 type duty struct {
 	*Agent
@@ -35,6 +38,14 @@ type duty struct {
 }
 
 func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
+	if slices.Contains(role.Retired, a.server.Node) {
+		a.log.Info(`this node is retired; its agent can be stopped once "tidemark retire" has returned`)
+		if a.server.Cluster == role.Standby {
+			return a.archiveLastPoints(ctx, role)
+		}
+		<-ctx.Done()
+		return nil
+	}
 	if !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
 		<-ctx.Done()
@@ -51,7 +62,7 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 		return err
 	}
 	defer database.Close(conn)
-	if err := waitUntil(ctx, conn, `SELECT NOT pg_is_in_recovery()`); err != nil {
+	if err := d.awaitPromotion(ctx, conn); err != nil {
 		return err
 	}
 	leader, err := d.admit(ctx, conn)
@@ -82,6 +93,39 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 		return waitUntil(ctx, conn, `SELECT false`) // fails when the server goes
 	})
 	return group.Wait()
+}
+
+// archiveLastPoints runs on a retired node, without which the sync points that covered it could not be restored.
+func (a *Agent) archiveLastPoints(ctx context.Context, role fleet.Role) error {
+	leader, err := a.store.Leader(ctx, a.server.Cluster, a.server.Node)
+	if err != nil {
+		return err
+	} else if leader.Server == a.server.Name {
+		return a.archiver.Run(ctx, role)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// awaitPromotion keeps a replica fit to lead until it does.
+func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
+	var replica bool
+	if err := conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica); err != nil || !replica {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go supervise.Retry(ctx, d.log, "completing the slot's copy", func(ctx context.Context) error {
+		conn, err := database.Connect(ctx, d.server, "slot")
+		if err != nil {
+			return err
+		}
+		defer database.Close(conn)
+		return supervise.Every(ctx, slotEvery, func(ctx context.Context) error {
+			return database.CompleteSlotCopy(ctx, conn, d.config.Cluster(d.server.Cluster).Node(d.server.Node))
+		})
+	})
+	return waitUntil(ctx, conn, `SELECT NOT pg_is_in_recovery()`)
 }
 
 // takeSide does what is left of the node's part in the last handoff.
@@ -135,7 +179,7 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 		}
 		return resolver.Run(ctx, resolver.Env{
 			Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
-			Draining: d.role.Phase == fleet.Draining,
+			Draining: d.role.Phase == fleet.Draining, Retired: d.role.Retired,
 			Published: func(ctx context.Context) (fleet.Timestamp, error) {
 				head, err := d.store.Head(ctx)
 				return head.U, err

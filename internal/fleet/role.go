@@ -47,6 +47,10 @@ type Role struct {
 	Diverged bool `json:"diverged,omitempty"`
 	// Nodes are the members, sorted. Every marker covers exactly these.
 	Nodes []NodeName `json:"nodes"`
+	// Retired are the former members. They commit nothing more, and their names are not used again.
+	Retired []NodeName `json:"retired,omitempty"`
+	// MembersSince is the ledger's head just before Nodes last changed. That marker and earlier ones cover other nodes.
+	MembersSince uint64 `json:"members_since,omitempty"`
 	// Grid is fixed for a reign, because both sides must agree on it.
 	Grid Grid `json:"grid_ns"`
 	// Lease is the longest lease that any server may be granted, and so what a successor must wait out.

@@ -77,6 +77,10 @@ func (f Fleet) Point(ctx context.Context, role fleet.Role, number uint64, each f
 		}
 		return nil
 	})
+	if err == nil && (point.Number <= role.MembersSince || point.Nodes != len(role.Nodes)) {
+		return point, problem.New(problem.NoSuchPoint, "cannot read sync point %d: nodes have been added or retired since", point.Number).
+			WithHint(`"tidemark restore --point %d" brings it back from the archive, and checks it.`, point.Number)
+	}
 	return point, err
 }
 

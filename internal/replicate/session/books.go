@@ -100,6 +100,15 @@ func (b *books) storeMarkers(ctx context.Context) error {
 				return err
 			}
 			noted = true
+			defer func() {
+				go supervise.Retry(ctx, b.Log, "filling in older markers", func(ctx context.Context) error {
+					if err := b.backfill(ctx); err != nil {
+						return err
+					}
+					<-ctx.Done()
+					return nil
+				})
+			}()
 		}
 		if err := history.SaveMarkers(ctx, conn, markers); err != nil {
 			return fmt.Errorf("could not store marker %d: %w", last.Number, err)

@@ -40,6 +40,11 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 			return role, nil, err
 		}
 	}
+	head, err := s.Head(ctx)
+	if err != nil {
+		return role, nil, err
+	}
+	role.MembersSince = head.Number
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
 		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
@@ -59,7 +64,7 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 		return role, nil, problem.New(problem.Refused, "cannot add nodes: the deployment is half removed").WithHint(`Run "tidemark remove" again.`)
 	}
 	for _, node := range cfg.Cluster(role.Primary).Nodes {
-		if !slices.Contains(role.Nodes, node.Name) {
+		if !slices.Contains(role.Nodes, node.Name) && !slices.Contains(role.Retired, node.Name) {
 			added = append(added, node.Name)
 		}
 	}

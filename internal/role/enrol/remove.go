@@ -44,7 +44,7 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 	if role.Phase != fleet.Open {
 		return nil, problem.New(problem.Refused, "cannot remove Tidemark during a handoff").WithHint("Try again when it has ended.")
 	}
-	nodes := cfg.Cluster(role.Primary).Nodes
+	nodes := slices.DeleteFunc(slices.Clone(cfg.Cluster(role.Primary).Nodes), func(n config.Node) bool { return slices.Contains(role.Retired, n.Name) })
 	if i := slices.IndexFunc(role.Nodes, func(n fleet.NodeName) bool { return cfg.Cluster(role.Primary).Node(n).Name == "" }); i >= 0 {
 		return nil, problem.New(problem.BadConfig, "cannot find node %q in %s, so it would stay fenced", role.Nodes[i], cfg.Path).
 			WithHint("Use the deployment's current file.")

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -40,6 +41,8 @@ type Env struct {
 	// Server is a leader on the primary side, and Cluster is its cluster.
 	Server  config.Server
 	Cluster config.Cluster
+	// Retired nodes are not asked. All that they decided was finished everywhere before they left.
+	Retired []fleet.NodeName
 	// Draining makes it finish every prepared transaction at once, as soon as the server refuses new writes.
 	Draining bool
 	// Published gives the U of a sync point that has been published, or 0.
@@ -92,7 +95,7 @@ func (env Env) watch(ctx context.Context) error {
 			if !ours {
 				continue
 			}
-			if len(env.Cluster.Node(name).Servers) == 0 {
+			if len(env.Cluster.Node(name).Servers) == 0 && !slices.Contains(env.Retired, name) {
 				name = "" // clients choose these names, so they share one worker
 			}
 			overdue[name] = append(overdue[name], gid)
@@ -139,7 +142,7 @@ func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []st
 		return err
 	}
 	defer database.Close(local)
-	h := home{node: env.Cluster.Node(name)}
+	h := home{node: env.Cluster.Node(name), retired: slices.Contains(env.Retired, name)}
 	defer h.close()
 	for {
 		decisions, err := h.resolve(ctx, gids)
