@@ -72,7 +72,7 @@ func outageFaults() []Fault {
 func linkFaults() []Fault {
 	cut := func(name string, partition func(*rig.Lab, context.Context, string, ...string) error) Fault {
 		return Fault{Name: name, Weight: 2, Inject: func(ctx context.Context, r *Run) error {
-			node := r.Lab.Leaders(topology.East)[r.Random.IntN(r.Layout.Nodes)].Node
+			node := r.pickLeader(topology.East).Node
 			sides := [][]string{
 				{topology.East}, {topology.West}, {topology.Witness}, {topology.East, topology.West}, {topology.West, topology.East},
 				{topology.East + "-" + node}, {topology.West + "-" + node},
@@ -100,7 +100,9 @@ func linkFaults() []Fault {
 
 // Pick draws a process of this kind at one of the sites, and names it as a target for the lab's faults.
 func (r *Run) Pick(kind topology.Kind, sites ...string) string {
-	candidates := r.Lab.Topology.Where(func(p topology.Process) bool { return p.Kind == kind && slices.Contains(sites, p.Site) })
+	candidates := r.Lab.Topology.Where(func(p topology.Process) bool {
+		return p.Kind == kind && slices.Contains(sites, p.Site) && r.Lab.InService(p)
+	})
 	return candidates[r.Random.IntN(len(candidates))].ID()
 }
 

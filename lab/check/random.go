@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -10,8 +11,8 @@ func randomScenarios() []Scenario {
 	return []Scenario{{
 		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once",
 		Full: Extent{For: 2 * time.Minute}, Short: Extent{Faults: 8},
-		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards, s.Audit = 3, 60, true },
-		Play:  Draw(Faults()),
+		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Audit = 3, 60, 2, true },
+		Play:  Draw(slices.Concat(Faults(), leaderFaults(), diskFaults(), reshardFaults())),
 	}}
 }
 

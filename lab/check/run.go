@@ -54,7 +54,8 @@ type Run struct {
 	options Options
 	started time.Time
 	sampler *sampler
-	brief   bool // it is the short form
+	atEnd   []func() // what a scenario needs to outlast its Play
+	brief   bool     // it is the short form
 
 	mu         sync.Mutex
 	faults     map[string]int
@@ -85,7 +86,12 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	if r.Trial, err = trial.Start(ctx, setup.Lab, setup.Layout); err != nil {
 		return report, err
 	}
-	defer func() { err = errors.Join(err, r.Close()) }()
+	defer func() {
+		err = errors.Join(err, r.Close())
+		for _, end := range r.atEnd {
+			end()
+		}
+	}()
 	r.sampler = &sampler{trial: r.Trial}
 	r.Follow(ctx, topology.Clusters()...)
 	peakMemory := trial.WatchAgentMemory(r.Lab)

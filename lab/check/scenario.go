@@ -61,6 +61,9 @@ func Scenarios() []Scenario {
 		leaseScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),
+		leaderScenarios(),
+		diskScenarios(),
+		reshardScenarios(),
 	)
 }
 

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 // faultAction does one action of "fault". The parameters are in the order of a method expression of rig.Lab.
@@ -22,7 +24,7 @@ type faults struct {
 }
 
 func (f *faults) add(use, short string, args cobra.PositionalArgs, action faultAction) *cobra.Command {
-	example := "  tidemark-lab fault --dir lab " + strings.NewReplacer("TARGET...", "east-n0", "NODE", "east-n0").Replace(use)
+	example := "  tidemark-lab fault --dir lab " + strings.NewReplacer("TARGET...", "east-n0", "SHARD [NODE]", "shard_0003 n1", "retire-node NODE", "retire-node n1", "NODE", "east-n0").Replace(use)
 	cmd := &cobra.Command{Use: use, Short: short, Example: example, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 		lab, err := rig.Open(f.dir)
 		if err != nil {
@@ -73,6 +75,7 @@ func faultCommand() *cobra.Command {
 	f.addSlowLink()
 	f.addClock()
 	f.addMoveLeader()
+	f.addReshards()
 	return f.parent
 }
 
@@ -125,4 +128,26 @@ func (f *faults) addMoveLeader() {
 	cmd.Flags().StringVar((*string)(&move.How), "how", string(rig.Planned), "how the old leader leaves: planned, kill or pause")
 	cmd.Flags().DurationVar(&move.Away, "away", 0, "how long it stays away after the promotion")
 	cmd.Flags().DurationVar(&move.Deluded, "deluded", 2*time.Second, "with --how pause: how long it runs as a leader after it wakes")
+}
+
+func (f *faults) addReshards() {
+	f.add("move-shard SHARD [NODE]", "Move a shard's rows to a node such as n1, by default the next", cobra.RangeArgs(1, 2),
+		func(lab *rig.Lab, ctx context.Context, args ...string) error {
+			return trial.MoveShard(ctx, lab, args[0], append(args, "")[1])
+		})
+	f.add("split SHARD [NODE]", "Make half of a shard a new one, by default on the same node, and print its name", cobra.RangeArgs(1, 2),
+		func(lab *rig.Lab, ctx context.Context, args ...string) error {
+			return f.printName(trial.SplitShard(ctx, lab, args[0], append(args, "")[1]))
+		})
+	f.add("add-node", "Add a node of the reserve to both clusters, and print its name", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return f.printName(lab.AddNode(ctx)) })
+	f.add("retire-node NODE", "Retire a node such as n1, which must hold no shard", cobra.ExactArgs(1),
+		func(lab *rig.Lab, ctx context.Context, nodes ...string) error { return lab.RetireNode(ctx, nodes[0]) })
+}
+
+func (f *faults) printName(name string, err error) error {
+	if err == nil {
+		_, err = fmt.Fprintln(f.parent.OutOrStdout(), name)
+	}
+	return err
 }

@@ -38,6 +38,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Nodes, "nodes", 2, "nodes in each cluster")
 	flags.IntVar(&o.Shards, "shards", 0, "shards in all (default 40 a node)")
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
+	flags.IntVar(&o.Reserve, "reserve", 0, "further nodes that \"fault add-node\" can add")
 	flags.DurationVar(&o.RTT, "rtt", 80*time.Millisecond, "round trip between east and west; the witness is half as far from each")
 	flags.Var((*byteRate)(&o.Bandwidth), "bandwidth", "cap on each direction between east and west, such as 100MB (a second)")
 	data.add(cmd, 2000)

@@ -58,7 +58,16 @@ type Cluster map[string]string
 // ReadAt reads the standby at a sync point's D.
 func ReadAt(ctx context.Context, standby Cluster, layout payments.Layout, at Sighting) (*Snapshot, error) {
 	s := &Snapshot{Name: fmt.Sprintf("the standby at sync point %d (U %d, D %d)", at.Number, at.U, at.D), Point: at.Number, U: at.U, Existed: at.Seen}
-	return s, s.read(ctx, standby, layout, func(table string) string { return fmt.Sprintf("tidemark.at(NULL::%s, %d)", table, at.D) })
+	// A shard is read where it was at D. If it has moved since, its tables have other names or are gone.
+	list := fmt.Sprintf(`SELECT definition->>'schema', EXISTS (SELECT FROM tidemark.tables WHERE id = (definition->>'id')::bigint AND relid = to_regclass(name))
+		FROM tidemark.tables_at(%d) WHERE definition->>'name' = 'bounds'`, at.D)
+	return s, s.read(ctx, standby, layout, list, func(table string, present bool) string {
+		if present {
+			return fmt.Sprintf("tidemark.at(NULL::%s, %d)", table, at.D)
+		}
+		return fmt.Sprintf(`tidemark.rows_at('%s', %d) r, jsonb_to_record(r) AS t (first_account bigint, end_account bigint, id bigint,
+			balance bigint, holder text, account bigint, counterparty bigint, amount bigint, created_at timestamptz, memo text)`, table, at.D)
+	})
 }
 
 // ReadWhole is ReadAt for a deployment whose tables have never been altered. It also finds out whether the payments
@@ -90,13 +99,15 @@ func ReadWhole(ctx context.Context, standby Cluster, layout payments.Layout, at 
 // ReadTables reads a cluster's tables as they are. Nothing may be writing, and they must equal the snapshot at u.
 func ReadTables(ctx context.Context, name string, cluster Cluster, layout payments.Layout, u int64) (*Snapshot, error) {
 	s := &Snapshot{Name: name, U: u}
-	return s, s.read(ctx, cluster, layout, func(table string) string { return table })
+	const list = `SELECT nspname::text, true FROM pg_namespace WHERE to_regclass(quote_ident(nspname) || '.bounds') IS NOT NULL`
+	return s, s.read(ctx, cluster, layout, list, func(table string, _ bool) string { return table })
 }
 
 // readersPerNode is how many connections read one node.
 const readersPerNode = 2
 
-func (s *Snapshot) read(ctx context.Context, cluster Cluster, layout payments.Layout, source func(table string) string) error {
+// read takes a query that lists the schemas with payments, and says of each whether its tables still have those names.
+func (s *Snapshot) read(ctx context.Context, cluster Cluster, layout payments.Layout, list string, source func(table string, present bool) string) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	for node, conninfo := range cluster {
@@ -107,15 +118,19 @@ func (s *Snapshot) read(ctx context.Context, cluster Cluster, layout payments.La
 					return err
 				}
 				defer conn.Close(ctx)
-				rows, _ := conn.Query(ctx, `SELECT nspname::text FROM pg_namespace
-					WHERE nspname ~ '^shard_\d+$' AND to_regclass(nspname || '.bounds') IS NOT NULL AND abs(hashtext(nspname) % $1) = $2`, readersPerNode, reader)
-				names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+				rows, _ := conn.Query(ctx, `SELECT * FROM (`+list+`) l (name, present)
+					WHERE name ~ '^shard_\d+$' AND abs(hashtext(name) % $1) = $2`, readersPerNode, reader)
+				shards, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+					Name    string
+					Present bool
+				}])
 				if err != nil {
 					return err
 				}
-				for _, name := range names {
+				for _, listed := range shards {
+					name := listed.Name
 					shard := Shard{Name: name, Node: node}
-					if err := shard.read(ctx, conn, layout, source); err != nil {
+					if err := shard.read(ctx, conn, layout, func(table string) string { return source(table, listed.Present) }); err != nil {
 						return fmt.Errorf("could not read %s on %s: %w", name, node, err)
 					}
 					mu.Lock()

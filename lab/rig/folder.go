@@ -1,15 +1,12 @@
 package rig
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -89,6 +86,11 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 		return nil, err
 	}
 	l.tethered = o.Tethered
+	for n := range o.Reserve {
+		if err := l.mark(fmt.Sprint("n", o.Nodes+n), reserved); err != nil {
+			return nil, err
+		}
+	}
 	return l, l.writeConfigs(o.Tune)
 }
 
@@ -148,12 +150,17 @@ func (l *Lab) retrieveServersDir() error {
 	return nil
 }
 
-func (l *Lab) writeConfigs(tune func(*config.Config)) error {
+// configPaths gives the configuration of each site, and the operator's under no name.
+func (l *Lab) configPaths() map[string]string {
 	paths := map[string]string{"": l.ConfigPath()}
 	for _, site := range topology.Sites() {
 		paths[site] = l.SiteConfigPath(site)
 	}
-	for site, path := range paths {
+	return paths
+}
+
+func (l *Lab) writeConfigs(tune func(*config.Config)) error {
+	for site := range l.configPaths() {
 		c := l.Topology.View(site)
 		c.StateDir = l.path("state")
 		c.TLS.Dir = l.TLSDir()
@@ -166,13 +173,10 @@ func (l *Lab) writeConfigs(tune func(*config.Config)) error {
 		if err := l.certify(c); err != nil {
 			return err
 		}
-		var text bytes.Buffer
-		fmt.Fprintf(&text, "# Written by tidemark-lab: the deployment as seen from %s.\n", cmp.Or(site, "the operator's desk"))
-		encoder := yaml.NewEncoder(&text)
-		encoder.SetIndent(2)
-		if err := errors.Join(encoder.Encode(c), encoder.Close(), replaceFile(path, text.Bytes())); err != nil {
+		heading := fmt.Sprintf("# Written by tidemark-lab: the deployment as seen from %s.", cmp.Or(site, "the operator's desk"))
+		if err := writeConfig(l.wholeConfigPath(site), heading, c); err != nil {
 			return err
 		}
 	}
-	return nil
+	return l.listMembers()
 }

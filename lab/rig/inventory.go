@@ -48,7 +48,7 @@ type Process struct {
 func (l *Lab) Servers() []Server {
 	var servers []Server
 	leaders := map[string]string{} // read once, so that a node has exactly one even in the midst of a move
-	for _, p := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server }) {
+	for _, p := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server && l.InService(p) }) {
 		if leaders[p.Place()] == "" {
 			leaders[p.Place()] = l.leader(p.Place()).Name
 		}

@@ -41,7 +41,7 @@ func (l *Lab) startKeeper(ctx context.Context) error {
 // Keep is the body of the keeper's process.
 func (l *Lab) Keep(ctx context.Context, log *slog.Logger) error {
 	var all sync.WaitGroup
-	for _, server := range l.local(topology.Server) {
+	for _, server := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server }) {
 		all.Go(func() {
 			reported := ""
 			for ctx.Err() == nil {
@@ -97,7 +97,7 @@ func readSlot(ctx context.Context, conn *pgx.Conn) (s slot, err error) {
 // holds the node's lock.
 func (l *Lab) tend(ctx context.Context, replica topology.Process) error {
 	leader := l.leader(replica.Place())
-	if leader.Name == replica.Name || !l.running(replica) || l.runs(leader) && !l.running(leader) {
+	if leader.Name == replica.Name || !l.runs(replica) || l.underPatroni(replica) || !l.running(replica) || l.runs(leader) && !l.running(leader) {
 		return nil
 	}
 	return l.connected(ctx, leader, func(source *pgx.Conn) error {

@@ -159,7 +159,7 @@ func (l *Lab) runs(p topology.Process) bool {
 	if l.setup.Mode == ControlOnly {
 		return p.Kind == topology.Etcd || p.Kind == topology.Coordinator
 	}
-	return p.Host == l.setup.Host && (!l.setup.OnlyEast || p.Site == topology.East) &&
+	return p.Host == l.setup.Host && l.InService(p) && (!l.setup.OnlyEast || p.Site == topology.East) &&
 		(l.setup.Mode == Replicated || p.Kind == topology.Server)
 }
 

@@ -38,12 +38,16 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 		return err
 	}
 	if o.FakeClocks {
-		for _, server := range servers {
+		for _, server := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Server && p.Host == l.setup.Host }) {
 			if err := l.writeClock(server, 0); err != nil {
 				return err
 			}
 		}
 	}
+	return l.makeServers(ctx, servers)
+}
+
+func (l *Lab) makeServers(ctx context.Context, servers []topology.Process) error {
 	leaders := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return !l.leads(p) })
 	if err := inParallel(ctx, leaders, l.makeLeader); err != nil {
 		return err

@@ -3,7 +3,6 @@ package rig
 import (
 	"context"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -41,6 +40,9 @@ func (l *Lab) startDaemon(ctx context.Context, name string) (process.Identity, e
 
 // startServer starts a server in the role that the lab has given it.
 func (l *Lab) startServer(ctx context.Context, server topology.Process) error {
+	if l.underPatroni(server) {
+		return l.bootPatroni(ctx, server)
+	}
 	var upstream *topology.Process
 	if leader := l.leader(server.Place()); leader.Name != server.Name {
 		upstream = &leader
@@ -96,12 +98,4 @@ func (l *Lab) LogTail(id string, n int64) string {
 	}
 	tail, _ := io.ReadAll(io.LimitReader(file, n))
 	return string(tail)
-}
-
-func listening(ctx context.Context, p topology.Process) error {
-	conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, "tcp", p.AddressFrom(""))
-	if err != nil {
-		return err
-	}
-	return conn.Close()
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -26,6 +28,8 @@ type Options struct {
 	Nodes    int
 	Shards   int
 	Replicas int
+	// Reserve is how many further nodes AddNode can add.
+	Reserve int
 
 	// RTT is the round trip between east and west. The witness site is half of it from each.
 	RTT time.Duration
@@ -61,7 +65,7 @@ func (o Options) say(step string) {
 // Up starts a lab on this machine. In the mode Replicated it returns once a sync point is published. If it fails,
 // nothing is left running, and the logs stay in the folder.
 func Up(ctx context.Context, o Options) (*Lab, error) {
-	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes, Shards: o.Shards, Replicas: o.Replicas})
+	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes + o.Reserve, Shards: o.Shards, Replicas: o.Replicas})
 	if err != nil {
 		return nil, err
 	}
@@ -154,13 +158,31 @@ func (l *Lab) enrol(ctx context.Context, o Options) error {
 		return nil
 	}
 	o.say(Enrolling)
-	for _, member := range l.Topology.Where(func(p topology.Process) bool { return p.Kind == topology.Etcd }) {
-		if err := l.whileNoneCrashed(ctx, member.ID()+" listens", func() error { return listening(ctx, member) }); err != nil {
-			return err
-		}
+	if err := l.awaitEtcd(ctx); err != nil {
+		return err
 	}
 	_, err := l.Output(ctx, "init", "--primary", topology.East)
 	return err
+}
+
+func (l *Lab) awaitEtcd(ctx context.Context) error {
+	cfg, err := config.Load(l.ConfigPath())
+	if err != nil {
+		return err
+	}
+	operator, err := transport.New(cfg, "")
+	if err != nil {
+		return err
+	}
+	etcd, err := store.Open(cfg, "", operator)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	return l.whileNoneCrashed(ctx, "etcd has a quorum", func() error {
+		_, err := etcd.Head(ctx)
+		return err
+	})
 }
 
 // awaitService waits for the first sync point, and for the primary's leases.

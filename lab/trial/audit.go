@@ -38,7 +38,7 @@ func (t *Trial) AddLosses(failover oracle.Handoff, count int, path string) error
 
 // CaptureWhole is Capture, and has the oracle work out the checksum too.
 func (t *Trial) CaptureWhole(ctx context.Context, at oracle.Sighting) error {
-	snapshot, err := oracle.ReadWhole(ctx, t.cluster(t.Standby()), t.Layout, at)
+	snapshot, err := oracle.ReadWhole(ctx, t.standbyAt(at.Number), t.Layout, at)
 	if err != nil {
 		return err
 	}

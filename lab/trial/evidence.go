@@ -19,7 +19,7 @@ func (t *Trial) cluster(name string) oracle.Cluster {
 
 // Capture reads the standby at a sync point, once, and adds what it read to the record.
 func (t *Trial) Capture(ctx context.Context, at oracle.Sighting) error {
-	snapshot, err := oracle.ReadAt(ctx, t.cluster(t.Standby()), t.Layout, at)
+	snapshot, err := oracle.ReadAt(ctx, t.standbyAt(at.Number), t.Layout, at)
 	if err != nil {
 		return fmt.Errorf("could not read the standby at sync point %d: %w", at.Number, err)
 	}

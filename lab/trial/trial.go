@@ -40,7 +40,9 @@ type Trial struct {
 	handoffs []oracle.Handoff
 	listings []oracle.Listing
 	lead     time.Duration
-	audit    oracle.History // only its probes, stalls, landings and losses
+	audit    oracle.History   // only its probes, stalls, landings and losses
+	joined   map[string]int64 // the first sync point at which an added node is read
+	left     []formerNode
 }
 
 // Populate is the hook that fills a new lab with the payments data.
@@ -78,7 +80,7 @@ func Start(ctx context.Context, options rig.Options, layout payments.Layout) (*T
 	}
 	t := &Trial{
 		Lab: lab, Layout: layout, Record: oracle.Folder(filepath.Join(lab.Dir, "record")),
-		program: lab.Tidemark(ctx).Path,
+		program: lab.Tidemark(ctx).Path, joined: map[string]int64{},
 	}
 	if err := os.Mkdir(string(t.Record), 0o755); err != nil {
 		return nil, errors.Join(err, lab.Down())

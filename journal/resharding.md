@@ -1,0 +1,19 @@
+# Moving shards and retiring nodes
+
+**The flip starved.** The lab's first mover locked `accounts` and then renamed the schema. Under 1,000 transfers a second one move
+took about 55 s, and another had not finished after 80 s. We first blamed a deadlock across nodes. The server's log showed the
+rename timing out instead: it locks every table of the schema, and transfers that waited for `accounts` already held `ledger`.
+Transfers take the two in either order, so no order is safe. The mover now takes `ledger`, waits 30 ms for `accounts`, and starts
+over if it must. Adding a node and moving the hottest shard to it then took 9 s in all, at a load average above 200.
+
+**Reading the past.** `tidemark.at` follows a table through renames, so at an earlier D the target shows its half-filled copy under
+the shard's name. That is right for the table and wrong for the shard. The oracle now asks `tables_at` where each shard was.
+
+**Retiring** looked like deleting a name from the role record. Four things needed more:
+
+- A seal cannot be lifted within an epoch, so the look for shards and the seal happen under the schema lock.
+- A client can prepare a leg whose home has just retired, and die. Nobody could be asked, and sync points would stop for good. The
+  role record keeps retired names, and the resolver rolls such a leg back. `add-and-retire` leaves one behind on purpose.
+- The node's session ends with the change of the record, before it has stored the last markers that cover it. Without those in the
+  archive, those points cannot be restored. The command stores them, and waits for the archive.
+- `verify` would have added up the wrong nodes for an earlier point, and reported damage. It now refuses.

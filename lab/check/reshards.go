@@ -1,0 +1,187 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func reshardScenarios() []Scenario {
+	return []Scenario{{
+		Name: "reshard", Summary: "shards split and move under load, also while servers and agents are killed, and switchovers follow",
+		Full: Extent{Faults: 35}, Short: Extent{Faults: 7},
+		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards = 3, 12 },
+		Play: inTurn(copying(nothing, reshard(drawMove).calmly), copying(nothing, reshard(drawSplit).calmly),
+			copying(nothing, reshard(drawMove).amidKill), copying(nothing, reshard(drawSplit).amidKill), copying(nothing, switchover)),
+	}, {
+		Name: "add-and-retire", Summary: "a node pair is added and takes shards, another is emptied and retired, and a handoff follows",
+		Full: Extent{Faults: 12}, Short: Extent{Faults: 3},
+		Setup: func(s *Setup) { s.Layout.Shards, s.Lab.Reserve = 6, 4 },
+		Play:  inTurn(addNode, retireNode, switchover, addNode, retireNode, regionLoss),
+	}}
+}
+
+func reshardFaults() []Fault {
+	return []Fault{
+		{Name: "move-shard", Weight: 2, Alone: true, Inject: reshard(drawMove).amidKill},
+		{Name: "split", Weight: 2, Alone: true, Inject: reshard(drawSplit).amidKill},
+		{Name: "add-node", Weight: 1, Alone: true, Inject: addNode},
+		{Name: "retire-node", Weight: 1, Alone: true, Inject: retireNode},
+	}
+}
+
+// pickShard draws a shard, and a node that does not have it.
+func (r *Run) pickShard(ctx context.Context) (shard, elsewhere string, err error) {
+	owners, err := trial.Owners(ctx, r.Lab)
+	if err != nil {
+		return "", "", err
+	}
+	shard = slices.Sorted(maps.Keys(owners))[r.Random.IntN(len(owners))]
+	return shard, r.pickOtherNode(owners[shard]), nil
+}
+
+func (r *Run) pickOtherNode(node string) string {
+	for {
+		if other := r.pickLeader(r.Primary()).Node; other != node {
+			return other
+		}
+	}
+}
+
+// A reshard is drawn first and run later, so that something else can be drawn for the same time.
+type reshard func(context.Context, *Run) (run func() error, err error)
+
+func drawMove(ctx context.Context, r *Run) (func() error, error) {
+	shard, node, err := r.pickShard(ctx)
+	return func() error {
+		r.Fault("move-shard", shard+" to "+node)
+		return trial.MoveShard(ctx, r.Lab, shard, node)
+	}, err
+}
+
+func drawSplit(ctx context.Context, r *Run) (func() error, error) {
+	shard, node, err := r.pickShard(ctx)
+	if r.Random.IntN(3) == 0 {
+		node = ""
+	}
+	return func() error {
+		r.Fault("split", shard+" "+node)
+		_, err := trial.SplitShard(ctx, r.Lab, shard, node)
+		return err
+	}, err
+}
+
+// play reads every sync point that the reshard spans, up to a bound, since one of them is the first with the new owner.
+func (draw reshard) play(ctx context.Context, r *Run, meanwhile func() error) error {
+	run, err := draw(ctx, r)
+	if err != nil {
+		return err
+	}
+	from := r.Points.Newest().Number
+	var group errgroup.Group
+	group.Go(run)
+	if err := errors.Join(meanwhile(), group.Wait()); err != nil {
+		return err
+	}
+	if err := r.heal(ctx); err != nil {
+		return err
+	}
+	const most = 12
+	points := r.Points.Sightings()
+	points = slices.DeleteFunc(slices.Clone(points), func(p oracle.Sighting) bool { return p.Number <= from })
+	for _, point := range points[max(0, len(points)-most):] {
+		if err := trial.Until(ctx, readPatience, func(ctx context.Context) error { return r.Capture(ctx, point) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (draw reshard) calmly(ctx context.Context, r *Run) error {
+	return draw.play(ctx, r, func() error { return nil })
+}
+
+func (draw reshard) amidKill(ctx context.Context, r *Run) error {
+	victim := r.Pick([]topology.Kind{topology.Server, topology.Agent}[r.Random.IntN(2)], topology.Clusters()...)
+	after := time.Duration(r.Random.IntN(600)) * time.Millisecond
+	return draw.play(ctx, r, func() error {
+		if err := trial.Sleep(ctx, after); err != nil {
+			return err
+		}
+		r.Fault("kill-in-reshard", victim)
+		return r.Lab.Restart(ctx, victim)
+	})
+}
+
+// redeploy replaces the application by one that has the present list of nodes.
+func (r *Run) redeploy(ctx context.Context) (err error) {
+	old := r.Load
+	if r.Load, err = r.StartLoad(ctx, r.setup.Load); err != nil {
+		r.Load = old
+		return err
+	}
+	return old.Finish()
+}
+
+func addNode(ctx context.Context, r *Run) error {
+	if len(r.Lab.Reserve()) == 0 {
+		return nil
+	}
+	r.Fault("add-node", r.Lab.Reserve()[0])
+	shard, _, err := r.pickShard(ctx)
+	if err != nil {
+		return err
+	}
+	node, err := r.AddNode(ctx)
+	if err == nil {
+		err = r.redeploy(ctx)
+	}
+	if err == nil {
+		err = trial.MoveShard(ctx, r.Lab, shard, node)
+	}
+	return err
+}
+
+// retireNode takes the node with the fewest shards.
+func retireNode(ctx context.Context, r *Run) error {
+	leaders := r.Lab.Leaders(r.Primary())
+	owners, err := trial.Owners(ctx, r.Lab)
+	if err != nil || len(leaders) <= 2 {
+		return err
+	}
+	shardsOf := func(node string) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(owners)), func(shard string) bool { return owners[shard] != node })
+	}
+	victim := slices.MinFunc(leaders, func(a, b rig.Server) int { return len(shardsOf(a.Node)) - len(shardsOf(b.Node)) })
+	r.Fault("retire-node", victim.Node)
+	for i, shard := range shardsOf(victim.Node) {
+		if i == 0 && r.Lab.RetireNode(ctx, victim.Node) == nil {
+			return fmt.Errorf("%s was retired while it held %s", victim.Node, shard)
+		}
+		if err := trial.MoveShard(ctx, r.Lab, shard, r.pickOtherNode(victim.Node)); err != nil {
+			return err
+		}
+	}
+	if err := r.RetireNode(ctx, victim.Node); err != nil {
+		return err
+	}
+	if err := trial.Exec(ctx, victim.Conninfo, `CREATE SCHEMA shard_9999`); err == nil {
+		return fmt.Errorf("%s took a write after it was retired", victim.Name)
+	}
+	// A client that was refused by the retired node dies before it can roll back its other leg.
+	other := r.Lab.Leaders(r.Primary())[0]
+	if err := trial.Exec(ctx, other.Conninfo, `BEGIN`, `CREATE SCHEMA abandoned`, fmt.Sprintf(`PREPARE TRANSACTION 'tidemark:%s:late'`, victim.Node)); err != nil {
+		return err
+	}
+	return r.redeploy(ctx)
+}

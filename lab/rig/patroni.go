@@ -1,0 +1,243 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/process"
+	"github.com/tidemark-db/tidemark/lab/topology"
+)
+
+// patroniConfig is what docs/patroni.md recommends, with the lab's addresses and its servers' limits.
+const patroniConfig = `
+scope: %[1]s
+name: %[2]s
+restapi: {listen: "127.0.0.1:%[3]d", connect_address: "127.0.0.1:%[3]d"}
+etcd3: {host: "%[4]s"}
+watchdog: {mode: "off"}
+bootstrap:
+  dcs:
+    ttl: 20
+    loop_wait: 2
+    retry_timeout: 8
+    synchronous_mode: true
+    synchronous_mode_strict: true
+    slots:
+      tidemark: {type: logical, database: postgres, plugin: tidemark}
+    ignore_slots:
+      - {type: logical, plugin: tidemark}
+    postgresql:
+      use_slots: true
+      use_pg_rewind: true
+      parameters:
+        wal_level: logical
+        hot_standby_feedback: "on"
+        wal_log_hints: "on"
+        wal_keep_size: 256MB
+        max_connections: 400
+        max_prepared_transactions: 400
+        max_locks_per_transaction: 128
+        max_worker_processes: 16
+        max_wal_senders: 20
+        max_replication_slots: 20
+postgresql:
+  listen: "127.0.0.1:%[5]d"
+  connect_address: "127.0.0.1:%[5]d"
+  data_dir: %[6]q
+  bin_dir: %[7]q
+  pgpass: %[8]q
+  authentication:
+    superuser: {username: postgres}
+    replication: {username: postgres}
+`
+
+// Patroni is real Patroni in place of the lab's keeper. Its etcd runs in the calling process.
+type Patroni struct {
+	lab   *Lab
+	etcd  *embed.Etcd
+	ports *process.Ports
+	rest  map[string]int // by server
+}
+
+func (l *Lab) patroniFile(server topology.Process) string {
+	return filepath.Join(l.dataDir(server)+".patroni", "patroni.yml")
+}
+
+func (l *Lab) underPatroni(server topology.Process) bool {
+	_, err := os.Stat(l.patroniFile(server))
+	return err == nil
+}
+
+// StartPatroni hands every node, each of a leader and one replica, over to Patroni. That restarts the servers. From then on
+// only the result's MoveLeader may harm them.
+func (l *Lab) StartPatroni(ctx context.Context) (*Patroni, error) {
+	servers := l.local(topology.Server)
+	ports, err := process.ReservePorts(len(servers)+2, math.MaxUint16)
+	if err != nil {
+		return nil, err
+	}
+	at := func(port int) []url.URL { return []url.URL{{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", port)}} }
+	settings := embed.NewConfig()
+	settings.Dir, settings.LogLevel, settings.EnableGRPCGateway, settings.UnsafeNoFsync = l.path("state", "patroni"), "fatal", true, true
+	settings.ListenClientUrls, settings.AdvertiseClientUrls = at(ports.First), at(ports.First)
+	settings.ListenPeerUrls, settings.AdvertisePeerUrls = at(ports.First+1), at(ports.First+1)
+	settings.InitialCluster = settings.InitialClusterFromName(settings.Name)
+	p := &Patroni{lab: l, ports: ports, rest: map[string]int{}}
+	if p.etcd, err = embed.StartEtcd(settings); err != nil {
+		ports.Close()
+		return nil, err
+	}
+	for i, server := range servers {
+		p.rest[server.Name] = ports.First + 2 + i
+	}
+	leaders := slices.DeleteFunc(servers, func(s topology.Process) bool { return !l.leads(s) })
+	if err := inParallel(ctx, leaders, p.adopt); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, l.describe(ctx)
+}
+
+// Close stops Patroni's etcd, upon which Patroni demotes its leaders.
+func (p *Patroni) Close() {
+	p.etcd.Close()
+	p.ports.Close()
+}
+
+func (p *Patroni) replicaOf(leader topology.Process) topology.Process {
+	members := p.lab.Topology.Members(leader.Place())
+	return members[slices.IndexFunc(members, func(m topology.Process) bool { return m.Name != leader.Name })]
+}
+
+func (p *Patroni) adopt(ctx context.Context, leader topology.Process) error {
+	l, replica := p.lab, p.replicaOf(leader)
+	return l.locked(ctx, leader.Place(), func() error {
+		if err := l.table.Kill(ctx, leader.ID(), replica.ID()); err != nil {
+			return err
+		}
+		// The copy of the slot is Patroni's to make.
+		if err := os.RemoveAll(filepath.Join(l.dataDir(replica), "pg_replslot", logicalSlot)); err != nil {
+			return err
+		}
+		for _, server := range []topology.Process{leader, replica} {
+			folder := filepath.Dir(l.patroniFile(server))
+			text := fmt.Appendf(nil, patroniConfig, server.Place(), server.Name, p.rest[server.Name], p.etcd.Config().ListenClientUrls[0].Host,
+				server.Port, l.dataDir(server), l.postgres.BinDir, filepath.Join(folder, "pgpass"))
+			if err := errors.Join(l.postgres.MakeDir(folder), l.postgres.WriteFile(l.patroniFile(server), text),
+				l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(l.setup.Settings, "\n")+"\n"))); err != nil {
+				return err
+			}
+			if err := l.bootPatroni(ctx, server); err != nil {
+				return err
+			}
+			if err := p.awaitStatus(ctx, leader, "/primary"); err != nil {
+				return err
+			}
+		}
+		return p.awaitReplica(ctx, replica)
+	})
+}
+
+func (l *Lab) bootPatroni(ctx context.Context, server topology.Process) error {
+	program, err := exec.LookPath("patroni")
+	if err != nil {
+		return problem.New(problem.Refused, "cannot find Patroni").WithHint("Install it: apt-get install patroni python3-etcd.")
+	}
+	_, err = l.table.Start(ctx, process.Spec{
+		Name: server.ID(), Args: []string{program, l.patroniFile(server)}, Dir: "/", Log: l.LogPath(server.ID()), User: l.postgres.User(),
+	})
+	return err
+}
+
+func (p *Patroni) call(ctx context.Context, server topology.Process, method, path, body string) error {
+	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://127.0.0.1:%d%s", p.rest[server.Name], path), strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if text, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s%s: %s: %s", server.Name, path, reply.Status, text)
+	}
+	return nil
+}
+
+func (p *Patroni) awaitStatus(ctx context.Context, server topology.Process, path string) error {
+	return until(ctx, "Patroni shows "+server.Name+" as "+path, func() error {
+		if pid, _ := p.lab.look(server.ID()); pid == 0 {
+			return hopeless{p.lab.crash(server.ID())}
+		}
+		return p.call(ctx, server, http.MethodGet, path, "")
+	})
+}
+
+// awaitReplica waits until it may be promoted: it is synchronous, and has the slot.
+func (p *Patroni) awaitReplica(ctx context.Context, replica topology.Process) error {
+	if err := until(ctx, replica.Name+" has the slot", func() error {
+		return p.lab.expect(ctx, replica, "SELECT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", logicalSlot)
+	}); err != nil {
+		return err
+	}
+	return p.awaitStatus(ctx, replica, "/synchronous")
+}
+
+// MoveLeader has Patroni replace the leader of a node such as "east-n0", and returns once it could do so again.
+func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) error {
+	ctx, cancel := context.WithTimeout(ctx, movePatience)
+	defer cancel()
+	l := p.lab
+	old := l.leader(node)
+	next := p.replicaOf(old)
+	if err := p.awaitReplica(ctx, next); err != nil {
+		return err
+	}
+	// Patroni is not its postmaster's parent.
+	text, err := os.ReadFile(filepath.Join(l.dataDir(old), "postmaster.pid"))
+	if err != nil {
+		return err
+	}
+	pid, _ := strconv.Atoi(strings.SplitN(string(text), "\n", 2)[0])
+	postmaster, err := process.Identify(pid)
+	if err != nil {
+		return err
+	}
+	machine, _ := l.Select(old.Name)
+	everything := append(l.table.Identities(ids(machine)...), postmaster)
+
+	switch how {
+	case Planned:
+		err = p.call(ctx, old, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, old.Name, next.Name))
+	case Killed:
+		err = errors.Join(l.table.Kill(ctx, ids(machine)...), process.Kill(ctx, postmaster))
+	case Frozen:
+		_, err = process.Pause(ctx, everything...)
+	}
+	if err == nil {
+		err = p.awaitStatus(ctx, next, "/primary")
+	}
+	if err != nil {
+		return err
+	}
+	process.Resume(everything...)
+	if err := errors.Join(replaceFile(l.path("run", node+".leader"), []byte(next.Name)), l.Start(ctx, old.Name)); err != nil {
+		return err
+	}
+	return p.awaitReplica(ctx, old)
+}
