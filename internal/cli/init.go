@@ -1,11 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -96,10 +96,16 @@ func awaitCopy(ctx context.Context, d *deployment) (point uint64, err error) {
 	}
 	defer finish()
 	covered := errors.New("covered")
+	copiedAt := uint64(math.MaxUint64) // a node that was copied again is in none of the sync points up to here
 	err = supervise.Every(ctx, 250*time.Millisecond, func(ctx context.Context) error {
 		r := status.Diagnose(status.Take(ctx, d.sources(), status.Patience))
 		copied := r.Copied()
-		if show(r, copied); r.Point == 0 || r.Marker.Nodes != len(r.Nodes) || copied < 1 {
+		if show(r, copied); copied < 1 {
+			copiedAt = math.MaxUint64
+		} else {
+			copiedAt = min(copiedAt, r.Point)
+		}
+		if r.Point <= copiedAt || r.Marker.Nodes != len(r.Nodes) {
 			return nil
 		}
 		point = r.Point
@@ -118,7 +124,7 @@ func describeCopy(r *status.Report) string {
 			rows, bytes = rows+node.Copy.Rows, bytes+node.Copy.Bytes
 		}
 	}
-	doing := "done"
+	doing := ""
 	if len(r.HoldingBack) > 0 {
 		doing = r.HoldingBack[0].Who() + ": " + r.HoldingBack[0].Cause
 	}
@@ -137,7 +143,7 @@ func drawProgress(w io.Writer) (show func(*status.Report, float64), finish func(
 		mpb.PrependDecorators(decor.Name("copying "), decor.Percentage(decor.WC{W: 5})),
 		mpb.AppendDecorators(decor.Elapsed(decor.ET_STYLE_GO, decor.WCSyncSpaceR), decor.Any(func(decor.Statistics) string {
 			text, _ := caption.Load().(string)
-			return cmp.Or(text, "starting")
+			return text
 		})))
 	bar.SetTotal(steps, false)
 	return func(r *status.Report, copied float64) {
