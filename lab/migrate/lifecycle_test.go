@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -116,6 +117,20 @@ func (f *fleet) compare() {
 	}
 }
 
+// expectNothingTakenBack shows that the former primary equals its twin because the twin had everything, and not because
+// it was rewound or copied.
+func (f *fleet) expectNothingTakenBack() {
+	f.t.Helper()
+	for _, server := range f.Leaders(f.standby) {
+		changed, err := trial.Ask[bool](f.t.Context(), server.AdminConninfo, `SELECT EXISTS (SELECT FROM tidemark.lost_writes)
+			OR EXISTS (SELECT FROM tidemark.reigns WHERE recopy IS NOT NULL)
+			OR EXISTS (SELECT FROM tidemark.copy WHERE ready_at > (SELECT max(base_u) FROM tidemark.reigns))`)
+		if err != nil || changed {
+			f.t.Fatalf("%s was rewound or copied (%v)", server.Name, err)
+		}
+	}
+}
+
 func (f *fleet) handOff(command string) {
 	f.t.Helper()
 	f.tidemark(command, "--yes", "--to", f.standby)
@@ -141,10 +156,49 @@ func TestSwitchoversDuringMigrations(t *testing.T) {
 	for range 2 {
 		f.migrating(500, func() { f.handOff("switchover") })
 		f.catchUp()
+		f.expectNothingTakenBack()
 		f.expect(f.describe(f.standby), f.primary)
 	}
 	f.migrating(300, func() {})
 	f.compare()
+}
+
+// The random statements finish an interrupted detach at once, so they seldom carry one into a handoff.
+func TestHandoffsWithADetachPending(t *testing.T) {
+	f := start(t)
+	for i, command := range []string{"switchover", "failover"} {
+		app, schema := f.Leaders(f.primary)[0].Conninfo, fmt.Sprint(prefix, i)
+		inSchema := "SET search_path = " + schema
+		pgtest.Must(t, trial.Exec(t.Context(), app, "CREATE SCHEMA "+schema, inSchema, `CREATE TABLE whole (i int) PARTITION BY RANGE (i);
+			CREATE TABLE part PARTITION OF whole FOR VALUES FROM (0) TO (10); INSERT INTO whole VALUES (1)`))
+		reader, detacher := f.connect(app), f.connect(app)
+		_, err := reader.Exec(t.Context(), "BEGIN; SELECT FROM "+schema+".whole")
+		pgtest.Must(t, err)
+		var detaching sync.WaitGroup
+		detaching.Go(func() {
+			_, _ = detacher.Exec(t.Context(), fmt.Sprintf("ALTER TABLE %[1]s.whole DETACH PARTITION %[1]s.part CONCURRENTLY", schema))
+		})
+		pgtest.Eventually(t, "the detach is pending", func() bool {
+			pending, _ := trial.Ask[bool](t.Context(), app, "SELECT bool_or(inhdetachpending) FROM pg_inherits")
+			return pending
+		})
+		pgtest.Must(t, trial.Exec(t.Context(), app, fmt.Sprintf("SELECT pg_terminate_backend(%d)", detacher.PgConn().PID())))
+		detaching.Wait()
+		pgtest.Must(t, reader.Close(t.Context()))
+		pgtest.Must(t, trial.Exec(t.Context(), app, inSchema, "INSERT INTO part VALUES (2)"))
+		f.catchUp()
+
+		f.handOff(command)
+		if command == "failover" {
+			f.tidemark("rejoin", "--yes")
+		}
+		f.compare()
+		f.expectNothingTakenBack()
+		rows, err := trial.Ask[int](t.Context(), f.Leaders(f.primary)[0].Conninfo, "SELECT count(*) FROM "+schema+".part")
+		if err != nil || rows != 2 {
+			t.Fatalf("after a %s the partition has %d rows (%v)", command, rows, err)
+		}
+	}
 }
 
 func TestFailoverLosesExactlyTheUnpublishedMigrations(t *testing.T) {
