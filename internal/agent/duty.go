@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -131,7 +133,9 @@ func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
 // takeSide does what is left of the node's part in the last handoff.
 func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) error {
 	if side == fleet.Primary {
-		return reign.Open(ctx, d.leaseEnv(), conn, d.role)
+		return reign.Open(ctx, d.leaseEnv(), conn, d.role, func(ctx context.Context) error {
+			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
+		})
 	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Phase != fleet.Revoked {
 		return err
@@ -159,11 +163,31 @@ func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
 	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && d.role.Phase == fleet.Open {
 		d.log.Warn("the server is not enrolled, so it will be, and then copied from its twin")
 		err = enrol.Server(ctx, conn, d.config, d.server, d.role)
+	} else if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Primary && d.role.Base.Number > 0 {
+		err = d.enrolForRefill(ctx, conn, err)
 	}
 	if err != nil {
 		return store.Leader{}, err
 	}
 	return lease.Readmit(ctx, d.leaseEnv(), conn, d.role, d.admitted)
+}
+
+// enrolForRefill takes in the empty server of a node that was promoted without its disk. That is safe only while the node
+// has never had a lease in this reign, so that the reign's base is all that it ever held. It is enrolled as the standby of
+// the reign before, which fences it.
+func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled error) error {
+	incumbent, err := d.store.Incumbent(ctx, d.role, d.server.Cluster, d.server.Node)
+	if err != nil || incumbent.Ceiling != 0 {
+		return cmp.Or(err, notEnrolled)
+	}
+	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Base); err != nil {
+		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Base.Number).
+			WithDetail("It is not enrolled.").WithHint("It stays fenced.")
+		return reign.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, reign.Unfillable(lacking, err))
+	}
+	before := d.role
+	before.Primary, before.Standby, before.Reign = d.role.Standby, d.role.Primary, d.role.Reign-1
+	return enrol.Server(ctx, conn, d.config, d.server, before)
 }
 
 func (d duty) leaseEnv() lease.Env {

@@ -46,10 +46,14 @@ new one is printed as soon as it is published, and the command waits out any los
 			if cmd.Flags().Changed("last") {
 				from = head.Number + 1 - min(last, head.Number)
 			}
-			return o.listPoints(ctx, ledger.NewCursor(d.store, ledger.NewTables(d.config), from), head, follow)
+			older := ledger.NewOlder(d.config)
+			if !cmd.Flags().Changed("last") && !cmd.Flags().Changed("from") {
+				return o.listPoints(ctx, ledger.NewCursor(d.store, older, older.Retained(ctx)).OrLater(), head, follow)
+			}
+			return o.listPoints(ctx, ledger.NewCursor(d.store, older, from), head, follow)
 		},
 	}
-	cmd.Flags().Uint64Var(&last, "last", 0, "start with the newest `N` (default: all)")
+	cmd.Flags().Uint64Var(&last, "last", 0, "start with the newest `N` (default: all within retention)")
 	cmd.Flags().Uint64Var(&from, "from", 1, "start with sync point `N`")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "go on printing new ones")
 	cmd.MarkFlagsMutuallyExclusive("last", "from")

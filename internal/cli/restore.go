@@ -14,9 +14,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 	"golang.org/x/term"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -38,21 +36,25 @@ func (p *pointFlags) addFlags(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("point", "at")
 }
 
-// choice needs no etcd, but uses it if it can. close must be called.
-func (p *pointFlags) choice(o *options) (c restore.Choice, close func(), err error) {
-	c = restore.Choice{Point: p.number, Wait: p.wait, Log: o.log}
+func (p *pointFlags) choice(o *options) (c restore.Choice, done func(), err error) {
+	var at time.Time
 	if p.number == 0 {
-		if c.At, err = parseTime(p.at); err != nil {
+		if at, err = parseTime(p.at); err != nil {
 			return c, nil, err
 		}
 	}
-	cfg, err := config.Load(o.configPath)
+	c, done, err = o.archiveChoice()
+	c.Point, c.At, c.Wait = p.number, at, p.wait
+	return c, done, err
+}
+
+// archiveChoice needs no etcd, but uses it if it can. done must be called.
+func (o *options) archiveChoice() (c restore.Choice, done func(), err error) {
+	cfg, a, err := o.openArchive()
 	if err != nil {
 		return c, nil, err
 	}
-	if c.Archive, err = archive.Open(cfg); err != nil {
-		return c, nil, err
-	}
+	c = restore.Choice{Archive: a, Log: o.log}
 	d, err := connectAs(cfg, o.person, "")
 	if err != nil {
 		o.log.Warn("cannot ask etcd, so only the archive's own markers are used", "error", err)

@@ -59,6 +59,8 @@ func (b Base) Key() string { return nodeKey(b.Node, "bases", b.name()) }
 // PartKey is the object of one of the base's parts.
 func (b Base) PartKey(part string) string { return nodeKey(b.Node, "rows", b.name(), part) }
 
+func (b Base) owns(key string) bool { return key == b.Key() || path.Dir(key) == b.PartKey("") }
+
 // Catalog is what the names of a node's objects say. Names that are not understood are ignored.
 type Catalog struct {
 	Node     fleet.NodeName
@@ -135,6 +137,9 @@ type Run struct {
 	To   Point `json:"to"`
 }
 
+// Has reports whether a sync point is in the run.
+func (r Run) Has(number uint64) bool { return r.From.Number <= number && number <= r.To.Number }
+
 // Runs gives the longest runs, oldest first.
 func (c *Catalog) Runs() (runs []Run) {
 	for _, s := range slices.Backward(c.Segments) {
@@ -151,7 +156,7 @@ func (c *Catalog) Runs() (runs []Run) {
 // RunAround gives the run that has a sync point in it. That may be the point alone.
 func (c *Catalog) RunAround(p Point) Run {
 	for _, r := range c.Runs() {
-		if r.From.Number <= p.Number && p.Number <= r.To.Number {
+		if r.Has(p.Number) {
 			return r
 		}
 	}

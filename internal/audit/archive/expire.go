@@ -34,7 +34,7 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 		}
 	}
 	for _, b := range c.Bases {
-		if b.At.Number < oldest && !slices.ContainsFunc(held, func(r Run) bool { return r.From.Number <= b.At.Number && b.At.Number <= r.To.Number }) {
+		if b.At.Number < oldest && !slices.ContainsFunc(held, func(r Run) bool { return r.Has(b.At.Number) }) {
 			bases = append(bases, b)
 		}
 	}

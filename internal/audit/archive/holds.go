@@ -23,7 +23,6 @@ type Hold struct {
 	Point  Point     `json:"point"`
 	Name   string    `json:"name"`
 	Reason string    `json:"reason,omitempty"`
-	By     string    `json:"by,omitempty"`
 	Placed time.Time `json:"placed"`
 	// Earlier also keeps all that is still there from before the point. A running restore needs that, because a newer base
 	// may appear after it has chosen one.
@@ -33,6 +32,9 @@ type Hold struct {
 }
 
 func (h Hold) key() string { return fmt.Sprintf("holds/%020d-%s", h.Point.Number, h.Name) }
+
+// Same reports whether two holds have one name and one sync point.
+func (h Hold) Same(other Hold) bool { return h.key() == other.key() }
 
 // Lapsed reports whether the hold no longer counts.
 func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After(h.Until) }
@@ -80,7 +82,7 @@ func (a *Archive) Place(ctx context.Context, h Hold) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(before, func(other Hold) bool { return other.key() == h.key() }) {
+	if slices.ContainsFunc(before, h.Same) {
 		return problem.New(problem.Refused, "cannot hold sync point %d as %q: there is such a hold already", h.Point.Number, h.Name).
 			WithHint("Choose another name, or release that one afterwards.")
 	}
@@ -90,9 +92,7 @@ func (a *Archive) Place(ctx context.Context, h Hold) error {
 	after, err := a.Holds(ctx)
 	if err == nil {
 		// Only a hold that was there all along has kept the point for us.
-		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool {
-			return !slices.ContainsFunc(after, func(other Hold) bool { return other.key() == b.key() })
-		}))
+		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool { return !slices.ContainsFunc(after, b.Same) }))
 	}
 	if err != nil {
 		_ = a.Release(ctx, h) // if this fails, the hold only keeps what may be of no use

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -155,3 +157,57 @@ func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certa
 
 // MaxSegmentMarkers bounds the markers in one segment.
 const MaxSegmentMarkers = 2000
+
+// Restorable gives the ranges of sync points that every node of the time can be restored to, by the objects' names.
+// A node counts from its first object to its last. Beyond the last of the node that is furthest behind, nothing does,
+// unless that node is no longer among the members.
+func (v *View) Restorable(members []fleet.NodeName) []Run {
+	var edges []Point
+	own := make([][]Run, len(v.Catalogs))
+	for i, c := range v.Catalogs {
+		own[i] = c.Restorable()
+		for _, r := range own[i] {
+			edges = append(edges, r.From, r.To)
+		}
+	}
+	slices.SortFunc(edges, func(a, b Point) int { return cmp.Compare(a.Number, b.Number) })
+	spans := make([]Run, len(v.Catalogs))
+	for i, c := range v.Catalogs {
+		if spans[i] = c.Span(); c.Horizon > 0 {
+			spans[i].From.Number = 0 // it had more
+		}
+		if slices.Contains(members, c.Node) {
+			spans[i].To.Number = math.MaxUint64
+		}
+	}
+	all := func(number uint64) bool {
+		some := false
+		for i, span := range spans {
+			has := slices.ContainsFunc(own[i], func(r Run) bool { return r.Has(number) })
+			if some = some || has; !has && span.Has(number) {
+				return false
+			}
+		}
+		return some
+	}
+	// Nothing changes between two edges.
+	runs, open := []Run{}, false
+	for _, p := range slices.Compact(edges) {
+		if !all(p.Number) {
+			open = false
+		} else if open && all(p.Number-1) {
+			runs[len(runs)-1].To = p
+		} else {
+			runs, open = append(runs, Run{p, p}), true
+		}
+	}
+	return runs
+}
+
+// Horizon is the U below which only held sync points can be restored.
+func (v *View) Horizon() (u fleet.Timestamp) {
+	for _, c := range v.Catalogs {
+		u = max(u, c.Horizon)
+	}
+	return u
+}

@@ -213,8 +213,13 @@ func (r *Reader) next(m proto.Message) (bool, error) {
 	if r.chain.seal(block); r.chain != stored {
 		return false, damaged(r.key, "The block at byte %d fails its checksum.", start)
 	}
-	if length == 0 || m == nil {
-		return length > 0, nil
+	if length == 0 {
+		if n, _ := io.CopyN(io.Discard, r.content, 1); n > 0 {
+			return false, damaged(r.key, "It goes on after its end, at byte %d.", r.offset)
+		}
+		return false, nil
+	} else if m == nil {
+		return true, nil
 	}
 	var err error
 	if r.plain, err = r.codec.decoder.DecodeAll(block[blockPrefix:], r.plain[:0]); err == nil {

@@ -117,16 +117,30 @@ func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marke
 
 // confirm compares the marker with etcd's, if that still has it.
 func (c *chooser) confirm(ctx context.Context, m fleet.Marker) error {
-	if c.Ledger == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
-	published, _ := c.Ledger.Markers(ctx, m.Number, 1) // no answer is no evidence
-	if len(published) == 0 || published[0].Number != m.Number || published[0].Hash() == m.Hash() {
+	published, known := c.Published()(ctx, m.Number)
+	if !known || published.Hash() == m.Hash() {
 		return nil
 	}
 	return problem.New(archive.Damaged, "cannot trust the archive: its sync point %d is not the one that etcd has", m.Number).
-		WithDetail("The archive's has the hash %s, and etcd's %s.", m.Hash().Short(), published[0].Hash().Short()).
+		WithDetail("The archive's has the hash %s, and etcd's %s.", m.Hash().Short(), published.Hash().Short()).
 		WithHint("Check that archive.url is this deployment's. If it is, keep both as evidence.")
+}
+
+// Published asks the ledger, until it fails to answer. No answer is no evidence.
+func (choice Choice) Published() archive.Published {
+	return func(ctx context.Context, number uint64) (fleet.Marker, bool) {
+		if choice.Ledger == nil {
+			return fleet.Marker{}, false
+		}
+		ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+		defer cancel()
+		markers, err := choice.Ledger.Markers(ctx, number, 1)
+		if err != nil {
+			choice.Ledger = nil
+		}
+		if len(markers) == 0 || markers[0].Number != number {
+			return fleet.Marker{}, false
+		}
+		return markers[0], true
+	}
 }

@@ -122,7 +122,7 @@ func (n *node) sift(ctx context.Context, emit func(load) error) error {
 // inconsistent is for objects that each pass their own checksum, and do not add up.
 func (n *node) inconsistent(table change.TableID, detail string) error {
 	return problem.New(archive.Damaged, "cannot restore %v of node %q: the archive does not add up to sync point %d",
-		n.Contents.Definitions[table], n.Base.Node, n.Point).WithDetail("%s The target stays fenced.", detail).
+		n.Contents.Definitions[table], n.Base.Node, n.Point).WithDetail("%s", detail).
 		WithHint("The standby's history was damaged before it was archived, or someone has rewritten an object. Sync points from a later base snapshot on are not affected.")
 }
 

@@ -68,7 +68,7 @@ func (f Fleet) Point(ctx context.Context, role fleet.Role, number uint64, each f
 		return point, problem.New(problem.NoSuchPoint, "cannot read sync point %d: it is from before %q became the standby", number, role.Standby).
 			WithHint(`"tidemark restore --point %d" brings it back from the archive, and checks it.`, number)
 	}
-	err = ledger.NewCursor(f.Store, ledger.NewTables(f.Config), number).ReadThrough(ctx, head, func(m fleet.Marker) error {
+	err = ledger.NewCursor(f.Store, ledger.NewOlder(f.Config), number).ReadThrough(ctx, head, func(m fleet.Marker) error {
 		if m.Number == number {
 			point = m
 		}

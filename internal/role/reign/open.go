@@ -38,13 +38,32 @@ func Settle(ctx context.Context, env lease.Env, conn *pgx.Conn, revoked fleet.Ro
 	return err
 }
 
-// Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already.
-func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+// Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already. If the
+// node lacks the reign's base, refill is asked to bring it there.
+func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
 	state, err := database.ReadState(ctx, conn)
 	if err != nil || state.Reign == role.Reign && state.Side == fleet.Primary {
 		return err
 	}
-	return Explain(ctx, env, role.Epoch, store.Opened, open(ctx, env, conn, role))
+	err = open(ctx, env, conn, role)
+	if lacking := problem.From(err); problem.Has(err, NotAtBase) {
+		if err = refill(ctx); err == nil {
+			err = open(ctx, env, conn, role)
+		} else {
+			err = Unfillable(lacking, err)
+		}
+	}
+	return Explain(ctx, env, role.Epoch, store.Opened, err)
+}
+
+// Unfillable adds to the error of a node that lacks the base why the archive cannot help.
+func Unfillable(lacking *problem.Error, cause error) error {
+	why := cause.Error() + "."
+	if p := problem.From(cause); p != nil && p.Detail != "" {
+		why += " " + p.Detail
+	}
+	return problem.New(NotAtBase, "%v, and cannot be refilled from the archive", lacking).WithDetail("%s The archive: %s", lacking.Detail, why).
+		WithHint("It stays fenced, and keeps trying. Promote a replica of this node that holds the point, or bring back its disk or the archive.")
 }
 
 func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
@@ -107,7 +126,7 @@ func takeTerm(ctx context.Context, conn *pgx.Conn) (history.Term, error) {
 
 func notAtBase(env lease.Env, base fleet.Marker, newest history.Batch) error {
 	p := problem.New(NotAtBase, "cannot open server %q: it does not hold sync point %d", env.Server.Name, base.Number).
-		WithHint("It stays fenced. Promote a replica of this node that holds the point, or restore the node from the archive.")
+		WithHint("It stays fenced until it has been refilled from the archive.")
 	if newest.U == 0 {
 		return p.WithDetail("It has no complete copy.")
 	}

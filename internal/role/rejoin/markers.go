@@ -33,7 +33,7 @@ func fillMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.
 		return err
 	}
 	var page []fleet.Marker
-	err = ledger.NewCursor(env.Store, ledger.NewTables(env.Config), max(filled+1, oldest)).ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
+	err = ledger.NewCursor(env.Store, ledger.NewTables(env.Config), max(filled+1, oldest)).OrLater().ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
 		if page = append(page, m); len(page) < markersPerCommit && m.Number < role.Base.Number {
 			return nil
 		}

@@ -1,7 +1,7 @@
 // Package ledger reads the published sync points in order, wherever they are kept.
 //
 // etcd has the head and the markers just before it. Older ones are in the tables of the nodes that were the standby
-// when they were published. A reader checks each marker against the hash in the next, so a gap, a repeat or a forged
+// when they were published, and then in the archive. A reader checks each marker against the hash in the next, so a gap, a repeat or a forged
 // marker is an error and never an answer.
 package ledger
 
@@ -37,11 +37,18 @@ type Cursor struct {
 	older  Source
 	next   uint64
 	last   fleet.Marker // zero until one has been given out
+	loose  bool
 }
 
 // NewCursor starts at the marker numbered from.
 func NewCursor(recent Recent, older Source, from uint64) *Cursor {
 	return &Cursor{recent: recent, older: older, next: max(from, 1)}
+}
+
+// OrLater lets the cursor start with the oldest marker that is left, if the first that it was asked for has been pruned.
+func (c *Cursor) OrLater() *Cursor {
+	c.loose = true
+	return c
 }
 
 // ReadThrough gives each marker up to and including head. After an error it can be called again, and goes on where it
@@ -70,17 +77,31 @@ func (c *Cursor) ReadThrough(ctx context.Context, head fleet.Marker, each func(f
 	return nil
 }
 
-// fetch gives at least the next marker.
+// fetch gives at least the next marker, unless it has moved the start.
 func (c *Cursor) fetch(ctx context.Context, limit int) ([]fleet.Marker, error) {
 	markers, err := c.recent.Markers(ctx, c.next, limit)
 	if err != nil || startsAt(markers, c.next) {
 		return markers, err
 	}
-	if markers, err = c.older.Markers(ctx, c.next, limit); err != nil || startsAt(markers, c.next) {
-		return unbroken(markers), err
+	older, err := c.older.Markers(ctx, c.next, limit)
+	if err != nil || startsAt(older, c.next) {
+		return unbroken(older), err
 	}
-	return nil, problem.New(problem.NoSuchPoint, "cannot find sync point %d in etcd or on any node", c.next).
-		WithHint("Ask for later ones, with --last or --from.")
+	if markers = unbroken(earlier(markers, older)); c.loose && c.last.Number == 0 && len(markers) > 0 {
+		// The limit was worked out for an earlier start, so the caller must look again.
+		c.next = markers[0].Number
+		return nil, nil
+	}
+	return nil, problem.New(problem.NoSuchPoint, "cannot find sync point %d in etcd, on any node or in the archive", c.next).
+		WithHint("It may be past retention.archive. Ask for later ones, with --last or --from.")
+}
+
+// earlier gives the run that starts first.
+func earlier(a, b []fleet.Marker) []fleet.Marker {
+	if len(a) == 0 || len(b) > 0 && b[0].Number < a[0].Number {
+		return b
+	}
+	return a
 }
 
 func startsAt(markers []fleet.Marker, number uint64) bool {

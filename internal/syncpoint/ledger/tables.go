@@ -29,9 +29,10 @@ func NewTables(cfg *config.Config) *Tables {
 	return t
 }
 
-// Markers implements Source. It gives none only if every server has answered that it lacks the first.
+// Markers implements Source. It starts later only if every server has answered that it lacks the first.
 func (t *Tables) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	var failures []error
+	var later []fleet.Marker
 	for i, server := range t.servers {
 		markers, err := readTable(ctx, server, from, limit)
 		if err != nil {
@@ -40,9 +41,10 @@ func (t *Tables) Markers(ctx context.Context, from uint64, limit int) ([]fleet.M
 			t.servers[0], t.servers[i] = t.servers[i], t.servers[0]
 			return markers, nil
 		}
+		later = earlier(later, markers)
 	}
 	if len(failures) == 0 {
-		return nil, nil
+		return later, nil
 	}
 	return nil, problem.New(problem.Unreachable, "could not read sync point %d from any node", from).
 		WithDetail("%v", errors.Join(failures[:min(len(failures), 3)]...)).

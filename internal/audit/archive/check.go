@@ -1,0 +1,211 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Finding is damage, and the sync points that cannot be restored because of it.
+type Finding struct {
+	Node   fleet.NodeName `json:"node"`
+	Object string         `json:"object,omitempty"`
+	Detail string         `json:"detail"`
+	First  uint64         `json:"first"`
+	Last   uint64         `json:"last"`
+}
+
+// Audit is the outcome of Check.
+type Audit struct {
+	OK      bool  `json:"ok"`
+	Objects int   `json:"objects"`
+	Bytes   int64 `json:"bytes"`
+	// Confirmed is the newest archived sync point that the running deployment's ledger vouches for, or 0.
+	Confirmed uint64    `json:"confirmed_point"`
+	Findings  []Finding `json:"findings"`
+}
+
+// Published gives the deployment's own marker of a number. It is false if that cannot be had.
+type Published func(ctx context.Context, number uint64) (fleet.Marker, bool)
+
+type checker struct {
+	*View
+	mu    sync.Mutex
+	audit Audit
+}
+
+// Check reads every object, follows each node's chain of markers, and compares the chains with each other and with the
+// published one. An error means that it could not tell.
+func (v *View) Check(ctx context.Context, published Published) (Audit, error) {
+	k := &checker{View: v, audit: Audit{Findings: []Finding{}}}
+	// The ends come first, while etcd still has them.
+	for _, c := range v.Catalogs {
+		k.checkCoverage(c)
+		if err := k.checkEnds(ctx, c, published); err != nil {
+			return k.audit, err
+		}
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for _, c := range v.Catalogs {
+		for i, s := range c.Segments {
+			group.Go(func() error {
+				return k.note(groupCtx, c, s.Key(), s.From.Number+1, s.To, k.checkSegment(groupCtx, c, i))
+			})
+		}
+		for _, b := range c.Bases {
+			group.Go(func() error { return k.checkBase(groupCtx, c, b) })
+		}
+	}
+	err := group.Wait()
+	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
+		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Object, b.Object))
+	})
+	k.audit.OK = err == nil && len(k.audit.Findings) == 0
+	return k.audit, err
+}
+
+func (k *checker) add(f Finding) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.Findings = append(k.audit.Findings, f)
+}
+
+// note turns damage into a finding, which reaches from a sync point to the next base after the object.
+func (k *checker) note(ctx context.Context, c *Catalog, key string, first uint64, end Point, err error) error {
+	if !problem.Has(err, Damaged) {
+		return err
+	}
+	last := c.RunAround(end).To
+	if i := slices.IndexFunc(c.Bases, func(b Base) bool { return b.At.Number > first || b.At.Number == first && first != end.Number }); i >= 0 &&
+		c.Bases[i].At.Number <= last.Number {
+		last = c.Bases[i].At
+		last.Number--
+	}
+	// It may have expired since the listing.
+	if horizons, err := k.horizons(ctx, c.Node); err != nil {
+		return err
+	} else if len(horizons) > 0 && slices.Max(horizons) >= last.U && k.isGone(ctx, c.Node, key) {
+		return nil
+	}
+	k.add(Finding{c.Node, key, problem.From(err).Detail, first, max(first, last.Number)})
+	return nil
+}
+
+// isGone reports whether a new listing no longer leads to an object.
+func (k *checker) isGone(ctx context.Context, node fleet.NodeName, key string) bool {
+	c, err := k.Catalog(ctx, node)
+	return err == nil && !slices.ContainsFunc(c.Segments, func(s Segment) bool { return s.Key() == key }) &&
+		!slices.ContainsFunc(c.Bases, func(b Base) bool { return b.owns(key) })
+}
+
+// checkCoverage finds sync points within retention that no route leads to.
+func (k *checker) checkCoverage(c *Catalog) {
+	span := c.Span()
+	reached := Point{span.From.Number - 1, span.From.U}
+	for _, r := range append(c.Restorable(), Run{From: Point{span.To.Number + 1, span.To.U}}) {
+		if r.From.Number > reached.Number+1 && r.From.U > c.Horizon && len(c.Segments) > 0 {
+			k.add(Finding{Node: c.Node, Detail: "No segments lead to these sync points from a base snapshot.", First: reached.Number + 1, Last: r.From.Number - 1})
+		}
+		reached = r.To
+	}
+}
+
+// checkEnds compares the last marker of each run, which vouches for all before it, with every other copy.
+func (k *checker) checkEnds(ctx context.Context, c *Catalog, published Published) error {
+	for _, run := range c.Runs() {
+		own, err := k.markersOf(ctx, c, run.To.Number)
+		if problem.Has(err, Damaged) {
+			continue // its object is reported
+		} else if err != nil {
+			return err
+		}
+		differs := func(from string) {
+			k.add(Finding{Node: c.Node, Detail: fmt.Sprintf("Its sync point %d is not the one that %s has.", run.To.Number, from),
+				First: run.From.Number, Last: run.To.Number})
+		}
+		if m, known := published(ctx, run.To.Number); known && m.Hash() != own[0].Hash() {
+			differs("the deployment's ledger")
+			continue
+		} else if known {
+			k.audit.Confirmed = max(k.audit.Confirmed, m.Number)
+		}
+		for _, other := range k.Catalogs {
+			theirs, err := k.markersOf(ctx, other, run.To.Number)
+			if err != nil && !problem.Has(err, Damaged) {
+				return err
+			} else if err == nil && len(theirs) > 0 && theirs[0].Number == run.To.Number && theirs[0].Hash() != own[0].Hash() {
+				differs(fmt.Sprintf("node %q", other.Node))
+				break
+			}
+		}
+	}
+	return nil
+}
+
+func (k *checker) checkSegment(ctx context.Context, c *Catalog, i int) error {
+	s := c.Segments[i]
+	if err := k.readAll(ctx, s.Key()); err != nil {
+		return err
+	}
+	index, err := k.Index(ctx, s)
+	if err != nil {
+		return err
+	}
+	if _, err := k.ContentsAt(ctx, s, s.To.U); err != nil {
+		return err
+	}
+	// Trust flows back from the ends, so a segment is judged by the one after it.
+	later := c.Segments[i+1:]
+	if j := slices.IndexFunc(later, func(next Segment) bool { return next.From.Number <= s.To.Number }); j >= 0 {
+		next, err := k.Index(ctx, later[j])
+		if err == nil && next.Marker(s.To.Number).Hash() != index.Marker(s.To.Number).Hash() {
+			return damaged(s.Key(), "Its sync point %d is not the one that the next segment starts from.", s.To.Number)
+		} else if !problem.Has(err, Damaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *checker) checkBase(ctx context.Context, c *Catalog, b Base) error {
+	note := func(key string, err error) error { return k.note(ctx, c, key, b.At.Number, b.At, err) }
+	if err := k.readAll(ctx, b.Key()); err != nil {
+		return note(b.Key(), err)
+	}
+	manifest, err := k.Manifest(ctx, b)
+	if err != nil {
+		return note(b.Key(), err)
+	}
+	if chain, err := k.markersOf(ctx, c, b.At.Number); err == nil && chain[0].Hash() != manifest.Marker.Value().Hash() {
+		return note(b.Key(), damaged(b.Key(), "Its sync point %d is not the one in the segments.", b.At.Number))
+	}
+	for _, part := range manifest.Parts {
+		if err := note(b.PartKey(part.Name), k.readAll(ctx, b.PartKey(part.Name))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *checker) readAll(ctx context.Context, key string) error {
+	r, err := k.Read(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	for more := true; more && err == nil; {
+		more, err = r.Next(nil)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.audit.Objects, k.audit.Bytes = k.audit.Objects+1, k.audit.Bytes+r.Offset()
+	return err
+}

@@ -1,0 +1,34 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/history"
+)
+
+// Prove hashes the rows that the archive holds for one node at a sync point, with no database, and compares them with the
+// itinerary's contents. It gives their number.
+func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) (rows int64, err error) {
+	n, sums := &node{Itinerary: it}, checksum.Sums{}
+	if err := fetch(ctx, a, sourcesOf(it), func(b block) error {
+		for _, c := range b.changes {
+			if id := change.TableID(c.Table); it.Contents.Definitions[id].IsTable() && sums.Of(id).Apply(c.Delta) != nil {
+				return n.inconsistent(id, "A delta cannot be parsed.")
+			}
+		}
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	found := history.NewContents()
+	for id := range it.Contents.Definitions {
+		if found.SetTable(id, sums.Of(id)); found.Tables[id] != it.Contents.Tables[id] {
+			return 0, n.inconsistent(id, "Its archived rows do not give its checksum.")
+		}
+		rows += found.Tables[id].Rows
+	}
+	return rows, nil
+}

@@ -1,0 +1,82 @@
+package restore
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+)
+
+// Refill restores the base of a reign into a node of the new primary that lacks it, and opens the node's books there.
+// The node can then be promoted like the others. It gives up what the node has only once the archive's rows have been
+// found to add up, and it goes on where it stopped after an error.
+func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, role fleet.Role, log *slog.Logger) error {
+	a, it, err := Reach(ctx, cfg, server.Node, role.Base)
+	if err != nil {
+		return err
+	}
+	n := &node{Itinerary: it, archive: a, server: server, conn: conn, jobs: cfg.Agent.CopyWorkers}
+	if n.term, err = history.TakeTerm(ctx, conn); err != nil {
+		return err
+	}
+	// Under the term, so that this cannot be an agent that slept through the promotion.
+	if state, err := database.ReadState(ctx, conn); err != nil {
+		return err
+	} else if state.Side != fleet.Standby || state.Reign >= role.Reign {
+		return problem.New(problem.Superseded, "cannot refill server %q: it is the %s of reign %d", server.Name, state.Side, state.Reign).
+			WithHint("This passes by itself once the agent has heard of the handoff.")
+	}
+	if n.record, err = readRecord(ctx, conn); err != nil {
+		return err
+	}
+	if n.stage == StageDone || !n.continues(n.record, "") {
+		if _, err := Prove(ctx, a, it); err != nil {
+			return err
+		}
+		if err := seed.Reset(ctx, conn, n.term); err != nil {
+			return err
+		}
+		statements := n.term.Statements()
+		n.queueRecord(statements, "", int64(cfg.Agent.MemoryMiB)<<20/2)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	log.Warn("refilling the node from the archive", "point", role.Base.Number, "base", it.Base.At.Number, "segments", len(it.Legs))
+	sums, err := n.run(ctx)
+	if err != nil {
+		return err
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := history.Start(ctx, tx, n.term, history.State{Position: fleet.Position{U: role.Base.U}, Contents: n.Contents, Sums: sums}); err != nil {
+			return err
+		}
+		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{role.Base}); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)
+		return err
+	})
+}
+
+// Reach finds one node's way to a published marker. A route that ends in it vouches for all that comes before.
+func Reach(ctx context.Context, cfg *config.Config, name fleet.NodeName, m fleet.Marker) (*archive.Archive, *archive.Itinerary, error) {
+	a, err := archive.Open(cfg)
+	if err != nil {
+		return nil, nil, err
+	}
+	catalog, err := a.Catalog(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	it, err := a.Itinerary(ctx, catalog, m)
+	return a, it, err
+}
