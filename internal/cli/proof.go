@@ -5,19 +5,25 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
+	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 )
 
 func (o *options) defaultProofKey() string {
@@ -32,7 +38,8 @@ func proofCommand(o *options) *cobra.Command {
 		Use:   "proof",
 		Short: "Export a signed statement of what a sync point held",
 		Long: `Export a signed statement of what a sync point held: its marker, the markers after it, and the digest and columns of
-every table. It holds no rows. The sync point is verified first, and nothing is signed if that fails.
+every table. It holds no rows. The sync point is verified first, and nothing is signed if that fails. One that
+the standby no longer has is verified from the archive.
 
 The first use makes an Ed25519 key. Give auditors the file beside it that ends in .pub.`,
 		Example: "  tidemark proof --point 812 --out 812.json --report 812.html",
@@ -54,6 +61,9 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 				fmt.Fprintf(os.Stderr, "Made the signing key %s. Auditors need %s.\n", keyPath, proof.PublicPath(keyPath))
 			}
 			statement, err := gatherProof(cmd.Context(), d, point, !recorded)
+			if problem.Has(err, problem.NoSuchPoint) && point != 0 && d.config.Archive.URL != "" {
+				statement, err = o.gatherArchivedProof(cmd.Context(), d, point, !recorded)
+			}
 			if err != nil {
 				return err
 			}
@@ -113,6 +123,58 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 	}
 	s.Nodes, err = proof.ReadNodes(ctx, d.config.Cluster(role.Standby), role.Nodes, point)
 	return s, err
+}
+
+// gatherArchivedProof is for a sync point that is past live history, or from before a handoff.
+func (o *options) gatherArchivedProof(ctx context.Context, d *deployment, number uint64, checkRows bool) (s proof.Statement, err error) {
+	a, err := archive.Open(d.config)
+	if err != nil {
+		return s, err
+	}
+	choice := restore.Choice{Archive: a, Point: number, Ledger: d.store, Wait: archivePatience, Log: o.log}
+	point, itineraries, err := choice.Find(ctx, func(m fleet.Marker) error { return a.RequireKept(ctx, archive.PointOf(m)) })
+	if err != nil {
+		return s, err
+	}
+	s = proof.Statement{
+		Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name,
+		RowsChecked: checkRows, Marker: point,
+	}
+	if s.Chain, err = chainAfter(ctx, d, point); err != nil {
+		return s, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, it := range itineraries {
+		if s.Nodes = append(s.Nodes, proof.NewNode(it.Base.Node, it.Contents)); checkRows {
+			group.Go(func() error { return restore.Prove(ctx, a, it) })
+		}
+	}
+	return s, group.Wait()
+}
+
+// chainAfter gives the markers that follow a sync point, as far as they are kept. Those after a held one may have expired.
+func chainAfter(ctx context.Context, d *deployment, point fleet.Marker) ([]fleet.Marker, error) {
+	head, err := d.store.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var chain []fleet.Marker
+	enough := errors.New("enough")
+	err = ledger.NewCursor(d.store, ledger.NewOlder(d.config), point.Number).ReadThrough(ctx, head, func(m fleet.Marker) error {
+		if chain = append(chain, m); len(chain) > proof.MaxChain {
+			return enough
+		}
+		return nil
+	})
+	if err != nil && err != enough && !problem.Has(err, problem.NoSuchPoint) {
+		return nil, err
+	}
+	if len(chain) == 0 || chain[0].Hash() != point.Hash() {
+		return nil, problem.New(archive.Damaged, "cannot trust the archive: its sync point %d is not the ledger's", point.Number).
+			WithHint(`Keep both as evidence, and run "tidemark archive check".`)
+	}
+	return chain[1:], nil
 }
 
 func proofCheckCommand(o *options) *cobra.Command {

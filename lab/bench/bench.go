@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/measure"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -60,6 +61,7 @@ type Options struct {
 	Series      string   // a file for age over time, if not empty
 	Commit      string   // of this build
 	Log         io.Writer
+	Tune        func(*config.Config)
 }
 
 // run is a lab with something that replicates it.
@@ -74,7 +76,7 @@ type run struct {
 func start(ctx context.Context, o Options) (*run, error) {
 	r := &run{Options: o}
 	var enrolled time.Time
-	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) {
+	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Tune: o.Tune, Progress: func(step string) {
 		if r.logf("%s", step); step == rig.Enrolling {
 			enrolled = time.Now()
 		}

@@ -64,6 +64,7 @@ func Scenarios() []Scenario {
 		leaderScenarios(),
 		diskScenarios(),
 		reshardScenarios(),
+		restoreScenarios(),
 	)
 }
 

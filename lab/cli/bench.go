@@ -17,7 +17,7 @@ func benchCommand() *cobra.Command {
 	var judged judgedFlags
 	var o bench.Options
 	var workload string
-	var drain, cost bool
+	var drain, cost, audit, growth bool
 	var backlog, memoryMiB int64
 	var cores, rounds int
 	cmd := &cobra.Command{
@@ -50,6 +50,12 @@ func benchCommand() *cobra.Command {
 				case cost:
 					report, err := bench.Cost(cmd.Context(), o, cmp.Or(cores, min(4*o.Nodes, runtime.NumCPU()/2)), rounds)
 					return report, report.Violations, err
+				case audit:
+					report, err := bench.Audit(cmd.Context(), o, max(rounds, 1))
+					return report, report.Violations, err
+				case growth:
+					report, err := bench.Growth(cmd.Context(), o)
+					return report, report.Violations, err
 				case drain:
 					report, err := bench.Drain(cmd.Context(), o, cmp.Or(backlog, max(1, int64(float64(o.Rate)*o.For.Seconds()))))
 					return report, report.Violations, err
@@ -76,8 +82,11 @@ func benchCommand() *cobra.Command {
 	flags.Int64Var(&backlog, "backlog", 0, "with --drain: transfers in the backlog (default: the rate times --for)")
 	flags.BoolVar(&cost, "cost", false, "measure the primary's peak throughput, and commit p99 at half of it, with and without replication")
 	flags.IntVar(&cores, "cores", 0, "with --cost: cores for the primary and its agents (default: 4 a node, and at most half)")
-	flags.IntVar(&rounds, "rounds", 3, "with --cost: pairs of runs")
-	cmd.MarkFlagsMutuallyExclusive("drain", "cost")
+	flags.IntVar(&rounds, "rounds", 3, "with --cost or --audit: rounds of runs")
+	flags.BoolVar(&audit, "audit", false, "measure keyed reads of the past, and restore and deep verification beside pg_dump and pg_restore")
+	flags.BoolVar(&growth, "growth", false, "check that history, spool and etcd stay flat under a short retention")
+	cmd.MarkFlagsMutuallyExclusive("drain", "cost", "audit", "growth")
+	cmd.MarkFlagsMutuallyExclusive("peer", "audit", "growth")
 	return cmd
 }
 

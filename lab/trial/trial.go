@@ -34,6 +34,7 @@ type Trial struct {
 	Points *Follower
 
 	program string
+	spare   *rig.Lab // for Restore
 
 	mu       sync.Mutex
 	loads    []*Load

@@ -10,8 +10,8 @@ import (
 )
 
 // Prove hashes the rows that the archive holds for one node at a sync point, with no database, and compares them with the
-// itinerary's contents. It gives their number.
-func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) (rows int64, err error) {
+// itinerary's contents.
+func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) error {
 	n, sums := &node{Itinerary: it}, checksum.Sums{}
 	if err := fetch(ctx, a, sourcesOf(it), func(b block) error {
 		for _, c := range b.changes {
@@ -21,14 +21,13 @@ func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) (rows
 		}
 		return nil
 	}); err != nil {
-		return 0, err
+		return err
 	}
 	found := history.NewContents()
 	for id := range it.Contents.Definitions {
 		if found.SetTable(id, sums.Of(id)); found.Tables[id] != it.Contents.Tables[id] {
-			return 0, n.inconsistent(id, "Its archived rows do not give its checksum.")
+			return n.inconsistent(id, "Its archived rows do not give its checksum.")
 		}
-		rows += found.Tables[id].Rows
 	}
-	return rows, nil
+	return nil
 }

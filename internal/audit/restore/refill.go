@@ -38,7 +38,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		return err
 	}
 	if n.stage == StageDone || !n.continues(n.record, "") {
-		if _, err := Prove(ctx, a, it); err != nil {
+		if err := Prove(ctx, a, it); err != nil {
 			return err
 		}
 		if err := seed.Reset(ctx, conn, n.term); err != nil {

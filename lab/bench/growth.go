@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// Grows: something that retention should bound kept growing.
+const Grows oracle.Rule = "grows"
+
+const (
+	growthSamples = 90
+	// A size is flat if its peak in the last third of the run is within growthSlack of its peak before. Steady growth from
+	// nothing gives 1.5.
+	growthSlack = 1.25
+	// Smaller changes than these are noise.
+	noiseMiB, noiseRows = 4, 500
+	// Files stop growing only once vacuum and etcd's compaction have come round a few times.
+	filesSettleAfter = 20 * time.Minute
+)
+
+// GrowthReport gives the peak of each size in each third of a run.
+type GrowthReport struct {
+	Size
+	Seconds   float64               `json:"seconds"`
+	Retention config.Retention      `json:"retention_ns"`
+	Peaks     map[string][3]float64 `json:"peaks"`
+	Transfers int64                 `json:"transfers"`
+	Points    int64                 `json:"points"`
+	trial.Findings
+	Machine string `json:"machine"`
+	Commit  string `json:"commit"`
+}
+
+func (r GrowthReport) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d transfers and %d sync points in %.0f s, with %v of history and %v of archive\npeaks in each third of the run:\n",
+		r.Transfers, r.Points, r.Seconds, r.Retention.History, r.Retention.Archive)
+	for _, name := range slices.Sorted(maps.Keys(r.Peaks)) {
+		fmt.Fprintf(&b, "  %-18s %10.1f\n", name, r.Peaks[name])
+	}
+	fmt.Fprintf(&b, "%s; commit %s\n%v", r.Machine, r.Commit, r.Findings)
+	return b.String()
+}
+
+// Growth runs the load under a retention far shorter than the run, and checks that what Tidemark keeps stays flat.
+func Growth(ctx context.Context, o Options) (report GrowthReport, err error) {
+	retention := config.Retention{History: max(o.For/60, 2*time.Second), Archive: max(o.For/15, 3*time.Second)}
+	o.Tune = func(c *config.Config) {
+		c.Retention, c.Archive.Every = retention, min(5*time.Second, retention.History/2)
+	}
+	r, err := start(ctx, o)
+	if err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	load, err := r.StartLoad(ctx, payments.Load{Rate: o.Rate, Hot: o.Hot, Workers: Workers(o.Rate, o.Nodes)})
+	if err != nil {
+		return report, err
+	}
+	report = GrowthReport{Size: o.Size, Seconds: o.For.Seconds(), Retention: retention, Peaks: map[string][3]float64{}, Commit: o.Commit}
+	r.logf("sampling sizes for %v", o.For)
+	for started := time.Now(); time.Since(started) < o.For; {
+		third := min(2, 3*time.Since(started)/o.For)
+		sizes, err := r.sizes(ctx)
+		if err != nil {
+			return report, err
+		}
+		for name, size := range sizes {
+			peaks := report.Peaks[name]
+			peaks[third] = max(peaks[third], size)
+			report.Peaks[name] = peaks
+		}
+		if err := trial.Sleep(ctx, o.For/growthSamples); err != nil {
+			return report, err
+		}
+	}
+	report.Machine, report.Points = Machine(), r.Points.Newest().Number
+	failure := r.Quiesce(ctx)
+	report.Transfers = load.Counts().Acknowledged
+
+	// What is left after all that expiry must still restore to what the clients were told.
+	if failure == nil {
+		var last oracle.Sighting
+		if last, failure = r.AwaitFresh(ctx); failure == nil {
+			failure = r.CaptureRestored(ctx, last)
+		}
+	}
+	verdict, err := r.Judge()
+	if failure != nil {
+		verdict.Add(Unfinished, "%v", failure)
+	}
+	for name, peaks := range report.Peaks {
+		noise := float64(noiseRows)
+		if strings.HasSuffix(name, "_mib") {
+			noise = noiseMiB
+		}
+		// The archive holds snapshots of a ledger that grows.
+		judged := name != "archive_mib" && (noise == noiseRows || o.For >= filesSettleAfter)
+		if judged && peaks[2] > growthSlack*max(peaks[0], peaks[1])+noise {
+			verdict.Add(Grows, "%s peaked at %.1f", name, peaks)
+		}
+	}
+	report.Findings = trial.FindingsOf(verdict)
+	return report, err
+}
+
+// sizes adds up what all standby nodes keep.
+func (r *run) sizes(ctx context.Context) (map[string]float64, error) {
+	sizes := map[string]float64{}
+	for _, server := range r.Lab.Leaders(topology.West) {
+		own, err := trial.Ask[map[string]float64](ctx, server.AdminConninfo, `
+			SELECT jsonb_build_object(
+				'history_rows', (SELECT count(*) FROM tidemark.history), 'batch_rows', (SELECT count(*) FROM tidemark.batches),
+				'marker_rows', (SELECT count(*) FROM tidemark.markers),
+				'history_mib', (SELECT sum(pg_total_relation_size(oid)) / 1048576 FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind = 'r'))`)
+		if err != nil {
+			return nil, err
+		}
+		for name, size := range own {
+			sizes[name] += size
+		}
+	}
+	for name, patterns := range map[string][]string{
+		"spool_mib": {"state/*/spool"}, "archive_mib": {"archive"}, "etcd_mib": {"state/*/member/snap/db", "state/*/*/member/snap/db"},
+	} {
+		for _, pattern := range patterns {
+			folders, _ := filepath.Glob(filepath.Join(r.Lab.Dir, pattern))
+			for _, folder := range folders {
+				_ = filepath.WalkDir(folder, func(_ string, entry fs.DirEntry, err error) error {
+					if err != nil || entry.IsDir() {
+						return nil // files come and go
+					}
+					if info, err := entry.Info(); err == nil {
+						if sizes[name] += float64(info.Size()) / (1 << 20); name == "archive_mib" {
+							sizes["archive_objects"]++
+						}
+					}
+					return nil
+				})
+			}
+		}
+	}
+	if sizes["etcd_mib"] == 0 {
+		return nil, errors.New("cannot find etcd's database")
+	}
+	return sizes, nil
+}
