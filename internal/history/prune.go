@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // pruneStep bounds the full summaries that one call passes, so that a backlog goes in short transactions.
@@ -32,6 +33,30 @@ func Prune(ctx context.Context, q database.Querier, term Term, limit fleet.Times
 	statements := term.Statements()
 	statements.Queue(`DELETE FROM tidemark.batches WHERE u < $1`, oldest)
 	statements.Queue(`DELETE FROM tidemark.history WHERE u <= $1`, oldest)
+	return q.SendBatch(ctx, statements).Close()
+}
+
+// makeFull rewrites the summary of the newest batch that may be the oldest, if the full one before it lies more than slack
+// further back. The applier writes full summaries by volume, so on a quiet node they can be an hour apart.
+func makeFull(ctx context.Context, q database.Querier, term Term, limit fleet.Timestamp, slack time.Duration) error {
+	var u fleet.Timestamp
+	err := q.QueryRow(ctx, `
+		SELECT u FROM (SELECT max(u) AS u FROM tidemark.batches WHERE u <= least($1, (SELECT u FROM tidemark.sums WHERE table_id = 0))) last
+		WHERE u IS NOT NULL AND NOT EXISTS (SELECT FROM tidemark.batches WHERE is_full AND u BETWEEN last.u - $2 AND last.u)`,
+		int64(limit), slack.Microseconds()).Scan(&u)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	contents, err := ContentsAt(ctx, q, u)
+	if problem.From(err) != nil {
+		return nil // damage is for a verification to report, and goes with the next full summary
+	} else if err != nil {
+		return err
+	}
+	statements := term.Statements()
+	statements.Queue(`UPDATE tidemark.batches SET is_full = true, summary = $2 WHERE u = $1`, int64(u), contents.FullSummary())
 	return q.SendBatch(ctx, statements).Close()
 }
 
@@ -61,6 +86,9 @@ func (r Retention) Enforce(ctx context.Context, q database.Querier, term Term, u
 	if r.Archived != nil {
 		rows = min(rows, r.Archived())
 		markers = rows
+	}
+	if err := makeFull(ctx, q, term, rows, r.History/8); err != nil {
+		return err
 	}
 	if err := Prune(ctx, q, term, rows); err != nil {
 		return err
