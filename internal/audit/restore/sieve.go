@@ -26,7 +26,7 @@ type sieve struct {
 	share
 	later   []share
 	seen    int64 // deltas in this pass
-	gone    map[xxh3.Uint128]goneRow
+	gone    map[row]int
 	goneFor map[change.TableID]int
 }
 
@@ -37,9 +37,10 @@ type share struct {
 	given     int64
 }
 
-type goneRow struct {
-	table  change.TableID
-	copies int
+// row stands for an image. The table is not mixed into the hash's seed: for short input, two seeds give related hashes.
+type row struct {
+	table change.TableID
+	hash  xxh3.Uint128
 }
 
 func newSieve(salt uint64, limit int) *sieve {
@@ -52,14 +53,14 @@ func (s *sieve) nextPass() bool {
 		return false
 	}
 	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
-	s.seen, s.gone, s.goneFor = 0, map[xxh3.Uint128]goneRow{}, map[change.TableID]int{}
+	s.seen, s.gone, s.goneFor = 0, map[row]int{}, map[change.TableID]int{}
 	return true
 }
 
 // hash is false for an image of another share.
-func (s *sieve) hash(table change.TableID, image change.Image) (xxh3.Uint128, bool) {
-	h := xxh3.Hash128Seed(image, s.salt^uint64(table))
-	return h, s.low <= h.Hi && h.Hi <= s.high
+func (s *sieve) hash(table change.TableID, image change.Image) (row, bool) {
+	h := xxh3.Hash128Seed(image, s.salt)
+	return row{table, h}, s.low <= h.Hi && h.Hi <= s.high
 }
 
 // sift appends the rows of a delta that are in the result to kept.
@@ -69,7 +70,7 @@ func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta
 	err := delta.Each(func(p change.Pair) {
 		if keep := p.New != nil; keep {
 			if gone > 0 || !whole {
-				var h xxh3.Uint128
+				var h row
 				if h, keep = s.hash(table, p.New); keep && s.cancel(h) {
 					keep, gone = false, gone-1
 				}
@@ -80,7 +81,7 @@ func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta
 		}
 		if p.Old != nil {
 			if h, ours := s.hash(table, p.Old); ours {
-				s.gone[h] = goneRow{table, s.gone[h].copies + 1}
+				s.gone[h]++
 				gone++
 			}
 		}
@@ -91,32 +92,32 @@ func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta
 	return kept, err
 }
 
-func (s *sieve) cancel(h xxh3.Uint128) bool {
-	row, found := s.gone[h]
-	if row.copies--; row.copies > 0 {
-		s.gone[h] = row
-	} else if found {
-		delete(s.gone, h)
+func (s *sieve) cancel(r row) bool {
+	copies := s.gone[r]
+	if copies > 1 {
+		s.gone[r]--
+	} else if copies == 1 {
+		delete(s.gone, r)
 	}
-	return found
+	return copies > 0
 }
 
 func (s *sieve) halve() {
 	middle := s.low + (s.high-s.low)/2
 	s.later = append(s.later, share{middle + 1, s.high, max(s.given, s.seen)})
 	s.high = middle
-	for h, row := range s.gone {
-		if h.Hi > middle {
-			delete(s.gone, h)
-			s.goneFor[row.table] -= row.copies
+	for r, copies := range s.gone {
+		if r.hash.Hi > middle {
+			delete(s.gone, r)
+			s.goneFor[r.table] -= copies
 		}
 	}
 }
 
 // unexplained names a table from which the pass saw a row removed that was never created.
 func (s *sieve) unexplained() (change.TableID, bool) {
-	for _, row := range s.gone {
-		return row.table, true
+	for r := range s.gone {
+		return r.table, true
 	}
 	return 0, false
 }

@@ -1,0 +1,102 @@
+package restore
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+)
+
+type tableDelta struct {
+	table change.TableID
+	delta change.Delta
+}
+
+// randomHistory gives deltas, newest first, and the rows that they leave. Few values make many rows equal.
+func randomHistory(random *rand.Rand) (deltas []tableDelta, left map[string]int) {
+	tables, values := map[change.TableID][]change.Image{}, 1+random.IntN(300)
+	value := func() change.Image { return change.Image(fmt.Sprint(random.IntN(values)))[random.IntN(8)/7:] } // some are empty
+	for range random.IntN(200) {
+		table := change.TableID(1 + random.IntN(3))
+		var delta change.Delta
+		var added []change.Image
+		for range random.IntN(10) {
+			var p change.Pair
+			if rows := tables[table]; len(rows) > 0 && random.IntN(3) > 0 {
+				i := random.IntN(len(rows))
+				p.Old, tables[table] = rows[i], slices.Delete(rows, i, i+1)
+			}
+			if p.Old == nil || random.IntN(4) > 0 {
+				p.New = value()
+				added = append(added, p.New)
+			}
+			delta = delta.Append(p)
+		}
+		tables[table], deltas = append(tables[table], added...), append(deltas, tableDelta{table, delta})
+	}
+	left = map[string]int{}
+	for table, rows := range tables {
+		for _, row := range rows {
+			left[fmt.Sprint(table, row)]++
+		}
+	}
+	slices.Reverse(deltas)
+	return deltas, left
+}
+
+func siftAll(t *testing.T, s *sieve, deltas []tableDelta) (order []string, passes int, explained bool) {
+	for explained = true; s.nextPass(); passes++ {
+		for _, d := range deltas {
+			kept, err := s.sift(nil, d.table, d.delta)
+			if err == nil {
+				err = kept.Each(func(p change.Pair) { order = append(order, fmt.Sprint(d.table, p.New)) })
+			}
+			if err != nil || len(s.gone) > s.limit {
+				t.Fatalf("it remembers %d rows of at most %d, with error %v", len(s.gone), s.limit, err)
+			}
+		}
+		if _, found := s.unexplained(); found {
+			explained = false
+		}
+	}
+	return order, passes, explained
+}
+
+func TestTheSieveLeavesWhatAReplayWouldInAnyMemory(t *testing.T) {
+	t.Parallel()
+	mostPasses := 0
+	for seed := range uint64(200) {
+		deltas, want := randomHistory(rand.New(rand.NewPCG(seed, 0)))
+		for _, limit := range []int{1, 7, 1 << 20} {
+			order, passes, explained := siftAll(t, newSieve(seed, limit), deltas)
+			got := map[string]int{}
+			for _, row := range order {
+				got[row]++
+			}
+			if !explained || !maps.Equal(got, want) {
+				t.Fatalf("seed %d, limit %d: it left %v, not %v", seed, limit, got, want)
+			}
+			if again, _, _ := siftAll(t, newSieve(seed, limit), deltas); !slices.Equal(again, order) {
+				t.Fatalf("seed %d, limit %d: a second run gave another order, so it could not be resumed", seed, limit)
+			}
+			mostPasses = max(mostPasses, passes)
+		}
+	}
+	if mostPasses < 8 {
+		t.Errorf("no run needed more than %d passes", mostPasses)
+	}
+}
+
+func TestTheSieveNoticesARowThatWasNeverCreated(t *testing.T) {
+	t.Parallel()
+	deltas, _ := randomHistory(rand.New(rand.NewPCG(1, 0)))
+	deltas = append([]tableDelta{{1, change.Delta(nil).Append(change.Pair{Old: change.Image("stranger")})}}, deltas...)
+	for _, limit := range []int{1, 1 << 20} {
+		if _, _, explained := siftAll(t, newSieve(0, limit), deltas); explained {
+			t.Errorf("limit %d: it went unnoticed", limit)
+		}
+	}
+}
