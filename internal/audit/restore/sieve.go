@@ -60,6 +60,7 @@ func (s *sieve) nextPass() bool {
 // hash is false for an image of another share.
 func (s *sieve) hash(table change.TableID, image change.Image) (row, bool) {
 	h := xxh3.Hash128Seed(image, s.salt)
+	h.Hi += uint64(table) * 0x9e3779b97f4a7c15 // so that one image in many tables can be divided among shares
 	return row{table, h}, s.low <= h.Hi && h.Hi <= s.high
 }
 
