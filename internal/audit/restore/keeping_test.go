@@ -136,7 +136,7 @@ func TestTheArchiveOutlivesLeadersAndCopies(t *testing.T) {
 	deposed := "agent:" + s.Leaders("west")[0].Name
 	moments = append(moments, s.note("known to both"))
 	pgtest.Must(t, s.Pause(ctx, deposed))
-	pgtest.Must(t, s.MoveLeader(ctx, "west-n0", rig.Move{}))
+	pgtest.Must(t, s.MoveLeader(ctx, "west-n0", rig.Move{How: rig.Planned}))
 	moments = append(moments, s.note("under the new leader"))
 	pgtest.Must(t, s.Resume(ctx, deposed))
 

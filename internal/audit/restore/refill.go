@@ -2,7 +2,9 @@ package restore
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -55,6 +57,9 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
+	if err := refillMarkers(ctx, a, conn, role.Base, cfg.Retention.History); err != nil {
+		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
+	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if err := history.Start(ctx, tx, n.term, history.State{Position: fleet.Position{U: role.Base.U}, Contents: n.Contents, Sums: sums}); err != nil {
 			return err
@@ -64,6 +69,34 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		}
 		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)
 		return err
+	})
+}
+
+// refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.
+func refillMarkers(ctx context.Context, a *archive.Archive, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
+	view, err := a.View(ctx)
+	if err != nil {
+		return err
+	}
+	last, _, _ := view.MarkerAt(ctx, max(view.Horizon(), base.U-fleet.Timestamp(kept.Microseconds())).Time()) // zero if none is that old
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		for last.Number < base.Number {
+			markers, err := view.Markers(ctx, last.Number+1, int(min(base.Number-last.Number, archive.MaxSegmentMarkers)))
+			if err != nil {
+				return err
+			}
+			if len(markers) == 0 || last.Number > 0 && !markers[0].Follows(last) {
+				break
+			}
+			if err := history.SaveMarkers(ctx, tx, markers); err != nil {
+				return err
+			}
+			last = markers[len(markers)-1]
+		}
+		if last.Hash() != base.Hash() {
+			return fmt.Errorf("the archive's markers lead to %d, and not to the base", last.Number)
+		}
+		return nil
 	})
 }
 

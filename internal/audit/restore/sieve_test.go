@@ -27,7 +27,8 @@ func randomHistory(random *rand.Rand) (deltas []tableDelta, left map[string]int)
 			var p change.Pair
 			if rows := tables[table]; len(rows) > 0 && random.IntN(3) > 0 {
 				i := random.IntN(len(rows))
-				p.Old, tables[table] = rows[i], slices.Delete(rows, i, i+1)
+				p.Old = rows[i]
+				tables[table] = slices.Delete(rows, i, i+1)
 			}
 			if p.Old == nil || random.IntN(4) > 0 {
 				p.New = value()
