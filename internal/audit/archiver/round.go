@@ -214,8 +214,12 @@ func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, 
 	}
 	for _, p := range pieces {
 		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(p.table), p.first, p.pages)
-		err := database.EachDelta(rows, nil, func(delta change.Flow) error { return add(p.table, delta, false) })
-		if database.ServerError(err).SeverityUnlocalized == "ERROR" {
+		var torn error // half of a long delta spoils whatever follows it in the part
+		err := database.EachDelta(rows, nil, func(delta change.Flow) error {
+			torn = add(p.table, delta, false)
+			return torn
+		})
+		if torn == nil && database.ServerError(err).SeverityUnlocalized == "ERROR" {
 			r.note(err)
 		} else if err != nil {
 			return err

@@ -99,19 +99,19 @@ func send[T any](ctx context.Context, queue chan<- T, value T) error {
 }
 
 func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- block) error {
-	done, offset := s.preamble, int64(0)
+	var offset int64 // through which the blocks have been handed on
 	attempt := func() error {
 		r, err := a.Read(ctx, s.key)
 		if err != nil {
 			return err
 		}
 		defer r.Close()
-		for range done {
+		for skipped := 0; skipped < s.preamble || r.Offset() < offset; skipped++ {
 			if _, err := r.Next(nil); err != nil {
 				return err
 			}
 		}
-		for more := true; more; done++ {
+		for more := true; more; {
 			var m wire.ArchivedChanges
 			if more, err = r.Next(&m); err != nil {
 				return err
@@ -125,9 +125,9 @@ func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- bloc
 		return nil
 	}
 	for failures := 1; ; failures++ {
-		before := done
+		before := offset
 		err := attempt()
-		if done > before {
+		if offset > before {
 			failures = 0
 		}
 		if !problem.Has(err, archive.Unavailable) || failures == fetchAttempts {
