@@ -53,6 +53,7 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	_, err = staller.Exec(ctx, `SELECT pg_advisory_lock(1)`)
 	pgtest.Must(t, err)
 	first := s.Tidemark(ctx, args...)
+	first.Stderr = t.Output()
 	pgtest.Must(t, first.Start())
 	pgtest.Eventually(t, "later loads are stored", func() bool {
 		return ask[bool](s, s.target(), `SELECT EXISTS (SELECT FROM tidemark.restore_loads WHERE number > 3)`)

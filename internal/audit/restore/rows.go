@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -62,52 +63,59 @@ func (n *node) loadRows(ctx context.Context) error {
 	return group.Wait()
 }
 
+// packer cuts rows into numbered loads.
+type packer struct {
+	limit int
+	emit  func(load) error
+	err   error // the first that emit gave
+
+	next   load
+	bytes  int
+	place  int // of the last row's table
+	places map[change.TableID]int
+}
+
+func (p *packer) add(table change.TableID, image change.Image) {
+	if p.bytes == 0 || p.next.tables[p.place] != int64(table) {
+		var known bool
+		if p.place, known = p.places[table]; !known {
+			p.place, p.places[table] = len(p.next.tables), len(p.next.tables)
+			p.next.tables, p.next.deltas = append(p.next.tables, int64(table)), append(p.next.deltas, nil)
+		}
+	}
+	p.next.deltas[p.place] = change.Delta(p.next.deltas[p.place]).Append(change.Pair{New: image})
+	if p.bytes += len(image) + 2; p.bytes >= p.limit {
+		p.flush()
+	}
+}
+
+func (p *packer) flush() {
+	if p.bytes > 0 && p.err == nil {
+		p.err = p.emit(p.next)
+	}
+	p.next, p.bytes = load{number: p.next.number + 1}, 0
+	clear(p.places)
+}
+
 // sift cuts the rows that are left at the sync point into loads, the same way every time.
 func (n *node) sift(ctx context.Context, emit func(load) error) error {
-	var next load
-	var bytes int
-	places := map[change.TableID]int{}
-	flush := func() error {
-		if bytes == 0 {
-			return nil
-		}
-		err := emit(next)
-		next, bytes = load{number: next.number + 1}, 0
-		clear(places)
-		return err
-	}
-
+	loads := &packer{limit: n.plan.LoadBytes, emit: emit, places: map[change.TableID]int{}}
 	sources := sourcesOf(n.Itinerary)
 	var total int64
 	for _, s := range sources {
 		total += s.size
 	}
-	for s, passes := newSieve(n.plan.Salt, n.plan.SieveRows), int64(0); s.nextPass(); {
-		passes++
-		err := fetch(ctx, n.archive, sources, func(b block) (err error) {
+	for s, passes := newSieve(n.plan.Salt, n.plan.SieveRows), int64(1); s.nextPass(); passes++ {
+		err := fetch(ctx, n.archive, sources, func(b block) error {
 			for _, c := range b.changes {
 				table := change.TableID(c.Table)
-				if !n.wanted[table] {
-					continue
-				}
-				place, known := places[table]
-				if !known {
-					place, places[table] = len(next.tables), len(next.tables)
-					next.tables, next.deltas = append(next.tables, c.Table), append(next.deltas, make([]byte, 0, len(c.Delta)))
-				}
-				before := len(next.deltas[place])
-				if next.deltas[place], err = s.sift(next.deltas[place], table, c.Delta); err != nil {
+				if n.wanted[table] && s.sift(table, c.Delta, func(image change.Image) { loads.add(table, image) }) != nil {
 					return n.inconsistent(table, "A delta cannot be parsed.")
-				}
-				if bytes += len(next.deltas[place]) - before; bytes >= n.plan.LoadBytes {
-					if err := flush(); err != nil {
-						return err
-					}
 				}
 			}
 			n.report(func(p *Progress) { p.Done, p.Total = p.Done+b.bytes, total*(passes+int64(len(s.later))) })
 			n.result.ArchiveBytes += b.bytes
-			return nil
+			return loads.err
 		})
 		if err != nil {
 			return err
@@ -116,7 +124,8 @@ func (n *node) sift(ctx context.Context, emit func(load) error) error {
 			return n.inconsistent(table, "Its history removes a row that it never had.")
 		}
 	}
-	return flush()
+	loads.flush()
+	return loads.err
 }
 
 // inconsistent is for objects that each pass their own checksum, and do not add up.
@@ -140,5 +149,20 @@ func (n *node) work(ctx context.Context, do func(context.Context, *pgx.Conn) err
 			return do(ctx, conn)
 		})
 	}
-	return group.Wait()
+	return n.rejected(group.Wait())
+}
+
+// rejected explains an error that the rows themselves have caused, and that no retry will get past.
+func (n *node) rejected(err error) error {
+	e := database.ServerError(err)
+	if e.Code != database.RowDiverged && !strings.HasPrefix(e.Code, "22") && !strings.HasPrefix(e.Code, "23") {
+		return err
+	}
+	what := "a table"
+	if e.TableName != "" {
+		what = e.SchemaName + "." + e.TableName
+	}
+	return problem.New(archive.Damaged, "cannot restore %s of node %q: the target rejects its archived rows", what, n.Base.Node).
+		WithDetail("%s (%s)", e.Message, e.Where).
+		WithHint(`If "tidemark proof --point %d" fails too, the archive is damaged. If not, the target differs in its locale or its extensions.`, n.Point)
 }

@@ -64,8 +64,8 @@ func (s *sieve) hash(table change.TableID, image change.Image) (row, bool) {
 	return row{table, h}, s.low <= h.Hi && h.Hi <= s.high
 }
 
-// sift appends the rows of a delta that are in the result to kept.
-func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta) (change.Delta, error) {
+// sift gives out the rows of a delta that are in the result.
+func (s *sieve) sift(table change.TableID, delta change.Delta, give func(change.Image)) error {
 	s.seen++
 	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.goneFor[table]
 	err := delta.Each(func(p change.Pair) {
@@ -77,7 +77,7 @@ func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta
 				}
 			}
 			if keep && giving {
-				kept = kept.Append(change.Pair{New: p.New})
+				give(p.New)
 			}
 		}
 		if p.Old != nil {
@@ -90,7 +90,7 @@ func (s *sieve) sift(kept change.Delta, table change.TableID, delta change.Delta
 	for s.goneFor[table] = gone; len(s.gone) > s.limit && s.low < s.high; {
 		s.halve()
 	}
-	return kept, err
+	return err
 }
 
 func (s *sieve) cancel(r row) bool {

@@ -51,10 +51,7 @@ func randomHistory(random *rand.Rand) (deltas []tableDelta, left map[string]int)
 func siftAll(t *testing.T, s *sieve, deltas []tableDelta) (order []string, passes int, explained bool) {
 	for explained = true; s.nextPass(); passes++ {
 		for _, d := range deltas {
-			kept, err := s.sift(nil, d.table, d.delta)
-			if err == nil {
-				err = kept.Each(func(p change.Pair) { order = append(order, fmt.Sprint(d.table, p.New)) })
-			}
+			err := s.sift(d.table, d.delta, func(row change.Image) { order = append(order, fmt.Sprint(d.table, row)) })
 			if err != nil || len(s.gone) > s.limit {
 				t.Fatalf("it remembers %d rows of at most %d, with error %v", len(s.gone), s.limit, err)
 			}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
@@ -86,6 +87,8 @@ func (p pair) down(s side, agentStage, serverStage Stage) (Holdup, bool) {
 			"Start or resume the agent, or mend the way to it. It goes on where it stopped."), true
 	case f.GetCode() == string(problem.Unreachable):
 		return p.holdup(s, serverStage, "server_down", "PostgreSQL does not answer its agent", "Start or resume the server, or promote its replica."), true
+	case f.GetCode() == string(database.NotEnrolled) && s.Status.GetDutyFailure() != nil:
+		return p.failed(s, serverStage, s.Status.DutyFailure), true // the agent knows why it has not enrolled the server
 	case f != nil:
 		return p.failed(s, serverStage, f), true
 	case s.database().GetReplica():

@@ -58,11 +58,11 @@ func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, r
 
 // Unfillable adds to the error of a node that lacks the base why the archive cannot help.
 func Unfillable(lacking *problem.Error, cause error) error {
-	why := cause.Error() + "."
+	detail := lacking.Detail
 	if p := problem.From(cause); p != nil && p.Detail != "" {
-		why += " " + p.Detail
+		detail += " Of the archive: " + p.Detail
 	}
-	return problem.New(NotAtBase, "%v, and cannot be refilled from the archive", lacking).WithDetail("%s The archive: %s", lacking.Detail, why).
+	return problem.New(NotAtBase, "%v, and cannot be refilled from the archive: %v", lacking, cause).WithDetail("%s", detail).
 		WithHint("It stays fenced, and keeps trying. Promote a replica of this node that holds the point, or bring back its disk or the archive.")
 }
 
