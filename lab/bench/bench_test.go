@@ -102,3 +102,25 @@ func TestMergesSeveralGenerators(t *testing.T) {
 		t.Errorf("%v", merged)
 	}
 }
+
+func TestAuditTimesARestoreThatTheOracleAccepts(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
+	report, err := bench.Audit(t.Context(), options(t, bench.Tidemark), 1)
+	pgtest.Must(t, err)
+	if report.Violations > 0 || report.RowsChecked == 0 || report.Rows < report.RowsChecked || report.KeyedReads == 0 {
+		t.Errorf("%v", report)
+	}
+}
+
+func TestWhatIsKeptStaysFlat(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
+	o := options(t, bench.Tidemark)
+	o.For = time.Minute
+	report, err := bench.Growth(t.Context(), o)
+	pgtest.Must(t, err)
+	if report.Violations > 0 || report.RowsChecked == 0 {
+		t.Errorf("%v", report)
+	}
+}

@@ -40,37 +40,17 @@ func restoreScenarios() []Scenario {
 	}}
 }
 
-// onFirstNode runs statements on the primary until they have run once.
-func (r *Run) onFirstNode(ctx context.Context, sql string) error {
+func changeColumns(ctx context.Context, r *Run) error {
+	r.Fault("column-change", payments.ShardName(1))
 	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		return trial.Exec(ctx, r.Lab.Leaders(r.Primary())[0].Conninfo, sql)
+		return trial.Exec(ctx, r.Lab.Leaders(r.Primary())[0].Conninfo, `
+			ALTER TABLE shard_0001.accounts ADD risk float8 DEFAULT random(), ALTER holder TYPE varchar(200) USING holder || '';
+			ALTER TABLE shard_0001.accounts RENAME risk TO score`)
 	})
 }
 
-// splitFirstShard moves the upper half of shard 0 to a new shard on its node.
-func (r *Run) splitFirstShard(ctx context.Context) error {
-	r.Fault("split", payments.ShardName(0))
-	name := payments.ShardName(r.Layout.Shards)
-	if err := r.onFirstNode(ctx, payments.Tables(name)+payments.Indexes(name)); err != nil {
-		return err
-	}
-	return r.onFirstNode(ctx, strings.NewReplacer("{new}", name, "{half}", fmt.Sprint(r.Layout.Accounts/2), "{end}", fmt.Sprint(r.Layout.Accounts)).Replace(`
-		SELECT FROM shard_0000.accounts WHERE id >= {half} ORDER BY id FOR UPDATE;
-		WITH moved AS (DELETE FROM shard_0000.accounts WHERE id >= {half} RETURNING *) INSERT INTO {new}.accounts TABLE moved;
-		WITH moved AS (DELETE FROM shard_0000.ledger WHERE account >= {half} RETURNING *) INSERT INTO {new}.ledger TABLE moved;
-		UPDATE shard_0000.bounds SET end_account = {half};
-		INSERT INTO {new}.bounds VALUES ({half}, {end})`))
-}
-
 func playRestores(ctx context.Context, r *Run) error {
-	changeColumns := func(ctx context.Context, r *Run) error {
-		r.Fault("column-change", payments.ShardName(1))
-		return r.onFirstNode(ctx, `
-			ALTER TABLE shard_0001.accounts ADD risk float8 DEFAULT random(), ALTER holder TYPE varchar(200) USING holder || '';
-			ALTER TABLE shard_0001.accounts RENAME risk TO score`)
-	}
-	split := func(ctx context.Context, r *Run) error { return r.splitFirstShard(ctx) }
-	for _, event := range []func(context.Context, *Run) error{changeColumns, switchover, split, regionLoss} {
+	for _, event := range []func(context.Context, *Run) error{changeColumns, switchover, reshard(drawSplit).calmly, regionLoss} {
 		if err := r.Linger(ctx, 2*time.Second, 4*time.Second); err != nil {
 			return err
 		}

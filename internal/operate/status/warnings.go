@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -76,7 +77,7 @@ func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStat
 	db := s.GetDatabase()
 	switch f := s.GetDutyFailure(); {
 	case d.blamed(name) || d.Role.Epoch == 0:
-	case db.GetFailure() != nil:
+	case db.GetFailure() != nil && (f == nil || db.Failure.Code != string(database.NotEnrolled)):
 		d.warn("server_down", name, "a server does not answer its agent", "Start or resume it.")
 	case f != nil:
 		d.warn(cmp.Or(f.Code, "failing"), name, f.Fact, cmp.Or(f.Hint, "Read the agent's log."))
