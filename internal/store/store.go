@@ -120,7 +120,11 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 	}
 	answers := make(chan answer)
 	var lastErr error
-	for turn := first; ; turn++ {
+	for turn, patience := first, hedgeAfter; ; turn++ {
+		// Once every member has been asked, silence may mean overload, and each copy adds to it.
+		if turn-first >= len(s.members) {
+			patience += patience / 2
+		}
 		go func(i int) {
 			value, err := request(clientv3.WithRequireLeader(ctx), s.members[i].client)
 			select {
@@ -128,7 +132,7 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 			case <-ctx.Done():
 			}
 		}(turn % len(s.members))
-		for next := time.After(hedgeAfter); next != nil; {
+		for next := time.After(patience); next != nil; {
 			select {
 			case a := <-answers:
 				if a.err == nil {
@@ -140,7 +144,7 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 				if refusal := refused(a.err); refusal != nil {
 					return a.value, refusal
 				}
-				lastErr, next = a.err, time.After(hedgeAfter/8)
+				lastErr, patience, next = a.err, hedgeAfter, time.After(hedgeAfter/8)
 			case <-next:
 				next = nil
 			case <-ctx.Done():
