@@ -101,7 +101,7 @@ func Run(ctx context.Context, o Options) (_ Report, err error) {
 		}
 	}
 	r.journal.locked(func() { r.report.Findings = trial.FindingsOf(r.journal.verdict) })
-	r.report.Machine = bench.Machine()
+	r.report.Machine, r.report.Starved = bench.Machine(), starvation()
 	return r.report, nil
 }
 

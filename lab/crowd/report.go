@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,9 @@ type Report struct {
 
 	Election   Election   `json:"election"`
 	Switchover Switchover `json:"switchover"`
+	// Starved is how long the stand-ins waited for a core, for each second that they had one. They share one process, so
+	// unless this is near 0 the times say more about the machine than about Tidemark.
+	Starved float64 `json:"starved"`
 	trial.Findings
 	Machine string `json:"machine"`
 	Commit  string `json:"commit"`
@@ -87,6 +91,17 @@ func (c CPU) String() string {
 	return strings.Join(parts, ", ")
 }
 
+func starvation() float64 {
+	var running, waiting uint64
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			running, waiting = running+stat.RunningNanoseconds, waiting+stat.WaitingNanoseconds
+		}
+	}
+	return math.Round(float64(waiting)/float64(max(running, 1))*100) / 100
+}
+
 func millis(from, to time.Time) float64 { return measure.Milliseconds(to.Sub(from)) }
 
 // summarise takes the sync points through the first that was seen after the window.
@@ -124,6 +139,7 @@ func (r Report) String() string {
 		fmt.Sprintf("switchover  %.0f ms; no writes for %.0f ms; first sync point at %.0f ms", s.Total, s.Gap, s.FirstPoint),
 		fmt.Sprintf("            steps at ms: %s", strings.Join(steps, ", ")),
 		fmt.Sprintf("            CPU seconds: %v", s.CPU),
+		fmt.Sprintf("starved     the stand-ins waited %.2f s for a core for each second on one", r.Starved),
 		fmt.Sprintf("where       %s; commit %s", r.Machine, r.Commit),
 		fmt.Sprintf("checked     %v", r.Findings),
 	}, "\n")
