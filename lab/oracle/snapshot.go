@@ -148,6 +148,10 @@ func (s *Shard) read(ctx context.Context, conn *pgx.Conn, layout payments.Layout
 	each := func(columns, table string, into []any, visit func() error) error {
 		rows, _ := conn.Query(ctx, "SELECT "+columns+" FROM "+source(s.Name+"."+table), pgx.QueryExecModeDescribeExec)
 		_, err := pgx.ForEachRow(rows, into, visit)
+		if from, ok := withoutPresentTypes(s.Name+"."+table, err); ok {
+			rows, _ = conn.Query(ctx, "SELECT "+columns+" FROM "+from, pgx.QueryExecModeDescribeExec)
+			_, err = pgx.ForEachRow(rows, into, visit)
+		}
 		return err
 	}
 	ranges := 0
