@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -70,6 +72,10 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return err
 		}
 		defer d.close()
+		// Its work is many tiny wake-ups. With more threads than this, they mostly spin in search of the next.
+		if os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
+		}
 		c := coordinator.New(self, d.store, o.log)
 		server := d.transport.NewServer()
 		c.Register(server)
