@@ -14,6 +14,7 @@ exclude_schemas: [scratch]
 state_dir: /var/lib/tidemark
 
 # Optional. The least time between two sync points. Shorter keeps the standby fresher, and costs more work.
+# With hundreds of nodes, 100ms keeps the coordinator under one core.
 interval: 20ms
 
 # Optional. How long a server may go on committing without hearing from etcd. A failover waits this long, and etcd can

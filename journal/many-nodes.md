@@ -1,0 +1,65 @@
+# One coordinator for 500 pairs
+
+**The question.** Can one coordinator and one etcd serve 1,000 agents, each in under a core? If not, reports need a tree.
+
+**How we looked.** `tidemark-lab crowd` runs the real coordinators and etcd, with TLS and an 80 ms link, against stand-in agents
+([docs/benchmark.md](../docs/benchmark.md#many-nodes)). All figures are single runs on a 32-core machine that was busy, with a load
+average of 60 to 300. Where we measured it, the stand-ins waited 2 to 11 s for a core for each second on one. So trust the CPU
+figures more than the times.
+
+**The answer.** No tree. Use an interval of 20 ms at 60 pairs, and 100 ms at 500. The coordinator's cost follows pairs times sync
+points a second. etcd's follows mostly the pairs, because each primary renews its lease every second.
+
+| Pairs | Interval | Depth | Threads | Points/s | Coordinator, cores | Busiest etcd, cores | Last seal to marker, p50 / p99 ms |
+|---|---|---|---|---|---|---|---|
+| 60 | 20 ms | 1 | 32 | 43 | 0.76 | 0.26 | 49 / 197 |
+| 60 | 20 ms | 3 | 32 | 50 | 1.01 | 0.35 | 48 / 66 |
+| 60 | 20 ms | 3 | 2 | 50 | 0.51 | 0.34 | 50 / 76 |
+| 500 | 20 ms | 1 | 32 | 22 | 1.66 | 0.54 | 57 / 124 |
+| 500 | 50 ms | 1 | 32 | 18 | 1.40 | 0.65 | 53 / 144 |
+| 500 | 50 ms | 3 | 2 | 20 | 1.01 | 0.67 | 50 / 88 |
+| 500 | 100 ms | 1 | 32 | 9.5 | 0.68 | 0.50 | 56 / 173 |
+
+Depth is how many targets may be in the works. Threads is the coordinator's `GOMAXPROCS`, which is now 2.
+
+A dead coordinator is replaced in 2.0 to 2.6 s. All nodes have then rejoined within 0.3 to 0.4 s at 60 pairs, and 0.7 to 1.8 s at
+500. A switchover is five swaps in etcd, whatever the size. It took about 1 s at 60 pairs, with 0.3 to 0.4 s of no writes. At 500 it
+took 3 to 10 s, with 1.3 to 6.2 s of no writes, and up to 6 s of CPU in each member. Real nodes add their own work to that.
+
+## What we found
+
+**Appends fell into a convoy.** Markers go to etcd without waiting for each other. One that overtook was sent again in its turn. But
+the next, sent meanwhile, failed behind it, and so on for good: one marker a round trip, six deep. Two runs at 60 pairs gave 9 and 17
+points a second, and 393 and 325 ms from last seal to marker. Now all that are pending go again together: 50 points, and 48 ms.
+
+**Watches made storms.** Each duty and each try of a session watched its keys anew, which is a read and a watch on three members. A
+switchover of 500 pairs cost each member 10 to 12 s of CPU. A process now has one watch of each key, and keeps it for 15 s after its
+last reader. The next run took 6 s.
+
+**Retries fed overload.** A slow request was sent again every 400 ms, thirteen times in all. Three runs at load averages of 190 to 290
+failed because leases lapsed (17 to 1,472 times). One of them came after the watches were shared and still cost 12 s of CPU a member, with
+22 s of no writes. The pause now grows, which makes seven copies. No run since has had a lapse. But we also gave the stand-ins a
+scheduling group of their own (`setsid`), and the machine grew quieter, so we cannot say which helped. This needs real machines.
+
+**Idle threads spun.** The coordinator's work is thousands of tiny wake-ups. Two threads do it for half the CPU of 32.
+
+**The configuration was parsed at each change of role.** At 500 pairs that is 50 ms of CPU, twice inside the gap in writes. Comparing a
+hash first takes 1.4 ms.
+
+**Smaller things,** made together and not measured apart. News of a marker rides with the next target. A target draws no report if the
+last offer still stands. Fixed gRPC windows end the pings that estimate the link. A granted renewal leaves out the role record, which
+names every node. The resolver reads the head every 5 s, not every second.
+
+**A wrong guess.** We suspected that `barrier.Step` scans every member at every report. It stops at the first that is behind, so we left
+it. That is from reading it, not from a profile.
+
+## A slow client is not an abandoned one
+
+On an overloaded machine a live cross-node transfer stayed prepared for a second, and the resolver refused it. We thought of waiting
+longer while the client is connected. But a prepared transaction holds back every sync point, a connected client may be paused or in a
+deadlock across nodes, and PostgreSQL does not record which session prepared it. So the second stays, and the client runs the
+transaction again.
+
+That run also committed only 178 of 1,000 transfers a second. Its record shows no collapse. The rate was as low in the first seconds,
+before the resolver had acted, and it acted once. One-node transfers took anything from 1 ms to over a second, and the generator has 24
+in flight. The rate rose to nearly 600 by itself, with the queue still full. The same seed later committed 998 a second.
