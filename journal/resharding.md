@@ -17,3 +17,7 @@ the shard's name. That is right for the table and wrong for the shard. The oracl
 - The node's session ends with the change of the record, before it has stored the last markers that cover it. Without those in the
   archive, those points cannot be restored. The command stores them, and waits for the archive.
 - `verify` would have added up the wrong nodes for an earlier point, and reported damage. It now refuses.
+
+**A failover while a node joins** goes back to a point that does not cover it. That node could never open, and the rejoin and every
+later sync point would wait for it. We found this by reading, not by a run. The swap now retires such a node, and `add-and-retire`
+plays it.

@@ -75,6 +75,12 @@ func TestFenceRefusesEveryKindOfWrite(t *testing.T) {
 	if got := s.Connect("app").PgConn().ParameterStatus("default_transaction_read_only"); got != "on" {
 		t.Errorf("libpq would take a fenced server for writable: it reports %q", got)
 	}
+	s.Exec(`SET tidemark.internal = on; ALTER ROLE app SET tidemark.announce_fence = off`)
+	failoverTool := s.Connect("app")
+	commitExpect(t, failoverTool, `INSERT INTO t VALUES (1)`, "25006")
+	if got := failoverTool.PgConn().ParameterStatus("default_transaction_read_only"); got != "off" {
+		t.Errorf("Patroni would not rewind from a fenced server: it reports %q", got)
+	}
 	commitExpect(t, app, `SET tidemark.internal = on`, "42501", `SELECT tidemark.begin_lease()`, "42501",
 		`SELECT secret FROM tidemark.node`, "42501", `SELECT tidemark.observe(tidemark.clock() + 3600e6::bigint)`, "22008")
 	commitExpect(t, admin, fmt.Sprintf(commitGrant, 2, 600_000), "t", fmt.Sprintf(commitGrant, 1, 600_000), "f")

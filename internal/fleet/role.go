@@ -1,6 +1,9 @@
 package fleet
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Epoch numbers the spans in which one cluster may write. It starts at 1 and only rises.
 type Epoch uint64
@@ -47,6 +50,8 @@ type Role struct {
 	Diverged bool `json:"diverged,omitempty"`
 	// Nodes are the members, sorted. Every marker covers exactly these.
 	Nodes []NodeName `json:"nodes"`
+	// Added are the members that came after the first ones, in that order.
+	Added []NodeName `json:"added,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
 	// MembersSince is the ledger's head just before Nodes last changed. That marker and earlier ones cover other nodes.
@@ -58,6 +63,19 @@ type Role struct {
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`
+}
+
+// Retire gives the record with a member moved to Retired.
+func (r Role) Retire(node NodeName) Role {
+	is := func(n NodeName) bool { return n == node }
+	r.Nodes, r.Added = slices.DeleteFunc(slices.Clone(r.Nodes), is), slices.DeleteFunc(slices.Clone(r.Added), is)
+	r.Retired = append(slices.Clone(r.Retired), node)
+	return r
+}
+
+// Uncovered lists the members that were added after the ledger's head was published.
+func (r Role) Uncovered(head Marker) []NodeName {
+	return r.Added[len(r.Added)-min(max(len(r.Nodes)-head.Nodes, 0), len(r.Added)):]
 }
 
 // SideOf is the side that a cluster is on.

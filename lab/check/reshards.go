@@ -25,9 +25,9 @@ func reshardScenarios() []Scenario {
 			copying(nothing, reshard(drawMove).amidKill), copying(nothing, reshard(drawSplit).amidKill), copying(nothing, switchover)),
 	}, {
 		Name: "add-and-retire", Summary: "a node pair is added and takes shards, another is emptied and retired, and a handoff follows",
-		Full: Extent{Faults: 12}, Short: Extent{Faults: 3},
-		Setup: func(s *Setup) { s.Layout.Shards, s.Lab.Reserve = 6, 4 },
-		Play:  inTurn(addNode, retireNode, switchover, addNode, retireNode, regionLoss),
+		Full: Extent{Faults: 12}, Short: Extent{Faults: 4},
+		Setup: func(s *Setup) { s.Layout.Shards, s.Lab.Reserve = 6, 6 },
+		Play:  inTurn(addNode, retireNode, switchover, failoverWhileAdding, addNode, retireNode),
 	}}
 }
 
@@ -150,6 +150,47 @@ func addNode(ctx context.Context, r *Run) error {
 		err = trial.MoveShard(ctx, r.Lab, shard, node)
 	}
 	return err
+}
+
+// failoverWhileAdding loses the primary's region when a node is a member, but no sync point has covered it.
+func failoverWhileAdding(ctx context.Context, r *Run) error {
+	if len(r.Lab.Reserve()) == 0 {
+		return nil
+	}
+	node := r.Lab.Reserve()[0]
+	r.Fault("failover-while-adding", node)
+	if err := r.Lab.Partition(ctx, r.Standby()+"-"+node); err != nil {
+		return err
+	}
+	adding, giveUp := context.WithCancel(ctx)
+	var add errgroup.Group
+	add.Go(func() error {
+		_, err := r.AddNode(adding)
+		return err
+	})
+	err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		for _, s := range r.Lab.Leaders(r.Primary()) {
+			if s.Node == node {
+				_, err := trial.Ask[bool](ctx, s.AdminConninfo, `SELECT true FROM tidemark.state() WHERE lease_ms > 0`)
+				return err
+			}
+		}
+		return fmt.Errorf("%s has not started", node)
+	})
+	if giveUp(); add.Wait() == nil || err != nil {
+		return errors.Join(fmt.Errorf("%s should be a member, and in no sync point", node), err)
+	}
+	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	if err := r.Rejoin(ctx, failover); err != nil {
+		return err
+	}
+	return r.Lab.RetireNode(ctx, node)
 }
 
 // retireNode takes the node with the fewest shards.

@@ -62,7 +62,8 @@ postgresql:
   pgpass: %[8]q
   authentication:
     superuser: {username: postgres}
-    replication: {username: postgres}
+    replication: {username: failover}
+    rewind: {username: failover}
 `
 
 // Patroni is real Patroni in place of the lab's keeper. Its etcd runs in the calling process.
@@ -126,6 +127,12 @@ func (p *Patroni) replicaOf(leader topology.Process) topology.Process {
 func (p *Patroni) adopt(ctx context.Context, leader topology.Process) error {
 	l, replica := p.lab, p.replicaOf(leader)
 	return l.locked(ctx, leader.Place(), func() error {
+		if err := l.exec(ctx, leader, `SET tidemark.internal = on;
+			CREATE ROLE failover LOGIN REPLICATION; ALTER ROLE failover SET tidemark.announce_fence = off;
+			GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean), pg_stat_file(text, boolean),
+				pg_read_binary_file(text), pg_read_binary_file(text, bigint, bigint, boolean) TO failover`); err != nil {
+			return err
+		}
 		if err := l.table.Kill(ctx, leader.ID(), replica.ID()); err != nil {
 			return err
 		}

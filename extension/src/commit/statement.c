@@ -46,6 +46,7 @@ static TmWrites writes;			/* of this transaction */
 static bool forced_read_only;	/* by us, and not by the client */
 static Kind running = READS;	/* the innermost utility statement */
 static bool reported_fenced;
+static bool announce_fence = true;
 
 TmWrites
 tm_writes(void)
@@ -101,7 +102,7 @@ lift_read_only(void)
 static const char *
 show_default_read_only(void)
 {
-	reported_fenced = tm_shared != NULL && applies() && is_fenced();
+	reported_fenced = announce_fence && tm_shared != NULL && applies() && is_fenced();
 	return DefaultXactReadOnly || reported_fenced ? "on" : "off";
 }
 
@@ -126,7 +127,7 @@ begin_statement(void)
 		XactReadOnly = forced_read_only = true;
 	else if (tm_internal)
 		lift_read_only();
-	if (fenced != reported_fenced && whereToSendOutput == DestRemote && !tm_internal)
+	if ((fenced && announce_fence) != reported_fenced && whereToSendOutput == DestRemote && !tm_internal)
 		report_read_only();
 }
 
@@ -385,6 +386,13 @@ void
 tm_statement_init(void)
 {
 	((struct config_bool *) find_setting(READ_ONLY_SETTING))->show_hook = show_default_read_only;
+
+	/*
+	 * Patroni asks for a read-write session to rewind from a leader.  That one
+	 * may be on the standby side, or have no lease until it has its replica.
+	 */
+	DefineCustomBoolVariable("tidemark.announce_fence", "Tells a driver that a fenced server is read-only.",
+							 "Writes are refused either way.", &announce_fence, true, PGC_USERSET, 0, NULL, NULL, NULL);
 
 	next_executor_start = ExecutorStart_hook;
 	ExecutorStart_hook = on_executor_start;

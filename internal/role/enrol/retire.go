@@ -93,17 +93,21 @@ func (r Retirement) role(ctx context.Context) (fleet.Role, error) {
 	return role, err
 }
 
-// connect reaches the leader that etcd has admitted.
+// connect reaches the leader that etcd has admitted, if there is one.
 func (r Retirement) connect(ctx context.Context, cluster fleet.ClusterName) (*pgx.Conn, config.Server, error) {
 	leader, err := r.Store.Leader(ctx, cluster, r.Node)
 	if err != nil {
 		return nil, config.Server{}, err
 	}
-	server, err := r.Config.Server(leader.Server)
-	if err != nil {
-		return nil, server, err
+	node := r.Config.Cluster(cluster).Node(r.Node)
+	if len(node.Servers) == 0 {
+		return nil, config.Server{}, problem.New(problem.BadConfig, "cannot find node %q in %s", r.Node, r.Config.Path).
+			WithHint("Take it out of the file only after it is retired.")
 	}
-	conn, err := database.Connect(ctx, server, "retire")
+	if server, err := r.Config.Server(leader.Server); err == nil {
+		node.Servers = []config.Server{server}
+	}
+	conn, server, err := database.ConnectLeader(ctx, node, "retire")
 	if err == nil {
 		if err = database.CheckIdentity(ctx, conn, r.Config.Deployment, server); err != nil {
 			database.Close(conn)
@@ -132,9 +136,7 @@ func (r Retirement) drop(ctx context.Context, role fleet.Role) error {
 		return err
 	}
 	role.MembersSince = head.Number
-	role.Nodes = slices.DeleteFunc(slices.Clone(role.Nodes), func(n fleet.NodeName) bool { return n == r.Node })
-	role.Retired = append(role.Retired, r.Node)
-	if role, err = r.Store.SwapRole(ctx, role); err == nil && !slices.Contains(role.Retired, r.Node) {
+	if role, err = r.Store.SwapRole(ctx, role.Retire(r.Node)); err == nil && !slices.Contains(role.Retired, r.Node) {
 		err = r.superseded("the role record changed")
 	}
 	return err
@@ -202,7 +204,10 @@ func (r Retirement) closeBooks(ctx context.Context, standby fleet.ClusterName) e
 	defer database.Close(conn)
 	var last uint64
 	var nodes int
-	if err := conn.QueryRow(ctx, `SELECT number, nodes FROM tidemark.markers ORDER BY number DESC LIMIT 1`).Scan(&last, &nodes); err != nil {
+	if err := conn.QueryRow(ctx, `SELECT number, nodes FROM tidemark.markers JOIN tidemark.batches USING (u) ORDER BY number DESC LIMIT 1`).
+		Scan(&last, &nodes); errors.Is(err, pgx.ErrNoRows) {
+		return nil // no sync point ever covered it
+	} else if err != nil {
 		return err
 	}
 	missed, err := r.Store.Markers(ctx, last+1, archive.MaxSegmentMarkers)

@@ -201,6 +201,10 @@ func swap(s situation, m *store.Move) {
 	r.Epoch, r.Reign, r.Phase = s.Epoch+1, s.Epoch+1, fleet.Open
 	r.Primary, r.Standby = r.Standby, r.Primary
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
+	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
+	for _, node := range s.Role.Uncovered(r.Base) {
+		*r = r.Retire(node)
+	}
 }
 
 // NameNodes names a few nodes, and counts the rest.

@@ -1,0 +1,16 @@
+# What real Patroni showed
+
+The lab's own leader moves passed at once, in all three ways and on both sides. So did Patroni's planned moves. Its first `kill -9`
+hung for good.
+
+The fence tells drivers that a server is read-only, so that `target_session_attrs=read-write` finds the primary. Patroni 3.0 adds
+that same attribute when it connects to rewind an old leader. The new leader could get no lease without its replica, and the replica
+could not be rewound from a server without a lease. On the standby side, which is always fenced, no rewind would ever have worked.
+Our stand-in calls `pg_rewind` without the attribute, so it could not show this.
+
+| Option | Verdict |
+|---|---|
+| Give Patroni's roles `tidemark.internal` | They could then write past the fence. |
+| Never announce the fence to superusers | An application that connects as one would stop finding the primary. |
+| Go by `application_name` | `pg_rewind` sends none. |
+| **A setting that changes only what is announced, set on those roles** | Chosen. It is one more step for the operator, and nothing checks for it yet. |
