@@ -27,3 +27,6 @@ restored; only a prepared transaction can span that, and we have no test of it.
 **Not paying a copy.** A gap is safe but costs a copy of the node. The window is short while the twin confirms, since the keeper logs
 running transactions every 0.9 s. It stays open for as long as the twin is away. So the replica's agent fetches the one missing file
 from its leader. The scenario `bare-slot-copy` promotes with and without that agent.
+
+**What we missed.** The first run without the agent found the gap, and then copied the node again and again. A copy starts where the
+slot is, and that slot could not be read from there. The primary's agent now drops a slot that refuses a position it has not passed.

@@ -6,6 +6,7 @@ package ship
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -155,6 +156,12 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	sequences := sampler{conn: conn, sent: map[int64]int64{}}
 	for {
 		message, long, err := log.Next()
+		if problem.Has(err, problem.StreamGap) {
+			log.Close()
+			if err := dropUnreadableSlot(ctx, conn, from.Resume); err != nil {
+				return fmt.Errorf("could not drop a slot that skips commits: %w", err)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -195,6 +202,15 @@ func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.
 			WithHint("The twin will be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
 	}
 	return database.FreeSlot(ctx, q)
+}
+
+// dropUnreadableSlot is for a slot that has refused a position. If it has not been confirmed beyond that, it lacks its
+// snapshot, and would refuse the new copy too: a copy starts where the slot is.
+func dropUnreadableSlot(ctx context.Context, q database.Querier, refused fleet.LSN) error {
+	if slot, err := database.SlotPosition(ctx, q); err != nil || slot > refused {
+		return err
+	}
+	return database.DropSlot(ctx, q)
 }
 
 func relayConfirms(stream wire.Feed_ShipServer, log *decode.Stream) error {
