@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,9 +58,10 @@ type Options struct {
 	Hot         bool
 	Seed        uint64
 	Warmup, For time.Duration
-	Settings    []string // for every postgresql.conf
-	Series      string   // a file for age over time, if not empty
-	Commit      string   // of this build
+	Settings    []string      // for every postgresql.conf
+	Interval    time.Duration // of the grid, if not 0
+	Series      string        // a file for age over time, if not empty
+	Commit      string        // of this build
 	Log         io.Writer
 	Tune        func(*config.Config)
 }
@@ -83,6 +85,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 	}}
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
+	lab.Tune = func(c *config.Config) { c.Interval = cmp.Or(o.Interval, c.Interval) }
 	var err error
 	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed})
 	if err != nil {

@@ -76,6 +76,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")
 	flags.StringVar((*string)(&o.Peer), "peer", "", "measure PostgreSQL's own replication instead: logical or physical")
+	flags.DurationVar(&o.Interval, "interval", 0, "the grid of sync points (default: Tidemark's)")
 	flags.StringArrayVar(&o.Settings, "set", nil, "a line for every postgresql.conf")
 	flags.StringVar(&o.Series, "series", "", "write age over time to this file, as CSV")
 	flags.BoolVar(&drain, "drain", false, "measure how fast one node pair works off a backlog")
