@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (s *sender) send(p parcel) error {
 	if err := s.wait(); err != nil {
 		return err
 	}
-	if len(p.records) < behindBytes || len(p.records) > wire.MaxFrameRecords {
+	if try.On("serial") || len(p.records) < behindBytes || len(p.records) > wire.MaxFrameRecords {
 		return s.sendNow(p)
 	}
 	s.copied = append(s.copied[:0], p.records...)
