@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
@@ -26,7 +25,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
-	"github.com/tidemark-db/tidemark/internal/try"
 )
 
 // Agent looks after one server.
@@ -67,9 +65,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	debug.SetMemoryLimit(int64(a.config.Agent.MemoryMiB) << 20 * 3 / 4)
 	// The live heap is a few megabytes and every row passes through it, so by default a third of the time goes to collecting.
 	debug.SetGCPercent(800)
-	if try.On("procs") {
-		runtime.GOMAXPROCS(2)
-	}
 
 	server := a.transport.NewServer()
 	a.feed.Register(server)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/try"
 )
 
 const connectTimeout = 3 * time.Second
@@ -50,9 +49,6 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"idle_session_timeout":                "0",
 		"jit":                                 "off",
 	})
-	if try.On("sql") && purpose != "decode" && purpose != "ship" {
-		maps.Copy(settings.RuntimeParams, map[string]string{"session_replication_role": "replica", "plan_cache_mode": "force_generic_plan", "TimeZone": "UTC"})
-	}
 	return settings, nil
 }
 

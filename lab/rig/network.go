@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/lab/link"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
@@ -36,7 +35,7 @@ func paths(rtt time.Duration, bandwidth int64) []link.Path {
 	}
 	both(topology.East, topology.West, rtt, bandwidth)
 	both(topology.East, topology.Witness, rtt/2, 0)
-	both(topology.West, topology.Witness, try.Either("near", 0, rtt/2), 0)
+	both(topology.West, topology.Witness, rtt/2, 0)
 	return all
 }
 

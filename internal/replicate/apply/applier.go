@@ -44,7 +44,6 @@ type Applier struct {
 	term         history.Term
 	decompressor *zstd.Decoder
 
-	statements  map[change.TableID]*setBased
 	state       history.State
 	totals      checksum.Sums           // all changes since the stream opened, as the primary counts them
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
@@ -57,7 +56,7 @@ func New(server config.Server, conn *pgx.Conn, term history.Term, state history.
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	a := &Applier{
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
-		statements: map[change.TableID]*setBased{}, state: state, totals: checksum.Sums{}, unsaved: map[change.TableID]bool{},
+		state: state, totals: checksum.Sums{}, unsaved: map[change.TableID]bool{},
 	}
 	for id := range state.Sums { // we do not know how old the stored checkpoint is
 		a.unsaved[id] = true

@@ -151,7 +151,7 @@ func (b *batch) flush(ctx context.Context) error {
 	b.flight = f
 	for i, s := range shares {
 		var statements pgx.Batch
-		b.queue(&statements, s)
+		s.queue(&statements, b.term, b.end.U, b.step)
 		conn := b.conn
 		if !b.inTransaction {
 			if conn, err = b.lane(ctx, i); err != nil {

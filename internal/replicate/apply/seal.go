@@ -35,7 +35,7 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 		return Sealed{}, err
 	}
 	for _, s := range rest {
-		b.queue(statements, s)
+		s.queue(statements, b.term, b.end.U, b.step)
 		b.count(s.hash())
 	}
 	if err := b.reconcile(); err != nil {

@@ -22,7 +22,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/try"
 )
 
 // Stream is an open slot. One goroutine may call Next while another calls Confirm.
@@ -91,7 +90,7 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 	}
 	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
-	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v', "eager" '%v')`, slot, from, from, try.On("eager"))
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, slot, from, from)
 	if err := s.send(&pgproto3.Query{String: command}); err != nil {
 		s.Close()
 		return nil, err

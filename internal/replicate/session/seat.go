@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
-	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -148,7 +147,7 @@ func (t *seat) speak(ctx context.Context) error {
 		report, assigned := t.report, t.assigned
 		t.report = &wire.Report{Copied: report.Copied, Earliest: report.Earliest, StoredMarker: report.StoredMarker}
 		t.mu.Unlock()
-		offer, received := t.frames.Offer(assigned, try.Either[int64]("fixed", 0, batchBytes))
+		offer, received := t.frames.Offer(assigned, batchBytes)
 		t.amend(func(*wire.Report) { t.offered = offer })
 		report.Offer, report.Received = int64(offer), int64(received)
 		if t.stream.Send(report) != nil {

@@ -15,9 +15,6 @@ func passLong(row *change.LongRow, intervals *cutter, out *sender) error {
 	if err != nil || in == nil || !intervals.overlap.lacksRow(row.Commit, row.Table) {
 		return err
 	}
-	if err := out.wait(); err != nil {
-		return err
-	}
 	start := row.AppendStart(nil)
 	frames := bufio.NewWriterSize(&longMessage{out, int64(row.Commit.Timestamp), int64(len(start)) + row.Size}, wire.MaxFrameRecords)
 	frames.Write(start)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -16,8 +15,6 @@ const (
 	heartbeatEvery = 250 * time.Millisecond
 	// cutsPerFrame bounds a frame after a long wait for a mark.
 	cutsPerFrame = 64
-	// A parcel of behindBytes or more is a sign of a backlog, and is worth a goroutine.
-	behindBytes = 128 << 10
 )
 
 // sender turns parcels into frames. Sending blocks while the twin gives no credit, which in turn stops decoding, so the
@@ -26,9 +23,6 @@ type sender struct {
 	stream     wire.Feed_ShipServer
 	compressor *zstd.Encoder
 	counters   *counters
-
-	behind chan error // the outcome of the parcel that is being sent behind the caller's back, if any
-	copied []byte     // its records
 
 	mu     sync.Mutex
 	number uint64
@@ -39,34 +33,7 @@ func newSender(stream wire.Feed_ShipServer, c *counters) (*sender, error) {
 	return &sender{stream: stream, compressor: compressor, counters: c}, err
 }
 
-// send is done with the parcel's memory when it returns. Compressing costs as much as hashing, so a large parcel is sent
-// while the caller hashes the next. There is only ever one such, and its failure is returned by the next call.
 func (s *sender) send(p parcel) error {
-	if err := s.wait(); err != nil {
-		return err
-	}
-	if try.On("serial") || len(p.records) < behindBytes || len(p.records) > wire.MaxFrameRecords {
-		return s.sendNow(p)
-	}
-	s.copied = append(s.copied[:0], p.records...)
-	p.records = s.copied
-	outcome := make(chan error, 1)
-	s.behind = outcome
-	go func() { outcome <- s.sendNow(p) }()
-	return nil
-}
-
-// wait returns once every parcel has been sent.
-func (s *sender) wait() error {
-	outcome := s.behind
-	if outcome == nil {
-		return nil
-	}
-	s.behind = nil
-	return <-outcome
-}
-
-func (s *sender) sendNow(p parcel) error {
 	for len(p.records) > 0 || len(p.cuts) > 0 {
 		frame := &wire.Frame{}
 		if size := min(len(p.records), wire.MaxFrameRecords); size > 0 {

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
-	"github.com/tidemark-db/tidemark/internal/try"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -60,7 +59,7 @@ type attendee struct {
 func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority store.Authority, head fleet.Marker) *round {
 	r := &round{
 		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize),
-		barrier: barrier.New(authority.Role.Nodes, head.U, try.Either("ahead", 3, depth)), head: head, tail: head,
+		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head,
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
