@@ -38,6 +38,7 @@ func Main(version string) int {
 		observeCommand(),
 		reconcileCommand(),
 		mergeCommand(),
+		plotCommand(),
 		spareCommand(),
 		topologyCommand(),
 		hostCommand(),
