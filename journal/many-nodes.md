@@ -20,7 +20,8 @@ points a second. etcd's follows mostly the pairs, because each primary renews it
 | 500 | 50 ms | 3 | 2 | 20 | 1.01 | 0.67 | 50 / 88 |
 | 500 | 100 ms | 1 | 32 | 9.5 | 0.68 | 0.50 | 56 / 173 |
 
-Depth is how many targets may be in the works. Threads is the coordinator's `GOMAXPROCS`, which is now 2.
+Depth is how many targets may be in the works. Threads is the coordinator's `GOMAXPROCS`, which is now 2. A run at 500 pairs
+and 100 ms on two threads was stopped unfinished after 60 s, and left no record. We do not know why it was slow.
 
 A dead coordinator is replaced in 2.0 to 2.6 s. All nodes have then rejoined within 0.3 to 0.4 s at 60 pairs, and 0.7 to 1.8 s at
 500. A switchover is five swaps in etcd, whatever the size. It took about 1 s at 60 pairs, with 0.3 to 0.4 s of no writes. At 500 it
