@@ -41,7 +41,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages spin libfaketime python3 openssl chromium openssl pgbouncer prometheus python3-psycopg python3-etcd patroni
+	@scripts/install-packages chromium libfaketime openssl patroni pgbouncer prometheus python3 python3-etcd python3-psycopg spin
 
 clean:
 	$(MAKE) -s -C extension clean
