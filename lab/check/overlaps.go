@@ -21,11 +21,11 @@ func overlapScenarios() []Scenario {
 		Play:  repeat(heldCommit),
 	}, {
 		Name: "overlaps", Summary: "handoffs from a primary that runs on, from a lab that has not recovered, and after clock steps, with every server probed",
-		Full: Extent{Faults: 20}, Short: Extent{Faults: 4},
+		Full: Extent{Faults: 20}, Short: Extent{Faults: 5},
 		Setup: func(s *Setup) { s.Layout.Shards, s.Audit = 20, true },
 		Play: func(ctx context.Context, r *Run) error {
 			for r.More() {
-				for _, inject := range []func(context.Context, *Run) error{clockStep, unhealedSwitchover, livePrimary, unhealedFailover} {
+				for _, inject := range []func(context.Context, *Run) error{heldApply, clockStep, unhealedSwitchover, livePrimary, unhealedFailover} {
 					if err := errors.Join(r.Linger(ctx, time.Second, 2*time.Second), inject(ctx, r)); err != nil {
 						return err
 					}
@@ -39,6 +39,7 @@ func overlapScenarios() []Scenario {
 func overlapFaults() []Fault {
 	return []Fault{
 		{Name: "held-commit", Weight: 1, Alone: true, Inject: heldCommit},
+		{Name: "held-apply", Weight: 1, Alone: true, Inject: heldApply},
 		{Name: "live-primary", Weight: 1, Alone: true, Inject: livePrimary},
 		{Name: "unhealed-failover", Weight: 1, Inject: unhealedFailover},
 		{Name: "unhealed-switchover", Weight: 2, Inject: unhealedSwitchover},
@@ -76,6 +77,14 @@ func heldCommit(ctx context.Context, r *Run) error {
 		return err
 	}
 	return r.Rejoin(ctx, failover)
+}
+
+// heldApply stops one standby node from applying, while it can still say how far it has come. Nodes that are well finish
+// a batch closer together than the news of a sync point travels, so one that was published early would not show.
+func heldApply(ctx context.Context, r *Run) error {
+	server := r.pickLeader(r.Standby())
+	r.Fault("held-apply", server.Name)
+	return trial.Exec(ctx, server.AdminConninfo, "SET tidemark.internal = on", "BEGIN", "LOCK tidemark.history IN SHARE MODE", "SELECT pg_sleep(1.5)")
 }
 
 // livePrimary replaces a primary that is well. If it is cut off, only its lease stops it.
