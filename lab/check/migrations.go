@@ -49,23 +49,28 @@ type milestone struct {
 	nodes     []migrate.Memory
 }
 
+// harmWhileMigrating injects up to three of the faults, one on top of another, and lets the lab recover.
+func (r *Run) harmWhileMigrating(ctx context.Context, faults []Fault) error {
+	return r.whileMigrating(ctx, func() error {
+		for i := range 1 + r.Random.IntN(3) {
+			if err := r.Linger(ctx, 300*time.Millisecond, 2*time.Second); err != nil {
+				return err
+			}
+			if err := r.inject(ctx, faults[r.Random.IntN(len(faults))], i > 0); err != nil {
+				return err
+			}
+		}
+		return r.Recover(ctx)
+	})
+}
+
 // playMigrations plays rounds of migrations and faults. After each it compares the twins' dumps and rows, and reads the
 // standby at the end of this round and of an earlier one.
 func playMigrations(faults []Fault) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		var milestones []milestone
 		for r.More() {
-			err := r.whileMigrating(ctx, func() error {
-				for i := range 1 + r.Random.IntN(3) {
-					if err := r.Linger(ctx, 300*time.Millisecond, 2*time.Second); err != nil {
-						return err
-					}
-					if err := r.inject(ctx, faults[r.Random.IntN(len(faults))], i > 0); err != nil {
-						return err
-					}
-				}
-				return r.Recover(ctx)
-			})
+			err := r.harmWhileMigrating(ctx, faults)
 			if err != nil {
 				return err
 			}

@@ -129,17 +129,7 @@ func playRestoresAfterFaults(ctx context.Context, r *Run) error {
 	}
 	faults := Faults()
 	for r.More() {
-		if err := r.whileMigrating(ctx, func() error {
-			for i := range 1 + r.Random.IntN(3) {
-				if err := r.Linger(ctx, 300*time.Millisecond, 2*time.Second); err != nil {
-					return err
-				}
-				if err := r.inject(ctx, faults[r.Random.IntN(len(faults))], i > 0); err != nil {
-					return err
-				}
-			}
-			return r.Recover(ctx)
-		}); err != nil {
+		if err := r.harmWhileMigrating(ctx, faults); err != nil {
 			return err
 		}
 		if err := r.compareRestored(ctx); err != nil {
