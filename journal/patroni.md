@@ -14,3 +14,9 @@ Our stand-in calls `pg_rewind` without the attribute, so it could not show this.
 | Never announce the fence to superusers | An application that connects as one would stop finding the primary. |
 | Go by `application_name` | `pg_rewind` sends none. |
 | **A setting that changes only what is announced, set on those roles** | Chosen. It is one more step for the operator, and nothing checks for it yet. |
+
+**The second hang.** With that mended, the same fault hung again. Strict mode sets `synchronous_standby_names` to `*` until it has a
+replica, and Patroni restarts the replica once to copy the slot. In that moment our own stream became the synchronous standby. The
+plugin then waited for the replica to have a mark, which meant for itself. Its wait reloads the settings but not the sender's
+priority, so it kept the place even after Patroni had named the real one. We had reasoned that `*` was harmless, because no lease is
+granted under it and we confirm only what is already durable. That was true of safety only. The wait now gives the place up.

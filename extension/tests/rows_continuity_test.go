@@ -71,3 +71,23 @@ func TestRowsPluginRefusesASlotWithoutItsSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// Patroni's strict mode uses "*" while it has no replica, and then names one.
+func TestRowsPluginGivesUpTheReplicasPlace(t *testing.T) {
+	t.Parallel()
+	s := rowsStartDecoding(t)
+	s.run(`ALTER SYSTEM SET synchronous_standby_names = '*'`)
+	s.run(`SELECT pg_reload_conf()`)
+	pgtest.Eventually(t, "the setting is in force", func() bool {
+		return rowsValue[string](s.as("postgres"), `SHOW synchronous_standby_names`) == "*"
+	})
+	messages := rowsStream(t.Context(), s)
+	go func() {
+		for range messages {
+		}
+	}()
+	pgtest.Eventually(t, "the sender waits, and not for itself", func() bool {
+		return rowsValue[bool](s.rowsConn, `SELECT count(*) = 1 FROM pg_stat_replication JOIN pg_stat_activity USING (pid)
+			WHERE wait_event = 'Extension' AND sync_priority = 0`)
+	})
+}

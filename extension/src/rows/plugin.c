@@ -18,6 +18,7 @@
 #include "replication/logical.h"
 #include "replication/origin.h"
 #include "replication/snapbuild.h"
+#include "replication/walsender_private.h"
 #include "storage/fd.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
@@ -287,6 +288,21 @@ server_is_stopping(void)
 }
 
 /*
+ * Patroni sets synchronous_standby_names to "*" while it has no replica, and
+ * that matches this stream too.  We would then wait for ourselves, and keep the
+ * real replica out even after the setting names it.
+ */
+static void
+stop_counting_as_replica(void)
+{
+	if (MyWalSnd == NULL)
+		return;
+	SpinLockAcquire(&MyWalSnd->mutex);
+	MyWalSnd->sync_standby_priority = 0;
+	SpinLockRelease(&MyWalSnd->mutex);
+}
+
+/*
  * Decoding runs ahead of the synchronous replica, and a promotion would take
  * back what the replica lacks.  A shutdown waits for WAL senders, so it must
  * end this wait if the replica is gone.
@@ -296,6 +312,7 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 {
 	for (uint64 polls = 1; !tm_is_durable(lsn); polls++)
 	{
+		stop_counting_as_replica();
 		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
 						 DURABLE_POLL_MS, PG_WAIT_EXTENSION);
 		ResetLatch(MyLatch);
