@@ -30,7 +30,9 @@ func Retry(ctx context.Context, log *slog.Logger, what string, work func(context
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if err != nil && (err.Error() != logged || time.Since(loggedAt) > remindEvery) {
+		// Damage after a healthy spell is a new event, even in the same words, and says something about a disk or a link.
+		damagedAgain := problem.Has(err, problem.Corrupt) && time.Since(start) > healthyAfter
+		if err != nil && (err.Error() != logged || time.Since(loggedAt) > remindEvery || damagedAgain) {
 			logged, loggedAt = err.Error(), time.Now()
 			attributes := []any{"error", logged}
 			if p := problem.From(err); p != nil {
