@@ -28,7 +28,7 @@ func bulkScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Tune = func(c *config.Config) { c.Agent.SpoolMiB = 64 } },
 		Play:  hugeTransaction,
 	}, {
-		Name: "huge-row", Summary: "a row of 100 MB of random bytes is copied, inserted, updated, verified and deleted",
+		Name: "huge-row", Summary: "a row of 100 MB of random bytes is copied, inserted, updated, rewritten, verified and deleted",
 		Full: Extent{Bytes: 100e6}, Short: Extent{Bytes: 40e6},
 		Setup: func(s *Setup) {
 			s.Lab.Populate = func(ctx context.Context, lab *rig.Lab) error {
@@ -119,6 +119,7 @@ func hugeRow(ctx context.Context, r *Run) error {
 		{"insert", "INSERT INTO " + sideTable + " VALUES (1, 1, " + noise(0, r.options.Extent) + "), (2, 1, 'small')", verify, 2},
 		{"update", "UPDATE " + sideTable + " SET body = " + noise(1e9, r.options.Extent) + " WHERE id = 1", restart, 2},
 		{"touch", "UPDATE " + sideTable + " SET version = 2", nil, 2},
+		{"migrate", "ALTER TABLE " + sideTable + " ALTER version TYPE bigint", nil, 2},
 		{"delete", "DELETE FROM " + sideTable + " WHERE id = 1", nil, 1},
 	} {
 		err := r.commitInBulk(ctx, step.name, step.sql)
