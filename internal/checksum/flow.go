@@ -37,14 +37,29 @@ func Watch(f change.Flow, use func(change.Flow) error) (*Sum, error) {
 
 // ApplyFrom is Apply for a delta that is read as it is hashed.
 func (s *Sum) ApplyFrom(delta io.Reader) error {
-	return change.EachImage(delta, s.ChangeFrom)
+	// A delta is more often long because it has many rows, and those take the usual, faster way.
+	buffer := make([]byte, 64<<10)
+	return change.EachImage(delta, func(image io.Reader, size int64, isNew bool) error {
+		if size > int64(len(buffer)) {
+			return s.ChangeFrom(image, isNew)
+		}
+		if _, err := io.ReadFull(image, buffer[:size]); err != nil {
+			return err
+		}
+		if isNew {
+			s.Change(change.Pair{New: buffer[:size]})
+		} else {
+			s.Change(change.Pair{Old: buffer[:size]})
+		}
+		return nil
+	})
 }
 
 // ChangeFrom puts one image in, or takes it out.
-func (s *Sum) ChangeFrom(image io.Reader, size int64, isNew bool) error {
+func (s *Sum) ChangeFrom(image io.Reader, isNew bool) error {
 	var stretched lanes
 	hasher := blake3.New(len(stretched), nil)
-	if _, err := io.CopyBuffer(hasher, image, make([]byte, min(size+1, 64<<10))); err != nil {
+	if _, err := io.CopyBuffer(hasher, image, make([]byte, 64<<10)); err != nil {
 		return err
 	}
 	if stretched = lanes(hasher.Sum(nil)); isNew {

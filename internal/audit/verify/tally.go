@@ -80,7 +80,7 @@ func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (imag
 		var sum checksum.Sum
 		salted := blake3.New(32, nil)
 		salted.Write(t.salt)
-		if err := sum.ChangeFrom(io.TeeReader(image, salted), size, isNew != back); err != nil {
+		if err := sum.ChangeFrom(io.TeeReader(image, salted), isNew != back); err != nil {
 			return err
 		}
 		t.mu.Lock()
