@@ -24,7 +24,7 @@ next. Three small things were missing:
   but a view's trigger does not fire in a replica session.
 - A result's row comes whole. `tidemark.pieces` cuts a value into rows. `substring` would decompress it from the start each time.
 
-**The wrong guess was that this is about the stream.** The same bytes pass through an agent in four more places: when a session hashes
+**It is not only about the stream.** The same bytes pass through an agent in four more places: when a session hashes
 its newest history again, in a verification, in the first copy, and in the archive. The scenario now does all of those, and every
 scenario fails if an agent passes its budget. An update cannot be inverted in pieces, since its old image comes first, so the archive
 marks it and its reader swaps the two.
