@@ -25,8 +25,10 @@ demo: build
 deb: build
 	packaging/debian/build dist
 
+# Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
+# time limit includes that wait.
 test: deps-test build lint
-	go test -race -timeout 80m ./...
+	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m ./...
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo 'not formatted:'; gofmt -l .; exit 1; }

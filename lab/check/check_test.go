@@ -1,8 +1,16 @@
 package check_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/check"
@@ -10,9 +18,40 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
+// Each scenario is played by the command, in a session of its own. Linux shares the cores equally among sessions, and every
+// PostgreSQL backend is one. All the loads and judges in one process would together get the share of one backend.
 func TestShortFormOfEveryScenario(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range check.Scenarios() {
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			labtest.TakeTurn(t)
+			runtime.LockOSThread() // Pdeathsig is sent when the thread that started the command ends
+			defer runtime.UnlockOSThread()
+			var out bytes.Buffer
+			log := t.Output()
+			cmd := exec.Command(filepath.Join(pgtest.BinDir(), "tidemark-lab"), "check", "--scenario", scenario.Name, "--short")
+			cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
+			cmd.Stdout, cmd.Stderr = io.MultiWriter(&out, log), log
+			pgtest.Must(t, cmd.Run()) // it has said how to replay a failure
+
+			lines := bytes.Split(bytes.TrimSpace(out.Bytes()), []byte("\n"))
+			var report check.Report
+			pgtest.Must(t, json.Unmarshal(lines[len(lines)-1], &report))
+			if report.Violations > 0 || report.PointsChecked == 0 {
+				t.Fatalf("%d violations, %d sync points checked", report.Violations, report.PointsChecked)
+			}
+		})
+	}
+}
+
+// These are played once more in this process, so that the race detector sees the client and the frame under faults.
+func TestTheClientUnderFaults(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range check.Scenarios() {
+		if !slices.Contains([]string{"kills", "switchover", "failover"}, scenario.Name) {
+			continue
+		}
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
 			labtest.TakeTurn(t)

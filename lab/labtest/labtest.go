@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	coresPerLab = 4
+	coresPerLab = 3
 	// upPatience is reached only by a failing test.
 	upPatience = 10 * time.Minute
 )
