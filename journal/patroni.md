@@ -20,3 +20,7 @@ replica, and Patroni restarts the replica once to copy the slot. In that moment 
 plugin then waited for the replica to have a mark, which meant for itself. Its wait reloads the settings but not the sender's
 priority, so it kept the place even after Patroni had named the real one. We had reasoned that `*` was harmless, because no lease is
 granted under it and we confirm only what is already durable. That was true of safety only. The wait now gives the place up.
+
+**The third hang was Patroni's.** A leader was frozen with its Patroni, replaced, and woken. Patroni 3.0.2 then wrote the leader's key
+in etcd with no comparison, and the new leader demoted itself. Tidemark refused the old server a lease, and the node stayed down.
+We cannot mend that from here. The scenario now ends the frozen Patroni, as a watchdog would, and wakes the server and its agent.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -65,6 +66,9 @@ postgresql:
     replication: {username: failover}
     rewind: {username: failover}
 `
+
+// deludedFor is how long a frozen leader runs after it wakes, before Patroni is there to demote it.
+const deludedFor = 2 * time.Second
 
 // Patroni is real Patroni in place of the lab's keeper. Its etcd runs in the calling process.
 type Patroni struct {
@@ -242,7 +246,17 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 	if err != nil {
 		return err
 	}
-	process.Resume(everything...)
+	if how == Frozen {
+		// The server and its agent wake, and believe that they lead. Patroni does not wake: release 3.0.2 would take the
+		// leader's key back from its cache, and demote the rightful leader. A watchdog would have ended it too.
+		if err := l.table.Kill(ctx, old.ID()); err != nil {
+			return err
+		}
+		process.Resume(everything...)
+		if err := sleep(ctx, deludedFor); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(replaceFile(l.path("run", node+".leader"), []byte(next.Name)), l.Start(ctx, old.Name)); err != nil {
 		return err
 	}
