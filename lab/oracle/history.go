@@ -25,7 +25,8 @@ type Point struct {
 // Sighting is a sync point, and when an observer learned of it, in microseconds since 1970.
 type Sighting struct {
 	Point
-	Seen int64 `json:"seen"`
+	Nodes int   `json:"nodes"` // how many took part in it
+	Seen  int64 `json:"seen"`
 }
 
 // Listing is a run of sync points from one source, in the order in which that gave them.

@@ -73,7 +73,7 @@ func (t *Trial) WatchLandings(ctx context.Context, node string, wanted func(orac
 			if leader().Name != server.Name {
 				break
 			}
-			if err == nil && wanted(point) {
+			if err == nil && wanted(point) && !t.retiredBy(node, point) {
 				landing := oracle.Landing{Point: point.Number, U: point.U, Server: server.Name, Applied: applied}
 				t.note(func(h *oracle.History) { h.Landings = append(h.Landings, landing) })
 			}

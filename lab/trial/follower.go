@@ -64,7 +64,7 @@ func (f *Follower) read(cmd *exec.Cmd, source string) error {
 
 	for lines := bufio.NewScanner(out); lines.Scan(); {
 		seen := oracle.Sighting{Seen: Now()}
-		if json.Unmarshal(lines.Bytes(), &seen.Point) != nil {
+		if json.Unmarshal(lines.Bytes(), &seen) != nil {
 			continue // if that was a sync point, the listing now has a gap, which is judged
 		}
 		f.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
 )
@@ -15,6 +16,7 @@ import (
 type formerNode struct {
 	name, conninfo string
 	last           int64
+	nodes          int // how many the fleet had with it
 }
 
 // AddNode is the lab's, and has the node read from the next sync point on.
@@ -42,11 +44,20 @@ func (t *Trial) RetireNode(ctx context.Context, node string) error {
 	if err != nil {
 		return err
 	}
-	former := formerNode{node, t.cluster(t.Standby())[node], point.Number}
+	former := formerNode{node, t.cluster(t.Standby())[node], point.Number, point.Nodes}
 	t.mu.Lock()
 	t.left = append(t.left, former)
 	t.mu.Unlock()
 	return t.Lab.RetireNode(ctx, node)
+}
+
+// retiredBy reports whether a node was told to retire, and the sync point's own count of nodes shows that it has gone.
+func (t *Trial) retiredBy(node string, point oracle.Sighting) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.left, func(former formerNode) bool {
+		return former.name == node && point.Number > former.last && point.Nodes < former.nodes
+	})
 }
 
 func (t *Trial) standbyAt(point int64) oracle.Cluster {
