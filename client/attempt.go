@@ -105,8 +105,9 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 		if !have {
 			t.legs = slices.Insert(t.legs, i, &leg{node: n})
 		}
-		t.home, t.legOf = t.legs[i], append(t.legOf, t.legs[i])
+		t.legOf = append(t.legOf, t.legs[i])
 	}
+	t.home = t.legOf[0]
 	t.receipt.Node = t.home.node.name
 	if len(t.legs) > 1 {
 		t.gid = "tidemark:" + t.home.node.name + ":" + rand.Text()
@@ -124,6 +125,31 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	}
 	t.receipt.Server, t.receipt.Cluster = t.home.route.name, t.home.route.cluster
 	return nil
+}
+
+// conclude sends the transaction's last steps, which are for one leg, and then commits.
+//
+// No leg is prepared until all have their locks. A prepared transaction holds back its node's mark, and so every sync
+// point, so it must never wait in another node's lock queue.
+func (t *attempt) conclude(ctx context.Context, last *leg, steps []step) error {
+	if len(t.legs) == 1 {
+		return t.commit(ctx, steps)
+	}
+	var err error
+	if last == t.home {
+		x := send(ctx, last.conn.Conn(), steps)
+		err = firstOf(x.err, x.readErr)
+	} else {
+		err = t.prepare(ctx, last, steps)
+	}
+	if err == nil {
+		rest := slices.DeleteFunc(slices.Clone(t.legs), func(l *leg) bool { return l == t.home || l == last })
+		err = eachLeg(rest, func(l *leg) error { return t.prepare(ctx, l, nil) })
+	}
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, nil)
 }
 
 // prepare sends a leg's last steps, and step 1 with them.

@@ -74,17 +74,20 @@ func TestRunsAgainWhatAnAgentTookForAbandoned(t *testing.T) {
 	pgtest.Must(t, err)
 	defer c.Close()
 
-	// The home's part waits for a lock, while the other part is prepared.
+	// The home's commit waits in a deferred trigger, before its decision, while the other part is prepared.
+	home.Exec(`
+		CREATE FUNCTION shard_b.wait() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END$$;
+		CREATE CONSTRAINT TRIGGER wait AFTER INSERT ON shard_b.t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION shard_b.wait()`)
 	blocker, onA := home.Connect("postgres"), a.Connect("postgres")
-	_, err = blocker.Exec(t.Context(), `BEGIN; LOCK shard_b.t`)
+	_, err = blocker.Exec(t.Context(), `SELECT pg_advisory_lock(1)`)
 	pgtest.Must(t, err)
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := c.Commit(t.Context(), insert("shard_a", 1), insert("shard_b", 1))
+		_, err := c.Commit(t.Context(), insert("shard_b", 1), insert("shard_a", 1))
 		outcome <- err
 	}()
 	var gid string
-	pgtest.Eventually(t, "the first part is prepared", func() bool {
+	pgtest.Eventually(t, "the other part is prepared", func() bool {
 		return onA.QueryRow(t.Context(), `SELECT gid FROM pg_prepared_xacts`).Scan(&gid) == nil
 	})
 	home.Exec(`SELECT tidemark.resolve($1)`, gid)

@@ -62,7 +62,7 @@ func TestOutcomeOfACommitThatIsInterrupted(t *testing.T) {
 			done := make(chan error, 1)
 			go func() {
 				var err error
-				receipt, err = fleet.Commit(ctx, insert("shard_a", 1), insert("shard_b", 1))
+				receipt, err = fleet.Commit(ctx, insert("shard_b", 1), insert("shard_a", 1)) // the first is the home
 				done <- err
 			}()
 			pgtest.Eventually(t, "the commit is held", func() bool { return ask[bool](t, admin, `SELECT count(*) > 0`+held) })
@@ -101,4 +101,32 @@ func TestOutcomeOfACommitThatIsInterrupted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A prepared transaction holds back every sync point, so it must not exist while any part waits for a lock.
+func TestNothingIsPreparedWhileAPartWaitsForALock(t *testing.T) {
+	t.Parallel()
+	first := startPrimary(t, "a", `CREATE SCHEMA shard_a; CREATE TABLE shard_a.t (a int)`)
+	second := startPrimary(t, "b", `CREATE SCHEMA shard_b; CREATE TABLE shard_b.t (a int)`)
+	fleet, err := client.New(client.Config{Servers: []client.Server{
+		{Node: "a", Conninfo: first.Conninfo("postgres")}, {Node: "b", Conninfo: second.Conninfo("postgres")},
+	}})
+	pgtest.Must(t, err)
+	defer fleet.Close()
+	holder, admin := second.Connect("postgres"), second.Connect("postgres")
+	_, err = holder.Exec(t.Context(), `BEGIN; LOCK shard_b.t`)
+	pgtest.Must(t, err)
+	done := make(chan error, 1)
+	go func() {
+		_, err := fleet.Commit(t.Context(), insert("shard_a", 1), insert("shard_b", 1))
+		done <- err
+	}()
+	pgtest.Eventually(t, "the second part waits", func() bool {
+		return ask[bool](t, admin, `SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'relation'`)
+	})
+	if n := ask[int](t, first.Connect("postgres"), `SELECT count(*) FROM pg_prepared_xacts`); n != 0 {
+		t.Errorf("%d transactions are prepared", n)
+	}
+	holder.Close(t.Context())
+	pgtest.Must(t, <-done)
 }

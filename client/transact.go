@@ -17,7 +17,8 @@ type Part struct {
 	Batch *pgx.Batch
 }
 
-// Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, three.
+// Commit runs the parts in the order given, as one transaction. On one node that takes one round trip; on two, four.
+// The first part's node is the home.
 //
 // Functions queued with a statement get its result, once for each attempt. The commit is already on its way by then,
 // so their errors cannot be relied on to stop it: make the statement itself fail, or use Transact. The batches must not
@@ -39,17 +40,12 @@ func (c *Client) Commit(ctx context.Context, parts ...Part) (Receipt, error) {
 			}
 			switch {
 			case len(later) == 0:
-				err = t.commit(ctx, steps)
-			case later[0] == l:
-				continue
-			case slices.Contains(later, l):
+				return t.conclude(ctx, l, steps)
+			case later[0] != l:
 				x := send(ctx, l.conn.Conn(), steps)
-				err = firstOf(x.err, x.readErr)
-			default:
-				err = t.prepare(ctx, l, steps)
-			}
-			if steps = steps[:0]; err != nil {
-				return err
+				if steps, err = steps[:0], firstOf(x.err, x.readErr); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
