@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ const stamp = "2006-01-02T15:04:05.000Z"
 
 // archivePatience is how long a command waits for the archive to reach a new sync point.
 const archivePatience = time.Minute
+
+// jobBytes is the memory for the blocks and loads that are in flight for one connection.
+const jobBytes = 64 << 20
 
 // pointFlags name a sync point by number or by time.
 type pointFlags struct {
@@ -113,6 +117,9 @@ interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
 			}
 			defer done()
 			r.Memory = memoryMiB << 20
+			// Every row passes through a heap that is usually small, so the collector would hardly ever rest.
+			debug.SetGCPercent(800)
+			debug.SetMemoryLimit(r.Memory + int64(len(r.Target.Nodes)*r.Jobs)*jobBytes)
 			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r)
 			if err != nil {
 				return err

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgtype"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
@@ -50,47 +50,72 @@ func (n *node) check(ctx context.Context) (checksum.Sums, error) {
 	}
 	close(queue)
 
-	var mu sync.Mutex
-	sums := checksum.Sums{}
-	if err := n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-		for j := range queue {
-			sum, bytes, err := n.do(ctx, conn, j)
-			if err != nil {
-				return err
-			}
-			mu.Lock()
-			sums.Of(change.TableID(j.Table)).Add(&sum)
-			n.result.Rows, n.result.Bytes = n.result.Rows+sum.Rows, n.result.Bytes+bytes
-			mu.Unlock()
-			n.report(func(p *Progress) { p.Done += j.Pages })
-		}
-		return nil
-	}); err != nil {
+	sums, err := n.doAll(ctx, queue)
+	if err != nil {
 		return nil, err
 	}
 	for id, sum := range sums {
 		found.SetTable(id, sum)
+		n.result.Rows += sum.Rows
 	}
 	return sums, n.compare(found)
 }
 
-func (n *node) do(ctx context.Context, conn *pgx.Conn, j job) (sum checksum.Sum, bytes int64, err error) {
+// scanned is stored rows on their way to be hashed.
+type scanned struct {
+	table change.TableID
+	delta change.Delta
+}
+
+// doAll hashes apart from the connections, so that the server never waits for that.
+func (n *node) doAll(ctx context.Context, queue <-chan job) (checksum.Sums, error) {
+	var mu sync.Mutex
+	sums, unhashed := checksum.Sums{}, make(chan scanned, 2*n.jobs)
+	group, ctx := errgroup.WithContext(ctx)
+	for range n.jobs {
+		group.Go(func() error {
+			for s := range unhashed {
+				var sum checksum.Sum
+				if err := sum.Apply(s.delta); err != nil {
+					return err
+				}
+				mu.Lock()
+				sums.Of(s.table).Add(&sum)
+				n.result.Bytes += int64(len(s.delta))
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		defer close(unhashed)
+		return n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+			for j := range queue {
+				if err := n.do(ctx, conn, j, unhashed); err != nil {
+					return err
+				}
+				n.report(func(p *Progress) { p.Done += j.Pages })
+			}
+			return nil
+		})
+	})
+	return sums, group.Wait()
+}
+
+func (n *node) do(ctx context.Context, conn *pgx.Conn, j job, unhashed chan<- scanned) error {
 	if j.Index != "" {
 		// It marks the index valid again.
 		statements := n.term.Statements()
 		statements.Queue(`REINDEX INDEX ` + j.Index)
-		if err = conn.SendBatch(ctx, statements).Close(); err != nil {
-			err = fmt.Errorf("could not build index %s: %w", j.Index, err)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return fmt.Errorf("could not build index %s: %w", j.Index, err)
 		}
-		return sum, 0, err
+		return nil
 	}
-	var delta pgtype.DriverBytes
+	var delta []byte
 	rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, j.Table, j.First, j.Pages)
-	_, err = pgx.ForEachRow(rows, []any{&delta}, func() error {
-		bytes += int64(len(delta))
-		return sum.Apply(change.Delta(delta))
-	})
-	return sum, bytes, err
+	_, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return send(ctx, unhashed, scanned{change.TableID(j.Table), delta}) })
+	return err
 }
 
 // definitions gives the names and columns that the node's tables really have.

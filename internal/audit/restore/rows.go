@@ -81,6 +81,9 @@ func (p *packer) add(table change.TableID, image change.Image) {
 		if p.place, known = p.places[table]; !known {
 			p.place, p.places[table] = len(p.next.tables), len(p.next.tables)
 			p.next.tables, p.next.deltas = append(p.next.tables, int64(table)), append(p.next.deltas, nil)
+			if p.place == 0 { // most loads are of one table
+				p.next.deltas[0] = make([]byte, 0, p.limit+p.limit/16)
+			}
 		}
 	}
 	p.next.deltas[p.place] = change.Delta(p.next.deltas[p.place]).Append(change.Pair{New: image})

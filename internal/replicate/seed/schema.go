@@ -2,6 +2,7 @@ package seed
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -75,6 +76,9 @@ func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) er
 			for workers = c.workers; n < len(steps) && steps[n].Kind == kind; {
 				n++
 			}
+		} else if n = plainSteps(steps); c.runTogether(ctx, steps[:n]) == nil {
+			steps = steps[n:]
+			continue
 		}
 		if err := inParallel(ctx, workers, steps[:n], c.runStep); err != nil {
 			return err
@@ -82,6 +86,31 @@ func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) er
 		steps = steps[n:]
 	}
 	return nil
+}
+
+// plainSteps counts the first steps that may share a transaction.
+func plainSteps(steps []step) (n int) {
+	for n < min(len(steps), perTransaction) && !slices.Contains([]string{"INDEX", "CONSTRAINT", "EXTENSION"}, steps[n].Kind) {
+		n++
+	}
+	return max(n, 1)
+}
+
+// runTogether runs steps in one round trip. If any of them needs more care, it changes nothing, and they are run singly.
+func (c *copier) runTogether(ctx context.Context, steps []step) error {
+	if len(steps) == 1 {
+		return errors.ErrUnsupported
+	}
+	statements := c.Term.Statements()
+	for _, s := range steps {
+		statements.Queue(`SELECT tidemark.run_dumped($1, NULL)`, s.SQL)
+	}
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number BETWEEN $1 AND $2`, steps[0].Number, steps[len(steps)-1].Number)
+	err := c.workers[0].SendBatch(ctx, statements).Close()
+	if err == nil {
+		c.report(func(p *Progress) { p.Done += int64(len(steps)) })
+	}
+	return err
 }
 
 // runStep runs a step as the superuser if that evaluates nothing of an application's, and else as the object's owner.
