@@ -38,8 +38,8 @@ func onePoint(row pgx.Row) (p archive.Point, err error) {
 	return p, err
 }
 
-// keepBooks does what a standby's session would, for a node that has none: it stores the last markers of a reign that has
-// ended, and prunes that reign's history.
+// keepBooks does what a standby's session would, for a node that has none: it stores the last markers when the primary
+// is lost or the reign has ended, and prunes an ended reign's history.
 func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 	promoted := role.SideOf(a.server.Cluster) == fleet.Primary
 	if promoted && role.Base.Number == 0 {
@@ -51,8 +51,10 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 		return err
 	}
 	defer database.Close(conn)
+	var previous archive.Point
+	quiet := true
 	return supervise.Every(ctx, booksEvery, func(ctx context.Context) error {
-		if promoted || role.Phase == fleet.Revoked {
+		if quiet {
 			if err := a.storeLastMarkers(ctx, conn, role); err != nil {
 				return err
 			}
@@ -62,6 +64,7 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 			return err
 		}
 		newest, err := lastStop(ctx, conn)
+		quiet, previous = newest == previous, newest
 		if a.update(func(p *Progress) { p.oldest, p.Newest = oldest.U, newest }); err != nil || !promoted {
 			return err
 		}
@@ -81,10 +84,10 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 // them, because no new ones are published while this agent is away.
 func (a *Archiver) storeLastMarkers(ctx context.Context, conn *pgx.Conn, role fleet.Role) error {
 	var stored uint64
-	var sealed fleet.Timestamp
+	var storedU, sealed fleet.Timestamp
 	if err := conn.QueryRow(ctx, `
-		SELECT coalesce((SELECT max(number) FROM tidemark.markers), 0), coalesce((SELECT max(u) FROM tidemark.batches), 0)`).
-		Scan(&stored, &sealed); err != nil {
+		SELECT coalesce((SELECT max(number) FROM tidemark.markers), 0), coalesce((SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1), 0),
+		       coalesce((SELECT max(u) FROM tidemark.batches), 0)`).Scan(&stored, &storedU, &sealed); err != nil || sealed <= storedU {
 		return err
 	}
 	if stored == 0 {
