@@ -7,7 +7,7 @@ cover what the tables really held and now hold. Triggers and constraints have al
 
 ## The options
 
-**Set-based SQL** (`DELETE ... USING unnest`, `INSERT ... RETURNING`). Only reasoned about here. It needs two or three statements
+**Set-based SQL** (`DELETE ... USING unnest`, `INSERT ... RETURNING`). Built later, and [measured](sql-apply.md). It needs two or three statements
 a table, and a plan for each. Triggers enabled `ALWAYS` fire even in a replica session. Generated columns cannot be given a
 value. `json` has no equality, so a keyless row cannot be matched.
 

@@ -78,14 +78,19 @@ type run struct {
 func start(ctx context.Context, o Options) (*run, error) {
 	r := &run{Options: o}
 	var enrolled time.Time
-	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Tune: o.Tune, Progress: func(step string) {
+	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) {
 		if r.logf("%s", step); step == rig.Enrolling {
 			enrolled = time.Now()
 		}
 	}}
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
-	lab.Tune = func(c *config.Config) { c.Interval = cmp.Or(o.Interval, c.Interval) }
+	lab.Tune = func(c *config.Config) {
+		c.Interval = cmp.Or(o.Interval, c.Interval)
+		if o.Tune != nil {
+			o.Tune(c)
+		}
+	}
 	var err error
 	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed})
 	if err != nil {

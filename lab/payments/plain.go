@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// plainFleet runs the same transactions, in as many round trips, on stock PostgreSQL with its ordinary two-phase commit.
+// plainFleet runs the same transactions on stock PostgreSQL with its ordinary two-phase commit.
 // It is for measuring: its shards stay where the layout put them, and nothing finishes a transaction that it abandons.
 type plainFleet struct {
 	layout Layout
