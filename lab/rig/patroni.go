@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -174,20 +175,21 @@ func (l *Lab) bootPatroni(ctx context.Context, server topology.Process) error {
 	return err
 }
 
-func (p *Patroni) call(ctx context.Context, server topology.Process, method, path, body string) error {
+func (p *Patroni) call(ctx context.Context, server topology.Process, method, path, body string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://127.0.0.1:%d%s", p.rest[server.Name], path), strings.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	reply, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer reply.Body.Close()
-	if text, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s%s: %s: %s", server.Name, path, reply.Status, text)
+	text, err := io.ReadAll(reply.Body)
+	if reply.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s%s: %s: %s", server.Name, path, reply.Status, text)
 	}
-	return nil
+	return text, err
 }
 
 func (p *Patroni) awaitStatus(ctx context.Context, server topology.Process, path string) error {
@@ -195,7 +197,8 @@ func (p *Patroni) awaitStatus(ctx context.Context, server topology.Process, path
 		if pid, _ := p.lab.look(server.ID()); pid == 0 {
 			return hopeless{p.lab.crash(server.ID())}
 		}
-		return p.call(ctx, server, http.MethodGet, path, "")
+		_, err := p.call(ctx, server, http.MethodGet, path, "")
+		return err
 	})
 }
 
@@ -206,7 +209,28 @@ func (p *Patroni) awaitReplica(ctx context.Context, replica topology.Process) er
 	}); err != nil {
 		return err
 	}
-	return p.awaitStatus(ctx, replica, "/synchronous")
+	if err := p.awaitStatus(ctx, replica, "/synchronous"); err != nil {
+		return err
+	}
+	// The leader goes by what the replica last wrote to etcd. After the restart that copies the slot, that is "starting"
+	// for one more loop, and a leader that reads it stops counting the replica as synchronous.
+	return until(ctx, replica.Name+" has told its leader that it runs", func() error {
+		text, err := p.call(ctx, replica, http.MethodGet, "/cluster", "")
+		if err != nil {
+			return err
+		}
+		type member struct{ Name, Role, State string }
+		var cluster struct{ Members []member }
+		if err := json.Unmarshal(text, &cluster); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(cluster.Members, func(m member) bool {
+			return m.Name == replica.Name && m.Role == "sync_standby" && (m.State == "running" || m.State == "streaming")
+		}) {
+			return fmt.Errorf("the members are %v", cluster.Members)
+		}
+		return nil
+	})
 }
 
 // MoveLeader has Patroni replace the leader of a node such as "east-n0", and returns once it could do so again.
@@ -234,7 +258,7 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 
 	switch how {
 	case Planned:
-		err = p.call(ctx, old, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, old.Name, next.Name))
+		_, err = p.call(ctx, old, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, old.Name, next.Name))
 	case Killed:
 		err = errors.Join(l.table.Kill(ctx, ids(machine)...), process.Kill(ctx, postmaster))
 	case Frozen:
