@@ -59,6 +59,31 @@ func TestLeaseRunsOutByTimeWhileACommitIsPaused(t *testing.T) {
 	commitAwait(t, admin, `count(*) = 1 FROM t`)
 }
 
+func TestACommitInFlightOutlivesRemovalOnlyUnderALease(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, want string }{
+		"leased": {`SELECT`, "1"},
+		"fenced": {`SELECT tidemark.void_lease(false)`, "cut off"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, admin, app := commitPrimary(t)
+			holder := s.Connect("postgres")
+			commitExpect(t, holder, commitHold, "")
+			answer := make(chan string, 1)
+			go func() {
+				answer <- commitAsk(t, app, `INSERT INTO t VALUES (1); SELECT tidemark.decide('tidemark:n0:a', 1); SELECT 1`)
+			}()
+			commitAwait(t, admin, commitHeld)
+			s.Exec(c.first)
+			s.Exec(`SET tidemark.internal = on; DELETE FROM tidemark.node`)
+			commitExpect(t, holder, `ROLLBACK`, "")
+			if got := <-answer; got != c.want {
+				t.Errorf("the client got %q", got)
+			}
+		})
+	}
+}
+
 func TestPipelineEndsAtACommitThatIsNotSafe(t *testing.T) {
 	for name, first := range map[string][]string{
 		"explicit":  {`BEGIN`, `INSERT INTO t VALUES (1)`, `SELECT tidemark.decide('tidemark:n0:a', 1)`, `COMMIT`},

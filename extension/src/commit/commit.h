@@ -89,6 +89,7 @@ typedef struct TmShared
 
 	pg_atomic_uint32 mode;
 	pg_atomic_uint64 reign;
+	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */

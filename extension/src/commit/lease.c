@@ -46,7 +46,12 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	if (need == TM_NEED_OPEN && sealed_epoch != 0 && sealed_epoch >= epoch)
 		return TM_SEALED;
 	if (mode == TM_ARMED && tm_monotonic() >= tm_get(&tm_shared->lease_until))
-		return TM_NO_LEASE;
+	{
+		/* The server may have been released since we read the mode. */
+		pg_read_barrier();
+		if (tm_mode() != TM_UNENROLLED)
+			return TM_NO_LEASE;
+	}
 	if (stated_epoch != 0 && stated_epoch != epoch)
 		return TM_WRONG_EPOCH;
 	return TM_ALLOWED;

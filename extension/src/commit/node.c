@@ -186,6 +186,7 @@ read_node(TmNode *node)
 /*
  * Commits read the fence without a lock.  The mode changes last, so that arming
  * a server under load refuses nothing: the first lease is there by then.
+ * Releasing one is the reverse: the mode changes while the lease is still there.
  */
 static void
 publish(const TmNode *node, bool with_lease)
@@ -193,6 +194,13 @@ publish(const TmNode *node, bool with_lease)
 	TmShared   *s = tm_shared;
 
 	LWLockAcquire(s->lock, LW_EXCLUSIVE);
+	if (node->mode != TM_UNENROLLED)
+		pg_atomic_write_u64(&s->released_reign, 0);
+	else if (tm_mode_is_primary(tm_mode()) && tm_fence_verdict(TM_NEED_LEASE, 0) == TM_ALLOWED)
+	{
+		pg_atomic_write_u64(&s->released_reign, tm_get(&s->reign));
+		pg_atomic_exchange_u32(&s->mode, TM_UNENROLLED);
+	}
 	if (node->reign != tm_get(&s->reign) || !tm_mode_is_primary(node->mode))
 		tm_lease_void();
 	if (tm_mode_is_primary(node->mode) && !tm_mode_is_primary(tm_mode()))

@@ -72,6 +72,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->resolved, 0);
 	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
 	pg_atomic_init_u64(&s->reign, 0);
+	pg_atomic_init_u64(&s->released_reign, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_until, 0);

@@ -128,6 +128,17 @@ must_be_durable(void)
 	return tm_mode() != TM_UNENROLLED;
 }
 
+/* Has the reign of this commit ended, other than by the removal of Tidemark from its primary? */
+static bool
+reign_was_lost(void)
+{
+	pg_read_barrier();
+	if (commit.reign == 0 || commit.reign == tm_get(&tm_shared->reign))
+		return false;
+	pg_read_barrier();
+	return commit.reign != tm_get(&tm_shared->released_reign);
+}
+
 /*
  * Step 5, for a flushed record that ends at or before "end".  "may_wait" says
  * that PostgreSQL's own wait may have ended before that for an innocent reason.
@@ -149,9 +160,7 @@ confirm(XLogRecPtr end, bool may_wait)
 			return false;
 		}
 	}
-	if (commit.need != TM_NEED_NOTHING &&
-		(tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED ||
-		 (commit.reign != 0 && commit.reign != tm_get(&tm_shared->reign))))
+	if (commit.need != TM_NEED_NOTHING && (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED || reign_was_lost()))
 	{
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
