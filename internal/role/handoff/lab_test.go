@@ -116,7 +116,8 @@ func TestCommandsAskFirstAndAreSafeToRepeat(t *testing.T) {
 }
 
 func TestANodeThatHasLostThePointStaysFencedAndSaysWhy(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 2, Shards: 2})
+	// With an archive, the node would be refilled from it.
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Tune: func(c *config.Config) { c.Archive.URL = "" }})
 	ctx := t.Context()
 	pgtest.Must(t, o.SnapshotDisk(ctx, "server:west-n1"))
 	o.awaitPoint("east")
