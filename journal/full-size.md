@@ -1,0 +1,61 @@
+# What 60 nodes showed that 4 did not
+
+The figures are in [docs/full-size.md](../docs/full-size.md). This is how we came to them.
+
+## A rehearsal misled us
+
+Two pairs of 4-core machines held 5,000 transfers a second each, half idle, with a p99 age of 232 ms in one run and 527 ms in the
+next. So we started 60 pairs of the same size. They collapsed at once: commits took seconds, and age was 1.5 to 7 s.
+
+The load had changed shape. One generator with a few dozen connections had become twenty, with up to 500 connections to each
+server, each of which prepares its own statements. With 12 generators and 156 connections a server, the same machines took the
+whole load, but the slowest had no CPU to spare.
+
+## Which stage is slow?
+
+We expected the strict barrier, because 60 nodes wait for the slowest apply. It was not. Nodes spent 10 to 23% of their time
+applying, and markers were proposed 150 to 1,100 ms after their U. We then sampled every primary's clock, mark and oldest
+prepared transaction:
+
+| Nodes | Mean lag of the mark | Worst lag | Oldest prepared transaction |
+|---|---|---|---|
+| n0 to n9 | 51 to 136 ms | up to 978 ms | within 20 ms of the worst lag, on every node |
+| n50 to n59 | 11 to 38 ms | up to 271 ms | nearly the same |
+
+The lag followed the node's *number*. Clients visit nodes in order, to avoid deadlock, and prepared each as they left it. A low
+node thus stayed prepared, and held back its mark, while a higher one waited in the lock queue of a hot account. That queue's head
+could itself be prepared and waiting elsewhere.
+
+## The fix, and its price
+
+The client now takes all its locks first, and prepares afterwards. The first node becomes the home. That is four round trips
+instead of three, on the tenth of transfers that cross nodes.
+
+| On 4-core primaries | Age p50 | p90 | p99 | Time over 1 s | Committed a second |
+|---|---|---|---|---|---|
+| Prepare as you go | 406 ms | 1,014 ms | 1,394 ms | 10.4% | 298,425 |
+| Prepare last | 311 ms | 548 ms | 1,625 ms | 4.3% | 296,889 |
+
+The body improved and the far tail did not, and machines that were already full committed a little less. These are single runs, and
+our own probes were running during both. We kept the change, because a wait for a lock has no bound and a round trip has.
+
+## The tail that remains
+
+On 8-core primaries the median is 252 ms and p90 is 357 ms, but 1.2% of the time is over 1 s. We have not found all of the cause.
+On the 4-core machines we caught one node committing nothing for about a second while others stayed prepared for it, and in
+other stalls dozens of backends waiting to write WAL. A sync point needs every node, so each machine's worst second is everyone's.
+We suspected the clock's ceiling, which also has a period of a second; it was 800 ms ahead in every stall that we sampled. On the
+8-core machines a 13 s sample caught no stall at all.
+
+What to try next:
+
+- **Push instead of wait.** A participant could ask the home to promise a timestamp above its present clock, and raise the
+  prepared transaction's floor to that. A slow client or a lost packet would then hold back no mark. A stalled home still would.
+- New WAL segments are filled with zeros while commits wait, and these servers were too young to recycle any. Preallocate them.
+- Give the marker, the WAL sender and the agent priority over the applications' backends.
+
+## The switchover's gap
+
+The handoff itself kept writes closed for 1.8 s. Clients saw up to 9.2 s, because some 20,000 connections, each with a SCRAM
+handshake and cold caches, arrived together at machines that could not hold the load even when warm. A standby must be as large as
+its primary. The client could also keep its pool to the standby warm; it does not yet.
