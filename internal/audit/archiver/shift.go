@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -69,6 +70,11 @@ func (s *shift) surveyEvery() time.Duration {
 }
 
 func (s *shift) step(ctx context.Context, flush bool) error {
+	if flush {
+		if err := s.catchUpWithLedger(ctx); err != nil {
+			return err
+		}
+	}
 	newest, err := lastStop(ctx, s.conn)
 	if err != nil {
 		return err
@@ -107,6 +113,16 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	}
 	s.review(ctx)
 	return nil
+}
+
+// catchUpWithLedger stores the markers that the session that has just ended did not live to hear of.
+func (s *shift) catchUpWithLedger(ctx context.Context) error {
+	conn, err := database.ConnectUnsynced(ctx, s.server, "archive books")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return s.storeLastMarkers(ctx, conn, s.role)
 }
 
 // survey forgets what it knew of the archive, in case that has lost something that the node still has.

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -30,7 +31,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-const endOfTime = fleet.Timestamp(math.MaxInt64)
+const (
+	endOfTime = fleet.Timestamp(math.MaxInt64)
+	// withdrawPatience is how long a new copy waits for a coordinator, for the archive's sake.
+	withdrawPatience = 10 * time.Second
+)
 
 // Env is what a session needs from its agent.
 type Env struct {
@@ -162,12 +167,35 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	}
 	s.Monitor.enter(Copying)
 	if requested {
+		if err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
+		}
 		s.Archive.Flush(ctx)
 	}
 	return seed.Run(ctx, seed.Env{
 		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: s.twin, TwinID: s.twinID(), Log: s.Log,
 		Progress: func(p seed.Progress) { s.Monitor.update(func(m *Progress) { m.Copy = p }) },
 	})
+}
+
+// withdraw has the coordinator forget this node's seals. Until then a sync point may still be published on the strength
+// of one, after the archive has had its last look at the history.
+func (s *session) withdraw(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
+	defer cancel()
+	var elected store.Elected
+	for holders := s.Store.WatchCoordinator(ctx, s.role.Standby); elected.Term == 0; {
+		select {
+		case elected = <-holders:
+		case <-ctx.Done():
+			return fmt.Errorf("could not find the coordinator: %w", context.Cause(ctx))
+		}
+	}
+	seat, err := s.attend(ctx, elected)
+	if err == nil {
+		seat.close()
+	}
+	return err
 }
 
 // forgetCopy uses a new connection, because the session's may have died in the middle of a batch.
