@@ -62,6 +62,7 @@ func (l *Lab) rewind(ctx context.Context, server topology.Process) error {
 	if err := l.exec(ctx, leader, "CHECKPOINT"); err != nil {
 		return err
 	}
+	l.dropReusedLock(server)
 	failure := l.postgres.Run("pg_rewind", "-D", l.dataDir(server), "--source-server", l.admin(leader), "--no-sync")
 	if failure == nil {
 		return l.follow(ctx, server)

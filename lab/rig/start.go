@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -72,12 +73,31 @@ func (l *Lab) boot(ctx context.Context, server topology.Process, upstream *topol
 			if postmaster.Pid != 0 && time.Since(began) > lingerPatience {
 				return hopeless{l.crash(server.ID())}
 			}
+			l.dropReusedLock(server)
 			if postmaster, err = l.table.Start(ctx, spec); err != nil {
 				return hopeless{err}
 			}
 		}
 		return l.exec(ctx, server, "SELECT")
 	})
+}
+
+// dropReusedLock removes the lock file of a killed postmaster whose pid has since gone to another process. PostgreSQL takes
+// any process of its own user for the holder, and on a machine full of labs most are. A true holder works in the data folder.
+func (l *Lab) dropReusedLock(server topology.Process) {
+	lock := filepath.Join(l.dataDir(server), "postmaster.pid")
+	text, _ := os.ReadFile(lock)
+	pid, _, complete := strings.Cut(string(text), "\n")
+	if !complete {
+		return
+	}
+	theirs, err := os.Stat(filepath.Join("/proc", pid, "cwd"))
+	if err != nil {
+		return // PostgreSQL can tell by itself
+	}
+	if ours, err := os.Stat(l.dataDir(server)); err == nil && !os.SameFile(ours, theirs) {
+		_ = os.Remove(lock) // if it stays, the server's log will say so
+	}
 }
 
 // crash reports a process that has ended, with its last words.
