@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -121,6 +123,20 @@ func TestKillPauseAndRestart(t *testing.T) {
 	if err := lab.Kill(ctx, "east-n9"); !problem.Has(err, problem.BadConfig) {
 		t.Errorf("an unknown target gave %v", err)
 	}
+}
+
+func TestAKilledServerStartsThoughItsPidIsInUse(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, rig.Options{Mode: rig.Plain, Nodes: 1})
+	killed, other := listed(t, lab)[0], listed(t, lab)[1]
+	must(t, lab.Kill(t.Context(), "server:"+killed.Name))
+	lock := filepath.Join(killed.DataDir, "postmaster.pid")
+	text, err := os.ReadFile(lock)
+	must(t, err)
+	_, rest, _ := strings.Cut(string(text), "\n")
+	must(t, os.WriteFile(lock, fmt.Appendf(nil, "%d\n%s", other.Pid, rest), 0))
+	must(t, lab.Mend(t.Context()))
+	execute(t, killed.Conninfo, "SELECT")
 }
 
 func TestPartitionsCutTheLinkButNotTheOperator(t *testing.T) {
