@@ -20,6 +20,11 @@ func overlapScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Audit = 1, 20, true },
 		Play:  repeat(heldCommit),
 	}, {
+		Name: "fast-home", Summary: "a home decides timestamps ahead of another node's clock; what that node commits next must lie above them",
+		Full: Extent{Faults: 40}, Short: Extent{Faults: 10},
+		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 20, 100 },
+		Play:  fastHome,
+	}, {
 		Name: "overlaps", Summary: "handoffs from a primary that runs on, from a lab that has not recovered, and after clock steps, with every server probed",
 		Full: Extent{Faults: 20}, Short: Extent{Faults: 5},
 		Setup: func(s *Setup) { s.Layout.Shards, s.Audit = 20, true },
@@ -77,6 +82,23 @@ func heldCommit(ctx context.Context, r *Run) error {
 		return err
 	}
 	return r.Rejoin(ctx, failover)
+}
+
+// fastHome keeps the sum of its leads within tidemark.max_clock_skew.
+func fastHome(ctx context.Context, r *Run) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		for leaders := r.Lab.Leaders(r.Primary()); r.More(); {
+			// On a slow machine an agent may take the first transfer for abandoned. That round does not count.
+			if err := r.ProbeAfterFastHome(ctx, leaders[0], leaders[1], 150*time.Millisecond); err != nil {
+				return err
+			}
+			r.Fault("fast-home", leaders[1].Name)
+			if err := r.Linger(ctx, 200*time.Millisecond, 400*time.Millisecond); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // heldApply stops one standby node from applying, while it can still say how far it has come. Nodes that are well finish

@@ -23,8 +23,6 @@ const probePause = 100 * time.Millisecond
 // tries it all the time, on both sides and on replicas, and waits for a frozen server however long that takes.
 type prober struct {
 	trial *Trial
-	// ids lie below those of any generator.
-	ids atomic.Int64
 	// epoch is the newest in which a probe was acknowledged.
 	epoch atomic.Int64
 }
@@ -55,25 +53,16 @@ func (p *prober) session(ctx context.Context, server rig.Server) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	var shard string
-	var end int64
-	if err := conn.QueryRow(ctx, `SELECT nspname::text FROM pg_namespace
-		WHERE nspname ~ '^shard_\d+$' AND to_regclass(nspname || '.bounds') IS NOT NULL ORDER BY random() LIMIT 1`).Scan(&shard); err != nil {
-		return err
-	}
-	if err := conn.QueryRow(ctx, "SELECT end_account FROM "+shard+".bounds WHERE end_account - first_account >= 2").Scan(&end); err != nil {
+	shard, end, err := pickAccounts(ctx, conn)
+	if err != nil {
 		return err
 	}
 	for turn, first := 0, p.epoch.Load(); Sleep(ctx, probePause) == nil; turn++ {
 		epoch := p.epoch.Load()
-		probe := oracle.Probe{
-			Transfer: payments.Transfer{ID: p.ids.Add(1), Debit: end - 2, Credit: end - 1, Amount: 1, Due: Now(), Cluster: server.Cluster, Server: server.Name},
-			// No epoch, the present one, the one before, the one that this connection began in, and the next.
-			Stated: []int64{0, epoch, max(epoch-1, 0), 0, first, epoch + 1}[turn%6],
-		}
-		err := p.send(ctx, conn.PgConn(), shard, &probe)
-		probe.Ended = Now()
-		p.trial.note(func(h *oracle.History) { h.Probes = append(h.Probes, probe) })
+		probe := p.trial.newProbe(server, end)
+		// No epoch, the present one, the one before, the one that this connection began in, and the next.
+		probe.Stated = []int64{0, epoch, max(epoch-1, 0), 0, first, epoch + 1}[turn%6]
+		err := p.trial.sendProbe(ctx, conn, shard, &probe, commitPlainly)
 		if err == nil && probe.Epoch > epoch {
 			p.epoch.CompareAndSwap(epoch, probe.Epoch)
 		}
@@ -92,25 +81,93 @@ func fenced(err error) bool {
 	return answered && refusal.Code == "25006"
 }
 
-func (p *prober) send(ctx context.Context, conn *pgconn.PgConn, shard string, probe *oracle.Probe) error {
-	// ask gives the last statement's one row.
-	ask := func(sql string, into ...*int64) error {
-		results, err := conn.Exec(ctx, sql).ReadAll()
-		for i := 0; err == nil && i < len(into); i++ {
-			*into[i], err = strconv.ParseInt(string(results[len(results)-1].Rows[0][i]), 10, 64)
-		}
+// pickAccounts gives one of the server's shards, and the end of its accounts. A probe uses the last two.
+func pickAccounts(ctx context.Context, conn *pgx.Conn) (shard string, end int64, err error) {
+	if err = conn.QueryRow(ctx, `SELECT nspname::text FROM pg_namespace
+		WHERE nspname ~ '^shard_\d+$' AND to_regclass(nspname || '.bounds') IS NOT NULL ORDER BY random() LIMIT 1`).Scan(&shard); err == nil {
+		err = conn.QueryRow(ctx, "SELECT end_account FROM "+shard+".bounds WHERE end_account - first_account >= 2").Scan(&end)
+	}
+	return shard, end, err
+}
+
+func (t *Trial) newProbe(server rig.Server, end int64) oracle.Probe {
+	return oracle.Probe{Transfer: payments.Transfer{
+		ID: t.probeIDs.Add(1), Debit: end - 2, Credit: end - 1, Amount: 1, Due: Now(), Cluster: server.Cluster, Server: server.Name,
+	}}
+}
+
+// askText sends statements as one message, and gives the last one's row.
+func askText(ctx context.Context, conn *pgx.Conn, sql string, into ...*int64) error {
+	results, err := conn.PgConn().Exec(ctx, sql).ReadAll()
+	for i := 0; err == nil && i < len(into); i++ {
+		*into[i], err = strconv.ParseInt(string(results[len(results)-1].Rows[0][i]), 10, 64)
+	}
+	return err
+}
+
+// A committer ends a probe's open transaction, and fills in its timestamp.
+type committer func(context.Context, *pgx.Conn, *oracle.Probe) error
+
+func commitPlainly(ctx context.Context, conn *pgx.Conn, probe *oracle.Probe) error {
+	return askText(ctx, conn, "COMMIT; SELECT tidemark.last_commit_ts()", &probe.Timestamp)
+}
+
+// ProbeAfterFastHome commits one transfer at a timestamp that a home decides well ahead of the server's clock, and at once
+// another on the same accounts. The nodes' clocks are otherwise so close that the second is later by luck.
+func (t *Trial) ProbeAfterFastHome(ctx context.Context, server, home rig.Server, lead time.Duration) error {
+	conn, err := pgx.Connect(ctx, server.Conninfo)
+	if err != nil {
 		return err
 	}
+	defer conn.Close(ctx)
+	decider, err := pgx.Connect(ctx, home.Conninfo)
+	if err != nil {
+		return err
+	}
+	defer decider.Close(ctx)
+	shard, end, err := pickAccounts(ctx, conn)
+	if err != nil {
+		return err
+	}
+	throughHome := func(ctx context.Context, conn *pgx.Conn, probe *oracle.Probe) error {
+		gid := fmt.Sprintf("tidemark:%s:probe-%d", home.Node, probe.ID)
+		var clock int64
+		err := askText(ctx, conn, fmt.Sprintf("PREPARE TRANSACTION '%s'; SELECT tidemark.clock()", gid), &clock)
+		if err == nil {
+			err = askText(ctx, decider, fmt.Sprintf("BEGIN; SELECT tidemark.decide('%s', %d, %d); COMMIT; SELECT tidemark.last_commit_ts()",
+				gid, clock+lead.Microseconds(), probe.Epoch), &probe.Timestamp)
+		}
+		if err == nil {
+			err = askText(ctx, conn, fmt.Sprintf("COMMIT PREPARED '%s@%d'", gid, probe.Timestamp))
+		}
+		if err != nil {
+			return fmt.Errorf("%s is left to the agents: %v", gid, err) // not %w: after a PREPARE, no refusal is final
+		}
+		return nil
+	}
+	first, second := t.newProbe(server, end), t.newProbe(server, end)
+	if err := t.sendProbe(ctx, conn, shard, &first, throughHome); err != nil {
+		return err
+	}
+	return t.sendProbe(ctx, conn, shard, &second, commitPlainly)
+}
+
+// sendProbe records the probe, whatever becomes of it.
+func (t *Trial) sendProbe(ctx context.Context, conn *pgx.Conn, shard string, probe *oracle.Probe, commit committer) error {
+	defer func() {
+		probe.Ended = Now()
+		t.note(func(h *oracle.History) { h.Probes = append(h.Probes, *probe) })
+	}()
 	entry := probe.Entries()[0]
 	probe.Sent, probe.Outcome = Now(), payments.Refused
 	// The division fails if the accounts have moved. The lower one is locked first, as the load does.
 	var seen int64
-	if err := ask(fmt.Sprintf(`BEGIN READ WRITE; SET LOCAL tidemark.epoch = %[2]d;
+	if err := askText(ctx, conn, fmt.Sprintf(`BEGIN READ WRITE; SET LOCAL tidemark.epoch = %[2]d;
 		WITH changed AS (UPDATE %[1]s.accounts SET balance = balance - 1 WHERE id = %[3]d RETURNING id) SELECT 1 / count(*) FROM changed;
 		WITH changed AS (UPDATE %[1]s.accounts SET balance = balance + 1 WHERE id = %[4]d RETURNING id) SELECT 1 / count(*) FROM changed;
 		INSERT INTO %[1]s.ledger VALUES (%[5]d, %[3]d, %[4]d, -1, '%[6]s', '%[7]s');
 		SELECT coalesce(tidemark.current_epoch(), -1), tidemark.clock() + 2000, coalesce(max(id), 0) FROM %[1]s.ledger WHERE id <> %[5]d`,
-		shard, probe.Stated, probe.Debit, probe.Credit, entry.ID, time.UnixMicro(entry.CreatedAt).Format(time.RFC3339Nano), p.trial.Layout.Memo(entry.ID)),
+		shard, probe.Stated, probe.Debit, probe.Credit, entry.ID, time.UnixMicro(entry.CreatedAt).Format(time.RFC3339Nano), t.Layout.Memo(entry.ID)),
 		&probe.Epoch, &probe.Observed, &seen); err != nil {
 		return err
 	}
@@ -118,10 +175,10 @@ func (p *prober) send(ctx context.Context, conn *pgconn.PgConn, shard string, pr
 	// Only some observe, because that would hide a timestamp which is not above what the probe read.
 	if probe.Stated == 0 {
 		probe.Observed = 0
-	} else if err := ask(fmt.Sprintf("SELECT tidemark.observe(%d)", probe.Observed)); err != nil {
+	} else if err := askText(ctx, conn, fmt.Sprintf("SELECT tidemark.observe(%d)", probe.Observed)); err != nil {
 		return err
 	}
-	err := ask("COMMIT; SELECT tidemark.last_commit_ts()", &probe.Timestamp)
+	err := commit(ctx, conn, probe)
 	if err == nil {
 		probe.Outcome = payments.Acknowledged
 	} else if !fenced(err) {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
@@ -33,8 +34,9 @@ type Trial struct {
 	// Points is nil until Follow is called.
 	Points *Follower
 
-	program string
-	spare   *rig.Lab // for Restore
+	program  string
+	probeIDs atomic.Int64 // they lie below those of any generator
+	spare    *rig.Lab     // for Restore
 
 	mu       sync.Mutex
 	loads    []*Load
