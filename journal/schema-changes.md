@@ -81,6 +81,11 @@ checksum until a deep verification. Apply now runs read-only as far as SQL is co
 `pg_dump` puts a child's inherited columns first, even if its parent gained them later. Comparing rows after a copy showed it; the
 two dumps were equal. The copy now creates such a child with a throwaway first parent that has the columns in their real order.
 
+`pg_dump` also leaves out the type of an identity sequence. `CREATE TABLE ... (LIKE ... INCLUDING ALL)` gives an `int` column a
+`bigint` sequence that stops at the largest `int`. A copy or a restore made that an `int` sequence, whose limit would move when the
+column is widened, while the primary's would stay. The scenario `restore-any-fault` showed it as one line of difference between
+two dumps. The script now sets the type and the options of such a sequence.
+
 A copy starts over when a table that it has not read is altered. With random migrations from two sessions a node, a rejoin
 had not finished after 40 s, though its tables held only hundreds of rows. Locking the tables, as `pg_dump` does, would queue
 payments behind the waiting migration. Now a copy that was spoiled twice holds the lock for schema changes, for 15 s at most. The

@@ -49,7 +49,9 @@ func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.Copy
 	rows, _ := q.Query(ctx, reorderedChildren)
 	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create}, func() error {
 		if step := tables[name]; step != nil {
-			if at := firstParent(step.Sql); at >= 0 {
+			const parents = "\nINHERITS ("
+			if at := clauseAt(step.Sql, parents); at >= 0 {
+				at += len(parents)
 				step.Sql = fmt.Sprintf("%s\n%s%s, %s\nALTER TABLE %s NO INHERIT %[3]s; DROP TABLE %[3]s;", create, step.Sql[:at], mould, step.Sql[at:], child)
 			}
 		}
@@ -58,12 +60,11 @@ func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.Copy
 	return err
 }
 
-// firstParent is where the list of a CREATE TABLE's parents starts, or -1.
-func firstParent(sql string) int {
-	const clause = "\nINHERITS ("
+// clauseAt is where a clause first stands in a statement outside any quotation, or -1.
+func clauseAt(sql, clause string) int {
 	for at := 0; at < len(sql) && tokenLength(sql[at:]) > 0; at += tokenLength(sql[at:]) {
 		if strings.HasPrefix(sql[at:], clause) {
-			return at + len(clause)
+			return at
 		}
 	}
 	return -1
