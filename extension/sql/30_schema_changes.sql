@@ -3,13 +3,17 @@ CREATE FUNCTION tidemark.apply_schema_change(term bigint, u bigint, step int, ch
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply_schema_change';
 
 -- Ends the sessions that have kept a backend waiting for a lock for longer than the patience, and counts them.
+--
+-- Two kinds get no patience. The archive's dump is thrown away if the schema changes. Autovacuum would give way when the
+-- waiter looks for a deadlock, which the applier puts off; one that prevents wraparound never gives way.
 CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
     LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
     SELECT count(*) FILTER (WHERE pg_terminate_backend(a.pid))
-    FROM pg_stat_activity a
-    WHERE a.pid IN (SELECT unnest(pg_blocking_pids(l.pid)) FROM pg_locks l
-                    WHERE l.pid = $1 AND l.locktype IN ('relation', 'object') AND l.waitstart < clock_timestamp() - patience)
-      AND a.backend_type = 'client backend'
+    FROM pg_locks l JOIN pg_stat_activity a ON a.pid = ANY (pg_blocking_pids($1))
+    WHERE l.pid = $1 AND NOT l.granted AND l.locktype IN ('relation', 'object') AND CASE a.backend_type
+        WHEN 'client backend' THEN l.waitstart < clock_timestamp() - patience OR a.application_name = 'tidemark archive dump'
+        WHEN 'autovacuum worker' THEN a.query NOT LIKE '%(to prevent wraparound)'
+    END
 $$;
 
 -- The rest are called by the C code, as the superuser and with the search path fixed.

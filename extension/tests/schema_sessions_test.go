@@ -169,6 +169,31 @@ func TestSchemaChangeEndsReadersInItsWay(t *testing.T) {
 	w.exec(beside, "COMMIT")
 }
 
+func TestSchemaChangeDoesNotWaitForTheArchivesDumpOrAutovacuum(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE dumped ();
+		CREATE TABLE vacuumed (n int) WITH (fillfactor = 10, autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+		INSERT INTO vacuumed SELECT generate_series(1, 50000)`)
+	dump := w.standby.Connect("app")
+	w.exec(dump, "SET application_name = 'tidemark archive dump'; BEGIN; SELECT FROM dumped")
+	w.exec(w.applier, "SET deadlock_timeout = '1h'; SELECT pg_stat_force_next_flush()")
+	for _, sql := range []string{"ALTER SYSTEM SET autovacuum = on", "ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()"} {
+		w.exec(w.reader, sql)
+	}
+	pgtest.Eventually(t, "autovacuum has the table", func() bool {
+		return w.text(w.reader, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'autovacuum:%vacuumed'") == "1"
+	})
+	w.exec(w.app, "DROP TABLE dumped, vacuumed")
+	w.read()
+	applier, prepared := w.applier.PgConn().PID(), make(chan error, 1)
+	go func() { prepared <- w.prepare() }()
+	pgtest.Eventually(t, "the change is replayed", func() bool {
+		w.text(w.reader, fmt.Sprintf("SELECT tidemark.end_blockers(%d, '1 hour')", applier))
+		return len(prepared) > 0
+	})
+	pgtest.Must(t, <-prepared)
+}
+
 func TestSchemaRandomStatementsFromSeveralSessions(t *testing.T) {
 	w := startSchemaTwins(t)
 	var sessions sync.WaitGroup

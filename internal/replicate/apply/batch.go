@@ -202,7 +202,7 @@ func (b *batch) changeSchema(ctx context.Context, text []byte) error {
 		return err
 	}
 	if !b.inTransaction {
-		if _, err := b.conn.Exec(ctx, "BEGIN"); err != nil {
+		if _, err := b.conn.Exec(ctx, b.beginSchemaChanges()); err != nil {
 			return err
 		}
 		b.inTransaction = true

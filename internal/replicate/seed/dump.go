@@ -31,7 +31,8 @@ const replicatedSchema = `
 	AND n.nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])`
 
 // DumpSchema runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
-func DumpSchema(ctx context.Context, server config.Server, q database.Querier, export string) ([]*wire.CopyStep, error) {
+// purpose shows in pg_stat_activity.
+func DumpSchema(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
 	var binDir string
 	var excluded, localExtensions []string
 	if err := q.QueryRow(ctx, `
@@ -53,7 +54,7 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		program = "pg_dump"
 	}
 	dump := exec.CommandContext(ctx, program, args...)
-	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark copy dump",
+	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark "+purpose,
 		"PGOPTIONS=-c tidemark.internal=on -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
 	if password != "" {
 		dump.Env = append(dump.Env, "PGPASSWORD="+password)

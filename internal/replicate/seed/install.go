@@ -16,7 +16,8 @@ import (
 
 // Describe dumps a server's schema and roles under a new snapshot. It leaves the definitions to the caller.
 func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, error) {
-	conn, err := database.Connect(ctx, server, "archive dump")
+	const purpose = "archive dump" // tidemark.end_blockers knows it by this name, and lets no schema change wait for it
+	conn, err := database.Connect(ctx, server, purpose)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, erro
 			Scan(&export, &schema.HasPublic, &schema.Roles); err != nil {
 			return err
 		}
-		schema.Steps, err = DumpSchema(ctx, server, tx, export)
+		schema.Steps, err = DumpSchema(ctx, server, tx, export, purpose)
 		return err
 	})
 }

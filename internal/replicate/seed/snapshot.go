@@ -157,7 +157,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if err != nil {
 		return err
 	}
-	schema.Steps, err = DumpSchema(ctx, server, s.holder, s.export)
+	schema.Steps, err = DumpSchema(ctx, server, s.holder, s.export, "copy dump")
 	return err
 }
 
