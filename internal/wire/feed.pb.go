@@ -425,8 +425,11 @@ type Frame struct {
 	Low  int64  `protobuf:"varint,5,opt,name=low,proto3" json:"low,omitempty"`
 	High int64  `protobuf:"varint,6,opt,name=high,proto3" json:"high,omitempty"`
 	Cuts []*Cut `protobuf:"bytes,7,rep,name=cuts,proto3" json:"cuts,omitempty"`
-	// CRC-32C of all the other fields. Without TLS nothing else would catch a damaged cut.
-	Checksum      uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// CRC-32C of all the fields above. Without TLS nothing else would catch a damaged cut.
+	Checksum uint32 `protobuf:"fixed32,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// How many schema changes the message has, in its first frame. It only steers the size of batches, so it is outside the
+	// checksum, which a twin of an earlier release must be able to compute.
+	SchemaChanges uint32 `protobuf:"varint,9,opt,name=schema_changes,json=schemaChanges,proto3" json:"schema_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +516,13 @@ func (x *Frame) GetCuts() []*Cut {
 func (x *Frame) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Frame) GetSchemaChanges() uint32 {
+	if x != nil {
+		return x.SchemaChanges
 	}
 	return 0
 }
@@ -611,7 +621,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xe2\x01\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x89\x02\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -620,7 +630,8 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x03low\x18\x05 \x01(\x03R\x03low\x12\x12\n" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\aR\bchecksum\"\xc9\x01\n" +
+	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xc9\x01\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +

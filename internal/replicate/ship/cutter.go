@@ -43,6 +43,8 @@ type parcel struct {
 	records   []byte
 	low, high fleet.Timestamp // the range of their timestamps
 	cuts      []*wire.Cut
+
+	schemaChanges uint32 // among the records
 }
 
 func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
@@ -72,6 +74,9 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 		case change.KindSchema:
 			if keep {
 				keep, err = c.overlap.lacksSchemaChange(r.Commit)
+			}
+			if keep {
+				p.schemaChanges++
 			}
 		case change.KindRow:
 			if keep = keep && c.overlap.lacksRow(r.Commit, r.Table); keep {

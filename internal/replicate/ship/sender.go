@@ -40,6 +40,7 @@ func (s *sender) send(p parcel) error {
 			s.pack(frame, p.records[:size])
 			p.records = p.records[size:]
 			frame.Remaining, frame.Low, frame.High = uint64(len(p.records)), int64(p.low), int64(p.high)
+			frame.SchemaChanges, p.schemaChanges = p.schemaChanges, 0
 		}
 		if len(p.records) == 0 {
 			n := min(len(p.cuts), cutsPerFrame)

@@ -21,6 +21,11 @@ const maxFrames = 250_000
 // uncutBytes is how many bytes of records may arrive with no cut before the spool offers them anyway.
 const uncutBytes = 8 << 20
 
+// schemaChangeBytes is what a schema change counts for in the size of a batch. Its text is short, but it is slow to replay,
+// and its locks are held until the batch is published. A backlog of them in one batch could overflow the server's lock
+// table, at every attempt.
+const schemaChangeBytes = 256 << 10
+
 // Spool is a queue of frames.
 //
 // One transaction can be larger than any limit, and its cut comes after it. So when much has arrived with no cut, the
@@ -49,9 +54,9 @@ type Spool struct {
 
 type entry struct {
 	location
-	recordsSize uint32
-	low, high   fleet.Timestamp // of its commits
-	lastCut     fleet.Timestamp
+	weight    int64           // what it adds to the size of a batch
+	low, high fleet.Timestamp // of its commits
+	lastCut   fleet.Timestamp
 }
 
 // spent reports whether the frame has nothing for any batch above u.
@@ -113,7 +118,8 @@ func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
 	if err != nil {
 		return err
 	}
-	s.index = append(s.index, entry{at, frame.RecordsSize, fleet.Timestamp(frame.Low), fleet.Timestamp(frame.High), frame.LastCut()})
+	weight := int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes
+	s.index = append(s.index, entry{at, weight, fleet.Timestamp(frame.Low), fleet.Timestamp(frame.High), frame.LastCut()})
 	s.bytes += int64(at.size)
 	s.highest = max(s.highest, fleet.Timestamp(frame.High))
 	if cut := frame.LastCut(); cut != 0 {
@@ -188,7 +194,7 @@ func (s *Spool) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.Ti
 		if e.spent(u) {
 			continue
 		}
-		if budget -= int64(e.recordsSize); budget < 0 && e.lastCut > u {
+		if budget -= e.weight; budget < 0 && e.lastCut > u {
 			return e.lastCut, s.received
 		}
 	}

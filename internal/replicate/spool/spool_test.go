@@ -62,6 +62,20 @@ func TestABatchReadsOnlyTheFramesThatConcernIt(t *testing.T) {
 	}
 }
 
+func TestABacklogOfSchemaChangesIsOfferedInParts(t *testing.T) {
+	s := create(t, 1<<20)
+	for i := range int64(100) {
+		f := frame(uint64(i+1), 10*i+5, 10*i+5, 10*i+10)
+		f.SchemaChanges = 10
+		if err := s.Append(t.Context(), f); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if offer, received := s.Offer(0, 32<<20); offer != 130 || received != 1000 {
+		t.Fatalf("offered %v of %v", offer, received)
+	}
+}
+
 func TestAFullSpoolWaitsButNeverStarvesTheBarrier(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The cut for 10 lies behind a transaction of the next interval, which is larger than the whole spool.
