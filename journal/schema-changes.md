@@ -70,6 +70,29 @@ different transactions on the primary then share one, which has two effects that
   after a rollback an index would hold a label that does not exist. So an index that may take in a new label is first rebuilt into a
   new file. That happens only if the label's text occurs in the batch's rows.
 
+## A standby that stayed a minute behind
+
+In one run of `restore-any-fault` a switchover waited 55 s for a sync point, and the standby then stayed 60 to 77 s behind. The
+logs were lost, and 12 more switchovers during migrations did not repeat it. So we do not know its cause. We looked at
+`pg_stat_activity` and `pg_locks` about once a second, on a machine with a load average above 200, and found three flaws that fit.
+
+**The applier could lose a deadlock.** PostgreSQL looks for one after 1 s, and readers were ended after 2 s. Whoever looks is the
+victim. An applier that loses starts again with a larger batch, which holds more locks for longer. A test with one reader showed
+it at once. The applier now puts off its look until the reader should be gone. That look is also what cancels autovacuum, so the
+eviction does that now.
+
+**The archive's `pg_dump` deadlocked with the applier.** We caught it once in ten switchovers; that time the dump lost. A dump that
+a schema change overtakes is thrown away in any case, so it is now ended at once. It was our first suspect, but one dump could
+cost only a few seconds, so it does not explain a minute alone.
+
+**A backlog of schema changes made one batch.** Batches were bounded in bytes, and statements are short. We paused a standby's agent
+for 25 s during migrations. One transaction then ran for 16 s and took 2,439 locks, with no sync point meanwhile, and any
+restart would have lost all of it. A longer backlog would overflow the lock table at every attempt. Each schema change now counts
+as 256 KiB. In the same experiment the longest transaction that we saw ran for 2.3 s and had 761 locks.
+
+Catching up took 20 s both before and after. One session replays what four ran on the primary, and it syncs each new index
+to disk. So migrations that never pause can still keep a standby behind.
+
 ## The application's code on the standby
 
 Checks and index expressions run there, in a session that passes the fence. A test tries thirteen attacks from inside such a
