@@ -64,7 +64,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	// The rest of the budget is for what the collector does not count, and for its overshoot.
 	debug.SetMemoryLimit(int64(a.config.Agent.MemoryMiB) << 20 * 3 / 4)
 	// The live heap is a few megabytes and every row passes through it, so by default a third of the time goes to collecting.
-	debug.SetGCPercent(800)
+	debug.SetGCPercent(200)
 
 	server := a.transport.NewServer()
 	a.feed.Register(server)
