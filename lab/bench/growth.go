@@ -94,10 +94,7 @@ func Growth(ctx context.Context, o Options) (report GrowthReport, err error) {
 
 	// What is left after all that expiry must still restore to what the clients were told.
 	if failure == nil {
-		var last oracle.Sighting
-		if last, failure = r.AwaitFresh(ctx); failure == nil {
-			failure = r.CaptureRestored(ctx, last)
-		}
+		failure = r.restoreLast(ctx)
 	}
 	verdict, err := r.Judge()
 	if failure != nil {
@@ -116,6 +113,25 @@ func Growth(ctx context.Context, o Options) (report GrowthReport, err error) {
 	}
 	report.Findings = trial.FindingsOf(verdict)
 	return report, err
+}
+
+// restoreLast stops sync points, and restores the newest. Retention counts back from the newest, and here it is shorter than
+// the time that it takes to start the servers of a restore.
+func (r *run) restoreLast(ctx context.Context) error {
+	if _, err := r.AwaitFresh(ctx); err != nil {
+		return err
+	}
+	if err := r.Lab.Kill(ctx, "agent:"+topology.East); err != nil {
+		return err
+	}
+	var last oracle.Sighting
+	for last.Number != r.Points.Newest().Number {
+		last = r.Points.Newest()
+		if err := trial.Sleep(ctx, 2*time.Second); err != nil {
+			return err
+		}
+	}
+	return r.CaptureRestored(ctx, last)
 }
 
 // sizes adds up what all standby nodes keep.
