@@ -31,3 +31,8 @@ Switching autogroups off would need root and would change the machine. We did no
 
 The first and third now have a test that sets up the race on purpose. The second and fourth are races that were each seen
 once. Their causes were read from the logs and the code, and not reproduced.
+
+Two more failures were the checks' own. The growth check restored a sync point under four seconds of retention while newer ones were
+still being published, so on a slow machine it had rightly expired. It now stops sync points first. And when a failover lost a
+migration that rewrote a ledger, the report rightly listed every row as deleted and inserted, and the oracle took the inserts for
+transfers. It now cancels such pairs within a transaction. The same record then had no violations, where it had had 17,044.

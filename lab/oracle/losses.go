@@ -41,6 +41,9 @@ func ReadLostWrites(path string) ([]LostTransaction, error) {
 		n, _ := strconv.ParseInt(text, 10, 64) // a wrong value then fits no transfer
 		return n
 	}
+	entryOf := func(row map[string]string) LostEntry {
+		return LostEntry{number(row["id"]), number(row["account"]), number(row["amount"])}
+	}
 	var all []LostTransaction
 	for lines := json.NewDecoder(file); lines.More(); {
 		var line struct {
@@ -54,10 +57,21 @@ func ReadLostWrites(path string) ([]LostTransaction, error) {
 			return nil, fmt.Errorf("cannot read %s: %w", path, err)
 		}
 		lost := LostTransaction{Timestamp: line.Timestamp}
+		// A migration that rewrites a ledger deletes each row and inserts it again. That is no new entry.
+		rewritten := map[LostEntry]int{}
+		for _, c := range line.Changes {
+			if c.Table == "ledger" && c.Op == "delete" {
+				rewritten[entryOf(c.Before)]++
+			}
+		}
 		for _, c := range line.Changes {
 			switch {
 			case c.Table == "ledger" && c.Op == "insert":
-				lost.Entries = append(lost.Entries, LostEntry{number(c.After["id"]), number(c.After["account"]), number(c.After["amount"])})
+				if entry := entryOf(c.After); rewritten[entry] > 0 {
+					rewritten[entry]--
+				} else {
+					lost.Entries = append(lost.Entries, entry)
+				}
 			case c.Table == "accounts" && c.Op == "update":
 				lost.Moves = append(lost.Moves, Move{number(c.After["id"]), number(c.After["balance"]) - number(c.Before["balance"])})
 			}
