@@ -72,3 +72,9 @@ model found no bug in the design. It leaves out leader moves within a node, and 
   ones often share a microsecond, and a wrong join is worse than none.
 - **A node that cannot report stops.** The plan was to copy it again. Its tables may be the only record of acknowledged payments, so that
   now takes `--discard-unreported`.
+
+## The gap at the `local` size
+
+`check --scenario write-gap --nodes 4 --shards 160 --rate 20000` made 20 switchovers and lost nothing. The gap on any shard had a
+median of 1.16 s and was 1.76 s at worst; by node, 0.78 s and 1.35 s. The machine was running the test suite too, and committed only
+9,109 transfers a second, so the figure at the full rate is still to be taken. At 60 nodes the gap [missed its goal](full-size.md).
