@@ -34,4 +34,21 @@ The full benchmark asks 5,000 transactions a second of a node, so we left it.
 - Nothing lets a plugin write when a SQL call ends, so buffered records would be consumed and lost. Through SQL it sends at each
   commit.
 - A fast shutdown waits for WAL senders. One that holds a mark for a dead replica would hang it, and the flag that tells a sender
-  to stop is private. While it waits, the plugin reads the status line of `postmaster.pid` about once a second.
+  to stop is private. The plugin reads the status line of `postmaster.pid` instead.
+
+## A server that could not shut down
+
+At first the plugin looked for a shutdown only while it held a mark. Then the test of that hung once, on a busy machine. The sender
+had not been holding a mark at all. Its sleep between marks showed the same wait event, so the test stopped the server too early.
+The sender then waited, as PostgreSQL's do, for its reader to acknowledge the end of the log, and the test's reader never does.
+
+Neither does an agent whose twin is away, or one that is frozen, and the agent turns `wal_sender_timeout` off. So a primary could
+not be stopped cleanly during an outage of the other site. Three readers now show it every time: a silent one, one whose socket
+is full, and one that answers without acknowledging.
+
+- Having the agent answer from another goroutine would not help when it is frozen, or when the socket is full.
+- Having the marker end the senders as it leaves would cut off the last marks of every healthy shutdown.
+- So each sender has a timer, and ends itself two to three seconds into a shutdown. The status line alone would also cut the stream
+  during a smart shutdown, while sessions still write. So the marker must have left too.
+
+The sleep between marks now shows as `WalSenderWaitForWAL`. A sender in `Extension` is waiting for the replica.

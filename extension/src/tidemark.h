@@ -55,6 +55,9 @@ extern const char *tm_message_prefix(void);
 /* The microseconds until the mark after this one is due; negative if it is late. */
 extern int64 tm_until_next_mark(int64 resolved);
 
+/* Has the worker that logs marks ended?  A signal handler may ask. */
+extern bool tm_marker_has_left(void);
+
 /* Is WAL up to here flushed, and on the synchronous replica if there is one? */
 extern bool tm_is_durable(XLogRecPtr lsn);
 

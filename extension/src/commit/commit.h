@@ -104,6 +104,7 @@ typedef struct TmShared
 	ConditionVariable progress; /* the node or the ceiling has changed */
 	Latch	   *keeper;
 	Latch	   *marker;
+	volatile bool marker_left;	/* and has not been started again */
 	char		name[TM_NAME_SIZE];
 	char		prefix[TM_NAME_SIZE];
 	TmToken		tokens[TM_MAX_TOKENS];

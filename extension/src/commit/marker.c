@@ -81,11 +81,25 @@ tm_until_next_mark(int64 resolved)
 	return resolved + tm_get(&tm_shared->grid) - tm_clock_peek();
 }
 
+bool
+tm_marker_has_left(void)
+{
+	return tm_shared->marker_left;
+}
+
+static void
+note_leaving(int code, Datum arg)
+{
+	tm_shared->marker_left = true;
+}
+
 void
 tm_marker_main(Datum arg)
 {
 	tm_worker_start();
 	tm_shared->marker = MyLatch;
+	tm_shared->marker_left = false;
+	before_shmem_exit(note_leaving, 0);
 
 	for (;;)
 	{

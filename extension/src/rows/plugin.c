@@ -19,18 +19,21 @@
 #include "replication/origin.h"
 #include "replication/snapbuild.h"
 #include "replication/walsender_private.h"
-#include "storage/fd.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/memutils.h"
 #include "utils/pg_lsn.h"
-#include "utils/pidfile.h"
 #include "utils/rel.h"
 #include "utils/wait_event.h"
 
 #include "rows/continuity.h"
 #include "rows/image.h"
+#include "rows/shutdown.h"
 #include "tidemark.h"
+
+#if PG_VERSION_NUM >= 170000
+#define WAIT_EVENT_WAL_SENDER_WAIT_WAL WAIT_EVENT_WAL_SENDER_WAIT_FOR_WAL
+#endif
 
 #define FORMAT_VERSION			"1"
 #define MESSAGE_TARGET			(256 * 1024)
@@ -38,7 +41,6 @@
 #define DURABLE_POLL_MS			1
 #define DOZE_HEAD_START_US		500
 #define MAX_DOZE_US				100000
-#define POLLS_PER_SHUTDOWN_CHECK 1000
 
 #define RECORD_BEGIN	'B'
 #define RECORD_ROW		'R'
@@ -177,6 +179,7 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 		decoder->settings_level = tm_fix_settings();
 	else
 	{
+		tm_watch_for_shutdown();
 		StartTransactionCommand();
 		tm_fix_session_settings();
 	}
@@ -206,6 +209,8 @@ static void
 on_shutdown(LogicalDecodingContext *ctx)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
+
+	tm_stop_watching_for_shutdown();
 
 	/* All that there was to read may have been skipped. */
 	(void) on_record(ctx, InvalidRepOriginId);
@@ -270,23 +275,6 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 		OutputPluginUpdateProgress(ctx, false);
 }
 
-/* The flag that tells a WAL sender so is private, but the lock file says it too. */
-static bool
-server_is_stopping(void)
-{
-	FILE	   *file = AllocateFile("postmaster.pid", "r");
-	char		line[MAXPGPATH];
-	bool		stopping = false;
-
-	if (file == NULL)
-		return false;
-	for (int number = 1; fgets(line, sizeof(line), file) != NULL; number++)
-		if (number == LOCK_FILE_LINE_PM_STATUS)
-			stopping = strncmp(line, PM_STATUS_STOPPING, strlen(PM_STATUS_STOPPING)) == 0;
-	FreeFile(file);
-	return stopping;
-}
-
 /*
  * Patroni sets synchronous_standby_names to "*" while it has no replica, and
  * that matches this stream too.  We would then wait for ourselves, and keep the
@@ -304,13 +292,12 @@ stop_counting_as_replica(void)
 
 /*
  * Decoding runs ahead of the synchronous replica, and a promotion would take
- * back what the replica lacks.  A shutdown waits for WAL senders, so it must
- * end this wait if the replica is gone.
+ * back what the replica lacks.
  */
 static void
 wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 {
-	for (uint64 polls = 1; !tm_is_durable(lsn); polls++)
+	while (!tm_is_durable(lsn))
 	{
 		stop_counting_as_replica();
 		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
@@ -323,10 +310,6 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 			ProcessConfigFile(PGC_SIGHUP);
 		}
 		OutputPluginUpdateProgress(ctx, false);
-		if (polls % POLLS_PER_SHUTDOWN_CHECK == 0 && server_is_stopping())
-			ereport(FATAL,
-					(errcode(ERRCODE_ADMIN_SHUTDOWN),
-					 errmsg("the server is stopping, and its synchronous replica lacks the last mark")));
 	}
 }
 
@@ -346,7 +329,7 @@ doze_until_next_mark(TmBytes resolved)
 	sleep_us = Min(tm_until_next_mark(pg_ntoh64(big_endian)) - DOZE_HEAD_START_US, MAX_DOZE_US);
 	if (sleep_us <= 0)
 		return;
-	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	pgstat_report_wait_start(WAIT_EVENT_WAL_SENDER_WAIT_WAL);
 	pg_usleep(sleep_us);
 	pgstat_report_wait_end();
 }
