@@ -8,14 +8,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
-	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/rig"
 )
 
@@ -74,14 +75,23 @@ func Dir(t testing.TB) string {
 }
 
 // TakeTurn waits until the machine has room for another lab, and keeps that room until the test is over. The limit
-// holds across test processes. Start calls it.
+// holds across test processes. Turns are named after cores, so runs that are pinned apart do not wait for each other.
+// Start calls it.
 func TakeTurn(t testing.TB) {
 	t.Helper()
+	var allowed unix.CPUSet
+	pgtest.Must(t, unix.SchedGetaffinity(0, &allowed))
+	var cores []int
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
 	for ; ; time.Sleep(50 * time.Millisecond) {
-		for turn := range max(1, runtime.NumCPU()/coresPerLab) {
-			claim, err := process.Claim(fmt.Sprintf("turn-%d", turn))
+		for turn := range max(1, len(cores)/coresPerLab) {
+			held, err := claim.Name(fmt.Sprintf("turn-%d", cores[turn*coresPerLab]))
 			if err == nil {
-				t.Cleanup(func() { claim.Close() })
+				t.Cleanup(func() { held.Close() })
 				return
 			}
 			if !errors.Is(err, syscall.EADDRINUSE) {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 
@@ -136,36 +134,4 @@ func TestATetheredTableEndsWithItsOwner(t *testing.T) {
 		t.Fatal("nothing was started")
 	}
 	pgtest.Eventually(t, "all has ended", func() bool { return !table.InUse() })
-}
-
-func TestReservedPortsAreFreeAndNobodyElses(t *testing.T) {
-	t.Parallel()
-	const count = 100
-	var owners sync.Map
-	var all sync.WaitGroup
-	for range 20 {
-		all.Go(func() {
-			ports, err := ReservePorts(count, 1<<16)
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			t.Cleanup(ports.Close)
-			for port := ports.First; port < ports.First+count; port++ {
-				if _, taken := owners.LoadOrStore(port, true); taken {
-					t.Errorf("port %d was given twice", port)
-				}
-			}
-			squatter, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", ports.First+count-1))
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			defer squatter.Close()
-			if ports.free(count) {
-				t.Error("a port with a listener counts as free")
-			}
-		})
-	}
-	all.Wait()
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
-	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -174,7 +174,7 @@ func TestReplicationFollowsLeaderMovesUnderLoad(t *testing.T) {
 func TestHostsStartTheirOwnPartsInAnyOrder(t *testing.T) {
 	t.Parallel()
 	labtest.TakeTurn(t)
-	ports, err := process.ReservePorts(64, topology.PortLimit)
+	ports, err := claim.ReservePorts(64, topology.PortLimit)
 	must(t, err)
 	t.Cleanup(ports.Close)
 	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5", "127.0.0.6"}

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -75,7 +76,7 @@ const deludedFor = 2 * time.Second
 type Patroni struct {
 	lab   *Lab
 	etcd  *embed.Etcd
-	ports *process.Ports
+	ports *claim.Ports
 	rest  map[string]int // by server
 }
 
@@ -92,7 +93,7 @@ func (l *Lab) underPatroni(server topology.Process) bool {
 // only the result's MoveLeader may harm them.
 func (l *Lab) StartPatroni(ctx context.Context) (*Patroni, error) {
 	servers := l.local(topology.Server)
-	ports, err := process.ReservePorts(len(servers)+2, math.MaxUint16)
+	ports, err := claim.ReservePorts(len(servers)+2, math.MaxUint16)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -73,7 +74,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 }
 
 func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, error) {
-	ports, err := process.ReservePorts(t.PortCount(), math.MaxUint16)
+	ports, err := claim.ReservePorts(t.PortCount(), math.MaxUint16)
 	if err != nil {
 		return nil, err
 	}

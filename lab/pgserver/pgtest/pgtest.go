@@ -3,9 +3,6 @@ package pgtest
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 )
 
@@ -107,22 +105,14 @@ func (s *Server) Exec(sql string, args ...any) {
 	Must(s.t, err)
 }
 
-// FreePort finds a port that nothing listens on.
+// FreePort reserves a port until the test is over. Neither another test nor an outgoing connection can get it, so its
+// server may start late, or stop and start again.
 func FreePort(t testing.TB) int {
 	t.Helper()
-	for {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		Must(t, err)
-		port := l.Addr().(*net.TCPAddr).Port
-		l.Close()
-		// Until its server is up, the kernel may offer the same port to another test, which would then talk to that server.
-		claim, err := net.ListenPacket("unixgram", fmt.Sprintf("@tidemark-test-port-%d", port))
-		if !errors.Is(err, syscall.EADDRINUSE) {
-			Must(t, err)
-			t.Cleanup(func() { claim.Close() })
-			return port
-		}
-	}
+	port, err := claim.ReservePort()
+	Must(t, err)
+	t.Cleanup(port.Close)
+	return port.First
 }
 
 // Must ends the test on an error.
