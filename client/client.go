@@ -57,6 +57,8 @@ type Client struct {
 	patience time.Duration
 	seen     atomic.Int64
 
+	answerGrace time.Duration
+
 	life    context.Context
 	end     context.CancelCauseFunc
 	workers sync.WaitGroup
@@ -70,7 +72,7 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("the configuration lists no servers")
 	}
-	c := &Client{patience: cmp.Or(config.Patience, time.Minute)}
+	c := &Client{patience: cmp.Or(config.Patience, time.Minute), answerGrace: answerGrace}
 	byName := map[string]*node{}
 	for _, server := range config.Servers {
 		if server.Node == "" || strings.ContainsAny(server.Node, `:@'\`) {

@@ -20,6 +20,8 @@ const (
 	probeTimeout             = 2 * time.Second
 	// A search goes on this long after the last caller needed it, so that a run of failures does not reconnect each time.
 	searchLingers = time.Second
+	// When the primary moves, calls on the old server get this long from its last sign of life to hear how they ended.
+	answerGrace = 2 * time.Second
 )
 
 // node follows one node's primary.
@@ -40,7 +42,8 @@ type node struct {
 	since     time.Time     // an answer to an earlier question is out of date
 	found     chan struct{} // closed and replaced when trusted is set
 	answers   map[*endpoint]error
-	needs     int // callers that want the search to go on
+	heard     time.Time // from the current server, or else when the search began
+	needs     int       // callers that want the search to go on
 	lastNeed  time.Time
 	searching bool
 }
@@ -110,7 +113,7 @@ func (n *node) need() (done func()) {
 	defer n.mu.Unlock()
 	n.needs++
 	if !n.searching && n.client.life.Err() == nil {
-		n.searching, n.answers = true, map[*endpoint]error{}
+		n.searching, n.answers, n.heard = true, map[*endpoint]error{}, time.Now()
 		n.client.workers.Go(n.search)
 	}
 	return func() {
@@ -173,6 +176,9 @@ func (n *node) probe(ctx context.Context, e *endpoint) {
 			return
 		}
 		n.mu.Lock()
+		if conn != nil && n.current != nil && n.current.endpoint == e {
+			n.heard = time.Now()
+		}
 		if err == nil {
 			err = n.adopt(e, *epoch, asked)
 		}
@@ -202,10 +208,10 @@ func (n *node) adopt(e *endpoint, epoch int64, asked time.Time) error {
 		if err != nil {
 			return err
 		}
-		if n.current != nil {
-			n.client.workers.Go(n.current.close)
+		if old, deadline := n.current, n.heard.Add(n.client.answerGrace); old != nil {
+			n.client.workers.Go(func() { old.retire(deadline) })
 		}
-		n.current, n.since = r, time.Now()
+		n.current, n.since, n.heard = r, time.Now(), time.Now()
 	}
 	n.epoch = epoch
 	if n.trusted.Swap(n.current) == nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -68,6 +69,14 @@ func openRoute(ctx context.Context, e *endpoint) (*route, error) {
 
 func (r *route) close() {
 	r.cut()
+	r.pool.Close()
+}
+
+// retire takes no more calls, and cuts off those that have not ended by the deadline. Cutting at once would turn a
+// refusal that is on its way, and can be retried, into an unknown outcome.
+func (r *route) retire(deadline time.Time) {
+	defer r.cut()
+	defer time.AfterFunc(time.Until(deadline), r.cut).Stop()
 	r.pool.Close()
 }
 
