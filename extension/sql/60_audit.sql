@@ -17,3 +17,16 @@ CREATE TABLE tidemark.scans (
     good_point bigint      NOT NULL,
     good_at    timestamptz
 );
+
+-- Tables that are known to read wrongly at the batches below a U. at() and rows_at() refuse those. The order of the first
+-- three columns is known to the C code.
+CREATE TABLE tidemark.quarantine (
+    table_id bigint      NOT NULL,
+    reign    bigint      NOT NULL,
+    below_u  bigint      NOT NULL, -- the highest bigint if the rows themselves are wrong
+    damaged  text        NOT NULL CHECK (damaged IN ('standby', 'history')),
+    shard    text        NOT NULL,
+    name     text        NOT NULL,
+    found    timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (table_id, damaged)
+);

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
@@ -233,7 +234,13 @@ func (d duty) feedTwin(ctx context.Context) error {
 func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	env := session.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Archive: d.archiver}
 	group.Go(func() error {
-		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error { return session.Run(ctx, env, d.role) })
+		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error {
+			err := session.Run(ctx, env, d.role)
+			if met, ok := errors.AsType[*apply.Divergence](err); ok {
+				d.audits.Suspect(met.Shard, met.Table)
+			}
+			return err
+		})
 	})
 	group.Go(func() error { return d.audits.Serve(ctx, d.config, d.role) })
 	d.finish(ctx, group, "the handoff", rejoin.Acknowledge)

@@ -50,7 +50,9 @@ them later.
 
 It needs a quorum of etcd, and nothing from the primary's region. It revokes the epoch and waits until the last lease has
 run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
-cannot be called off. It is safe to repeat.`,
+cannot be called off. It is safe to repeat.
+
+It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage.`,
 		Example: "  tidemark failover --to west",
 	})
 }
@@ -71,6 +73,10 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	c.addFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
+	var acceptDamage bool
+	if kind == fleet.Failover {
+		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
+	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *deadline <= 0 {
@@ -94,18 +100,33 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if err != nil {
 			return err
 		}
+		var damaged []string
+		if !plan.Begun && !plan.Needless {
+			if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
+				return err
+			}
+		}
 		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
 		describePlan(o.commentary(), kind, plan)
+		for _, table := range damaged {
+			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
+		}
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
 			return o.print(now, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name}
 		if !plan.Begun {
+			asked := time.Now()
 			if err := c.ask(cmd); err != nil {
 				return err
 			}
-			machine.Request = handoff.Request{Kind: kind, Deadline: left}
+			if time.Since(asked) > time.Second { // a scan may have ended while a person was thinking
+				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
+					return err
+				}
+			}
+			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged}
 		}
 		return o.driveHandoff(cmd.Context(), d, machine, kind, plan.Epoch < plan.Role.Epoch, left+lease.Outlast(plan.Role.Lease))
 	}
@@ -249,6 +270,9 @@ func handoffsCommand(o *options) *cobra.Command {
 				fmt.Fprintf(w, "Epoch %d: %s from %s to %s, begun by %s at %s\n", h.Epoch, h.Kind, h.From, h.To, h.Timeline[0].By, h.Timeline[0].At.Format(milliseconds))
 				for i := range h.Timeline {
 					printStep(w, h, i)
+				}
+				for _, table := range h.Damaged {
+					fmt.Fprintf(w, "  %s was promoted although it was known to be damaged\n", table)
 				}
 			}))
 		}

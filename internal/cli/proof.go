@@ -10,17 +10,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
-	"github.com/tidemark-db/tidemark/internal/audit/restore"
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
@@ -108,6 +106,10 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 	if err != nil {
 		return s, err
 	}
+	nodes, err := proof.ReadNodes(ctx, d.config.Cluster(role.Standby), role, point)
+	if err != nil {
+		return s, err
+	}
 	if checkRows {
 		report, err := scanFlags{rateMiB: defaultScanMiB}.run(ctx, d, point.Number, false)
 		if err != nil {
@@ -117,22 +119,21 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 			return s, unproven(report)
 		}
 	}
-	s = proof.Statement{
-		Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name,
-		RowsChecked: checkRows, Marker: point, Chain: chain[1:],
+	// Also with --recorded: whoever checks the standby against this proof would find that it does not hold.
+	if damaged, err := d.store.Quarantine(ctx, role); err != nil {
+		return s, err
+	} else if len(damaged) > 0 {
+		return s, problem.New(problem.Diverged, "cannot prove sync point %d: %v is in quarantine", point.Number, damaged[0]).WithHint(`Run "tidemark repair".`)
 	}
-	s.Nodes, err = proof.ReadNodes(ctx, d.config.Cluster(role.Standby), role.Nodes, point)
-	return s, err
+	return proof.Statement{
+		Deployment: d.config.Deployment, ExportedAt: time.Now().UTC(), ExportedBy: d.transport.Who().Name,
+		RowsChecked: checkRows, Marker: point, Chain: chain[1:], Nodes: nodes,
+	}, nil
 }
 
-// gatherArchivedProof is for a sync point that is past live history, or from before a handoff.
+// gatherArchivedProof is for a sync point that is past live history, or from before a handoff or a node's retirement.
 func (o *options) gatherArchivedProof(ctx context.Context, d *deployment, number uint64, checkRows bool) (s proof.Statement, err error) {
-	a, err := archive.Open(d.config)
-	if err != nil {
-		return s, err
-	}
-	choice := restore.Choice{Archive: a, Point: number, Ledger: d.store, Wait: archivePatience, Log: o.log}
-	point, itineraries, err := choice.Find(ctx, func(m fleet.Marker) error { return a.RequireKept(ctx, archive.PointOf(m)) })
+	a, point, itineraries, err := d.fleet().Archived(ctx, number, o.log)
 	if err != nil {
 		return s, err
 	}
@@ -143,14 +144,13 @@ func (o *options) gatherArchivedProof(ctx context.Context, d *deployment, number
 	if s.Chain, err = chainAfter(ctx, d, point); err != nil {
 		return s, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, it := range itineraries {
-		if s.Nodes = append(s.Nodes, proof.NewNode(it.Base.Node, it.Contents)); checkRows {
-			group.Go(func() error { return restore.Prove(ctx, a, it) })
-		}
+		s.Nodes = append(s.Nodes, proof.NewNode(it.Base.Node, it.Contents))
 	}
-	return s, group.Wait()
+	if checkRows {
+		err = verify.ProveAll(ctx, a, itineraries)
+	}
+	return s, err
 }
 
 // chainAfter gives the markers that follow a sync point, as far as they are kept. Those after a held one may have expired.

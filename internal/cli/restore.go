@@ -23,9 +23,6 @@ import (
 // stamp shows the time of a sync point.
 const stamp = "2006-01-02T15:04:05.000Z"
 
-// archivePatience is how long a command waits for the archive to reach a new sync point.
-const archivePatience = time.Minute
-
 // jobBytes is the memory for the blocks and loads that are in flight for one connection.
 const jobBytes = 64 << 20
 
@@ -39,7 +36,7 @@ type pointFlags struct {
 func (p *pointFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&p.number, "point", 0, "the sync point's `number`")
 	cmd.Flags().StringVar(&p.at, "at", "", "the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
-	cmd.Flags().DurationVar(&p.wait, "wait", archivePatience, "how long the archive may take to reach a new sync point")
+	cmd.Flags().DurationVar(&p.wait, "wait", restore.DefaultWait, "how long the archive may take to reach a new sync point")
 	cmd.MarkFlagsMutuallyExclusive("point", "at")
 }
 

@@ -52,7 +52,7 @@ func (s scanFlags) run(ctx context.Context, d *deployment, point uint64, deep bo
 
 func verifyCommand(o *options) *cobra.Command {
 	var point uint64
-	var deep bool
+	var deep, archived bool
 	var scan scanFlags
 	cmd := &cobra.Command{
 		Use:   "verify",
@@ -61,8 +61,11 @@ func verifyCommand(o *options) *cobra.Command {
 
 It checks the chain of markers, reads every table of the standby at the sync point, and hashes the rows. With --deep it
 scans the rows that both clusters store, and all of the standby's history, and names the rows that differ. Neither stops
-writes or replication. The exit code is 6 if anything differs.`,
-		Example: "  tidemark verify --point 812\n  tidemark verify --deep --rate 20",
+writes or replication. The exit code is 6 if anything differs.
+
+With --archive it hashes the archive's rows instead, which reaches every sync point that is kept. The part of a node that
+has been retired is always read from there.`,
+		Example: "  tidemark verify --point 812\n  tidemark verify --deep --rate 20\n  tidemark verify --archive --point 12",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			d, err := o.connect()
@@ -70,7 +73,14 @@ writes or replication. The exit code is 6 if anything differs.`,
 				return err
 			}
 			defer d.close()
-			report, err := scan.run(cmd.Context(), d, point, deep)
+			var report verify.Report
+			if !archived {
+				report, err = scan.run(cmd.Context(), d, point, deep)
+			} else if point == 0 {
+				err = problem.New(problem.BadConfig, "cannot tell which sync point to verify in the archive").WithHint(`Give --point. "tidemark archive list" shows what is kept.`)
+			} else {
+				report, err = d.fleet().RunArchived(cmd.Context(), point, o.log)
+			}
 			if err != nil {
 				return err
 			}
@@ -82,7 +92,11 @@ writes or replication. The exit code is 6 if anything differs.`,
 	}
 	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
 	cmd.Flags().BoolVar(&deep, "deep", false, "also scan the primary's stored rows, and the history")
+	cmd.Flags().BoolVar(&archived, "archive", false, "read the archive's rows, not the standby's")
 	scan.addFlags(cmd)
+	for _, other := range []string{"deep", "shard", "rate"} {
+		cmd.MarkFlagsMutuallyExclusive("archive", other)
+	}
 	return cmd
 }
 
@@ -100,8 +114,14 @@ func printReport(w io.Writer, r verify.Report) {
 	if r.Deep {
 		sides = "both clusters"
 	}
-	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows (%s) of %d tables on %s of %s in %v\n", r.Point, verdict,
-		humanize.Comma(r.Rows), humanize.IBytes(uint64(r.Bytes)), r.Tables, english.Plural(r.Nodes, "node", ""), sides, time.Duration(r.ElapsedMS)*time.Millisecond)
+	size := " (" + humanize.IBytes(uint64(r.Bytes)) + ")"
+	if len(r.Archived) == r.Nodes {
+		sides, size = "the archive", ""
+	} else if len(r.Archived) > 0 {
+		sides += fmt.Sprintf(" (%v from the archive)", r.Archived)
+	}
+	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows%s of %d tables on %s of %s in %v\n", r.Point, verdict,
+		humanize.Comma(r.Rows), size, r.Tables, english.Plural(r.Nodes, "node", ""), sides, time.Duration(r.ElapsedMS)*time.Millisecond)
 	printMismatches(w, r.Mismatches)
 }
 

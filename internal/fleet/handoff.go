@@ -37,6 +37,8 @@ type Handoff struct {
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	// Point is the sync point from which the new reign started.
 	Point Marker `json:"point,omitzero"`
+	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.
+	Damaged []string `json:"damaged,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

@@ -54,8 +54,6 @@ type Role struct {
 	Added []NodeName `json:"added,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
-	// MembersSince is the ledger's head just before Nodes last changed. That marker and earlier ones cover other nodes.
-	MembersSince uint64 `json:"members_since,omitempty"`
 	// Grid is fixed for a reign, because both sides must agree on it.
 	Grid Grid `json:"grid_ns"`
 	// Lease is the longest lease that any server may be granted, and so what a successor must wait out.

@@ -68,5 +68,22 @@ func tamper(ctx context.Context, r *Run) error {
 	if newest := r.Points.Newest(); newest.U >= touch.Timestamp {
 		return fmt.Errorf("sync point %d was published although it covers %s, which touched a row that was tampered with", newest.Number, &touch)
 	}
-	return behindItsBack(change.undo)
+	// Nor may it be read at D any longer, until it is right again.
+	read := func(ctx context.Context) error {
+		_, err := trial.Ask[int64](ctx, r.Lab.Leaders(r.Standby())[node].AdminConninfo,
+			fmt.Sprintf("SELECT count(*) FROM tidemark.at(NULL::%s.accounts, $1) WHERE id = $2", shard), r.Points.Newest().D, account)
+		return err
+	}
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		if err := read(ctx); err == nil || !strings.Contains(err.Error(), "quarantine") {
+			return fmt.Errorf("%s.accounts is not in quarantine: a read at D ended with %v", shard, err)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := behindItsBack(change.undo); err != nil {
+		return err
+	}
+	return trial.Until(ctx, trial.Patience, read)
 }

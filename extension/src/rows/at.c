@@ -128,6 +128,7 @@ find_members(Reading *reading)
 			ereport(ERROR,
 					(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 					 errmsg("\"%s\" is not a replicated table", get_rel_name(relid))));
+		tm_check_quarantine(identity->id, reading->u);
 		if (identity->since <= reading->u)
 			relids = lappend_oid(relids, relid);
 		else

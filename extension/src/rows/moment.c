@@ -21,6 +21,7 @@
 
 #include "rows/past.h"
 #include "rows/registry.h"
+#include "tidemark.h"
 
 /* A marker, or a prepared batch, arrives a moment after it is published. */
 #define ARRIVAL_POLL_MS 5
@@ -34,6 +35,14 @@ typedef struct Marker
 	int64		u;
 	int64		d;
 } Marker;
+
+/* The leading columns of tidemark.quarantine. */
+typedef struct Quarantine
+{
+	int64		table_id;
+	int64		reign;
+	int64		below_u;
+} Quarantine;
 
 /* The first row, in the order of a one-column index, at or above a value. */
 static HeapTuple
@@ -123,6 +132,39 @@ tm_check_batch_readable(int64 u)
 				 errmsg("cannot read at sync point " INT64_FORMAT ", which is from before this node was last copied",
 						marker->number),
 				 errhint("Use \"tidemark restore\" to get it from the archive.")));
+}
+
+/*
+ * Refuses a table that a scan has found to read wrongly at this batch.  The
+ * list is read as it is now, whatever the statement's snapshot.
+ */
+void
+tm_check_quarantine(int64 table_id, int64 u)
+{
+	Relation	rel = table_open(tm_own_relid("quarantine"), AccessShareLock);
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+	Datum		reign;
+
+	ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(table_id));
+	scan = systable_beginscan(rel, tm_own_relid("quarantine_pkey"), true, NULL, 1, &key);
+	while ((tuple = systable_getnext(scan)) != NULL)
+	{
+		Quarantine *entry = (Quarantine *) GETSTRUCT(tuple);
+		bool		always = entry->below_u == PG_INT64_MAX;
+
+		if (u < entry->below_u && tm_node_column("reign", &reign) && entry->reign == DatumGetInt64(reign))
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_DIVERGED),
+					 errmsg("cannot read at U = " INT64_FORMAT ", because the table is in quarantine", u),
+					 always ? errdetail("Its rows on this server are not those that were replicated.") :
+					 errdetail("Its history below U = " INT64_FORMAT " is damaged.", entry->below_u),
+					 always ? errhint("Run \"tidemark repair\".") :
+					 errhint("Read at a later sync point, or use \"tidemark restore\".")));
+	}
+	systable_endscan(scan);
+	table_close(rel, AccessShareLock);
 }
 
 int64

@@ -11,6 +11,7 @@
 /* moment.c.  Each raises an error if the past cannot be shown. */
 extern int64 tm_batch_of_marker(int64 d);
 extern void tm_check_batch_readable(int64 u);
+extern void tm_check_quarantine(int64 table_id, int64 u);
 extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
 extern Snapshot tm_fresh_snapshot(int64 u);
 

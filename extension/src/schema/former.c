@@ -98,6 +98,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 	int			nnames;
 	int			level = tm_fix_settings();
 
+	tm_check_quarantine(PG_GETARG_INT64(0), PG_GETARG_INT64(1));
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(2), INT4OID, sizeof(int32), true, TYPALIGN_INT, &ids, NULL, &nids);
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);

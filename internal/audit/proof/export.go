@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 const (
@@ -24,12 +25,13 @@ const (
 	parallelNodes = 32
 )
 
-// ReadNodes reads what each node of a standby cluster recorded at a sync point.
-func ReadNodes(ctx context.Context, cluster config.Cluster, names []fleet.NodeName, point fleet.Marker) ([]Node, error) {
-	nodes := make([]Node, len(names))
+// ReadNodes reads what each node of a standby cluster recorded at a sync point. It leaves out those that were added
+// later, and fails if that does not leave all that the sync point covers.
+func ReadNodes(ctx context.Context, cluster config.Cluster, role fleet.Role, point fleet.Marker) ([]Node, error) {
+	nodes := make([]Node, len(role.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelNodes)
-	for i, name := range names {
+	for i, name := range role.Nodes {
 		group.Go(func() error {
 			conn, _, err := database.ConnectLeader(ctx, cluster.Node(name), "proof")
 			if err != nil {
@@ -37,14 +39,23 @@ func ReadNodes(ctx context.Context, cluster config.Cluster, names []fleet.NodeNa
 			}
 			defer database.Close(conn)
 			contents, err := history.ContentsAtPoint(ctx, conn, point.U)
-			if err != nil {
+			if problem.Has(err, problem.NoSuchPoint) && slices.Contains(role.Added, name) {
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("standby node %q: %w", name, err)
 			}
 			nodes[i] = NewNode(name, contents)
 			return nil
 		})
 	}
-	return nodes, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Name == "" }); len(nodes) < point.Nodes {
+		return nil, problem.New(problem.NoSuchPoint, "cannot read sync point %d: the standby has it for %d of its %d nodes", point.Number, len(nodes), point.Nodes).
+			WithHint("The others have been retired or copied again. Only an archive keeps their part.")
+	}
+	return nodes, nil
 }
 
 // NewNode lists a node's contents by name.

@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	pollEvery = 200 * time.Millisecond
+	// DefaultWait is how long a command waits for the archive to reach a new sync point.
+	DefaultWait = time.Minute
+	pollEvery   = 200 * time.Millisecond
 	// ledgerPatience is short, because a restore may be wanted for the very reason that etcd is gone.
 	ledgerPatience = 2 * time.Second
 )

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -30,24 +31,27 @@ type Scans struct {
 	Finished   time.Time
 	// Err ended the last attempt in the background.
 	Err error
+	// Quarantined are the tables whose rows are known to be wrong now, whatever found that out.
+	Quarantined []store.DamagedTable
 }
 
 // Scans is safe to call at any time.
 func (s *Service) Scans() Scans {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.scans
+	scans := s.scans
+	s.mu.Unlock()
+	s.quarantine.mu.Lock()
+	defer s.quarantine.mu.Unlock()
+	scans.Quarantined = s.quarantine.tables
+	return scans
 }
 
 // scanSlowly verifies the node again and again.
-func (s *Service) scanSlowly(ctx context.Context, cfg *config.Config, role fleet.Role) error {
-	settings := cfg.Verify
-	newAudit := func() *audit {
-		return &audit{Env: s.Env, config: cfg, role: role, patience: backgroundPatience, meter: meter{bytesPerSecond: int64(settings.RateMiB) << 20}}
-	}
+func (s *Service) scanSlowly(ctx context.Context, settings config.Verify, newAudit func() *audit) error {
 	for {
 		// A new copy forgets the scans, so they are read again each time.
-		err := newAudit().connected(ctx, func(conn *pgx.Conn) error { return s.load(ctx, conn, role.Reign) })
+		a := newAudit()
+		err := a.connected(ctx, func(conn *pgx.Conn) error { return s.load(ctx, conn, a.role.Reign) })
 		if err := sleep(ctx, min(settleFor, settings.Every)); err != nil {
 			return err
 		}
@@ -55,7 +59,7 @@ func (s *Service) scanSlowly(ctx context.Context, cfg *config.Config, role fleet
 			continue
 		}
 		head, err := s.Store.Head(ctx)
-		if a := newAudit(); err == nil && head.Number > 0 {
+		if err == nil && head.Number > 0 {
 			if _, _, err = a.check(ctx, &wire.CheckRequest{Point: wire.NewMarker(head), Deep: true}); err == nil {
 				err = s.record(ctx, a, head.Number)
 			}

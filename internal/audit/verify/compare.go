@@ -112,6 +112,16 @@ func (a *audit) checkStored(ctx context.Context, tables []int64) error {
 	for _, table := range c.primary.Untracked {
 		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
 	}
+	// Before the rows are located, which takes longer and needs the primary.
+	wrong := a.foundIn(tables)
+	for i, id := range tables {
+		if place := c.place(i, change.TableID(id)); place == InStandby || place == InBoth {
+			wrong = append(wrong, id)
+		}
+	}
+	if _, err := a.judge(ctx, tables, wrong); err != nil {
+		return err
+	}
 	for i, id := range tables {
 		if c.place(i, change.TableID(id)) == "" {
 			continue

@@ -269,6 +269,9 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 		s.expect(at(earlier))
 	}
 	s.expect(at(start))
+	if ask[int64](s, "west", `SELECT pg_relation_size('tidemark.quarantine')`) != 0 {
+		t.Fatal("a healthy table has been in quarantine")
+	}
 
 	t.Log("a copy gets through them too")
 	before := s.fresh()

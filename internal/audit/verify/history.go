@@ -37,7 +37,7 @@ type sighting struct {
 // span is the history above one batch, through another.
 type span struct{ above, through fleet.Timestamp }
 
-// checkHistory walks all of this reign's history that has been published.
+// checkHistory walks all of this reign's history that has been published, and refuses reads that need a damaged part.
 func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) error {
 	w := &walk{sums: checksum.Sums{}, last: map[change.TableID]sighting{}, breaks: map[change.TableID]span{}}
 	var top fleet.Timestamp
@@ -69,6 +69,11 @@ func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) 
 		below = lowest
 	}
 
+	type refusal struct {
+		Mismatch
+		below fleet.Timestamp
+	}
+	var refusals []refusal
 	for id, seen := range w.last {
 		d := w.definitions[id]
 		if shard != "" && d.Schema != shard {
@@ -90,9 +95,15 @@ func (a *audit) checkHistory(ctx context.Context, conn *pgx.Conn, shard string) 
 		}
 		if m.Last = m.First; kept {
 			a.report(m)
+			refusals = append(refusals, refusal{m, s.through})
 		}
 	}
-	return nil
+	return a.amendQuarantine(ctx, func(statements *pgx.Batch) {
+		statements.Queue(`DELETE FROM tidemark.quarantine WHERE damaged = $1 AND $2 IN ('', shard) AND below_u <= $3`, InHistory, shard, int64(top))
+		for _, r := range refusals {
+			a.queueQuarantine(statements, r.Mismatch, r.below)
+		}
+	})
 }
 
 // start takes the sums from the checkpoint up to the newest marker, and gives the batch that they are then at.

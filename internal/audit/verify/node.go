@@ -34,6 +34,13 @@ type audit struct {
 	patience time.Duration // for which one step may go on failing
 	meter    meter
 	found    []Mismatch
+
+	quarantine *quarantine
+}
+
+// aside gives an audit whose findings and counts are not part of this one's.
+func (a *audit) aside() *audit {
+	return &audit{Env: a.Env, config: a.config, role: a.role, patience: a.patience, meter: meter{bytesPerSecond: a.meter.bytesPerSecond}, quarantine: a.quarantine}
 }
 
 func (a *audit) report(m Mismatch) {
@@ -102,10 +109,17 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 	if err == nil {
 		digest = contents.Digest()
 	}
+	unexplained := false // whether a table reads wrongly although its rows are right
 	for _, round := range rounds(contents, request.Shard) {
 		tables += len(round)
 		if err == nil && request.Read {
 			err = a.persist(ctx, func() error { return a.checkRead(ctx, round, contents, point) })
+		}
+		if err == nil && request.Read {
+			var damaged []int64
+			wrong := a.foundIn(round)
+			damaged, err = a.judge(ctx, round, wrong)
+			unexplained = unexplained || len(damaged) < len(wrong)
 		}
 		if err == nil && request.Deep {
 			err = a.checkStored(ctx, round)
@@ -113,12 +127,21 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 	}
 	if err == nil && request.Deep {
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.checkHistory(ctx, conn, request.Shard) })
+	} else if quietly := a.aside(); err == nil && unexplained {
+		err = a.connected(ctx, func(conn *pgx.Conn) error { return quietly.checkHistory(ctx, conn, request.Shard) })
 	}
 	if p := problem.From(err); p != nil && p.Code == problem.Corrupt {
 		a.report(Mismatch{In: InRecords, Detail: err.Error()})
 		err = nil
 	}
 	return digest, tables, err
+}
+
+// foundIn gives those of the tables that have a finding about the standby.
+func (a *audit) foundIn(tables []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(tables), func(id int64) bool {
+		return !slices.ContainsFunc(a.found, func(m Mismatch) bool { return int64(m.TableID) == id && m.In != InPrimary })
+	})
 }
 
 // rounds divides the tables.

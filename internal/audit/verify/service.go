@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -44,6 +45,8 @@ type Service struct {
 	Env
 	mending chan struct{} // holds a token during a Mend
 
+	quarantine *quarantine
+
 	mu     sync.Mutex
 	duty   context.Context // nil unless the server has been a standby node's leader
 	config *config.Config
@@ -52,7 +55,9 @@ type Service struct {
 }
 
 // NewService gives a service that scans for its twin whenever Admit allows, and checks its node while Serve runs.
-func NewService(env Env) *Service { return &Service{Env: env, mending: make(chan struct{}, 1)} }
+func NewService(env Env) *Service {
+	return &Service{Env: env, mending: make(chan struct{}, 1), quarantine: newQuarantine()}
+}
 
 // Register adds the service to a gRPC server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterAuditServer(server, s) }
@@ -62,7 +67,15 @@ func (s *Service) Serve(ctx context.Context, cfg *config.Config, role fleet.Role
 	s.mu.Lock()
 	s.duty, s.config, s.role = ctx, cfg, role
 	s.mu.Unlock()
-	return s.scanSlowly(ctx, cfg, role)
+	inBackground := func() *audit { return s.newAudit(cfg, role, backgroundPatience, int64(cfg.Verify.RateMiB)<<20) }
+	var work errgroup.Group
+	work.Go(func() error { return s.scanSlowly(ctx, cfg.Verify, inBackground) })
+	work.Go(func() error { return s.guard(ctx, inBackground) })
+	return work.Wait()
+}
+
+func (s *Service) newAudit(cfg *config.Config, role fleet.Role, patience time.Duration, bytesPerSecond int64) *audit {
+	return &audit{Env: s.Env, config: cfg, role: role, patience: patience, meter: meter{bytesPerSecond: bytesPerSecond}, quarantine: s.quarantine}
 }
 
 // begin starts an audit for a caller. It ends with the call or the duty.
@@ -78,7 +91,7 @@ func (s *Service) begin(ctx context.Context, node *wire.Twin, bytesPerSecond int
 	ctx, cancel := context.WithCancelCause(ctx)
 	detach := context.AfterFunc(s.duty, func() { cancel(notServing) })
 	context.AfterFunc(ctx, func() { detach() })
-	return ctx, &audit{Env: s.Env, config: s.config, role: s.role, patience: commandPatience, meter: meter{bytesPerSecond: bytesPerSecond}}, nil
+	return ctx, s.newAudit(s.config, s.role, commandPatience, bytesPerSecond), nil
 }
 
 // Check implements wire.AuditServer.
@@ -156,6 +169,10 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 		if err != nil {
 			return nil, err
 		}
+	}
+	// Also the tables that are not on the list yet, so that no scan from before the mend can put them there.
+	if _, err := a.examine(ctx, request.Tables); err != nil {
+		return nil, err
 	}
 	for some := range slices.Chunk(request.Tables, roundTables) {
 		if err := a.checkStored(ctx, some); err != nil {

@@ -50,6 +50,8 @@ type Report struct {
 	Bytes      int64        `json:"bytes"`
 	ElapsedMS  int64        `json:"elapsed_ms"`
 	Mismatches []Mismatch   `json:"mismatches"`
+	// Archived are the nodes whose rows were read from the archive. Bytes does not count those.
+	Archived []fleet.NodeName `json:"archived,omitempty"`
 }
 
 // Point finds a sync point that the standby can still be read at, and checks the chain from it to the ledger's head.
@@ -66,7 +68,7 @@ func (f Fleet) Point(ctx context.Context, role fleet.Role, number uint64, each f
 		return point, problem.New(problem.NoSuchPoint, "cannot find sync point %d: the newest is %d", number, head.Number).WithHint(`"tidemark points" lists them.`)
 	case number < role.Base.Number:
 		return point, problem.New(problem.NoSuchPoint, "cannot read sync point %d: it is from before %q became the standby", number, role.Standby).
-			WithHint(`"tidemark restore --point %d" brings it back from the archive, and checks it.`, number)
+			WithHint(`"tidemark verify --archive --point %d" checks it in the archive, and "tidemark restore" brings it back.`, number)
 	}
 	err = ledger.NewCursor(f.Store, ledger.NewOlder(f.Config), number).ReadThrough(ctx, head, func(m fleet.Marker) error {
 		if m.Number == number {
@@ -77,10 +79,6 @@ func (f Fleet) Point(ctx context.Context, role fleet.Role, number uint64, each f
 		}
 		return nil
 	})
-	if err == nil && (point.Number <= role.MembersSince || point.Nodes != len(role.Nodes)) {
-		return point, problem.New(problem.NoSuchPoint, "cannot read sync point %d: nodes have been added or retired since", point.Number).
-			WithHint(`"tidemark restore --point %d" brings it back from the archive, and checks it.`, point.Number)
-	}
 	return point, err
 }
 
@@ -91,7 +89,7 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Deep: o.Deep, Nodes: len(role.Nodes), Mismatches: []Mismatch{}}
+	report := Report{Deep: o.Deep, Mismatches: []Mismatch{}}
 	point, err := f.Point(ctx, role, o.Point, nil)
 	report.Point, report.Checksum = cmp.Or(o.Point, point.Number), point.Checksum
 	request := wire.CheckRequest{Read: !o.Deep || o.Point != 0, Deep: o.Deep}
@@ -107,11 +105,12 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 
 	var mu sync.Mutex
 	var parts []checksum.Part
+	var absent error // why a node that was added lacks the point. That is as it should be, unless the point covers it.
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, node := range role.Nodes {
 		group.Go(func() error {
 			before := &wire.CheckReply{}
-			return f.check(groupCtx, role, node, &wire.CheckRequest{
+			err := f.check(groupCtx, role, node, &wire.CheckRequest{
 				Point: wire.NewMarker(point), Read: request.Read, Deep: request.Deep, Shard: o.Shard, BytesPerSecond: o.BytesPerSecond,
 			}, func(reply *wire.CheckReply, found []Mismatch) {
 				mu.Lock()
@@ -125,12 +124,37 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 					o.Progress(report.Rows, report.Bytes)
 				}
 			})
+			if problem.Has(err, problem.NoSuchPoint) && slices.Contains(role.Added, node) {
+				mu.Lock()
+				defer mu.Unlock()
+				absent, err = err, nil
+			}
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return Report{}, err
 	}
-	if o.Shard != "" && report.Tables == 0 && len(report.Mismatches) == 0 {
+	hasShard := report.Tables > 0
+	if len(parts) < point.Nodes && len(role.Retired) > 0 {
+		a, retired, err := f.retiredSince(ctx, role, point)
+		if err == nil {
+			err = report.addArchived(ctx, a, retired)
+		}
+		if err != nil {
+			return Report{}, err
+		}
+		for _, it := range retired {
+			parts = append(parts, checksum.Part{Name: string(it.Base.Node), Digest: it.Contents.Digest()})
+			for _, d := range it.Contents.Definitions {
+				hasShard = hasShard || d.Schema == o.Shard
+			}
+		}
+	}
+	if report.Nodes = len(parts); len(parts) < point.Nodes && absent != nil {
+		return Report{}, absent
+	}
+	if o.Shard != "" && !hasShard && len(report.Mismatches) == 0 {
 		return Report{}, problem.New(problem.BadConfig, "cannot verify shard %q: no node has tables in it", o.Shard).WithHint("Give the name of its schema.")
 	}
 	unexplained := !slices.ContainsFunc(report.Mismatches, func(m Mismatch) bool { return m.In == InRecords })

@@ -37,7 +37,11 @@ func Applying(p session.Progress) *wire.Applying {
 // Scanning describes the verification of stored rows.
 func Scanning(s verify.Scans) *wire.Chore {
 	chore := &wire.Chore{Name: wire.ChoreVerify, Point: s.Point, Failure: Failure(s.Err)}
-	if len(s.Mismatches) > 0 {
+	if len(s.Quarantined) > 0 {
+		d := s.Quarantined[0]
+		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: d.String() + " is damaged, and in quarantine", Shard: d.Shard, Table: d.Table,
+			Hint: `Run "tidemark repair". Until then reads of it at D, proofs and handoffs are refused.`}
+	} else if len(s.Mismatches) > 0 {
 		m := s.Mismatches[0]
 		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: m.Subject() + " is damaged", Hint: m.Hint(), Shard: m.Shard, Table: m.Table}
 	}

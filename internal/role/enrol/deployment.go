@@ -40,11 +40,6 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 			return role, nil, err
 		}
 	}
-	head, err := s.Head(ctx)
-	if err != nil {
-		return role, nil, err
-	}
-	role.MembersSince = head.Number
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
 		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)

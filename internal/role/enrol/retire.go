@@ -131,11 +131,9 @@ func (r Retirement) drop(ctx context.Context, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
-	head, err := r.awaitPoint(ctx, clock)
-	if err != nil {
+	if _, err := r.awaitPoint(ctx, clock); err != nil {
 		return err
 	}
-	role.MembersSince = head.Number
 	if role, err = r.Store.SwapRole(ctx, role.Retire(r.Node)); err == nil && !slices.Contains(role.Retired, r.Node) {
 		err = r.superseded("the role record changed")
 	}

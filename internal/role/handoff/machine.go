@@ -31,6 +31,7 @@ type View struct {
 type Request struct {
 	Kind     fleet.HandoffKind
 	Deadline time.Duration
+	Damaged  []string // the tables that the operator of a failover accepts as they are
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -180,7 +181,10 @@ func announce(s situation, m *store.Move) {
 	m.Handoff.Deadline = s.Request.Deadline
 }
 
-func revoke(s situation, m *store.Move) { begin(s, m, fleet.Revoked) }
+func revoke(s situation, m *store.Move) {
+	begin(s, m, fleet.Revoked)
+	m.Handoff.Damaged = s.Request.Damaged
+}
 
 func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }
 

@@ -52,7 +52,7 @@ func TestTranscripts(t *testing.T) {
 				case "step":
 					if event.ScanArgs(t, "by", &name); machines[name] == nil {
 						event.MaybeScanArgs(t, "ask", &kind)
-						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{fleet.HandoffKind(kind), time.Minute}}
+						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute}}
 					}
 					if !event.HasArg("stale") {
 						views[name] = etcd

@@ -3,6 +3,7 @@ package handoff
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -70,6 +71,25 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 		plan.Epoch, plan.Begun = role.Reign-1, true
 	}
 	return plan, last, err
+}
+
+// RequireWhole refuses to promote a standby that is known to hold wrong rows. A failover may be the lesser evil, so it goes
+// ahead if the operator has accepted that. It gives the damaged tables.
+func (p Planner) RequireWhole(ctx context.Context, role fleet.Role, kind fleet.HandoffKind, accepted bool) (tables []string, err error) {
+	damaged, err := p.Store.Quarantine(ctx, role)
+	for _, d := range damaged {
+		tables = append(tables, d.String())
+	}
+	if err != nil || len(tables) == 0 || kind == fleet.Failover && accepted {
+		return tables, err
+	}
+	refusal := problem.New(problem.Refused, "cannot promote %q: it holds rows that are known to be wrong", role.Standby).
+		WithDetail("In quarantine: %s. Nothing was changed.", strings.Join(tables, ", "))
+	if kind == fleet.Switchover {
+		return tables, refusal.WithHint(`Run "tidemark repair" first.`)
+	}
+	return tables, refusal.WithHint(`If the primary can still be reached, run "tidemark repair" first. If not, pass --accept-damage: ` +
+		`applications will then see those rows, and "tidemark restore --shard" can give the right ones.`)
 }
 
 // Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.

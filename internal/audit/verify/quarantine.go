@@ -1,0 +1,234 @@
+package verify
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// The guard looks again after guardEvery, or guardRest times as long as its last look took if that is longer.
+	guardEvery = time.Second
+	guardRest  = 10
+)
+
+// quarantine is what an agent remembers of tidemark.quarantine, the list of the tables that are known to read wrongly.
+// Reads at D, proofs and handoffs consult that list. Sync points go on, since stopping them would mend nothing.
+//
+// Only examine puts a table's rows on the list or takes them off, and it looks only at the standby, in one snapshot. So
+// neither the primary's state nor a race with replication can raise a false alarm.
+type quarantine struct {
+	// writing is held while a verdict is stored and copied to etcd. Of two looks at a table, the one that began later counts.
+	writing sync.Mutex
+	judged  map[change.TableID]time.Time
+
+	mu       sync.Mutex
+	tables   []store.DamagedTable
+	settled  bool // the list is empty, and etcd's copy is too
+	suspects map[tableName]bool
+}
+
+type tableName struct{ shard, table string }
+
+func newQuarantine() *quarantine {
+	return &quarantine{judged: map[change.TableID]time.Time{}, suspects: map[tableName]bool{}}
+}
+
+// Suspect has a table examined soon, because replication has met a row in it that it did not expect.
+func (s *Service) Suspect(shard, table string) {
+	s.quarantine.mu.Lock()
+	defer s.quarantine.mu.Unlock()
+	s.quarantine.suspects[tableName{shard, table}] = true
+}
+
+// guard examines the suspects, and the quarantined tables in case they have been put right. It also makes up for a copy to
+// etcd that failed, or that a predecessor did not live to make. It does nothing while the node is well.
+func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
+	q := s.quarantine
+	for first, pause := true, time.Duration(0); sleep(ctx, pause) == nil; first = false {
+		q.mu.Lock()
+		suspects := maps.Clone(q.suspects)
+		clear(q.suspects)
+		q.settled = q.settled && !first && len(suspects) == 0
+		idle := q.settled
+		q.mu.Unlock()
+		if pause = guardEvery; idle {
+			continue
+		}
+		a, started := newAudit(), time.Now()
+		if a.patience = 0; len(suspects) > 0 {
+			a.meter.bytesPerSecond = 0 // the node has stopped applying, so it has nothing better to do
+		}
+		if err := a.review(ctx, suspects); err != nil && ctx.Err() == nil {
+			s.Log.Warn("could not review the tables in quarantine", "error", err)
+		} else {
+			pause = max(guardEvery, guardRest*time.Since(started))
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
+	err := a.amendQuarantine(ctx, func(*pgx.Batch) {})
+	var tables []int64
+	if err == nil {
+		tables, err = a.quarantined(ctx)
+	}
+	if err == nil && len(suspects) > 0 {
+		err = a.connected(ctx, func(conn *pgx.Conn) error {
+			_, contents, err := newestPublished(ctx, conn)
+			for id, d := range contents.Definitions {
+				if d.IsTable() && suspects[tableName{d.Schema, d.Name}] && !slices.Contains(tables, int64(id)) {
+					tables = append(tables, int64(id))
+				}
+			}
+			return err
+		})
+	}
+	if err == nil {
+		_, err = a.examine(ctx, tables)
+	}
+	return err
+}
+
+// quarantined lists the tables whose rows are on the list.
+func (a *audit) quarantined(ctx context.Context) (tables []int64, err error) {
+	err = a.connected(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `SELECT ARRAY(SELECT table_id FROM tidemark.quarantine WHERE damaged = $1 AND reign = $2)`,
+			InStandby, int64(a.role.Reign)).Scan(&tables)
+	})
+	return tables, err
+}
+
+// judge examines those of the tables that a scan has just found wrong, or that an earlier one did. It gives the damaged ones.
+func (a *audit) judge(ctx context.Context, tables, wrong []int64) ([]int64, error) {
+	listed, err := a.quarantined(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.examine(ctx, slices.DeleteFunc(slices.Clone(tables), func(id int64) bool { return !slices.Contains(wrong, id) && !slices.Contains(listed, id) }))
+}
+
+// newestPublished gives a batch that no session will undo.
+func newestPublished(ctx context.Context, conn *pgx.Conn) (u fleet.Timestamp, contents history.Contents, err error) {
+	if err := conn.QueryRow(ctx, `
+		SELECT coalesce(max(u), -1) FROM tidemark.batches WHERE u <= (SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1)`).Scan(&u); err != nil {
+		return u, contents, err
+	}
+	contents, err = history.ContentsAt(ctx, conn, u)
+	return u, contents, err
+}
+
+// examine hashes tables as they are at the newest sync point, puts the damaged ones in quarantine, and lets the others out.
+func (a *audit) examine(ctx context.Context, tables []int64) (damaged []int64, err error) {
+	for some := range slices.Chunk(tables, roundTables) {
+		if err := a.persist(ctx, func() error {
+			found, err := a.examineOnce(ctx, some)
+			if err == nil {
+				damaged = append(damaged, found...)
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return damaged, nil
+}
+
+func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int64, err error) {
+	began, look, t := time.Now(), a.aside(), newTally(&wire.ScanRequest{Tables: tables})
+	r, err := openReader(ctx, a.Server, tables, t, &look.meter)
+	if err != nil {
+		return nil, err
+	}
+	// It stays open until the verdict is stored. Its lock on tidemark.batches keeps a new copy from beginning in between.
+	defer r.close()
+	u, contents, err := newestPublished(ctx, r.Conn)
+	if problem.Has(err, problem.NoSuchPoint) {
+		return nil, nil // a new copy has begun, and has emptied the list
+	} else if err != nil {
+		return nil, err
+	}
+	if _, err := look.checkDefinitions(ctx, r, tables, contents, u); err != nil {
+		return nil, err
+	}
+	if err := r.countAt(ctx, tables, u); err != nil {
+		return nil, err
+	}
+	for _, id := range tables {
+		table := change.TableID(id)
+		if contents.Definitions[table].IsTable() && (t.sums[table].Digest() != recorded(contents, table) ||
+			slices.ContainsFunc(look.found, func(m Mismatch) bool { return m.TableID == table })) {
+			damaged = append(damaged, id)
+		}
+	}
+	return damaged, a.amendQuarantine(ctx, func(statements *pgx.Batch) {
+		for _, id := range tables {
+			table := change.TableID(id)
+			if a.quarantine.judged[table].After(began) {
+				continue
+			}
+			if a.quarantine.judged[table] = began; slices.Contains(damaged, id) {
+				a.queueQuarantine(statements, inTable(contents.Definitions[table], InStandby, ""), math.MaxInt64)
+			} else {
+				statements.Queue(`DELETE FROM tidemark.quarantine WHERE table_id = $1 AND damaged = $2`, id, InStandby)
+			}
+		}
+	})
+}
+
+// queueQuarantine refuses a table at the batches below a U.
+func (a *audit) queueQuarantine(statements *pgx.Batch, m Mismatch, below fleet.Timestamp) {
+	statements.Queue(`
+		INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
+		SELECT $1, reign, $2, $3, $4, $5 FROM tidemark.node WHERE side = 'standby' AND reign = $6
+		ON CONFLICT (table_id, damaged) DO UPDATE SET below_u = excluded.below_u, shard = excluded.shard, name = excluded.name`,
+		int64(m.TableID), int64(below), m.In, m.Shard, m.Table, int64(a.role.Reign))
+}
+
+// amendQuarantine changes the list, and copies it to etcd. Damaged history does not matter to a handoff, and is left out.
+func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) error {
+	q := a.quarantine
+	q.writing.Lock()
+	defer q.writing.Unlock()
+	statements := &pgx.Batch{}
+	statements.Queue(`DELETE FROM tidemark.quarantine WHERE reign < $1`, int64(a.role.Reign))
+	queue(statements)
+	var tables []store.DamagedTable
+	statements.Queue(`SELECT $1::text, shard, name, found FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
+		Query(func(rows pgx.Rows) (err error) {
+			tables, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable])
+			return err
+		})
+	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
+	once := a.aside()
+	once.patience = 0
+	err := once.connected(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, statements).Close() })
+	q.mu.Lock()
+	if q.settled = false; err == nil {
+		if len(tables) > len(q.tables) {
+			a.Log.Error("tables are in quarantine: reads at D, proofs and handoffs are refused", "tables", tables, "hint", `Run "tidemark repair".`)
+		}
+		q.tables = tables
+	}
+	q.mu.Unlock()
+	if err == nil {
+		err = a.Store.SetQuarantine(ctx, a.role.Reign, a.Server.Node, tables)
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.settled = err == nil && len(tables) == 0
+	return err
+}
