@@ -48,11 +48,31 @@ writer. So a mend is stored, and the next session applies it before its undo, wh
 A flipped bit in history is invisible at the newest sync point. A deep verification walks back through history, takes each delta
 out of its table's sum, and compares with each batch's digest. The batch at which a table stops agreeing is the damaged one.
 
-## Not stopping publication
+## What a finding changes
 
-A finding from a scan is reported, and publication goes on. To stop would put every other shard's next hour at risk for one cold
-row, and the checksums that are published stay true of the primary's log. The price is that the damaged table reads wrongly at
-those sync points until it is repaired. A stricter operator may want a switch for this.
+At first, nothing but `status`. That was wrong: a table that we knew to be damaged could be read at D, and promoted without a word.
+
+The obvious fix is to stop publishing. It sounds strict, and helps nobody:
+
+| | Stop publication | Quarantine the table |
+|---|---|---|
+| A read at an earlier D | Still wrong. Every D is worked out from the same stored row. | Refused |
+| A failover | Promotes the same wrong row, and loses all commits since the stop | Refused, or chosen with the table named |
+| The other 2,399 shards | Fall behind, until the primary drops the slot | Go on |
+| The archive | Stops, though its deltas are right | Goes on, and can give the right rows |
+
+A marker says what the primary held, and stays true. What is wrong is one way of reading it, so that is what we refuse. These were
+reasoned about; only the quarantine was built. Mending at once was rejected too: the row may be the evidence of an attack.
+
+- **No false alarm.** One function decides, from one snapshot of the standby: its rows, less their later history, against its own sealed
+  digest. The primary has no say. A scan's finding, or a row that apply did not expect, only asks for that look.
+- **No stale verdict.** A look that began before a mend may end after it. Of two looks the one that began later counts, and a mend ends
+  with one. A look holds a lock on `batches` until its verdict is stored, so it cannot outlive a new copy.
+- **Two copies.** The extension reads the node's table, which survives restarts and leader moves. A failover may ask only etcd, so the
+  agent copies the list there, again and again until both are empty.
+
+There was a second hole of the same kind. When replication *did* meet the row, sync points stopped, but reads at D and a
+failover still used the table. That now leads to the same look.
 
 ## Speed
 
