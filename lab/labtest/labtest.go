@@ -87,7 +87,7 @@ func TakeTurn(t testing.TB) {
 			cores = append(cores, core)
 		}
 	}
-	for ; ; time.Sleep(50 * time.Millisecond) {
+	for ; ; time.Sleep(250 * time.Millisecond) {
 		for turn := range max(1, len(cores)/coresPerLab) {
 			held, err := claim.Name(fmt.Sprintf("turn-%d", cores[turn*coresPerLab]))
 			if err == nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -37,7 +38,7 @@ func BinDir() string {
 func New(t testing.TB) *Server {
 	t.Helper()
 	// Not t.TempDir: the server's user must be able to reach it.
-	dir, err := os.MkdirTemp("", "tidemark-test-")
+	dir, err := os.MkdirTemp(scratch(), "tidemark-test-")
 	Must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	Must(t, os.Chmod(dir, 0o755))
@@ -51,6 +52,18 @@ func New(t testing.TB) *Server {
 		}
 	})
 	return s
+}
+
+// scratch is where servers live: in memory if there is room, unless TMPDIR says otherwise. They never sync, so a disk
+// would add nothing to a test but the cost of making a thousand files.
+func scratch() string {
+	const memory, room = "/dev/shm", 8 << 30
+	var fs unix.Statfs_t
+	if os.Getenv("TMPDIR") == "" && unix.Statfs(memory, &fs) == nil && fs.Flags&(unix.ST_NOEXEC|unix.ST_RDONLY) == 0 &&
+		fs.Bavail*uint64(fs.Bsize) >= room {
+		return memory
+	}
+	return os.TempDir()
 }
 
 // Start gives a running server in which the extension is created but not enrolled.
