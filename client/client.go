@@ -56,6 +56,7 @@ type Client struct {
 	shards   shardMap
 	patience time.Duration
 	seen     atomic.Int64
+	probes   atomic.Int64 // servers that searches are asking
 
 	answerGrace time.Duration
 

@@ -17,7 +17,9 @@ const (
 	suspectAfter = 250 * time.Millisecond
 	// How often a search asks each server: while nobody can write, and while we only suspect.
 	probeEvery, suspectEvery = 20 * time.Millisecond, 100 * time.Millisecond
-	probeTimeout             = 2 * time.Second
+	// In a handoff every node is searched at once. The pauses then grow, so that a client asks no more often than this in all.
+	probeGap     = 200 * time.Microsecond
+	probeTimeout = 2 * time.Second
 	// A search goes on this long after the last caller needed it, so that a run of failures does not reconnect each time.
 	searchLingers = time.Second
 	// When the primary moves, calls on the old server get this long from its last sign of life to hear how they ended.
@@ -139,6 +141,8 @@ func (n *node) search() {
 }
 
 func (n *node) probe(ctx context.Context, e *endpoint) {
+	n.client.probes.Add(1)
+	defer n.client.probes.Add(-1)
 	var conn *pgx.Conn
 	hangUp := func() {
 		if conn != nil {
@@ -184,7 +188,7 @@ func (n *node) probe(ctx context.Context, e *endpoint) {
 		}
 		n.answers[e] = err
 		n.mu.Unlock()
-		if !sleep(ctx, pause) {
+		if !sleep(ctx, max(pause, time.Duration(n.client.probes.Load())*probeGap)) {
 			return
 		}
 	}

@@ -150,9 +150,11 @@ func (c Cluster) Servers() []Server {
 // Server finds a server by name.
 func (c *Config) Server(name fleet.ServerName) (Server, error) {
 	for _, cluster := range c.Clusters {
-		for _, server := range cluster.Servers() {
-			if server.Name == name {
-				return server, nil
+		for _, node := range cluster.Nodes {
+			for _, server := range node.Servers {
+				if server.Name == name {
+					return server, nil
+				}
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,21 +99,21 @@ func RequireAgentOf(ctx context.Context, node fleet.NodeName) error {
 // expected says who should answer at an address. A server may have been added since the configuration was read. An
 // address that it lacks even now matches no certificate.
 func (t *Transport) expected(address string) identity.Applicant {
-	find := func(cfg *config.Config) (identity.Applicant, bool) {
-		for _, p := range identity.Processes(cfg) {
-			if p.Address == address {
-				return p, true
-			}
-		}
-		return identity.Applicant{}, false
-	}
-	p, found := find(t.config)
+	p, found := t.processes()[address]
 	if !found {
 		if fresh, err := config.Load(t.config.Path); err == nil {
-			p, _ = find(fresh)
+			p = byAddress(fresh)[address]
 		}
 	}
 	return p
+}
+
+func byAddress(cfg *config.Config) map[string]identity.Applicant {
+	processes := map[string]identity.Applicant{}
+	for _, p := range slices.Backward(identity.Processes(cfg)) { // the first at an address counts
+		processes[p.Address] = p
+	}
+	return processes
 }
 
 // Who is the holder of this transport. In plain text it is an operator, named after the local user and unproven.

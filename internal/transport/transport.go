@@ -42,6 +42,8 @@ type Transport struct {
 	who     identity.Identity
 	keyring *identity.Keyring // nil for plain text
 	config  *config.Config
+	// processes indexes the configuration by address, for those who dial a whole fleet.
+	processes func() map[string]identity.Applicant
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
@@ -51,6 +53,7 @@ type Transport struct {
 // can be read, and otherwise "viewer".
 func New(cfg *config.Config, name string) (*Transport, error) {
 	t := &Transport{config: cfg, conns: map[string]*grpc.ClientConn{}}
+	t.processes = sync.OnceValue(func() map[string]identity.Applicant { return byAddress(cfg) })
 	if cfg.TLS.Disabled {
 		t.who = identity.Identity{Deployment: cfg.Deployment, Role: identity.Operator, Name: cmp.Or(name, localUser())}
 		return t, nil

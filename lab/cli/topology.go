@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ func topologyCommand() *cobra.Command {
 	var east, west topology.Hosts
 	var witness, archive string
 	var firstPort int
+	var interval time.Duration
 	cmd := &cobra.Command{
 		Use:     "topology",
 		Short:   `Print a plan for a lab over several machines, for "host" and "enrol"`,
@@ -29,7 +31,7 @@ func topologyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			t.Archive = archive
+			t.Archive, t.Interval = archive, interval
 			encoder := json.NewEncoder(cmd.OutOrStdout())
 			encoder.SetIndent("", "  ")
 			return encoder.Encode(t)
@@ -45,6 +47,7 @@ func topologyCommand() *cobra.Command {
 	flags.IntVar(&shape.Shards, "shards", 0, "shards in all (default 40 a node)")
 	flags.IntVar(&shape.Replicas, "replicas", 0, "synchronous replicas of each node")
 	flags.StringVar(&archive, "archive", "", "URL of an archive that every host can reach (default: no archive)")
+	flags.DurationVar(&interval, "interval", 0, "the grid of sync points (default: Tidemark's)")
 	flags.IntVar(&firstPort, "first-port", 7000, "the lowest port")
 	return cmd
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
@@ -90,8 +91,10 @@ type Topology struct {
 	// Authority is the files of the TLS authority, by name, when several machines must share one.
 	Authority map[string][]byte `json:"authority,omitempty"`
 	// Archive is the archive's URL. A lab on one machine uses a folder of its own when this is empty.
-	Archive   string    `json:"archive,omitempty"`
-	Processes []Process `json:"processes"`
+	Archive string `json:"archive,omitempty"`
+	// Interval is the grid of sync points, or 0 for Tidemark's default.
+	Interval  time.Duration `json:"interval_ns,omitempty"`
+	Processes []Process     `json:"processes"`
 }
 
 // Load reads a topology file.

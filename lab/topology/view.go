@@ -13,7 +13,7 @@ import (
 // View is the deployment's configuration as a site sees it: whatever lies at another site has an address on the link.
 // With no site it is the operator's view, which reaches everything directly.
 func (t *Topology) View(site string) *config.Config {
-	c := &config.Config{Deployment: t.Deployment, Archive: config.Archive{URL: t.Archive}}
+	c := &config.Config{Deployment: t.Deployment, Interval: t.Interval, Archive: config.Archive{URL: t.Archive}}
 	for _, p := range t.Where(func(p Process) bool { return p.Kind == Etcd }) {
 		c.Etcd = append(c.Etcd, config.EtcdMember{
 			Name: p.Name, Site: p.Site,

@@ -14,7 +14,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-const parallelServers = 32
+// parallelServers is high because the work is the servers', and each table takes a round trip.
+const parallelServers = 256
 
 // Deployment enrols every configured node that is not a member yet, and then records it in etcd, which sets its agents
 // to work. primary names the primary of a new deployment; if it is empty, that is the first cluster.

@@ -23,8 +23,9 @@ const (
 	// needs to catch up.
 	maxAge = 2 * time.Second
 	// checkTimeout bounds one look at a server or a coordinator.
-	checkTimeout   = 3 * time.Second
-	parallelChecks = 64
+	checkTimeout = 3 * time.Second
+	// A look is about ten round trips and little work, so across an ocean each wave of them takes most of a second.
+	parallelChecks = 256
 )
 
 // Planner decides what a command should do, and changes nothing.
@@ -132,6 +133,11 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 
 // fitness checks that the standby is close behind, and that replication could run the other way.
 func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duration, err error) {
+	// The admitted leaders, since a deposed one may still be up.
+	admitted, err := p.Store.Overview(ctx)
+	if err != nil {
+		return 0, err
+	}
 	var mu sync.Mutex
 	var clock fleet.Timestamp
 	group, checks := errgroup.WithContext(ctx)
@@ -140,7 +146,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		for _, node := range role.Nodes {
 			group.Go(func() error {
-				state, err := p.checkNode(checks, role, cluster, node)
+				state, err := p.checkNode(checks, role, cluster, node, admitted.Leader(cluster, node))
 				if mu.Lock(); cluster == role.Primary {
 					clock = max(clock, state.Clock)
 				}
@@ -165,15 +171,10 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	return age, nil
 }
 
-func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName) (state database.State, err error) {
+func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state database.State, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	// The admitted leader, since a deposed one may still be up.
-	leader, err := p.Store.Leader(ctx, cluster, node)
-	if err != nil {
-		return state, err
-	}
-	server, err := p.Config.Server(leader.Server)
+	server, err := p.Config.Server(leader)
 	if err != nil {
 		return state, fmt.Errorf("node %s of %q has no leader", node, cluster)
 	}

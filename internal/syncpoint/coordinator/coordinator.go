@@ -66,7 +66,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		c.round.Store(r)
 		defer c.round.Store(nil)
 		if authority.Role.Phase == fleet.Open {
-			go c.keepEtcdNear(ctx)
+			go c.keepEtcdNear(ctx, r.flowing)
 		}
 		err = r.run()
 	}
@@ -80,9 +80,15 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 	return err
 }
 
-func (c *Coordinator) keepEtcdNear(ctx context.Context) {
+func (c *Coordinator) keepEtcdNear(ctx context.Context, flowing <-chan struct{}) {
 	const every = 5 * time.Second
-	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases.
+	// etcd drops requests while its leader moves. Just after a handoff, those would be the new primary's first leases. A
+	// large fleet takes seconds over them, so the wait starts only once every node is in a sync point.
+	select {
+	case <-ctx.Done():
+		return
+	case <-flowing:
+	}
 	select {
 	case <-ctx.Done():
 		return

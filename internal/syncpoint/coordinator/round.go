@@ -37,6 +37,7 @@ type round struct {
 	authority store.Authority
 	inbox     chan func()
 	onPublish func(fleet.Marker)
+	flowing   chan struct{} // holds a token once the round has published
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
@@ -58,7 +59,7 @@ type attendee struct {
 
 func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority store.Authority, head fleet.Marker) *round {
 	r := &round{
-		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize),
+		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize), flowing: make(chan struct{}, 1),
 		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head,
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
@@ -147,6 +148,10 @@ func (r *round) step(event barrier.Event) {
 // published runs on the publisher's goroutine.
 func (r *round) published(m fleet.Marker) {
 	r.onPublish(m)
+	select {
+	case r.flowing <- struct{}{}:
+	default:
+	}
 	r.post(func() {
 		r.head, r.news = m, append(r.news, wire.NewMarker(m))
 		if role := r.authority.Role; role.Phase != fleet.Open {
