@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -78,5 +79,16 @@ func TestAThousandMachinesFitBelowThePortLimit(t *testing.T) {
 	}
 	if _, err := Spread(Shape{Nodes: 249}, hosts("e"), hosts("w"), "x", 16000); err == nil {
 		t.Error("ports beyond the limit were accepted")
+	}
+}
+
+func TestEverySiteGetsTheTopologysInterval(t *testing.T) {
+	topology, err := Spread(Shape{Nodes: 1}, Hosts{Servers: []string{"e"}}, Hosts{Servers: []string{"w"}}, "x", 7000)
+	pgtest.Must(t, err)
+	topology.Interval = 100 * time.Millisecond
+	for _, site := range Sites() {
+		if got := parsedView(t, topology, site).Interval; got != topology.Interval {
+			t.Errorf("%s has the interval %v", site, got)
+		}
 	}
 }
