@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidemark-db/tidemark/lab/claim"
 )
 
 // These tests assert only lower bounds on time, which a busy machine cannot break. The benchmarks show the accuracy.
@@ -50,7 +52,11 @@ func must[T any](value T, err error) T {
 }
 
 func newWire(t testing.TB, c Conditions) *wire {
-	listen := func() *net.TCPListener { return must(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})) }
+	listen := func() *net.TCPListener {
+		port := must(claim.ReservePort()) // so that nobody else answers there once it is closed
+		t.Cleanup(port.Close)
+		return must(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port.First}))
+	}
 	entrance := listen()
 	w := &wire{Link: New(c, slog.New(slog.DiscardHandler)), t: t, address: entrance.Addr().String(), target: listen()}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -173,8 +173,9 @@ func TestAnInterruptedCopyGoesOnUnderItsSnapshot(t *testing.T) {
 	}
 	w.mustBeEqual()
 	var held int
+	watcher := w.primary.Connect(pgserver.Superuser)
 	pgtest.Eventually(t, "the primary lets go of the snapshot", func() bool {
-		pgtest.Must(t, w.primary.Connect(pgserver.Superuser).QueryRow(t.Context(),
+		pgtest.Must(t, watcher.QueryRow(t.Context(),
 			`SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'tidemark copy%'`).Scan(&held))
 		return held == 0
 	})
