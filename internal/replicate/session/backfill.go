@@ -36,7 +36,7 @@ func (b *books) backfill(ctx context.Context) error {
 		}
 		var page []fleet.Marker
 		from := first - min(first-1, markersPage)
-		if err := ledger.NewCursor(b.Store, ledger.NewTables(b.Config), from).ReadThrough(ctx, known[0], func(m fleet.Marker) error {
+		if err := ledger.NewCursor(b.ledger(), ledger.NewTables(b.Config), from).ReadThrough(ctx, known[0], func(m fleet.Marker) error {
 			page = append(page, m)
 			return nil
 		}); problem.Has(err, problem.NoSuchPoint) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -85,6 +86,10 @@ func (b *books) waitPublished(ctx context.Context, u fleet.Timestamp) error {
 	}
 }
 
+func (b *books) ledger() ledger.Recent {
+	return ledger.TwinFirst(b.Store, b.Config, b.role, b.Server.Node)
+}
+
 // storeMarkers copies the ledger into the node's table: first what it missed, then each marker as it is announced.
 func (b *books) storeMarkers(ctx context.Context) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "markers")
@@ -126,9 +131,14 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		}
 	}
 	stored, err := history.LastMarker(ctx, conn)
-	for err == nil && stored < b.head.Number {
+	source, limit := ledger.Source(b.Store), markersPage
+	if stored < b.role.Base.Number {
+		// Announcements must not wait for a whole reign's markers. So etcd only says where its own start, and the twin sends those.
+		limit = 1
+	}
+	for ; err == nil && stored < b.head.Number; source, limit = b.ledger(), markersPage {
 		var missed []fleet.Marker
-		if missed, err = b.Store.Markers(ctx, stored+1, markersPage); len(missed) == 0 {
+		if missed, err = source.Markers(ctx, stored+1, limit); len(missed) == 0 {
 			break
 		}
 		stored = missed[len(missed)-1].Number

@@ -33,7 +33,8 @@ func fillMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.
 		return err
 	}
 	var page []fleet.Marker
-	err = ledger.NewCursor(env.Store, ledger.NewTables(env.Config), max(filled+1, oldest)).OrLater().ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
+	source := ledger.TwinFirst(env.Store, env.Config, role, env.Server.Node)
+	err = ledger.NewCursor(source, ledger.NewTables(env.Config), max(filled+1, oldest)).OrLater().ReadThrough(ctx, role.Base, func(m fleet.Marker) error {
 		if page = append(page, m); len(page) < markersPerCommit && m.Number < role.Base.Number {
 			return nil
 		}
