@@ -7,13 +7,16 @@
  * schema/	capturing and replaying schema changes
  * copy/	reading pages and running pg_dump's statements, for the first copy
  *
- * schema/ and copy/ use rows/, and all use commit/.
+ * schema/ and copy/ use rows/, and all use commit/.  compat.h hides what
+ * differs between PostgreSQL's versions.
  */
 #ifndef TIDEMARK_H
 #define TIDEMARK_H
 
 #include "access/xlogdefs.h"
 #include "datatype/timestamp.h"
+
+#include "compat.h"
 
 #define ERRCODE_TM_STALE_TERM		MAKE_SQLSTATE('T','M','0','0','1')
 #define ERRCODE_TM_DIVERGED			MAKE_SQLSTATE('T','M','0','0','2')

@@ -169,7 +169,7 @@ func TestSchemaRarerStatements(t *testing.T) {
 		"CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p DEFAULT; CREATE INDEX pi ON ONLY p (i)",
 		"CREATE INDEX CONCURRENTLY p1i ON p1 (i)", "ALTER INDEX pi ATTACH PARTITION p1i",
 		"CREATE TYPE pair AS (i int); ALTER TABLE p DETACH PARTITION p1; ALTER TABLE p1 OF pair; ALTER TYPE pair RENAME ATTRIBUTE i TO j CASCADE",
-		`CREATE TABLE becomes (i int, big text); CREATE RULE "_RETURN" AS ON SELECT TO becomes DO INSTEAD SELECT 1 AS i, ''::text AS big`,
+		w.before(16, `CREATE TABLE becomes (i int, big text); CREATE RULE "_RETURN" AS ON SELECT TO becomes DO INSTEAD SELECT 1 AS i, ''::text AS big`),
 		"CREATE TEMP TABLE brief () ON COMMIT DROP; ALTER TABLE t OWNER TO app; DISCARD TEMP; ALTER DATABASE postgres SET work_mem = '5MB'",
 	} {
 		w.exec(w.admin, sql)

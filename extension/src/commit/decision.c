@@ -19,6 +19,7 @@
 #include "miscadmin.h"
 #include "utils/builtins.h"
 #include "utils/rel.h"
+#include "utils/snapmgr.h"
 
 #include "commit/commit.h"
 
@@ -119,7 +120,10 @@ tm_decision_write(int64 ts)
 	table = table_open(decision.table, RowExclusiveLock);
 	PG_TRY();
 	{
+		/* The last statement's snapshot is gone, and a table that has TOAST must be written under one. */
+		PushActiveSnapshot(GetTransactionSnapshot());
 		CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
+		PopActiveSnapshot();
 	}
 	PG_CATCH();
 	{

@@ -40,11 +40,7 @@ log_mark(int64 resolved)
 	if (prefix == NULL)
 		return;
 	memcpy(message + 1, &big_endian, sizeof(big_endian));
-#if PG_VERSION_NUM >= 170000
-	LogLogicalMessage(prefix, message, sizeof(message), false, true);
-#else
-	XLogFlush(LogLogicalMessage(prefix, message, sizeof(message), false));
-#endif
+	XLogFlush(tm_log_logical_message(prefix, message, sizeof(message), false));
 	pg_atomic_write_u64(&tm_shared->resolved, resolved);
 }
 

@@ -33,11 +33,6 @@
 
 #include "commit/commit.h"
 
-#if PG_VERSION_NUM < 170000
-#define MyProcNumber (MyProc->pgprocno)
-#define AmAutoVacuumWorkerProcess() IsAutoVacuumWorkerProcess()
-#endif
-
 /* This backend's commit, from step 1 to step 6. */
 static struct
 {

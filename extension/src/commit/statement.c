@@ -159,15 +159,9 @@ on_executor_start(QueryDesc *query, int flags)
 		/* Once it has written and is not fenced, there is nothing more to learn. */
 		if (!(flags & EXEC_FLAG_EXPLAIN_ONLY) && (!writes.fenced || XactReadOnly))
 		{
-#if PG_VERSION_NUM >= 160000
-			foreach(cell, query->plannedstmt->permInfos)
-				note_relation(lfirst_node(RTEPermissionInfo, cell)->relid,
-							  lfirst_node(RTEPermissionInfo, cell)->requiredPerms);
-#else
-			foreach(cell, query->plannedstmt->rtable)
-				note_relation(lfirst_node(RangeTblEntry, cell)->relid,
-							  lfirst_node(RangeTblEntry, cell)->requiredPerms);
-#endif
+			foreach(cell, tm_permissions(query->plannedstmt))
+				note_relation(((RTEPermissionInfo *) lfirst(cell))->relid,
+							  ((RTEPermissionInfo *) lfirst(cell))->requiredPerms);
 			/* EXPLAIN ANALYZE CREATE TABLE AS passes PostgreSQL's read-only check. */
 			if (query->dest->mydest == DestIntoRel && running != WRITES_TEMPORARY)
 				tm_note_write();
@@ -370,16 +364,13 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 static struct config_generic *
 find_setting(const char *name)
 {
-#if PG_VERSION_NUM >= 160000
-	return find_option(name, false, false, ERROR);
-#else
-	struct config_generic **settings = get_guc_variables();
+	int			count;
+	struct config_generic **settings = tm_settings(&count);
 
-	for (int i = 0; i < GetNumConfigOptions(); i++)
+	for (int i = 0; i < count; i++)
 		if (strcmp(settings[i]->name, name) == 0)
 			return settings[i];
 	elog(ERROR, "there is no setting \"%s\"", name);
-#endif
 }
 
 void

@@ -130,7 +130,7 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 }
 
 static void
-index_row(Applier *applier, TupleTableSlot *slot, bool update)
+index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes which)
 {
 	if (!applier->rel->rd_rel->relhasindex)
 		return;
@@ -150,7 +150,7 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update)
 		}
 		MemoryContextSwitchTo(applier->per_row);
 	}
-	(void) ExecInsertIndexTuples(applier->target, slot, applier->estate, update, false, NULL, NIL);
+	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which);
 	ResetPerTupleExprContext(applier->estate);
 }
 
@@ -179,13 +179,13 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image)
 	TupleTableSlot *new = build_row(applier, image, &old_row, 0);
 	TM_FailureData failure;
 	LockTupleMode lockmode;
-	bool		reindex;
+	TU_UpdateIndexes reindex;
 	bool		done;
 
 	done = was_ours(applier, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
 												InvalidSnapshot, true, &failure, &lockmode, &reindex));
-	if (done && reindex)
-		index_row(applier, new, true);
+	if (done && reindex != TU_None)
+		index_row(applier, new, true, reindex);
 	ExecClearTuple(new);
 	return done;
 }
@@ -210,8 +210,8 @@ seek(Applier *applier)
 	{
 		MemoryContextSwitchTo(applier->per_table);
 		applier->found = table_slot_create(applier->rel, NULL);
-		applier->lookup = index_beginscan(applier->rel, index_open(access->index, RowExclusiveLock),
-										  applier->snapshot, access->nkeys, 0);
+		applier->lookup = tm_index_beginscan(applier->rel, index_open(access->index, RowExclusiveLock),
+											 applier->snapshot, access->nkeys);
 		MemoryContextSwitchTo(applier->per_row);
 	}
 	index_rescan(applier->lookup, access->keys, access->nkeys, NULL, 0);
@@ -303,7 +303,7 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 		table_multi_insert(applier->rel, applier->slots, rows, applier->command, 0, NULL);
 		for (int i = 0; i < rows; i++)
 		{
-			index_row(applier, applier->slots[i], false);
+			index_row(applier, applier->slots[i], false, TU_All);
 			ExecClearTuple(applier->slots[i]);
 		}
 		MemoryContextReset(applier->per_row);

@@ -254,7 +254,7 @@ static void
 return_rows(Reading *reading, Relation rel, TmPastScan *past, ReturnSetInfo *result)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	AttrMap    *map = build_attrmap_by_name(RelationGetDescr(rel), result->setDesc);
+	AttrMap    *map = tm_attrmap_by_name(RelationGetDescr(rel), result->setDesc);
 	TmRow		restored = null_row(RelationGetDescr(rel));
 	TmRow		out = null_row(result->setDesc);
 	ErrorContextCallback context = {error_context_stack, explain_restore, rel};

@@ -34,12 +34,21 @@ snapshot_path(XLogRecPtr lsn)
  * PostgreSQL has a flag that means no more than "restore none".
  */
 void
-tm_distrust_later_snapshots(LogicalDecodingContext *ctx)
+tm_distrust_later_snapshots(LogicalDecodingContext *ctx, XLogRecPtr from)
 {
 	struct stat file;
 
-	if (stat(snapshot_path(ctx->slot->data.restart_lsn), &file) != 0)
-		ctx->in_create = true;
+	if (stat(snapshot_path(ctx->slot->data.restart_lsn), &file) == 0)
+		return;
+#if PG_VERSION_NUM >= 170000
+	/* The flag is private to the builder, which has seen nothing yet. */
+	FreeSnapshotBuilder(ctx->snapshot_builder);
+	ctx->snapshot_builder = AllocateSnapshotBuilder(ctx->reorder, InvalidTransactionId,
+													Max(from, ctx->slot->data.confirmed_flush),
+													false, true, ctx->slot->data.two_phase_at);
+#else
+	ctx->in_create = true;
+#endif
 }
 
 /*

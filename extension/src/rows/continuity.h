@@ -7,7 +7,7 @@
 
 #include "replication/logical.h"
 
-extern void tm_distrust_later_snapshots(LogicalDecodingContext *ctx);
+extern void tm_distrust_later_snapshots(LogicalDecodingContext *ctx, XLogRecPtr from);
 extern bool tm_decodes_all_from(LogicalDecodingContext *ctx, XLogRecPtr from);
 
 #endif							/* TIDEMARK_CONTINUITY_H */

@@ -103,7 +103,6 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	column->type = getBaseTypeAndTypmod(attribute->atttypid, &column->typmod);
 	column->typlen = attribute->attlen;
 	column->byval = attribute->attbyval;
-	column->not_null = attribute->attnotnull;
 	getTypeInputInfo(column->type, &function, &column->ioparam);
 	fmgr_info_cxt(function, &column->input, memory);
 	getTypeOutputInfo(column->type, &function, &is_varlena);
@@ -141,6 +140,7 @@ build(Relation rel)
 			continue;
 		}
 		layout->columns[layout->ncolumns].id = identity->column_ids[i];
+		layout->columns[layout->ncolumns].not_null = tm_has_no_nulls(desc, i);
 		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}

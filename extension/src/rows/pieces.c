@@ -10,9 +10,7 @@
 #include "fmgr.h"
 #include "funcapi.h"
 
-#if PG_VERSION_NUM >= 160000
-#include "varatt.h"
-#endif
+#include "compat.h"
 
 /* Only a value's last piece is shorter, even if that leaves it empty. */
 #define PIECE_SIZE (4 * 1024 * 1024)

@@ -31,10 +31,6 @@
 #include "rows/shutdown.h"
 #include "tidemark.h"
 
-#if PG_VERSION_NUM >= 170000
-#define WAIT_EVENT_WAL_SENDER_WAIT_WAL WAIT_EVENT_WAL_SENDER_WAIT_FOR_WAL
-#endif
-
 #define FORMAT_VERSION			"1"
 #define MESSAGE_TARGET			(256 * 1024)
 #define CHANGES_PER_KEEPALIVE	1024
@@ -173,7 +169,7 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	if (!SnapBuildXactNeedsSkip(ctx->snapshot_builder, ctx->slot->data.confirmed_flush))
 		decoder->unproven_from = ctx->slot->data.confirmed_flush;
 	read_options(ctx, decoder);
-	tm_distrust_later_snapshots(ctx);
+	tm_distrust_later_snapshots(ctx, decoder->unproven_from);
 
 	if (from_sql)
 		decoder->settings_level = tm_fix_settings();
@@ -234,7 +230,7 @@ on_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
 }
 
 static TmRow *
-deform(ReorderBufferTupleBuf *logged, Relation rel, TmRow *row)
+deform(HeapTuple logged, Relation rel, TmRow *row)
 {
 	if (logged == NULL)
 		ereport(ERROR,
@@ -242,7 +238,7 @@ deform(ReorderBufferTupleBuf *logged, Relation rel, TmRow *row)
 				 errmsg("the log lacks a whole row of replicated table \"%s\"", RelationGetRelationName(rel)),
 				 errdetail("The table must keep REPLICA IDENTITY FULL."),
 				 errtable(rel)));
-	heap_deform_tuple(&logged->tuple, RelationGetDescr(rel), row->values, row->nulls);
+	heap_deform_tuple(logged, RelationGetDescr(rel), row->values, row->nulls);
 	return row;
 }
 
@@ -262,9 +258,9 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 		StringInfo	out = start_record(ctx, txn, RECORD_ROW);
 
 		if (change->action != REORDER_BUFFER_CHANGE_INSERT)
-			old = deform(whole ? change->data.tp.oldtuple : NULL, rel, &rows[0]);
+			old = deform(whole ? tm_logged_tuple(change->data.tp.oldtuple) : NULL, rel, &rows[0]);
 		if (change->action != REORDER_BUFFER_CHANGE_DELETE)
-			new = deform(change->data.tp.newtuple, rel, &rows[1]);
+			new = deform(tm_logged_tuple(change->data.tp.newtuple), rel, &rows[1]);
 		pq_sendint64(out, layout->id);
 		tm_put_logged_pair(out, layout, old, new);
 	}
@@ -329,7 +325,7 @@ doze_until_next_mark(TmBytes resolved)
 	sleep_us = Min(tm_until_next_mark(pg_ntoh64(big_endian)) - DOZE_HEAD_START_US, MAX_DOZE_US);
 	if (sleep_us <= 0)
 		return;
-	pgstat_report_wait_start(WAIT_EVENT_WAL_SENDER_WAIT_WAL);
+	pgstat_report_wait_start(WAIT_EVENT_WAL_SENDER_WAIT_FOR_WAL);
 	pg_usleep(sleep_us);
 	pgstat_report_wait_end();
 }

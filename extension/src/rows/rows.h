@@ -31,6 +31,8 @@
 #include "utils/relcache.h"
 #include "utils/snapshot.h"
 
+#include "compat.h"
+
 /* The table_id of a history row that holds a schema change. */
 #define TM_SCHEMA_CHANGE_ID 0
 

@@ -36,7 +36,7 @@ PG_FUNCTION_INFO_V1(tidemark_sequence_values);
  * would not do: a commit is visible a moment before its invalidations arrive.
  */
 static bool
-locate(Relation classes, Oid relid, RelFileNode *file)
+locate(Relation classes, Oid relid, RelFileLocator *file)
 {
 	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	ScanKeyData key;
@@ -49,10 +49,9 @@ locate(Relation classes, Oid relid, RelFileNode *file)
 	if ((tuple = systable_getnext(scan)) != NULL)
 	{
 		Form_pg_class class = (Form_pg_class) GETSTRUCT(tuple);
+		Oid			tablespace = OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace;
 
-		file->spcNode = OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace;
-		file->dbNode = MyDatabaseId;
-		file->relNode = class->relfilenode;
+		*file = (RelFileLocator) {tablespace, MyDatabaseId, class->relfilenode};
 		found = class->relkind == RELKIND_SEQUENCE;
 	}
 	systable_endscan(scan);
@@ -69,13 +68,13 @@ position_on(Page page)
 }
 
 static bool
-read_from_buffers(RelFileNode file, FormData_pg_sequence_data *position)
+read_from_buffers(RelFileLocator file, FormData_pg_sequence_data *position)
 {
 	BufferTag	tag;
 	uint32		hash;
 	Buffer		buffer;
 
-	INIT_BUFFERTAG(tag, file, MAIN_FORKNUM, 0);
+	InitBufferTag(&tag, &file, MAIN_FORKNUM, 0);
 	hash = BufTableHashCode(&tag);
 	LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
 	buffer = BufTableLookup(&tag, hash) + 1;
@@ -89,9 +88,9 @@ read_from_buffers(RelFileNode file, FormData_pg_sequence_data *position)
 }
 
 static bool
-read_from_file(RelFileNode file, FormData_pg_sequence_data *position)
+read_from_file(RelFileLocator file, FormData_pg_sequence_data *position)
 {
-	int			fd = OpenTransientFile(relpathperm(file, MAIN_FORKNUM), O_RDONLY | PG_BINARY);
+	int			fd = OpenTransientFile(tm_relation_path(file), O_RDONLY | PG_BINARY);
 	PGAlignedBlock page;
 	bool		whole;
 
@@ -108,18 +107,18 @@ read_from_file(RelFileNode file, FormData_pg_sequence_data *position)
 static bool
 read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position)
 {
-	RelFileNode file;
+	RelFileLocator file;
 	Oid			unreadable = InvalidOid;
 
 	while (locate(classes, relid, &file))
 	{
 		if (read_from_buffers(file, position) || read_from_file(file, position))
 			return true;
-		if (file.relNode == unreadable)
+		if (file.relNumber == unreadable)
 			ereport(ERROR,
 					(errcode(ERRCODE_IO_ERROR),
-					 errmsg("could not read the sequence in file \"%s\"", relpathperm(file, MAIN_FORKNUM))));
-		unreadable = file.relNode;
+					 errmsg("could not read the sequence in file \"%s\"", tm_relation_path(file))));
+		unreadable = file.relNumber;
 	}
 	return false;
 }

@@ -91,11 +91,11 @@ terminate_holders(LOCKTAG *lock)
 
 	for (int i = 0; i < count; i++)
 	{
-		PGPROC	   *proc = BackendIdGetProc(holders[i].backendId);
+		PGPROC	   *proc = tm_proc_of(holders[i]);
 		int			pid = proc ? proc->pid : 0;
 
 		/* A prepared transaction names a session that has moved on. */
-		if (pid == 0 || pid == MyProcPid || proc->lxid != holders[i].localTransactionId)
+		if (pid == 0 || pid == MyProcPid || tm_local_xid(proc) != holders[i].localTransactionId)
 			continue;
 		(void) kill(pid, SIGTERM);
 		any = true;

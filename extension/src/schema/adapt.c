@@ -193,7 +193,11 @@ adopt_role(CreateRoleStmt *create)
 			}
 			grant->grantee_roles = joins ? list_make1(role) : (List *) option->arg;
 			grant->is_grant = true;
+#if PG_VERSION_NUM >= 160000
+			grant->opt = joins ? NIL : list_make1(makeDefElem("admin", (Node *) makeBoolean(true), -1));
+#else
 			grant->admin_opt = !joins;
+#endif
 			statements = lappend(statements, grant);
 		}
 		else if (strcmp(option->defname, "sysid") != 0)

@@ -31,7 +31,6 @@
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
-#include "utils/queryjumble.h"
 
 #include "rows/rows.h"
 #include "schema/schema.h"
@@ -234,8 +233,13 @@ check_write(Oid relid)
 	}
 }
 
+/* Row locks ask for the right to update too, but take a weaker lock on the table. */
 static bool
+#if PG_VERSION_NUM >= 160000
+check_permissions(List *range_table, List *permissions, bool complain)
+#else
 check_permissions(List *range_table, bool complain)
+#endif
 {
 	ListCell   *cell;
 
@@ -245,10 +249,14 @@ check_permissions(List *range_table, bool complain)
 			RangeTblEntry *entry = lfirst(cell);
 
 			if (entry->rtekind == RTE_RELATION && entry->rellockmode == RowExclusiveLock &&
-				(entry->requiredPerms & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0)
+				(tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0)
 				check_write(entry->relid);
 		}
+#if PG_VERSION_NUM >= 160000
+	return next_check == NULL || next_check(range_table, permissions, complain);
+#else
 	return next_check == NULL || next_check(range_table, complain);
+#endif
 }
 
 /* Decides, once a statement has run, whether the standby must run it too. */

@@ -52,11 +52,7 @@ typedef struct RowLogger
 void
 tm_log_message(StringInfo content)
 {
-#if PG_VERSION_NUM >= 170000
-	LogLogicalMessage(tm_message_prefix(), content->data, content->len, true, false);
-#else
-	LogLogicalMessage(tm_message_prefix(), content->data, content->len, true);
-#endif
+	tm_log_logical_message(tm_message_prefix(), content->data, content->len, true);
 }
 
 /* Appends an update for each row that has a value in the dropped column. */
@@ -293,6 +289,10 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 			find_all_inheritors(relid, lockmode, NULL);
 			alters_rows |= !keeps_text(relid, command);
 		}
+#if PG_VERSION_NUM >= 170000
+		else if (command->subtype == AT_SetExpression)
+			alters_rows = true;
+#endif
 		else if (command->subtype == AT_SetLogged || command->subtype == AT_SetUnLogged)
 			touch_all(change, getOwnedSequences(relid));
 	}

@@ -48,7 +48,7 @@ would_outlive_label(Oid oid)
 	Relation	index = index_open(oid, AccessShareLock);
 	bool		has_user_type = false;
 	bool		is_new = index->rd_createSubid != InvalidSubTransactionId ||
-		index->rd_firstRelfilenodeSubid != InvalidSubTransactionId;
+		index->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
 
 	for (int i = 0; i < RelationGetNumberOfAttributes(index); i++)
 		has_user_type |= TupleDescAttr(RelationGetDescr(index), i)->atttypid >= FirstNormalObjectId;
@@ -70,7 +70,7 @@ before_delta(int64 table_id, const char *delta, int length)
 		if (would_outlive_label(lfirst_oid(cell)))
 		{
 			XactReadOnly = true;	/* for the index's expressions */
-			reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+			tm_reindex_index(lfirst_oid(cell), rel->rd_rel->relpersistence, &options);
 			XactReadOnly = false;
 			CommandCounterIncrement();
 		}

@@ -64,6 +64,8 @@ static char *
 describe_environment(const char *sql, Oid role)
 {
 	char	   *words = lowered(sql);
+	struct config_generic **settings = NULL;
+	int			count = 0;
 	StringInfoData json;
 
 	initStringInfo(&json);
@@ -74,9 +76,11 @@ describe_environment(const char *sql, Oid role)
 	appendStringInfoString(&json, ",\"settings\":{");
 	for (int i = 0; i < lengthof(meaningful_settings); i++)
 		put_member(&json, meaningful_settings[i], GetConfigOption(meaningful_settings[i], false, false));
-	for (int i = 0; strstr(words, "current") != NULL && i < GetNumConfigOptions(); i++)
+	if (strstr(words, "current") != NULL)
+		settings = tm_settings(&count);
+	for (int i = 0; i < count; i++)
 	{
-		struct config_generic *setting = get_guc_variables()[i];
+		struct config_generic *setting = settings[i];
 
 		if (setting->context == PGC_USERSET && !(setting->flags & GUC_NO_RESET_ALL) &&
 			strncmp(setting->name, "tidemark.", 9) != 0 && strstr(words, lowered(setting->name)) != NULL)

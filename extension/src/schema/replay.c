@@ -31,8 +31,7 @@
 
 PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 
-static void
-pg_attribute_noreturn()
+pg_noreturn static void
 malformed(const char *name)
 {
 	ereport(ERROR,

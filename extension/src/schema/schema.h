@@ -25,6 +25,8 @@
 #include "utils/array.h"
 #include "utils/jsonb.h"
 
+#include "compat.h"
+
 /* Where an object lives.  These are bits: a statement can name several. */
 #define TM_REPLICATED	0x01
 #define TM_LOCAL		0x02	/* temporary, excluded, or Tidemark's own */
@@ -80,7 +82,7 @@ extern List *tm_dependencies_of(Oid class, Oid object);
 extern void tm_check_other_database(Node *tree);
 extern void tm_check_before(TmStatement *statement);
 extern void tm_check_after(TmStatement *statement);
-extern void tm_refuse(const char *what, const char *detail, const char *hint) pg_attribute_noreturn();
+pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);
 
 /* images.c */
 extern void tm_touch(TmChange *change, Oid relid);

@@ -200,7 +200,7 @@ tm_name_scope(RangeVar *name)
 {
 	Oid			relid = RangeVarGetRelid(name, NoLock, true);
 
-	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid) && pg_class_ownercheck(relid, GetUserId()))
+	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid) && tm_owns_relation(relid))
 	{
 		LockRelationOid(IndexGetRelation(relid, false), ShareUpdateExclusiveLock);
 		relid = RangeVarGetRelid(name, NoLock, true);

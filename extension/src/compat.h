@@ -1,0 +1,107 @@
+/*
+ * compat.h
+ *		What differs between PostgreSQL 15, 16, 17 and 18.
+ *
+ * Where something was only renamed, the code uses the newest name and this
+ * gives it to older servers.  Where the arguments changed, it uses a macro
+ * that starts with tm_.  A difference in behaviour is guarded where it matters.
+ */
+#ifndef TIDEMARK_COMPAT_H
+#define TIDEMARK_COMPAT_H
+
+#if PG_VERSION_NUM < 150000 || PG_VERSION_NUM >= 190000
+#error "Tidemark needs PostgreSQL 15, 16, 17 or 18"
+#endif
+
+#include "storage/latch.h"
+
+#if PG_VERSION_NUM >= 160000
+
+#include "catalog/pg_namespace_d.h"
+#include "nodes/queryjumble.h"
+#include "utils/guc_hooks.h"
+#include "varatt.h"
+
+#define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
+#define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
+#define tm_settings(count)		get_guc_variables(count)
+#define tm_permissions(plan)	((plan)->permInfos)
+#define tm_required_rights(entry, permissions) \
+	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
+#define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
+#define tm_index_tuples(target, slot, estate, update, which) \
+	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL, (which) == TU_Summarizing)
+
+#else
+
+#include "utils/queryjumble.h"
+
+#define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
+#define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
+#define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
+#define tm_permissions(plan)	((plan)->rtable)
+#define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
+#define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
+#define tm_index_tuples(target, slot, estate, update, which) \
+	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL)
+
+#define RTEPermissionInfo		RangeTblEntry
+#define TU_UpdateIndexes		bool
+#define TU_None					false
+#define TU_All					true
+#define RelFileLocator			RelFileNode
+#define relNumber				relNode
+#define InitBufferTag(tag, file, fork, block) INIT_BUFFERTAG(*(tag), *(file), fork, block)
+#define rd_newRelfilelocatorSubid	rd_newRelfilenodeSubid
+#define rd_firstRelfilelocatorSubid rd_firstRelfilenodeSubid
+
+#endif
+
+#if PG_VERSION_NUM >= 170000
+
+#include "storage/procarray.h"
+
+#define tm_log_logical_message(prefix, data, size, transactional) \
+	LogLogicalMessage(prefix, data, size, transactional, false)
+#define tm_reindex_index(index, persistence, options) reindex_index(NULL, index, true, persistence, options)
+#define tm_logged_tuple(logged)	(logged)
+#define tm_proc_of(vxid)		ProcNumberGetProc((vxid).procNumber)
+#define tm_local_xid(proc)		((proc)->vxid.lxid)
+
+/* PostgreSQL dropped this code.  We document it, so we keep it. */
+#define ERRCODE_SNAPSHOT_TOO_OLD MAKE_SQLSTATE('7','2','0','0','0')
+
+#else
+
+#define tm_log_logical_message(prefix, data, size, transactional) \
+	LogLogicalMessage(prefix, data, size, transactional)
+#define tm_reindex_index(index, persistence, options) reindex_index(index, true, persistence, options)
+#define tm_logged_tuple(logged)	((logged) != NULL ? &(logged)->tuple : NULL)
+#define tm_proc_of(vxid)		BackendIdGetProc((vxid).backendId)
+#define tm_local_xid(proc)		((proc)->lxid)
+
+#define WAIT_EVENT_WAL_SENDER_WAIT_FOR_WAL WAIT_EVENT_WAL_SENDER_WAIT_WAL
+#define MyProcNumber			(MyProc->pgprocno)
+#define AmAutoVacuumWorkerProcess() IsAutoVacuumWorkerProcess()
+
+#endif
+
+#if PG_VERSION_NUM >= 180000
+
+#define tm_index_beginscan(rel, index, snapshot, nkeys) index_beginscan(rel, index, snapshot, NULL, nkeys, 0)
+#define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM).str
+
+/* NOT NULL may be NOT VALID. */
+#define tm_has_no_nulls(desc, i) (TupleDescCompactAttr(desc, i)->attnullability == ATTNULLABLE_VALID)
+
+#else
+
+#define tm_index_beginscan(rel, index, snapshot, nkeys) index_beginscan(rel, index, snapshot, nkeys, 0)
+#define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM)
+#define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
+
+#define pg_noreturn				pg_attribute_noreturn()
+
+#endif
+
+#endif							/* TIDEMARK_COMPAT_H */
