@@ -80,6 +80,22 @@ func TestPreparedTransactionAndRefusalSurviveAPromotion(t *testing.T) {
 }
 
 // A resharding tool may be built on a subscription. Its workers run no statements, and have an origin of their own.
+// A subscription's worker truncates without running a statement, so the rows would vanish from the primary alone.
+func TestSubscriptionCannotTruncateAReplicatedTable(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	source := pgtest.Start(t)
+	source.Exec(`CREATE TABLE moved (a int PRIMARY KEY); INSERT INTO moved VALUES (1); CREATE PUBLICATION p FOR TABLE moved`)
+	s.Exec(`CREATE TABLE moved (a int PRIMARY KEY)`)
+	s.Exec(`CREATE SUBSCRIPTION s CONNECTION '` + source.Conninfo("postgres") + `' PUBLICATION p WITH (disable_on_error)`)
+	commitAwait(t, admin, `bool_and(srsubstate = 'r') FROM pg_subscription_rel`)
+	source.Exec(`TRUNCATE moved`)
+	commitAwait(t, admin, `NOT subenabled OR NOT EXISTS (SELECT FROM moved) FROM pg_subscription`)
+	commitExpect(t, admin, `SELECT count(*) FROM moved`, "1")
+	if !t.Failed() {
+		commitExpectLog(t, s, `cannot replicate a TRUNCATE of "moved" that came through a subscription`)
+	}
+}
+
 func TestSubscriptionsWritesAreStampedAndFenced(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	source := pgtest.Start(t)

@@ -136,3 +136,11 @@ func TestSchemaRandomStatements(t *testing.T) {
 		})
 	}
 }
+
+// A view's row type can be the type of a column, and replacing the view can add a field to it.
+func TestSchemaViewWhoseRowsAreStored(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE VIEW v AS SELECT 1 AS a; CREATE TABLE t (r v); INSERT INTO t SELECT v FROM v")
+	w.logs("CREATE OR REPLACE VIEW v AS SELECT 1 AS a, 2 AS b", 1, 2)
+	w.replicates()
+}

@@ -504,5 +504,6 @@ tm_schema_init(void)
 	next_check = ExecutorCheckPerms_hook;
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
+	tm_subscription_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

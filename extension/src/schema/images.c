@@ -327,6 +327,16 @@ before_label_rename(TmChange *change, AlterEnumStmt *alter)
 	empty_users(change, type);
 }
 
+/* It may add a field to the view's row type. */
+static void
+before_view_replacement(TmChange *change, ViewStmt *view)
+{
+	Oid			relid = get_relname_relid(view->view->relname, RangeVarGetCreationNamespace(view->view));
+
+	if (OidIsValid(relid) && tm_owns_relation(relid))
+		empty_users(change, get_rel_type_id(relid));
+}
+
 /*
  * Checksums are kept by schema.  These locks put each write to the schema's
  * tables wholly before or after the rename, by timestamp and in the log alike.
@@ -384,6 +394,8 @@ tm_images_before(TmChange *change, Node *tree)
 		before_label_rename(change, (AlterEnumStmt *) tree);
 	else if (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_SCHEMA)
 		before_schema_rename(change, (RenameStmt *) tree);
+	else if (IsA(tree, ViewStmt) && ((ViewStmt *) tree)->replace)
+		before_view_replacement(change, (ViewStmt *) tree);
 	else if (IsA(tree, RuleStmt) && ((RuleStmt *) tree)->event == CMD_SELECT)	/* turns a table into a view */
 		tm_touch(change, RangeVarGetRelid(((RuleStmt *) tree)->relation, NoLock, false));
 

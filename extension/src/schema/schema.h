@@ -5,6 +5,7 @@
  * capture.c	the hooks, which follow each statement
  * scope.c		which statements and objects are replicated
  * refuse.c		those that the standby could not repeat exactly
+ * subscription.c	and one that comes without a statement
  * images.c		logs the rows that a statement adds, removes or alters
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
@@ -83,6 +84,9 @@ extern void tm_check_other_database(Node *tree);
 extern void tm_check_before(TmStatement *statement);
 extern void tm_check_after(TmStatement *statement);
 pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);
+
+/* subscription.c */
+extern void tm_subscription_init(void);
 
 /* images.c */
 extern void tm_touch(TmChange *change, Oid relid);
