@@ -32,9 +32,6 @@ type Table struct {
 	Digest fleet.Digest
 }
 
-// Range bounds every value that a sequence has been seen to give out.
-type Range struct{ Low, High int64 }
-
 // NewContents gives the contents of an empty node.
 func NewContents() Contents {
 	return Contents{map[change.TableID]change.Definition{}, map[change.TableID]Table{}, map[change.TableID]Range{}}
@@ -47,15 +44,6 @@ func (c Contents) SetTable(id change.TableID, sum *checksum.Sum) {
 	} else {
 		c.Tables[id] = Table{sum.Rows, sum.Digest()}
 	}
-}
-
-// SeeSequence widens a sequence's range to hold a value.
-func (c Contents) SeeSequence(id change.TableID, value int64) {
-	r, known := c.Sequences[id]
-	if !known {
-		r = Range{value, value}
-	}
-	c.Sequences[id] = Range{min(r.Low, value), max(r.High, value)}
 }
 
 // Redefine follows a schema change.
@@ -111,7 +99,7 @@ func (c Contents) summary(tables, sequences []change.TableID) *wire.Summary {
 	}
 	for _, id := range sequences {
 		if r, ok := c.Sequences[id]; ok {
-			s.Sequences = append(s.Sequences, &wire.SequenceSummary{Id: int64(id), Low: r.Low, High: r.High})
+			s.Sequences = append(s.Sequences, r.summary(id))
 		}
 	}
 	return s
@@ -151,7 +139,7 @@ func (c Contents) Advance(b Batch) error {
 		}
 	}
 	for _, r := range s.Sequences {
-		c.Sequences[change.TableID(r.Id)] = Range{r.Low, r.High}
+		c.Sequences[change.TableID(r.Id)] = rangeOf(r)
 	}
 	return nil
 }

@@ -535,7 +535,9 @@ type Cut struct {
 	// it since the stream opened.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The sequences that have moved, sampled after the cut's commits.
-	Sequences     map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The node's clock after that sample.
+	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +593,13 @@ func (x *Cut) GetSequences() map[int64]int64 {
 	return nil
 }
 
+func (x *Cut) GetSampledAt() int64 {
+	if x != nil {
+		return x.SampledAt
+	}
+	return 0
+}
+
 var File_internal_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_feed_proto_rawDesc = "" +
@@ -631,11 +640,13 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
-	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xc9\x01\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xe8\x01\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
-	"\tsequences\x18\x03 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x1a<\n" +
+	"\tsequences\x18\x03 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12\x1d\n" +
+	"\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012@\n" +

@@ -34,7 +34,7 @@ func (f *Frame) Sum() uint32 {
 	add(f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
 	for _, cut := range f.Cuts {
 		at := cut.GetPosition()
-		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(len(cut.Sequences)))
+		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(cut.SampledAt), uint64(len(cut.Sequences)))
 		for _, id := range slices.Sorted(maps.Keys(cut.Sequences)) {
 			add(nil, uint64(id), uint64(cut.Sequences[id]))
 		}

@@ -144,10 +144,15 @@ func (x *TableSummary) GetDigest() []byte {
 }
 
 type SequenceSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            int64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Low           int64                  `protobuf:"zigzag64,2,opt,name=low,proto3" json:"low,omitempty"`
-	High          int64                  `protobuf:"zigzag64,3,opt,name=high,proto3" json:"high,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Low   int64                  `protobuf:"zigzag64,2,opt,name=low,proto3" json:"low,omitempty"`
+	High  int64                  `protobuf:"zigzag64,3,opt,name=high,proto3" json:"high,omitempty"`
+	// The newest samples, as distances from high: see history.Range.
+	Last          int64 `protobuf:"zigzag64,4,opt,name=last,proto3" json:"last,omitempty"`
+	RecentLow     int64 `protobuf:"zigzag64,5,opt,name=recent_low,json=recentLow,proto3" json:"recent_low,omitempty"`
+	RecentHigh    int64 `protobuf:"zigzag64,6,opt,name=recent_high,json=recentHigh,proto3" json:"recent_high,omitempty"`
+	Since         int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +208,34 @@ func (x *SequenceSummary) GetHigh() int64 {
 	return 0
 }
 
+func (x *SequenceSummary) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetRecentLow() int64 {
+	if x != nil {
+		return x.RecentLow
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetRecentHigh() int64 {
+	if x != nil {
+		return x.RecentHigh
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
@@ -215,11 +248,17 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"\fTableSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"G\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb1\x01\n" +
 	"\x0fSequenceSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x12R\x03low\x12\x12\n" +
-	"\x04high\x18\x03 \x01(\x12R\x04highB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x04high\x18\x03 \x01(\x12R\x04high\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x12R\x04last\x12\x1d\n" +
+	"\n" +
+	"recent_low\x18\x05 \x01(\x12R\trecentLow\x12\x1f\n" +
+	"\vrecent_high\x18\x06 \x01(\x12R\n" +
+	"recentHigh\x12\x14\n" +
+	"\x05since\x18\a \x01(\x03R\x05sinceB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_history_proto_rawDescOnce sync.Once

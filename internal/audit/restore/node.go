@@ -127,6 +127,7 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 			return nil, err
 		}
 		statements := n.term.Statements()
+		n.Contents.NarrowSequences(n.Marker.U)
 		n.Contents.QueueSequences(statements, 0)
 		if err := n.moveTo(ctx, statements, StageCheck); err != nil {
 			return nil, err

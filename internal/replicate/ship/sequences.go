@@ -39,6 +39,7 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 		})
 		return err
 	})
+	statements.Queue(`SELECT clock FROM tidemark.state()`).QueryRow(func(row pgx.Row) error { return row.Scan(&cuts[0].SampledAt) })
 	if err := s.conn.SendBatch(ctx, &statements).Close(); err != nil {
 		return fmt.Errorf("could not read the sequences: %w", err)
 	}

@@ -137,3 +137,28 @@ func TestANodeThatHasLostThePointStaysFencedAndSaysWhy(t *testing.T) {
 		t.Fatal("the node takes writes")
 	}
 }
+
+// An int column that runs out of positive ids is commonly restarted at the negative ones.
+func TestASequenceThatWentBackStaysBackAfterAHandoff(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	run := func(cluster string, statements ...string) {
+		pgtest.Must(t, trial.Exec(t.Context(), o.Leaders(cluster)[0].Conninfo, statements...))
+		o.awaitPoint(cluster)
+	}
+	run("east", "CREATE SEQUENCE public.ids AS int START 2147483647", "SELECT nextval('public.ids')",
+		"CREATE SEQUENCE public.ring MAXVALUE 100 CYCLE", "SELECT setval('public.ring', 100)")
+	run("east", "ALTER SEQUENCE public.ids MINVALUE -2147483648 RESTART WITH -2000000000",
+		"SELECT nextval('public.ids'), nextval('public.ring') FROM generate_series(1, 5)")
+	o.awaitPoint("east") // the last sample of the sequences is then in the past too
+	o.expect("west", 2, "switchover --yes")
+	if id, ring := o.ask("west", 0, "SELECT nextval('public.ids')"), o.ask("west", 0, "SELECT nextval('public.ring')"); id != -2000000000+5 || ring != 6 {
+		t.Fatalf("after a switchover the sequences gave %d and %d", id, ring)
+	}
+
+	// A failover adds a gap, of at most a sixteenth of what is left.
+	run("west", "SELECT setval('public.ring', 2)")
+	o.expect("east", 3, "failover --yes")
+	if id, ring := o.ask("east", 0, "SELECT nextval('public.ids')"), o.ask("east", 0, "SELECT nextval('public.ring')"); id <= -2000000000+5 || id >= 0 || ring != 9 {
+		t.Fatalf("after a failover the sequences gave %d and %d", id, ring)
+	}
+}

@@ -98,6 +98,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	if role.Diverged {
 		gap = sequenceGap(max(time.Since(base.U.Time()), role.Lease))
 	}
+	contents.NarrowSequences(base.U)
 	contents.QueueSequences(statements, gap)
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
