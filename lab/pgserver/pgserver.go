@@ -64,7 +64,7 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	}
 	in.Settings = []string{
 		"shared_preload_libraries = 'tidemark'",
-		fmt.Sprintf("dynamic_library_path = '%s:$libdir'", scripts),
+		setting("dynamic_library_path", scripts+":$libdir"),
 		"wal_level = logical",
 		"max_prepared_transactions = 200",
 	}
@@ -75,10 +75,15 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	// The first is Debian's addition; elsewhere the extension must be installed. The second came in a minor release.
 	for _, optional := range [][2]string{{"extension_destdir", dir}, {"output_plugin_libraries", "pgoutput, test_decoding, tidemark"}} {
 		if strings.Contains(string(known), optional[0]+"\t") {
-			in.Settings = append(in.Settings, fmt.Sprintf("%s = '%s'", optional[0], optional[1]))
+			in.Settings = append(in.Settings, setting(optional[0], optional[1]))
 		}
 	}
 	return in, nil
+}
+
+// setting is a line of postgresql.conf whose value may hold any character that a folder's name can.
+func setting(name, value string) string {
+	return fmt.Sprintf("%s = '%s'", name, strings.NewReplacer(`'`, `''`, `\`, `\\`, "\n", `\n`).Replace(value))
 }
 
 func unprivileged() (*syscall.Credential, error) {
