@@ -139,6 +139,7 @@ extern TmFlight *tm_flights;
 extern char *tm_database;
 extern int	tm_stated_epoch;
 extern int	tm_max_clock_skew_ms;
+extern int	tm_wal_segments_ahead;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);
 extern void tm_worker_start(void);
@@ -237,5 +238,6 @@ extern void tm_decision_forget(void);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);
+extern PGDLLEXPORT void tm_forerunner_main(Datum arg);
 
 #endif							/* TIDEMARK_COMMIT_H */
