@@ -45,6 +45,7 @@ type Applier struct {
 	decompressor *zstd.Decoder
 
 	state       history.State
+	roller      *history.Roller         // follows state from the first seal on
 	totals      checksum.Sums           // all changes since the stream opened, as the primary counts them
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
 	summaryDebt int                     // bytes of partial summaries since the last full one

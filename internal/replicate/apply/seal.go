@@ -83,13 +83,17 @@ func (b *batch) reconcile() error {
 }
 
 func (b *batch) summarise() history.Batch {
-	row := history.Batch{Position: b.end, Digest: b.state.Digest()}
+	if b.roller == nil || b.inTransaction {
+		b.roller = history.NewRoller(b.state.Contents)
+	}
+	changed := slices.Collect(maps.Keys(b.changed))
+	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed)}
 	if row.Full = b.inTransaction || b.summaryDebt >= summaryRatio*b.fullSummary; row.Full {
 		row.Summary = b.state.FullSummary()
 		b.summaryDebt, b.fullSummary = 0, len(row.Summary)+batchRowWeight
 	} else {
 		slices.Sort(b.sequences)
-		row.Summary = b.state.PartialSummary(slices.Collect(maps.Keys(b.changed)), slices.Compact(b.sequences))
+		row.Summary = b.state.PartialSummary(changed, slices.Compact(b.sequences))
 		b.summaryDebt += len(row.Summary) + batchRowWeight
 	}
 	return row
