@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,10 @@ type options struct {
 
 // Main runs a command line and gives its exit code.
 func Main(args []string) int {
+	// Before any signal is caught. A wrong guess costs only a second start.
+	if slices.Contains(args, "agent") || slices.Contains(args, "coordinator") || slices.Contains(args, "witness") {
+		slackenTimers()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	return run(ctx, args, os.Stdout, os.Stderr)
