@@ -61,7 +61,9 @@ CREATE FUNCTION tidemark.hold_term(term bigint) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_term';
 CREATE FUNCTION tidemark.apply(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply';
+CREATE FUNCTION tidemark.guarded_columns(id bigint) RETURNS int[]
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_guarded_columns';
 CREATE FUNCTION tidemark.undo(term bigint, above bigint, max_bytes bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_undo';
 
-REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.undo FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.guarded_columns, tidemark.undo FROM PUBLIC;

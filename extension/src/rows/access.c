@@ -7,8 +7,11 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/sysattr.h"
+#include "access/table.h"
 #include "catalog/pg_am.h"
+#include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
+#include "utils/array.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -108,6 +111,7 @@ plan_access(Relation rel, TmLayout *layout)
 		{
 			choose_index(access, layout, index);
 			best = rank;
+			access->exact = rank > 1 && index->rd_index->indimmediate;
 		}
 		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
 			guard_columns(access, layout, index);
@@ -122,6 +126,24 @@ tm_access(Relation rel, TmLayout *layout)
 	if (layout->access == NULL)
 		layout->access = plan_access(rel, layout);
 	return layout->access;
+}
+
+/* The ids of the guarded columns, or NULL if an old image might match several rows. */
+PG_FUNCTION_INFO_V1(tidemark_guarded_columns);
+Datum
+tidemark_guarded_columns(PG_FUNCTION_ARGS)
+{
+	Relation	rel = tm_open_table(PG_GETARG_INT64(0), RowExclusiveLock);
+	TmLayout   *layout = tm_require_layout(rel);
+	TmAccess   *access = tm_access(rel, layout);
+	ArrayBuildState *ids = initArrayResult(INT4OID, CurrentMemoryContext, false);
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (access->guarded[i])
+			accumArrayResult(ids, Int32GetDatum(layout->columns[i].id), false, INT4OID, CurrentMemoryContext);
+	fcinfo->isnull = !access->exact;
+	table_close(rel, NoLock);
+	return makeArrayResult(ids, CurrentMemoryContext);
 }
 
 /* Orders whole numbers by value, and other text by its first bytes. */

@@ -126,11 +126,18 @@ func (b *batch) addMessage(ctx context.Context) error {
 }
 
 // take empties the chunk into shares, and waits until they may be applied.
-func (b *batch) take(lanes int) ([]share, error) {
+func (b *batch) take(ctx context.Context, lanes int) ([]share, error) {
 	for id, f := range b.chunk.tables {
 		b.changes[b.state.Definitions[id].Schema] += f.changes
 	}
-	shares := b.chunk.divide(lanes, b.state.Definitions)
+	shares, err := b.chunk.divide(lanes, b.state.Definitions, func(id change.TableID) (guarded []change.ColumnID, err error) {
+		// Of the standby's own indexes, which are the ones that the lanes will meet.
+		err = b.conn.QueryRow(ctx, `SELECT tidemark.guarded_columns($1)`, int64(id)).Scan(&guarded)
+		return guarded, err
+	})
+	if err != nil {
+		return nil, err
+	}
 	b.chunk = chunk{}
 	b.step++
 	return shares, b.join()
@@ -142,7 +149,7 @@ func (b *batch) flush(ctx context.Context) error {
 	if b.inTransaction {
 		lanes = 1
 	}
-	shares, err := b.take(lanes)
+	shares, err := b.take(ctx, lanes)
 	if err != nil {
 		return err
 	}

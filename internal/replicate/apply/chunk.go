@@ -45,7 +45,7 @@ type share struct {
 }
 
 // divide spreads the chunk evenly over at most n shares. A table that outweighs a share is split, if it may be.
-func (c *chunk) divide(n int, definitions map[change.TableID]change.Definition) []share {
+func (c *chunk) divide(n int, definitions map[change.TableID]change.Definition, guardedIn func(change.TableID) ([]change.ColumnID, error)) ([]share, error) {
 	n = max(1, min(n, c.bytes/laneBytes))
 	type piece struct {
 		table change.TableID
@@ -53,12 +53,23 @@ func (c *chunk) divide(n int, definitions map[change.TableID]change.Definition) 
 	}
 	var pieces []piece
 	for id, f := range c.tables {
-		if d := definitions[id]; n > 1 && d.Splittable && len(f.rows) > n && f.size() > c.bytes/n {
-			for _, delta := range f.split(n, d.Key) {
-				pieces = append(pieces, piece{id, delta})
+		var deltas []change.Delta
+		if n > 1 && len(f.rows) > n && f.size() > c.bytes/n {
+			guarded, err := guardedIn(id)
+			if err != nil {
+				return nil, err
 			}
-		} else {
-			pieces = append(pieces, piece{id, f.delta()})
+			if f.independent(guarded) {
+				deltas = f.runs(n)
+			} else if d := definitions[id]; d.Splittable {
+				deltas = f.split(n, d.Key)
+			}
+		}
+		if deltas == nil {
+			deltas = []change.Delta{f.delta()}
+		}
+		for _, delta := range deltas {
+			pieces = append(pieces, piece{id, delta})
 		}
 	}
 	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(len(b.delta), len(a.delta)) })
@@ -77,7 +88,7 @@ func (c *chunk) divide(n int, definitions map[change.TableID]change.Definition) 
 		lightest.deltas = append(lightest.deltas, p.delta)
 		lightest.bytes += len(p.delta)
 	}
-	return slices.DeleteFunc(shares, func(s share) bool { return s.bytes == 0 })
+	return slices.DeleteFunc(shares, func(s share) bool { return s.bytes == 0 }), nil
 }
 
 func (s share) queue(statements *pgx.Batch, term history.Term, u fleet.Timestamp, step int32) {

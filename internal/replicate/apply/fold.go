@@ -86,6 +86,56 @@ func (f *fold) delta() change.Delta {
 	return d
 }
 
+// independent reports whether the rows can be applied in any order, and on any connections. They can unless a unique
+// value might pass from one to another, or two might go for the same stored row. guarded lists the columns of the
+// table's unique and exclusion indexes, and is nil if no index leads to exactly one row.
+func (f *fold) independent(guarded []change.ColumnID) bool {
+	var frees, takes bool
+	for _, r := range f.rows {
+		switch {
+		case r.unchanged():
+		case r.Old == nil:
+			takes = true
+		case guarded == nil:
+			return false
+		case r.New == nil:
+			frees = true
+		case !agree(r.Old, r.New, guarded):
+			return false
+		}
+	}
+	return !(frees && takes)
+}
+
+// agree reports whether two images have the same text in some columns, or both lack it.
+func agree(a, b change.Image, columns []change.ColumnID) bool {
+	find := func(im change.Image, wanted change.ColumnID) ([]byte, bool) {
+		for id, value := range im.Columns() {
+			if id == wanted {
+				return value, true
+			}
+		}
+		return nil, false
+	}
+	for _, id := range columns {
+		x, inA := find(a, id)
+		y, inB := find(b, id)
+		if inA != inB || !bytes.Equal(x, y) {
+			return false
+		}
+	}
+	return true
+}
+
+// runs cuts independent rows into n deltas of neighbours in the log. Those tend to be neighbours on disk too, so that
+// connections do not queue for the same pages.
+func (f *fold) runs(n int) (parts []change.Delta) {
+	for rows := range slices.Chunk(f.rows, (len(f.rows)+n-1)/n) {
+		parts = append(parts, (&fold{rows: rows}).delta())
+	}
+	return parts
+}
+
 // split gives n deltas that share no key, so that they can be applied at the same time. A row whose key changes leaves
 // one delta and enters another.
 func (f *fold) split(n int, key []change.ColumnID) []change.Delta {

@@ -85,3 +85,53 @@ func TestAFoldDoesWhatItsChangesDid(t *testing.T) {
 		}
 	})
 }
+
+// Both columns are unique here. Runs that are called independent must apply in any order with no value ever held twice.
+func TestIndependentRunsNeverMeetOnAUniqueValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		clash := func(m multiset) bool {
+			keys, values := map[byte]int{}, map[byte]int{}
+			for row, n := range m {
+				if keys[row[2]], values[row[5]] = keys[row[2]]+n, values[row[5]]+n; keys[row[2]] > 1 || values[row[5]] > 1 {
+					return true
+				}
+			}
+			return false
+		}
+		digit := rapid.IntRange(0, 4)
+		after, f := multiset{}, fold{byImage: map[string]int32{}}
+		mutate := func(times int) {
+			for range times {
+				var p change.Pair
+				if len(after) > 0 && rapid.Bool().Draw(t, "has old") {
+					p.Old = change.Image(rapid.SampledFrom(slices.Sorted(maps.Keys(after))).Draw(t, "old"))
+				}
+				switch {
+				case p.Old != nil && rapid.Bool().Draw(t, "keeps both"):
+					p.New = fmt.Appendf(slices.Clone(p.Old[:6]), "\x03\x01%d", digit.Draw(t, "other"))
+				case p.Old == nil || rapid.Bool().Draw(t, "has new"):
+					p.New = image(digit.Draw(t, "key"), digit.Draw(t, "value"))
+				}
+				tried := maps.Clone(after)
+				if tried.applyDelta(t, change.Delta{}.Append(p)); !clash(tried) {
+					after = tried
+					f.add(p)
+				}
+			}
+		}
+		mutate(6)
+		table := maps.Clone(after)
+		f = fold{byImage: map[string]int32{}}
+		if mutate(rapid.IntRange(1, 4).Draw(t, "changes")); len(f.rows) == 0 || !f.independent([]change.ColumnID{1, 2}) {
+			return
+		}
+		for _, run := range rapid.Permutation(f.runs(3)).Draw(t, "order") {
+			if table.applyDelta(t, run); clash(table) {
+				t.Fatalf("a unique value is held twice in %v", table)
+			}
+		}
+		if !maps.Equal(table, after) {
+			t.Fatalf("the runs give %v, the changes gave %v", table, after)
+		}
+	})
+}

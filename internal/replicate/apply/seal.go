@@ -30,7 +30,7 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 		}
 	}
 	// What is left is small. A node that keeps up thus applies and seals a batch in one round trip and one commit.
-	rest, err := b.take(1)
+	rest, err := b.take(ctx, 1)
 	if err != nil {
 		return Sealed{}, err
 	}
