@@ -147,7 +147,7 @@ func (r *run) measureWhile(ctx context.Context, during func() error) (w *window,
 
 // offer runs a load through its warm-up and its measured window.
 func (r *run) offer(ctx context.Context, rate int64, workers int) (*window, error) {
-	load, err := r.StartLoad(ctx, payments.Load{Rate: rate, Hot: r.Hot, Workers: workers})
+	load, err := r.StartLoad(ctx, payments.Load{Rate: rate, Hot: r.Hot, Workers: workers, Unreplicated: r.Peer == None})
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,9 @@ type CostRun struct {
 	AgeAtPeak float64 `json:"age_p99_at_peak_ms"`
 	HalfRate  int64   `json:"half_rate"`
 	CommitP99 float64 `json:"commit_p99_at_half_ms"`
+	CommitP50 float64 `json:"commit_p50_at_half_ms"`
+	// CPUAtPeak is in seconds for a million transfers.
+	CPUAtPeak CPU `json:"cpu_s_per_million_at_peak"`
 	trial.Findings
 }
 
@@ -46,8 +49,8 @@ func (c CostReport) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d nodes of the primary, with their agents, on %d cores\n", c.Nodes, c.Cores)
 	for _, run := range c.Runs {
-		fmt.Fprintf(&b, "%-9s peak %.0f a second (age p99 %.0f ms); commit p99 %.2f ms at %d; checked %v\n",
-			run.Replicator, run.Peak, run.AgeAtPeak, run.CommitP99, run.HalfRate, run.Findings)
+		fmt.Fprintf(&b, "%-9s peak %.0f a second (age p99 %.0f ms; CPU s a million: primary %.0f, decoding %.0f); commit p50 %.2f, p99 %.2f ms at %d; checked %v\n",
+			run.Replicator, run.Peak, run.AgeAtPeak, run.CPUAtPeak.Primary, run.CPUAtPeak.Decoding, run.CommitP50, run.CommitP99, run.HalfRate, run.Findings)
 	}
 	fmt.Fprintf(&b, "ratios    peak %.3f, commit p99 %.3f\nwhere     %s; commit %s; seed %d", c.PeakRatio, c.CommitP99Ratio, c.Machine, c.Commit, c.Seed)
 	return b.String()
@@ -139,7 +142,7 @@ func costRun(ctx context.Context, o Options, cores *unix.CPUSet, half int64) (re
 	}
 	verdict, err := r.judge(ctx, w)
 	JudgeRate(&verdict, atHalf.Traffic, float64(half))
-	return CostRun{o.Peer, atPeak.Committed, atPeak.P99, half, atHalf.CommitP99, trial.FindingsOf(verdict)}, err
+	return CostRun{o.Peer, atPeak.Committed, atPeak.P99, half, atHalf.CommitP99, atHalf.CommitP50, atPeak.CPUPerMillion, trial.FindingsOf(verdict)}, err
 }
 
 // pin confines every thread of a process. Threads and children that it starts later inherit that.

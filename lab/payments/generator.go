@@ -27,6 +27,8 @@ type Load struct {
 	Seed   uint64
 	// Cluster, if set, is the only one that the generator is told of, as if it were cut off with it.
 	Cluster string
+	// Unreplicated says that nothing replicates the servers, so nobody needs to know where a commit lies in the WAL.
+	Unreplicated bool
 	// Workers is how many transfers may be in flight for each node.
 	Workers int
 	// Patience is how long a transfer may wait for a worker, and again for its outcome. The default is 10 s.

@@ -14,16 +14,27 @@ import (
 // plainFleet runs the same transactions on stock PostgreSQL with its ordinary two-phase commit.
 // It is for measuring: its shards stay where the layout put them, and nothing finishes a transaction that it abandons.
 type plainFleet struct {
-	layout Layout
-	nodes  []Server
-	pools  []*pgxpool.Pool
-	nodeOf map[string]int
+	layout    Layout
+	nodes     []Server
+	pools     []*pgxpool.Pool
+	nodeOf    map[string]int
+	positions bool
 }
 
 // OpenPlain connects to the nodes of a layout, in order. A receipt's timestamp is a position in its server's WAL, at or
 // just after the commit, which is what the built-in replication reports its progress in.
 func OpenPlain(ctx context.Context, layout Layout, nodes []Server, connections int) (Fleet, error) {
-	f := &plainFleet{layout: layout, nodes: nodes, nodeOf: map[string]int{}}
+	return openPlain(ctx, layout, nodes, connections, true)
+}
+
+// OpenUnreplicated is OpenPlain without the statement that asks for the position, which no application would send.
+// Every timestamp is 1, the lowest that a commit can have.
+func OpenUnreplicated(ctx context.Context, layout Layout, nodes []Server, connections int) (Fleet, error) {
+	return openPlain(ctx, layout, nodes, connections, false)
+}
+
+func openPlain(ctx context.Context, layout Layout, nodes []Server, connections int, positions bool) (Fleet, error) {
+	f := &plainFleet{layout: layout, nodes: nodes, nodeOf: map[string]int{}, positions: positions}
 	for i, node := range nodes {
 		pool, err := pgxpool.New(ctx, fmt.Sprintf("%s pool_max_conns=%d", node.Conninfo, connections))
 		if err != nil {
@@ -63,7 +74,7 @@ func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receip
 	}
 	defer other.Release()
 	if first == last {
-		return commitPlain(ctx, other.Conn(), statements, receipt)
+		return f.commit(ctx, other.Conn(), statements, receipt)
 	}
 	home, err := f.pools[last].Acquire(ctx)
 	if err != nil {
@@ -75,7 +86,7 @@ func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receip
 	if err := preparePlain(ctx, other.Conn(), statements[0], gid); err != nil {
 		return receipt, err
 	}
-	receipt, err = commitPlain(ctx, home.Conn(), statements[1:], receipt)
+	receipt, err = f.commit(ctx, home.Conn(), statements[1:], receipt)
 	switch receipt.Outcome {
 	case Acknowledged:
 		if err = other.Conn().PgConn().Exec(ctx, "COMMIT PREPARED "+gid).Close(); err != nil {
@@ -87,14 +98,17 @@ func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receip
 	return receipt, err
 }
 
-func commitPlain(ctx context.Context, conn *pgx.Conn, statements []Statement, receipt Receipt) (Receipt, error) {
+func (f *plainFleet) commit(ctx context.Context, conn *pgx.Conn, statements []Statement, receipt Receipt) (Receipt, error) {
 	var batch pgx.Batch
+	receipt.Timestamp = 1
 	batch.Queue("BEGIN")
 	for _, s := range statements {
 		batch.Queue(s.SQL, s.Args...)
 	}
 	batch.Queue("COMMIT")
-	batch.Queue("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint").QueryRow(func(row pgx.Row) error { return row.Scan(&receipt.Timestamp) })
+	if f.positions {
+		batch.Queue("SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint").QueryRow(func(row pgx.Row) error { return row.Scan(&receipt.Timestamp) })
+	}
 	err := conn.SendBatch(ctx, &batch).Close()
 	if failure, ok := errors.AsType[*pgconn.PgError](err); err == nil {
 		receipt.Outcome = Acknowledged

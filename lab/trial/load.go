@@ -66,6 +66,9 @@ func (l *Load) Send(ctx context.Context, debit, credit int64) (payments.Transfer
 }
 
 func openFleet(ctx context.Context, lab *rig.Lab, load payments.Load, connections int) (payments.Fleet, error) {
+	if load.Unreplicated {
+		return payments.OpenUnreplicated(ctx, load.Layout, addresses(lab.Leaders(topology.East)), connections)
+	}
 	if lab.Mode() != rig.Replicated {
 		return payments.OpenPlain(ctx, load.Layout, addresses(lab.Leaders(topology.East)), connections)
 	}
