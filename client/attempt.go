@@ -154,25 +154,23 @@ func (t *attempt) conclude(ctx context.Context, last *leg, steps []step) error {
 
 // prepare sends a leg's last steps, and step 1 with them.
 func (t *attempt) prepare(ctx context.Context, l *leg, steps []step) error {
-	steps = append(steps,
-		step{sql: `SELECT tidemark.current_epoch()`, read: scanInto(&l.epoch)},
-		step{sql: "PREPARE TRANSACTION '" + t.gid + "'", once: true},
-		step{sql: `SELECT tidemark.clock()`, read: scanInto(&l.clock)})
-	x := send(ctx, l.conn.Conn(), steps)
-	l.prepared = x.done >= len(steps)-1
-	t.client.Observe(Timestamp(l.clock))
+	steps = append(steps, prepareAs(t.gid))
+	x, receipt := sendToEnd(ctx, l.conn.Conn(), steps)
+	l.prepared, l.epoch = x.done == len(steps), receipt.epoch
+	t.client.Observe(receipt.clock)
 	return firstOf(x.err, x.readErr)
 }
 
 // epoch is the one in which all other legs prepared. A handoff ends prepared transactions, and its record of having
 // refused them stays behind, so the new primary must not decide them.
-func (t *attempt) epoch() (epoch *int64, err error) {
+func (t *attempt) epoch() (int64, error) {
+	epoch := int64(fenced)
 	for _, l := range t.legs {
 		if l == t.home {
 			continue
 		}
-		if l.epoch == nil || epoch != nil && *epoch != *l.epoch {
-			return nil, errFenced
+		if l.epoch == fenced || epoch != fenced && epoch != l.epoch {
+			return fenced, errFenced
 		}
 		epoch = l.epoch
 	}
@@ -181,39 +179,33 @@ func (t *attempt) epoch() (epoch *int64, err error) {
 
 // commit sends the home's last steps, and step 2 with them.
 func (t *attempt) commit(ctx context.Context, steps []step) (err error) {
-	decision := step{sql: `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), tidemark.observe($1)`, args: []any{t.client.seen.Load()}}
-	if len(t.legs) > 1 {
+	if len(t.legs) == 1 {
+		steps = append(steps, commitAfter(t.client.Clock()))
+	} else {
 		epoch, err := t.epoch()
 		if err != nil {
 			return err
 		}
-		decision.sql = `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), tidemark.decide($2, $1, $3)`
-		decision.args = append(decision.args, t.gid, *epoch)
+		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, epoch))
 	}
-	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps, decision)
+	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps)
 	return err
 }
 
-func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step, decision step) (Outcome, Timestamp, error) {
-	var before, after *int64
-	decision.read = scanInto(&before, &l.epoch, nil)
-	steps = append(steps, decision, step{sql: `COMMIT`},
-		step{sql: `SELECT tidemark.last_commit_ts(), tidemark.clock()`, read: scanInto(&after, &l.clock)})
-	commitAt := len(steps) - 2
-
-	x := send(ctx, l.conn.Conn(), steps)
-	t.client.Observe(Timestamp(l.clock))
+// commitLeg sends steps of which the last is the commit.
+func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step) (Outcome, Timestamp, error) {
+	commitAt := len(steps) - 1
+	x, receipt := sendToEnd(ctx, l.conn.Conn(), steps)
+	t.client.Observe(receipt.clock)
 	switch {
 	case x.err != nil && (!x.sent || x.done <= commitAt && provesRollback(x.err, x.done == commitAt)):
 		return Refused, 0, x.err
 	case x.err != nil:
 		return Unknown, 0, x.err
-	case after != nil && (before == nil || *before != *after):
-		return Committed, Timestamp(*after), x.readErr
-	case l.epoch == nil:
+	case receipt.timestamp == 0 && receipt.epoch == fenced:
 		return Refused, 0, errFenced
 	}
-	return Committed, 0, x.readErr
+	return Committed, receipt.timestamp, x.readErr
 }
 
 // finish is step 3, or the rollback.
@@ -236,8 +228,9 @@ func (t *attempt) finish(ctx context.Context) {
 		case !l.prepared:
 			// The caller may act on what it read, even though it did not commit.
 			if _, err = conn.Exec(ctx, `ROLLBACK`); err == nil {
-				err = conn.QueryRow(ctx, `SELECT tidemark.clock()`, pgx.QueryExecModeExec).Scan(&l.clock)
-				t.client.Observe(Timestamp(l.clock))
+				var clock int64
+				err = conn.QueryRow(ctx, `SELECT tidemark.clock()`, pgx.QueryExecModeExec).Scan(&clock)
+				t.client.Observe(Timestamp(clock))
 			}
 		case t.receipt.Outcome == Committed:
 			_, err = conn.Exec(ctx, fmt.Sprintf("COMMIT PREPARED '%s@%d'", t.gid, t.receipt.Timestamp))

@@ -21,8 +21,7 @@ type leg struct {
 
 	begun    bool
 	prepared bool
-	epoch    *int64 // nil if the server is fenced
-	clock    int64  // after PREPARE or COMMIT
+	epoch    int64 // in which it prepared
 	err      error
 }
 

@@ -162,7 +162,13 @@ func (n *node) probe(ctx context.Context, e *endpoint) {
 			}
 		}
 		asked = time.Now()
-		err = conn.QueryRow(ctx, `SELECT tidemark.current_epoch()`, pgx.QueryExecModeExec).Scan(&epoch)
+		var format string
+		err = conn.QueryRow(ctx, `SELECT tidemark.current_epoch(), coalesce(current_setting('tidemark.receipt_format', true), '')`,
+			pgx.QueryExecModeExec).Scan(&epoch, &format)
+		if err == nil && format != receiptFormat {
+			// It would ignore what our commits carry.
+			err = fmt.Errorf("its extension has the receipt format %q, and this client needs %q", format, receiptFormat)
+		}
 		return epoch, asked, err
 	}
 	for {

@@ -21,14 +21,12 @@ const maxPrepared = 2000
 type step struct {
 	sql  string
 	args []any
+	// types declares parameters that the text does not use.
+	types []uint32
 	// read takes the result, if anyone wants it.
 	read func(pgx.BatchResults) error
 	// once says that the text will never be seen again.
 	once bool
-}
-
-func scanInto(dest ...any) func(pgx.BatchResults) error {
-	return func(results pgx.BatchResults) error { return results.QueryRow().Scan(dest...) }
 }
 
 func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step) ([]step, error) {
@@ -68,10 +66,10 @@ func preparedOn(conn *pgx.Conn) *prepared {
 
 // add prepares all the new statements in one round trip.
 func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
-	var fresh []string
+	var fresh []step
 	for _, s := range steps {
-		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.Contains(fresh, s.sql) {
-			fresh = append(fresh, s.sql)
+		if p.statements != nil && !s.once && p.statements[s.sql] == nil && !slices.ContainsFunc(fresh, func(f step) bool { return f.sql == s.sql }) {
+			fresh = append(fresh, s)
 		}
 	}
 	if len(fresh) == 0 {
@@ -80,16 +78,16 @@ func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error 
 	name := func(i int) string { return "tidemark_" + strconv.Itoa(p.named+i) }
 	defer func() { p.named += len(fresh) }()
 	pipeline := conn.PgConn().StartPipeline(ctx)
-	for i, sql := range fresh {
-		pipeline.SendPrepare(name(i), sql, nil)
+	for i, s := range fresh {
+		pipeline.SendPrepare(name(i), s.sql, s.types)
 	}
 	err := pipeline.Sync()
 	for i := 0; err == nil && i < len(fresh); i++ {
 		var result any
 		result, err = pipeline.GetResults()
 		if description, ok := result.(*pgconn.StatementDescription); ok {
-			description.Name, description.SQL = name(i), fresh[i]
-			p.statements[fresh[i]] = description
+			description.Name, description.SQL = name(i), fresh[i].sql
+			p.statements[fresh[i].sql] = description
 		}
 	}
 	return firstOf(err, pipeline.Close())
@@ -133,7 +131,7 @@ func send(ctx context.Context, conn *pgx.Conn, steps []step) (x exchange) {
 		if description != nil {
 			pipeline.SendQueryStatement(description, encoder.ParamValues, encoder.ParamFormats, slices.Clone(encoder.ResultFormats))
 		} else {
-			pipeline.SendQueryParams(s.sql, encoder.ParamValues, nil, encoder.ParamFormats, encoder.ResultFormats)
+			pipeline.SendQueryParams(s.sql, encoder.ParamValues, s.types, encoder.ParamFormats, encoder.ResultFormats)
 		}
 	}
 

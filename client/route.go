@@ -26,6 +26,7 @@ func parseEndpoints(server Server, connections int) ([]*endpoint, error) {
 	all.MaxConns = cmp.Or(int32(connections), all.MaxConns)
 	first := all.ConnConfig
 	first.ValidateConnect = nil // we choose the server ourselves
+	first.OnNotice = keepReceipt
 	hosts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
 
 	var endpoints []*endpoint

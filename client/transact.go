@@ -117,7 +117,7 @@ func (c *Client) Transact(ctx context.Context, shards []string, options pgx.TxOp
 // commitReads ends a transaction that wrote nothing, so any failure may be retried.
 func (t *attempt) commitReads(ctx context.Context) error {
 	err := eachLeg(t.legs, func(l *leg) error {
-		_, _, err := t.commitLeg(ctx, l, nil, step{sql: `SELECT tidemark.last_commit_ts(), tidemark.current_epoch(), NULL`})
+		_, _, err := t.commitLeg(ctx, l, []step{commitAfter(0)})
 		return err
 	})
 	if err == nil {

@@ -131,6 +131,14 @@ tm_clock_shown(void)
 	return is_covered(now) ? now : Min(now, tm_get(&tm_shared->ceiling));
 }
 
+/* A reading at or above every commit that is visible. */
+int64
+tm_clock_visible(void)
+{
+	tm_await_ceiling(tm_get(&tm_shared->unbounded_until), -1);
+	return tm_clock_shown();
+}
+
 int64
 tm_clock_tick(void)
 {
@@ -186,8 +194,7 @@ Datum
 tm_clock(PG_FUNCTION_ARGS)
 {
 	tm_node_require();
-	tm_await_ceiling(tm_get(&tm_shared->unbounded_until), -1);
-	PG_RETURN_INT64(tm_clock_shown());
+	PG_RETURN_INT64(tm_clock_visible());
 }
 
 PG_FUNCTION_INFO_V1(tm_observe);

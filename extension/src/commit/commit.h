@@ -11,6 +11,7 @@
  * durable.c	has the synchronous replica got it?
  * prepared.c	the participants of a cross-node transaction
  * decision.c	its home
+ * receipt.c	a commit's parameters, and the answer to them
  * marker.c		the worker that logs resolved marks
  * keeper.c		the worker that loads the node and renews the ceiling
  */
@@ -18,6 +19,7 @@
 #define TIDEMARK_COMMIT_H
 
 #include "access/xact.h"
+#include "nodes/params.h"
 #include "nodes/plannodes.h"
 #include "port/atomics.h"
 #include "storage/condition_variable.h"
@@ -155,6 +157,7 @@ extern int64 tm_monotonic(void);
 extern int64 tm_clock_peek(void);
 extern int64 tm_clock_next(void);
 extern int64 tm_clock_shown(void);
+extern int64 tm_clock_visible(void);
 extern void tm_clock_raise(int64 ts);
 extern void tm_clock_observe(int64 ts);
 extern bool tm_await_ceiling(int64 ts, int timeout_ms);
@@ -188,6 +191,7 @@ typedef enum TmVerdict
 
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);
+extern int64 tm_open_epoch(void);
 extern void tm_lease_void(void);
 extern void tm_lease_after_commit(bool granted);
 
@@ -232,9 +236,15 @@ extern int64 tm_prepared_floor(int64 limit);
 
 /* decision.c */
 extern void tm_decision_init(void);
+extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch);
 extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
+
+/* receipt.c */
+extern void tm_receipt_init(void);
+extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
+extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);

@@ -51,19 +51,10 @@ tm_require_home(PG_FUNCTION_ARGS)
 	PG_RETURN_VOID();
 }
 
-/* Not strict: a NULL that did nothing would let the home commit alone. */
-PG_FUNCTION_INFO_V1(tm_decide);
-Datum
-tm_decide(PG_FUNCTION_ARGS)
+/* Makes this transaction the home of "gid". */
+void
+tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch)
 {
-	char	   *gid;
-
-	tm_node_require();
-	if (PG_ARGISNULL(0) || PG_ARGISNULL(1))
-		ereport(ERROR,
-				(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
-				 errmsg("tidemark.decide() needs an identifier and a timestamp")));
-	gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
 	check_own_gid(gid);
 	if (tm_decision_pending() && strcmp(decision.gid, gid) != 0)
 		ereport(ERROR,
@@ -72,18 +63,18 @@ tm_decide(PG_FUNCTION_ARGS)
 				 errhint("Use one identifier on all the nodes of a transaction.")));
 	tm_note_write();
 	PreventCommandIfReadOnly("tidemark.decide()");
-	tm_clock_observe(PG_GETARG_INT64(1));
+	tm_clock_observe(after);
 	(void) GetTopTransactionId();
 
 	/*
 	 * A refusal stays in the cluster that made it, so a later primary must not
 	 * decide.  Now that we have an xid, a handoff would end this transaction.
 	 */
-	if (!PG_ARGISNULL(2) && PG_GETARG_INT64(2) != tm_get(&tm_shared->epoch))
+	if (has_epoch && epoch != tm_get(&tm_shared->epoch))
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot decide a transaction of epoch " INT64_FORMAT " in epoch " INT64_FORMAT,
-						PG_GETARG_INT64(2), tm_get(&tm_shared->epoch)),
+						epoch, tm_get(&tm_shared->epoch)),
 				 errhint("Roll it back on every node, and run it again.")));
 
 	if (!tm_decision_pending())
@@ -92,6 +83,20 @@ tm_decide(PG_FUNCTION_ARGS)
 		decision.made_in = GetCurrentSubTransactionId();
 		strlcpy(decision.gid, gid, GIDSIZE);
 	}
+}
+
+/* Not strict: a NULL that did nothing would let the home commit alone. */
+PG_FUNCTION_INFO_V1(tm_decide);
+Datum
+tm_decide(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	if (PG_ARGISNULL(0) || PG_ARGISNULL(1))
+		ereport(ERROR,
+				(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
+				 errmsg("tidemark.decide() needs an identifier and a timestamp")));
+	tm_decision_make(text_to_cstring(PG_GETARG_TEXT_PP(0)), PG_GETARG_INT64(1),
+					 PG_ARGISNULL(2) ? 0 : PG_GETARG_INT64(2), !PG_ARGISNULL(2));
 	PG_RETURN_VOID();
 }
 

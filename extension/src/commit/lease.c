@@ -122,16 +122,25 @@ tm_lease_after_commit(bool granted)
 	redeemed.until = 0;
 }
 
+/* The epoch in which this server takes writes, or -1. */
+int64
+tm_open_epoch(void)
+{
+	return tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED ? tm_get(&tm_shared->epoch) : -1;
+}
+
 PG_FUNCTION_INFO_V1(tm_current_epoch);
 Datum
 tm_current_epoch(PG_FUNCTION_ARGS)
 {
+	int64		epoch;
+
 	if (RecoveryInProgress())
 		PG_RETURN_NULL();
 	tm_node_require();
-	if (tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+	if ((epoch = tm_open_epoch()) < 0)
 		PG_RETURN_NULL();
-	PG_RETURN_INT64(tm_get(&tm_shared->epoch));
+	PG_RETURN_INT64(epoch);
 }
 
 PG_FUNCTION_INFO_V1(tm_begin_lease);

@@ -173,6 +173,7 @@ tm_commit_init(void)
 	tm_statement_init();
 	tm_stamp_init();
 	tm_decision_init();
+	tm_receipt_init();
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
 	register_worker("tidemark forerunner", "tm_forerunner_main");

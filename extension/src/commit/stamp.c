@@ -40,6 +40,7 @@ static struct
 	TmNeed		need;
 	int64		reign;			/* in which step 3 passed; 0 if not enrolled */
 	int64		ts;				/* for last_commit_ts(), or 0 */
+	int64		floor;			/* of a PREPARE, or 0 */
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
@@ -249,7 +250,8 @@ before_prepare(void)
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot PREPARE a transaction that makes a decision or changes the node"),
 				 errhint("The home of a cross-node transaction uses a plain COMMIT.")));
-	tm_prepared_before_prepare(take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true));
+	commit.floor = take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true);
+	tm_prepared_before_prepare(commit.floor);
 	if (must_be_durable())
 		make_synchronous();
 }
@@ -279,6 +281,7 @@ on_transaction_event(XactEvent event, void *arg)
 			return;
 	}
 	tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
+	tm_receipt_give(event != XACT_EVENT_ABORT, commit.ts, commit.floor);
 	land();
 	tm_decision_forget();
 	tm_forget_writes();

@@ -279,6 +279,7 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	{
 		TransactionStmt *statement = (TransactionStmt *) node;
 
+		tm_receipt_ask(statement->kind, context == PROCESS_UTILITY_TOPLEVEL ? params : NULL);
 		if (statement->chain)
 			lift_read_only();
 		if (statement->kind == TRANS_STMT_PREPARE)

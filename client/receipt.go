@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// The statement that ends a transaction carries our clock as a parameter, and the node answers in a notice. So a commit
+// takes no more statements than it would without Tidemark. docs/reference/sql.md has the format.
+const (
+	receiptFormat = "1"
+	receiptCode   = "TM000"
+	receiptKey    = "tidemark.receipt"
+)
+
+var (
+	orderTypes    = []uint32{pgtype.Int8OID}
+	decisionTypes = []uint32{pgtype.Int8OID, pgtype.TextOID, pgtype.Int8OID}
+
+	errNoReceipt = errors.New("the server gave no receipt")
+)
+
+// fenced, as an epoch, says that the server takes no writes.
+const fenced = -1
+
+// nodeReceipt is a node's answer to a COMMIT or a PREPARE TRANSACTION.
+type nodeReceipt struct {
+	timestamp Timestamp // 0 unless it committed a write
+	clock     Timestamp // at or above all that it read and wrote
+	epoch     int64
+}
+
+func commitAfter(after Timestamp) step {
+	return step{sql: `COMMIT /* after $1 */`, args: []any{int64(after)}, types: orderTypes}
+}
+
+func commitAsHome(after Timestamp, gid string, epoch int64) step {
+	return step{sql: `COMMIT /* after $1, deciding $2 of epoch $3 */`, args: []any{int64(after), gid, epoch}, types: decisionTypes}
+}
+
+func prepareAs(gid string) step {
+	return step{sql: "PREPARE TRANSACTION '" + gid + "'", args: []any{int64(0)}, types: orderTypes, once: true}
+}
+
+// keepReceipt handles a connection's notices. The node's own comes after any that a statement could raise.
+func keepReceipt(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Code == receiptCode {
+		conn.CustomData()[receiptKey] = notice.Message
+	}
+}
+
+// sendToEnd runs steps of which the last ends the transaction. There is a receipt unless the exchange has an err.
+func sendToEnd(ctx context.Context, conn *pgx.Conn, steps []step) (exchange, nodeReceipt) {
+	kept := conn.PgConn().CustomData()
+	delete(kept, receiptKey)
+	x := send(ctx, conn, steps)
+	if x.err != nil {
+		return x, nodeReceipt{}
+	}
+	text, _ := kept[receiptKey].(string)
+	receipt, ok := parseReceipt(text)
+	if !ok {
+		x.err = errNoReceipt
+	}
+	return x, receipt
+}
+
+func parseReceipt(text string) (r nodeReceipt, ok bool) {
+	var numbers [3]int64
+	for i := range numbers {
+		field, rest, more := strings.Cut(text, " ")
+		number, err := strconv.ParseInt(field, 10, 64)
+		if err != nil || more != (i < len(numbers)-1) {
+			return r, false
+		}
+		numbers[i], text = number, rest
+	}
+	r = nodeReceipt{Timestamp(numbers[0]), Timestamp(numbers[1]), numbers[2]}
+	if r.timestamp < 0 || r.clock < r.timestamp || r.epoch < fenced {
+		return nodeReceipt{}, false
+	}
+	return r, true
+}

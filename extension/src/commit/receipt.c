@@ -1,0 +1,111 @@
+/*
+ * receipt.c
+ *		A commit that carries its own question and answer.
+ *
+ * A careful client tells the node its clock before each commit, and asks for
+ * the timestamp after it.  As statements, those two cost a small transaction
+ * more than all else that Tidemark does in its backend.
+ *
+ * The extended protocol lets any statement declare parameters, and PostgreSQL
+ * ignores those of COMMIT and PREPARE TRANSACTION.  We take them as arguments:
+ *
+ *	(after bigint)							observe(after)
+ *	(after bigint, gid text, epoch bigint)	decide(gid, after, epoch)
+ *
+ * The answer is a notice, just before the statement's completion.  Poolers pass
+ * both on as they are.  Like any result, it holds only if the completion follows.
+ */
+#include "postgres.h"
+
+#include "catalog/pg_type.h"
+#include "libpq/libpq.h"
+#include "tcop/tcopprot.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+
+#include "commit/commit.h"
+
+#define RECEIPT_FORMAT	1
+#define RECEIPT_CODE	"TM000"
+
+/* What was true just before the commit that asked for a receipt. */
+static struct
+{
+	bool		wanted;
+	int64		clock;
+	int64		epoch;
+}			receipt;
+
+static int	receipt_format;
+
+static bool
+has(ParamListInfo arguments, int i, Oid type)
+{
+	return arguments->params[i].ptype == type && !arguments->params[i].isnull;
+}
+
+static void
+take_arguments(TransactionStmtKind kind, ParamListInfo arguments)
+{
+	ParamExternData *values = arguments->params;
+
+	if (arguments->numParams == 1 && has(arguments, 0, INT8OID))
+		tm_clock_observe(DatumGetInt64(values[0].value));
+	else if (arguments->numParams == 3 && kind == TRANS_STMT_COMMIT &&
+			 has(arguments, 0, INT8OID) && has(arguments, 1, TEXTOID) && has(arguments, 2, INT8OID))
+		tm_decision_make(TextDatumGetCString(values[1].value), DatumGetInt64(values[0].value),
+						 DatumGetInt64(values[2].value), true);
+	else
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot end a transaction with these parameters"),
+				 errhint("Bind (after bigint), or for the home's COMMIT (after bigint, gid text, epoch bigint). None may be NULL.")));
+}
+
+/* Before each statement that controls a transaction.  All that can fail or wait is done here. */
+void
+tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments)
+{
+	receipt.wanted = false;
+	if (arguments == NULL || arguments->numParams == 0 || arguments->paramFetch != NULL ||
+		(kind != TRANS_STMT_COMMIT && kind != TRANS_STMT_PREPARE))
+		return;
+	tm_node_require();
+	take_arguments(kind, arguments);
+	receipt.clock = tm_clock_visible();
+	receipt.epoch = tm_open_epoch();
+	receipt.wanted = true;
+}
+
+/*
+ * After the transaction has ended.  "ts" is its timestamp and "floor" that of a
+ * prepared one, or 0.  It still holds its locks, so we must not wait for the
+ * client to read; nor can ereport() promise that, or pass client_min_messages.
+ */
+void
+tm_receipt_give(bool succeeded, int64 ts, int64 floor)
+{
+	char		notice[128];
+	int			length;
+
+	if (!receipt.wanted)
+		return;
+	receipt.wanted = false;
+	if (!succeeded || whereToSendOutput != DestRemote)
+		return;
+	/* Each field is a letter, a text and a zero.  One more zero ends them. */
+	length = snprintf(notice, sizeof(notice),
+					  "SNOTICE%cVNOTICE%cC" RECEIPT_CODE "%cM" INT64_FORMAT " " INT64_FORMAT " " INT64_FORMAT "%c",
+					  0, 0, 0, ts, Max(receipt.clock, Max(ts, floor)), receipt.epoch, 0);
+	pq_putmessage_noblock('N', notice, length + 1);
+}
+
+/* A server without this file would ignore the parameters, so a client must first see the setting. */
+void
+tm_receipt_init(void)
+{
+	DefineCustomIntVariable("tidemark.receipt_format",
+							"The form of a commit's parameters and of its receipt.",
+							NULL, &receipt_format, RECEIPT_FORMAT, RECEIPT_FORMAT, RECEIPT_FORMAT,
+							PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
+}
