@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/client"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -107,4 +109,59 @@ func TestPythonCommitsAcrossNodesThroughPgBouncer(t *testing.T) {
 	}
 	d.refuses(pooled("west-n0-a")+simple, []string{fenced}, "BEGIN; SET LOCAL tidemark.epoch = 1; "+update+"; COMMIT")
 	d.exec(next, update)
+}
+
+// The Go client's commits carry parameters, and are answered by a notice. Both must pass the pooler, and reach the right client.
+func TestTheGoClientCommitsThroughPgBouncer(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	pooled := d.startPooler()
+	const unprepared = " default_query_exec_mode=exec"
+	fleet, err := client.New(client.Config{Servers: []client.Server{
+		{Node: "n0", Conninfo: pooled("east-n0-a") + unprepared}, {Node: "n1", Conninfo: pooled("east-n1-a") + unprepared},
+	}})
+	must(t, err)
+	defer fleet.Close()
+	credit := func(shard int, account int64) client.Part {
+		part := client.Part{Shard: payments.ShardName(shard), Batch: &pgx.Batch{}}
+		part.Batch.Queue("UPDATE "+part.Shard+".accounts SET balance = balance + 1 WHERE id = $1", d.layout.FirstAccount(shard)+account)
+		return part
+	}
+	first := d.awaitPoint().Marker
+
+	stamps := make([][]int64, 4) // by account
+	var all sync.WaitGroup
+	for account := range stamps {
+		all.Go(func() {
+			for i := range 10 {
+				parts := []client.Part{credit(0, int64(account)), credit(4, int64(account))}
+				seen := fleet.Clock()
+				receipt, err := fleet.Commit(ctx, parts[i%2:]...)
+				if err != nil || receipt.Timestamp <= seen {
+					t.Errorf("after %d, got %+v: %v", seen, receipt, err)
+				}
+				stamps[account] = append(stamps[account], int64(receipt.Timestamp))
+			}
+		})
+	}
+	all.Wait()
+	last := d.awaitPoint().Marker
+
+	standby := d.connect(d.Leaders("west")[1].AdminConninfo)
+	balance := "(SELECT balance FROM tidemark.at(NULL::" + payments.ShardName(4) + ".accounts, %s) WHERE id = %d)"
+	d.exec(standby, "SELECT "+fmt.Sprintf(balance, last.D.String(), 0))
+	for account, mine := range stamps {
+		id := d.layout.FirstAccount(4) + int64(account)
+		rows, _ := standby.Query(ctx, "SELECT u, "+fmt.Sprintf(balance, "d", id)+" - "+fmt.Sprintf(balance, "$1::bigint", id)+
+			" FROM tidemark.sync_points WHERE d BETWEEN $1 AND $2", int64(first.D), int64(last.D))
+		var u, credited int64
+		_, err := pgx.ForEachRow(rows, []any{&u, &credited}, func() error {
+			if want, _ := slices.BinarySearch(mine, u+1); credited != int64(want) {
+				return fmt.Errorf("at %d, account %d has %d credits, and the receipts say %d", u, id, credited, want)
+			}
+			return nil
+		})
+		if must(t, err); rows.CommandTag().RowsAffected() < 2 {
+			t.Error("no sync point was checked")
+		}
+	}
 }
