@@ -168,12 +168,14 @@ func copying(place string, harm func(context.Context, *Run) error) func(context.
 	}
 }
 
+const firstPointOfCopy = `SELECT coalesce(min(number), 0) FROM tidemark.sync_points, tidemark.copy WHERE u >= ready_at`
+
 // readFirstPointOfCopy also keeps the frame from reading earlier points, which that node no longer has.
 func (r *Run) readFirstPointOfCopy(ctx context.Context, place string) error {
 	leaders := r.Lab.Leaders(r.Standby())
 	node := leaders[slices.IndexFunc(leaders, func(s rig.Server) bool { return placeOf(s) == place })]
 	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		first, err := trial.Ask[int64](ctx, node.AdminConninfo, `SELECT coalesce(min(number), 0) FROM tidemark.sync_points, tidemark.copy WHERE u >= ready_at`)
+		first, err := trial.Ask[int64](ctx, node.AdminConninfo, firstPointOfCopy)
 		for _, point := range r.Points.Sightings() {
 			if point.Number == first {
 				r.sampler.oldest.Store(first)

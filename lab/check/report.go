@@ -34,7 +34,9 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "load      %v\n", r.Traffic)
 	fmt.Fprintf(&b, "age       %v\n", r.Age)
 	fmt.Fprintf(&b, "recovery  p50 %.0f ms, max %.0f ms\n", r.RecoveryP50, r.RecoveryMax)
-	fmt.Fprintf(&b, "memory    %.0f MiB at most in any agent\n", r.AgentPeakMiB)
+	if r.AgentPeakMiB > 0 { // those on other machines are not measured
+		fmt.Fprintf(&b, "memory    %.0f MiB at most in any agent\n", r.AgentPeakMiB)
+	}
 	if len(r.Figures) > 0 {
 		fmt.Fprintf(&b, "figures   %s\n", strings.TrimPrefix(fmt.Sprint(r.Figures), "map"))
 	}

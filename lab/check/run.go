@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,10 @@ type Options struct {
 	Seed   uint64
 	Extent Extent
 	Log    io.Writer
+	// Topology, if there is one, is a new deployment whose hosts somebody else starts, harms and mends. See Outside.
+	Topology *topology.Topology
+	// Going, if there is one, keeps the scenario going beyond its extent for as long as it says so.
+	Going func() bool
 	// Resize, if there is one, has the last word on the lab and the load.
 	Resize func(*Setup)
 }
@@ -79,11 +84,18 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	if options.Resize != nil {
 		options.Resize(&setup)
 	}
+	start := trial.Start
+	if spread := options.Topology; spread != nil {
+		setup.Layout.Nodes, setup.Layout.Shards = len(spread.View("").Clusters[0].Nodes), spread.Shards
+		start = func(ctx context.Context, o rig.Options, layout payments.Layout) (*trial.Trial, error) {
+			return trial.Enrol(ctx, o, layout, spread)
+		}
+	}
 	r := &Run{Random: rand.New(rand.NewPCG(options.Seed, 0)), setup: setup, options: options, started: time.Now()}
 	r.brief, r.figures = options.Extent == scenario.Short, map[string]float64{}
 	r.faults, r.crashes, r.notes = map[string]int{}, map[string]string{}, map[string]int64{}
 	r.Logf("starting %d nodes a region in %s, for the scenario %s with seed %d", setup.Layout.Nodes, options.Dir, scenario.Name, options.Seed)
-	if r.Trial, err = trial.Start(ctx, setup.Lab, setup.Layout); err != nil {
+	if r.Trial, err = start(ctx, setup.Lab, setup.Layout); err != nil {
 		return report, err
 	}
 	defer func() {
@@ -172,7 +184,7 @@ func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified e
 	for id, log := range r.crashes {
 		verdict.Add(Crashed, "%s ended by itself:\n%s", id, log)
 	}
-	report.Faults, report.FaultsByKind, report.Notes = r.faultCount(), r.faults, r.notes
+	report.Faults, report.FaultsByKind, report.Notes = r.faultCount(), r.faults, r.noted()
 	report.Figures = r.figures
 	report.Findings = trial.FindingsOf(verdict)
 	if slices.Sort(r.recoveries); len(r.recoveries) > 0 {
@@ -225,7 +237,7 @@ func (r *Run) Within(name string, took, limit time.Duration) error {
 // More reports whether the scenario has not gone far enough yet.
 func (r *Run) More() bool {
 	extent := r.options.Extent
-	return time.Since(r.started) < extent.For || r.faultCount() < extent.Faults ||
+	return time.Since(r.started) < extent.For || r.faultCount() < extent.Faults || r.options.Going != nil && r.options.Going() ||
 		int(r.sampler.read.Load()) < extent.Points && r.sampler.stuck() == nil
 }
 
@@ -266,6 +278,12 @@ func (r *Run) Note(name string, value int64) {
 	r.notes[name] = value
 }
 
+func (r *Run) noted() map[string]int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.notes)
+}
+
 // memoryBudget is in MiB.
 func (r *Run) memoryBudget() int {
 	tuned := config.Config{Agent: config.Agent{MemoryMiB: 512}}
@@ -277,6 +295,9 @@ func (r *Run) memoryBudget() int {
 
 // Mend is Recover without the wait.
 func (r *Run) Mend(ctx context.Context) error {
+	if r.options.Topology != nil {
+		return nil
+	}
 	r.noteCrashes()
 	return r.Lab.Mend(ctx)
 }

@@ -99,6 +99,13 @@ func (s *sampler) readable(point oracle.Sighting) bool {
 	return point.Number > s.trial.Reign().Point && point.Number >= s.oldest.Load()
 }
 
+// skipBefore is for a node whose new copy starts at this sync point.
+func (s *sampler) skipBefore(first int64) {
+	for oldest := s.oldest.Load(); oldest < first && !s.oldest.CompareAndSwap(oldest, first); {
+		oldest = s.oldest.Load()
+	}
+}
+
 // reread reads the points that are owed, and a few from all over the reign, which by now lie under much history.
 func (s *sampler) reread(ctx context.Context) error {
 	var reign []oracle.Sighting

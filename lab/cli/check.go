@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/bench"
 	"github.com/tidemark-db/tidemark/lab/check"
 	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
@@ -23,8 +24,8 @@ func checkCommand() *cobra.Command {
 		fmt.Fprintf(&list, "\n  %-18s %s", s.Name, s.Summary)
 	}
 	var judged judgedFlags
-	var name string
-	var length time.Duration
+	var name, file string
+	var length, handoffs time.Duration
 	var short bool
 	var nodes, shards, replicas int
 	var rate int64
@@ -39,11 +40,20 @@ func checkCommand() *cobra.Command {
 			if i < 0 {
 				return problem.New(problem.BadConfig, "cannot find the scenario %q", name).WithHint("Choose one of:%s", list.String())
 			}
-			extent := scenarios[i].Full
+			scenario := scenarios[i]
+			var spread *topology.Topology
+			if file != "" {
+				var err error
+				if spread, err = topology.Load(file); err != nil {
+					return err
+				}
+				scenario = check.Outside(max(handoffs, time.Second))
+			}
+			extent := scenario.Full
 			if length > 0 {
 				extent = check.Extent{For: length}
 			} else if short {
-				extent = scenarios[i].Short
+				extent = scenario.Short
 			}
 			resize := func(s *check.Setup) {
 				s.Layout.Nodes, s.Layout.Shards = cmp.Or(nodes, s.Layout.Nodes), cmp.Or(shards, s.Layout.Shards)
@@ -53,7 +63,9 @@ func checkCommand() *cobra.Command {
 				}
 			}
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
-				report, err := check.Play(cmd.Context(), scenarios[i], check.Options{Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Resize: resize})
+				report, err := check.Play(cmd.Context(), scenario, check.Options{
+					Dir: dir, Seed: judged.seed, Extent: extent, Log: cmd.ErrOrStderr(), Topology: spread, Resize: resize,
+				})
 				return report, report.Violations, err
 			})
 		},
@@ -66,6 +78,11 @@ func checkCommand() *cobra.Command {
 	cmd.Flags().IntVar(&replicas, "replicas", 0, "replicas of each node (default: the scenario's)")
 	cmd.Flags().Int64Var(&rate, "rate", 0, "transfers a second (default: the scenario's)")
 	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
+	cmd.Flags().StringVar(&file, "topology", "", `judge the new deployment that "host" starts from this file, while faults come from outside`)
+	cmd.Flags().DurationVar(&handoffs, "handoffs", 30*time.Second, "with --topology: the mean time between handoffs")
+	for _, own := range []string{"scenario", "nodes", "shards", "replicas", "short"} {
+		cmd.MarkFlagsMutuallyExclusive("topology", own)
+	}
 	return cmd
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,7 @@ type faults struct {
 }
 
 func (f *faults) add(use, short string, args cobra.PositionalArgs, action faultAction) *cobra.Command {
-	example := "  tidemark-lab fault --dir lab " + strings.NewReplacer("TARGET...", "east-n0", "SHARD [NODE]", "shard_0003 n1", "retire-node NODE", "retire-node n1", "NODE", "east-n0").Replace(use)
+	example := "  tidemark-lab fault --dir lab " + strings.NewReplacer("TARGET...", "east-n0", "SERVER", "east-n0-b", "SHARD [NODE]", "shard_0003 n1", "retire-node NODE", "retire-node n1", "NODE", "east-n0").Replace(use)
 	cmd := &cobra.Command{Use: use, Short: short, Example: example, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 		lab, err := rig.Open(f.dir)
 		if err != nil {
@@ -75,6 +76,11 @@ func faultCommand() *cobra.Command {
 	f.addSlowLink()
 	f.addClock()
 	f.addMoveLeader()
+	f.add("promote SERVER", "Promote a node's only replica, whose leader is on a machine that is down", cobra.ExactArgs(1),
+		func(lab *rig.Lab, ctx context.Context, servers ...string) error {
+			defer syscall.Sync() // the folder must still know who leads after a loss of power
+			return lab.Promote(ctx, servers[0])
+		})
 	f.addReshards()
 	return f.parent
 }

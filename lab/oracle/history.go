@@ -33,6 +33,8 @@ type Sighting struct {
 type Listing struct {
 	Source string  `json:"source"`
 	Points []Point `json:"points"`
+	// Links has one entry for each of Points, or none if the source does not give them.
+	Links []Link `json:"links,omitempty"`
 	// Whole says that the source claims to start at the first sync point.
 	Whole bool `json:"whole,omitempty"`
 	// Through is a sync point that was already published when the source was asked, and so must be listed.
@@ -90,7 +92,8 @@ const (
 	RepeatedPoint Rule = "repeated-point"
 	BackwardPoint Rule = "backward-point"
 	ChangedPoint  Rule = "changed-point"
-	EarlyPoint    Rule = "early-point" // published before a node had applied it
+	BrokenChain   Rule = "broken-chain" // a marker does not hold the hash of the one before
+	EarlyPoint    Rule = "early-point"  // published before a node had applied it
 
 	// P3: one writable side.
 	StaleWrite Rule = "stale-write"

@@ -78,6 +78,16 @@ func (s *story) fill(snapshot int, ids ...int) {
 
 func (s *story) shard(snapshot, shard int) *Shard { return &s.snapshots[snapshot].Shards[shard] }
 
+// chain has the table give its markers' links too.
+func (s *story) chain() []Link {
+	table, previous := &s.Listings[1], strings.Repeat("0", 64)
+	for _, p := range table.Points {
+		table.Links = append(table.Links, Link{Time: p.D, Nodes: 2, Previous: previous})
+		previous = markerHash(p, table.Links[len(table.Links)-1])
+	}
+	return table.Links
+}
+
 // probe adds one that the new primary acknowledged after the last sync point.
 func (s *story) probe() *Probe {
 	s.snapshots = s.snapshots[:3]
@@ -181,6 +191,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		"D goes back":              {func(s *story) { s.Listings[0].Points[2].D, s.Listings[1].Points[2].D = 210, 210 }, []Rule{BackwardPoint}},
 		"a point is changed":       {func(s *story) { s.Listings[1].Points[0].Checksum = "z" }, []Rule{ChangedPoint}},
 
+		"the chain is whole":            {func(s *story) { s.chain() }, nil},
+		"a marker's time is changed":    {func(s *story) { s.chain()[1].Time++ }, []Rule{BrokenChain}},
+		"a marker skips the one before": {func(s *story) { l := s.chain(); l[2].Previous = l[1].Previous }, []Rule{BrokenChain}},
+
 		"the old side writes after the new one has": {func(s *story) { s.Transfers[lost].Sent, s.Transfers[lost].Ended = 410, 415 }, []Rule{StaleWrite}},
 		"the old side writes after the handoff": {func(s *story) {
 			s.Transfers[after].Ended, s.Transfers[lost].Sent, s.Transfers[lost].Ended = 480, 460, 465
@@ -272,5 +286,10 @@ func TestChecksumOfTheReferencePage(t *testing.T) {
 	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
 	if got, want := hex.EncodeToString(fleet[:]), "56a4b4a3091a3b8f34c482d62227c0b95565020cc5b3c92661fdce7375c9aef2"; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+	first := Point{Number: 1, Epoch: 1, U: 1799051496000000, D: 1799051496100000, Checksum: hex.EncodeToString(fleet[:])}
+	got := markerHash(first, Link{Time: first.D, Nodes: 2, Previous: strings.Repeat("0", 64)})
+	if want := "382256d465d9e599f99ce7066a221cd5f0ef2f32d806f06db0e96c11dab35d74"; got != want {
+		t.Errorf("got the marker %s, want %s", got, want)
 	}
 }

@@ -4,6 +4,7 @@ package oracle
 func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
 	known, firstSource := map[int64]Point{}, map[int64]string{}
 	for _, listing := range listings {
+		judgeChain(v, listing)
 		var last int64
 		for i, p := range listing.Points {
 			switch {

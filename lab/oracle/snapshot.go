@@ -190,7 +190,15 @@ func ReadListing(ctx context.Context, source, conninfo string) (Listing, error) 
 		return listing, err
 	}
 	defer conn.Close(ctx)
-	rows, _ := conn.Query(ctx, `SELECT number, epoch, u, d, replace(checksum::text, '\x', '') FROM tidemark.sync_points ORDER BY number`)
-	listing.Points, err = pgx.CollectRows(rows, pgx.RowToStructByPos[Point])
+	rows, _ := conn.Query(ctx, `SELECT number, epoch, u, d, replace(checksum::text, '\x', ''), time, nodes, replace(previous::text, '\x', '')
+		FROM tidemark.sync_points ORDER BY number`)
+	var p Point
+	var link Link
+	var at time.Time
+	_, err = pgx.ForEachRow(rows, []any{&p.Number, &p.Epoch, &p.U, &p.D, &p.Checksum, &at, &link.Nodes, &link.Previous}, func() error {
+		link.Time = at.UnixMicro()
+		listing.Points, listing.Links = append(listing.Points, p), append(listing.Links, link)
+		return nil
+	})
 	return listing, err
 }

@@ -126,7 +126,7 @@ func (l *Lab) Restart(ctx context.Context, targets ...string) error {
 // Mend ends every partition, wakes what is paused and starts what is down.
 func (l *Lab) Mend(ctx context.Context) error {
 	if !l.table.Supervised() { // the machine itself went down
-		if err := l.supervise(false); err != nil {
+		if err := l.reboot(ctx); err != nil {
 			return err
 		}
 	}

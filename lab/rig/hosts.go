@@ -23,6 +23,10 @@ func UpHost(ctx context.Context, o Options, t *topology.Topology, host string) (
 		if err := l.supervise(o.Tethered); err != nil {
 			return err
 		}
+		// A machine that replaces a lost one may find that its node has another leader by now.
+		if err := inParallel(ctx, l.local(topology.Server), l.findLeader); err != nil {
+			return err
+		}
 		if err := l.provision(ctx, o); err != nil || o.Mode != Replicated {
 			return err
 		}

@@ -69,6 +69,15 @@ func Conninfos(servers []rig.Server) []string {
 
 // Start brings up a lab with the payments data, and whatever the options add. The record goes into the folder "record" in the lab's own.
 func Start(ctx context.Context, options rig.Options, layout payments.Layout) (*Trial, error) {
+	return start(ctx, options, layout, rig.Up)
+}
+
+// Enrol is Start for a topology whose hosts are started by others, and hold no data yet.
+func Enrol(ctx context.Context, options rig.Options, layout payments.Layout, spread *topology.Topology) (*Trial, error) {
+	return start(ctx, options, layout, func(ctx context.Context, o rig.Options) (*rig.Lab, error) { return rig.Enrol(ctx, o, spread) })
+}
+
+func start(ctx context.Context, options rig.Options, layout payments.Layout, up func(context.Context, rig.Options) (*rig.Lab, error)) (*Trial, error) {
 	options.Nodes, options.Shards, options.Tethered = layout.Nodes, layout.Shards, true
 	more := options.Populate
 	options.Populate = func(ctx context.Context, lab *rig.Lab) error {
@@ -77,7 +86,7 @@ func Start(ctx context.Context, options rig.Options, layout payments.Layout) (*T
 		}
 		return more(ctx, lab)
 	}
-	lab, err := rig.Up(ctx, options)
+	lab, err := up(ctx, options)
 	if err != nil {
 		return nil, err
 	}
