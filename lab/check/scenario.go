@@ -65,6 +65,7 @@ func Scenarios() []Scenario {
 		diskScenarios(),
 		reshardScenarios(),
 		restoreScenarios(),
+		certificateScenarios(),
 	)
 }
 
