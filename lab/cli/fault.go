@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,10 +76,7 @@ func faultCommand() *cobra.Command {
 	f.addClock()
 	f.addMoveLeader()
 	f.add("promote SERVER", "Promote a node's only replica, whose leader is on a machine that is down", cobra.ExactArgs(1),
-		func(lab *rig.Lab, ctx context.Context, servers ...string) error {
-			defer syscall.Sync() // the folder must still know who leads after a loss of power
-			return lab.Promote(ctx, servers[0])
-		})
+		func(lab *rig.Lab, ctx context.Context, servers ...string) error { return lab.Promote(ctx, servers[0]) })
 	f.addReshards()
 	return f.parent
 }

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 
@@ -114,6 +115,23 @@ func (l *Lab) leader(place string) topology.Process {
 		return p
 	}
 	return l.Topology.Members(place)[0]
+}
+
+// setLeader syncs, because a loss of power would leave the file empty, and a replica with nobody to follow. The caller
+// holds the node's lock.
+func (l *Lab) setLeader(server topology.Process) error {
+	path := l.path("run", server.Place()+".leader")
+	sync := func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	if err := errors.Join(os.WriteFile(path+".new", []byte(server.Name), 0o644), sync(path+".new")); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path+".new", path), sync(l.path("run")))
 }
 
 func (l *Lab) leads(server topology.Process) bool {

@@ -162,7 +162,7 @@ func (l *Lab) promoteBest(ctx context.Context, old topology.Process, replicas []
 	if err := l.expect(ctx, best, "SELECT pg_promote(true, 600)"); err != nil {
 		return best, err
 	}
-	return best, replaceFile(l.path("run", old.Place()+".leader"), []byte(best.Name))
+	return best, l.setLeader(best)
 }
 
 // detach stops a replica's stream, and tells how much WAL it has.

@@ -65,9 +65,7 @@ func (l *Lab) findLeader(ctx context.Context, server topology.Process) error {
 	if segments[best] == "" || l.leads(members[best]) {
 		return nil
 	}
-	return l.locked(context.WithoutCancel(ctx), server.Place(), func() error {
-		return replaceFile(l.path("run", server.Place()+".leader"), []byte(members[best].Name))
-	})
+	return l.locked(context.WithoutCancel(ctx), server.Place(), func() error { return l.setLeader(members[best]) })
 }
 
 // reboot is what a machine needs after it went down, before its processes start. A leader that was replaced meanwhile
