@@ -282,7 +282,7 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 			return err
 		}
 	}
-	if err := errors.Join(replaceFile(l.path("run", node+".leader"), []byte(next.Name)), l.Start(ctx, old.Name)); err != nil {
+	if err := errors.Join(l.setLeader(next), l.Start(ctx, old.Name)); err != nil {
 		return err
 	}
 	return p.awaitReplica(ctx, old)
