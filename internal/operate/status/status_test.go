@@ -150,6 +150,16 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotOpenForWantOfAReplicaSaysSo(t *testing.T) {
+	s := dense(stall)
+	s.Role.Diverged, s.Head.Epoch = true, 6
+	db := s.Agents["east-n3"].Status.Database
+	db.Writable, db.LacksReplica = false, true
+	if r := Diagnose(s); r.Verdict != Fenced || len(r.Warnings) != 1 || r.Warnings[0].Code != "no_replica" || r.Warnings[0].Subjects[0] != "east-n3" {
+		t.Errorf("got %s with %+v", r.Verdict, r.Warnings)
+	}
+}
+
 func TestASurveyOutlastsItsPatienceOnlyWhileAnswersCome(t *testing.T) {
 	for lastAnswer, want := range map[time.Duration]time.Duration{0: Patience, 4 * time.Second: 4*time.Second + Patience/3} {
 		synctest.Test(t, func(t *testing.T) {

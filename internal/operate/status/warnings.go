@@ -32,9 +32,16 @@ func (d *diagnosis) warn(code, subject, fact, hint string) {
 }
 
 func (d *diagnosis) findWarnings() {
-	for _, node := range d.report.Nodes {
-		if node.Writable != nil && !*node.Writable && d.Role.Phase == fleet.Open {
-			d.warn("fenced", string(node.Primary), "the server has no lease, so it refuses writes",
+	for _, p := range d.pairs {
+		// A handoff waits for such a node in silence, and no holdup is looked for during one.
+		for _, s := range []side{p.primary, p.standby} {
+			if s.database().GetLacksReplica() && !d.blamed(string(s.server)) {
+				h := p.lacksReplica(s, StageMark)
+				d.warn(h.Code, h.Server, h.Cause, h.Hint)
+			}
+		}
+		if db := p.primary.database(); db != nil && db.Failure == nil && !db.Writable && !db.LacksReplica && d.Role.Phase == fleet.Open {
+			d.warn("fenced", string(p.primary.server), "the server has no lease, so it refuses writes",
 				"Check that an agent of its region can reach a quorum of etcd. The agent's log says why it got no lease.")
 		}
 	}
