@@ -56,6 +56,32 @@ func TestRowsApplyFindsDivergence(t *testing.T) {
 	s.expect("0", `SELECT count(*) FROM tidemark.history`)
 }
 
+// A table with no key is searched through any index that helps, and scanned once if the index does not.
+func TestRowsApplyUsesAnIndexThatIsNotUnique(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE sharp (k text, n int); CREATE INDEX ON sharp (k); CREATE TABLE blunt (LIKE sharp INCLUDING ALL);
+		INSERT INTO sharp SELECT 'k' || i / 4, i % 2 FROM generate_series(0, 9999) i;
+		INSERT INTO blunt SELECT 'k', i / 2 FROM generate_series(0, 9999) i`)
+	var sharp, blunt []change.Pair
+	for i := range 200 {
+		k := fmt.Sprint("k", i)
+		sharp = append(sharp, rowsDelete(k, 1), rowsDelete(k, 1), change.Pair{Old: rowsImage(k, 0), New: rowsImage(k, 1)})
+		blunt = append(blunt, rowsDelete("k", 20*i), change.Pair{Old: rowsImage("k", 20*i), New: rowsImage("k", -1)})
+	}
+	const reads = `SELECT format('%s scans, %s', seq_scan, idx_tup_fetch < 10000) FROM pg_stat_xact_user_tables WHERE relname = $1`
+	s.run(`SELECT pg_stat_force_next_flush()`)
+	s.run(`BEGIN`)
+	s.apply(1, "sharp", sharp...)
+	s.apply(1, "blunt", blunt...)
+	s.expect("0 scans, t", reads, "sharp")
+	s.expect("1 scans, t", reads, "blunt")
+	s.run(`COMMIT`)
+	s.expect("9600 4800", `SELECT format('%s %s', count(*), sum(n)) FROM sharp`)
+	s.expect("9800 200", `SELECT format('%s %s', count(*), count(*) FILTER (WHERE n = -1 OR n < 4000 AND n % 20 = 0)) FROM blunt`)
+	s.refuses("TM002", rowsApplySQL, s.term, 2, s.id("sharp"), rowsDelta(rowsDelete("k0", 1), rowsDelete("k0", 1)))
+}
+
 // A damaged delta is an error, or else stores exactly what it says. It never takes the server down.
 func FuzzRowsApply(f *testing.F) {
 	s := rowsStart(f, "standby")

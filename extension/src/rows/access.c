@@ -21,6 +21,11 @@
 /* Fewer pairs than this seldom share a page. */
 #define MIN_PAIRS_TO_SORT 32
 
+/* An index that is not unique ranks below these, by its number of columns. */
+#define RANK_NULLABLE	(INDEX_MAX_KEYS + 1)
+#define RANK_NOT_NULL	(INDEX_MAX_KEYS + 2)
+#define RANK_PRIMARY	(INDEX_MAX_KEYS + 3)
+
 #define ST_SORT sort_pairs
 #define ST_ELEMENT_TYPE TmPair
 #define ST_COMPARE(a, b) (((a)->place > (b)->place) - ((a)->place < (b)->place))
@@ -37,14 +42,14 @@ position_of(TmLayout *layout, AttrNumber attnum)
 	return -1;
 }
 
-/* How good a unique index is at finding old rows.  0 if it cannot. */
+/* How good an index is at finding old rows.  0 if it cannot. */
 static int
 rank_index(TmLayout *layout, Relation index)
 {
 	Form_pg_index form = index->rd_index;
 	bool		nullable = false;
 
-	if (!form->indisunique || !form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
+	if (!form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
 		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
 		return 0;
 	for (int i = 0; i < form->indnkeyatts; i++)
@@ -55,7 +60,9 @@ rank_index(TmLayout *layout, Relation index)
 			return 0;
 		nullable |= !layout->columns[position].not_null;
 	}
-	return form->indisprimary ? 3 : nullable ? 1 : 2;
+	if (!form->indisunique)
+		return form->indnkeyatts;
+	return form->indisprimary ? RANK_PRIMARY : nullable ? RANK_NULLABLE : RANK_NOT_NULL;
 }
 
 static void
@@ -111,7 +118,8 @@ plan_access(Relation rel, TmLayout *layout)
 		{
 			choose_index(access, layout, index);
 			best = rank;
-			access->exact = rank > 1 && index->rd_index->indimmediate;
+			access->unique = rank >= RANK_NULLABLE;
+			access->exact = rank >= RANK_NOT_NULL && index->rd_index->indimmediate;
 		}
 		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
 			guard_columns(access, layout, index);

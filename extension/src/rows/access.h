@@ -13,6 +13,7 @@
 typedef struct TmAccess
 {
 	Oid			index;			/* finds old rows, if valid */
+	bool		unique;
 	bool		exact;			/* it finds every row, and never two */
 	int			nkeys;
 	int		   *key_columns;	/* positions in the layout */

@@ -11,7 +11,7 @@
  * A delta has no order, and a unique value may pass from one row to another.
  * So there are three passes, and nothing takes a unique value before the last:
  *
- * 1. Find old rows by a unique index.  Update a row in place if that changes
+ * 1. Find old rows by an index.  Update a row in place if that changes
  *	  no column of a unique or exclusion index, and otherwise delete it.
  * 2. Delete the old rows that no index could find, in one scan.
  * 3. Insert.
@@ -27,6 +27,7 @@
 #include "access/xact.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
+#include "storage/bufmgr.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -42,6 +43,9 @@
 #define INSERT_ROWS		256
 #define INSERT_BYTES	(64 * 1024)
 
+/* Once an index that is not unique has led to this many wrong rows for each page, a scan is cheaper. */
+#define MISSES_PER_PAGE	16
+
 typedef struct Applier
 {
 	Relation	rel;
@@ -50,6 +54,7 @@ typedef struct Applier
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
 	MemoryContext per_table;
+	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
 	StringInfoData scratch;
 	TmBytes    *old_texts;
@@ -58,6 +63,7 @@ typedef struct Applier
 
 	/* Each of these is set up when first needed, since most deltas are tiny. */
 	IndexScanDesc lookup;
+	int64		misses_left;
 	TupleTableSlot *found;
 	EState	   *estate;
 	ResultRelInfo *target;
@@ -196,25 +202,30 @@ seek(Applier *applier)
 {
 	TmAccess   *access = applier->access;
 
-	if (!OidIsValid(access->index))
+	if (!OidIsValid(access->index) || applier->misses_left < 0)
 		return false;
 	for (int i = 0; i < access->nkeys; i++)
-	{
-		int			position = access->key_columns[i];
-
-		if (applier->old_texts[position].data == NULL)
+		if (applier->old_texts[access->key_columns[i]].data == NULL)
 			return false;
-		access->keys[i].sk_argument = tm_parse_value(&applier->layout->columns[position], applier->old_texts[position]);
-	}
 	if (applier->lookup == NULL)
 	{
 		MemoryContextSwitchTo(applier->per_table);
 		applier->found = table_slot_create(applier->rel, NULL);
 		applier->lookup = tm_index_beginscan(applier->rel, index_open(access->index, RowExclusiveLock),
 											 applier->snapshot, access->nkeys);
-		MemoryContextSwitchTo(applier->per_row);
+		applier->per_key = AllocSetContextCreate(applier->per_table, "tidemark key", ALLOCSET_SMALL_SIZES);
+		applier->misses_left = access->unique ? PG_INT64_MAX : MISSES_PER_PAGE * (int64) RelationGetNumberOfBlocks(applier->rel);
+	}
+	MemoryContextReset(applier->per_key);
+	MemoryContextSwitchTo(applier->per_key);
+	for (int i = 0; i < access->nkeys; i++)
+	{
+		int			position = access->key_columns[i];
+
+		access->keys[i].sk_argument = tm_parse_value(&applier->layout->columns[position], applier->old_texts[position]);
 	}
 	index_rescan(applier->lookup, access->keys, access->nkeys, NULL, 0);
+	MemoryContextSwitchTo(applier->per_row);
 	return true;
 }
 
@@ -230,6 +241,15 @@ next_candidate(Applier *applier)
 	return found;
 }
 
+static bool
+leave_for_scan(Applier *applier, TmBytes old)
+{
+	if (applier->unfound == NULL)
+		applier->unfound = tm_multiset_create(applier->per_table, 64, NULL);
+	tm_multiset_add(applier->unfound, old, 1);
+	return false;
+}
+
 /* The first pass, for one pair.  True if that stored the new row too. */
 static bool
 replace_row(Applier *applier, TmBytes old, TmBytes new)
@@ -239,25 +259,26 @@ replace_row(Applier *applier, TmBytes old, TmBytes new)
 
 	split(applier, old, applier->old_texts);
 	if (!seek(applier))
-	{
-		if (applier->unfound == NULL)
-			applier->unfound = tm_multiset_create(applier->per_table, 64, NULL);
-		tm_multiset_add(applier->unfound, old, 1);
-		return false;
-	}
+		return leave_for_scan(applier, old);
 	if (in_place)
 		split(applier, new, applier->new_texts);
 	for (int i = 0; in_place && i < applier->layout->ncolumns; i++)
 		in_place = !applier->access->guarded[i] || is_unchanged(applier, i);
 
-	/* Only a deferred constraint lets a key have several rows. */
+	/* Under a deferred constraint, even a unique key can have several rows. */
 	while (next_candidate(applier))
 	{
 		key_exists = true;
 		if (tm_row_matches(applier->layout, tm_row_of(applier->found), old, &applier->scratch) &&
 			(in_place ? update_row(applier, applier->found, new) : delete_row(applier, applier->found)))
 			return in_place;
+		if (--applier->misses_left < 0)
+			return leave_for_scan(applier, old);
+		CHECK_FOR_INTERRUPTS();
+		MemoryContextReset(applier->per_row);
 	}
+	if (!applier->access->unique)
+		return leave_for_scan(applier, old);
 	diverged(applier, key_exists ? "The row with the key of an old row has other values." : "An old row is missing.");
 	return false;
 }
