@@ -43,6 +43,10 @@ type Config struct {
 	Servers []Server
 	// Connections bounds the pool of each node. The default is the conninfo's pool_max_conns, or pgx's.
 	Connections int
+	// Warm is how many idle connections to keep to each server that is not its node's primary, up to Connections. They
+	// prepare the statements that Commit has run, so that a handoff does not end in a rush of cold connections. The
+	// default is none.
+	Warm int
 	// Patience is how long a call waits for a node to have a primary, and goes on retrying. The default is a minute.
 	Patience time.Duration
 }
@@ -85,13 +89,21 @@ func New(config Config) (*Client, error) {
 		}
 		n := byName[server.Node]
 		if n == nil {
-			n = &node{client: c, name: server.Node, index: len(c.nodes), found: make(chan struct{})}
+			n = &node{client: c, name: server.Node, index: len(c.nodes), found: make(chan struct{}), spares: map[*endpoint]*spare{}}
+			n.repertoire.steps = map[string]step{}
 			byName[n.name], c.nodes = n, append(c.nodes, n)
 		}
 		n.endpoints = append(n.endpoints, endpoints...)
 	}
 	c.shards.init(len(c.nodes))
 	c.life, c.end = context.WithCancelCause(context.Background())
+	for _, n := range c.nodes {
+		for _, e := range n.endpoints {
+			if connections := min(config.Warm, int(e.config.MaxConns)); connections > 0 {
+				c.workers.Go(func() { n.keepWarm(e, connections) })
+			}
+		}
+	}
 	return c, nil
 }
 

@@ -47,7 +47,12 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 	} else {
 		conn := l.conn.Conn()
 		lost = conn.IsClosed() && !isArgumentError(err)
-		if !conn.IsClosed() && (isStalePlan(err) || preparedOn(conn).named > maxPrepared) {
+		p := preparedOn(conn)
+		if len(p.untold) > 0 {
+			l.node.repertoire.learn(p.untold)
+			p.untold = nil
+		}
+		if !conn.IsClosed() && (isStalePlan(err) || p.named > maxPrepared) {
 			conn.Close(ctx)
 		}
 		l.conn.Release()

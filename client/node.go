@@ -31,15 +31,17 @@ const (
 // All is quiet while transactions succeed. When one fails or is slow, a search asks all the node's servers, each at its
 // own pace, for the epoch in which they take writes. A wrong choice costs only time, because the fence is in the server.
 type node struct {
-	client    *Client
-	name      string
-	index     int
-	endpoints []*endpoint
+	client     *Client
+	name       string
+	index      int
+	endpoints  []*endpoint
+	repertoire repertoire
 
 	trusted atomic.Pointer[route] // current, or nil while that is in doubt
 
 	mu        sync.Mutex
 	current   *route
+	spares    map[*endpoint]*spare
 	epoch     int64         // the highest seen
 	since     time.Time     // an answer to an earlier question is out of date
 	found     chan struct{} // closed and replaced when trusted is set
@@ -214,7 +216,7 @@ func (n *node) adopt(e *endpoint, epoch int64, asked time.Time) error {
 		return nil
 	}
 	if n.current == nil || n.current.endpoint != e {
-		r, err := openRoute(n.client.life, e)
+		r, err := n.routeTo(e)
 		if err != nil {
 			return err
 		}
@@ -239,4 +241,8 @@ func (n *node) close() {
 		n.client.workers.Go(n.current.close)
 		n.current = nil
 	}
+	for _, s := range n.spares {
+		n.client.workers.Go(s.close)
+	}
+	clear(n.spares)
 }

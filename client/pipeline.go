@@ -49,6 +49,7 @@ func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription // nil if the connection may not keep any
 	named      int
+	untold     []step // prepared since the node's repertoire was last told
 }
 
 func preparedOn(conn *pgx.Conn) *prepared {
@@ -88,6 +89,7 @@ func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error 
 		if description, ok := result.(*pgconn.StatementDescription); ok {
 			description.Name, description.SQL = name(i), fresh[i].sql
 			p.statements[fresh[i].sql] = description
+			p.untold = append(p.untold, step{sql: fresh[i].sql, types: fresh[i].types})
 		}
 	}
 	return firstOf(err, pipeline.Close())

@@ -82,6 +82,7 @@ func loadCommand() *cobra.Command {
 	flags.Int64Var(&load.Rate, "rate", 1000, "transfers offered a second")
 	flags.DurationVar(&length, "for", time.Minute, "how long to run")
 	flags.IntVar(&load.Workers, "workers", 0, "transfers in flight on each node (default: by the rate)")
+	flags.IntVar(&load.Warm, "warm", 0, "connections to keep ready to each server that is not a primary")
 	flags.Int64Var(&burst, "burst", 1, "multiply the rate by this during the burst")
 	flags.DurationVar(&burstAt, "burst-at", 10*time.Second, "when the burst starts")
 	flags.DurationVar(&burstFor, "burst-for", time.Minute, "how long the burst lasts")

@@ -15,9 +15,10 @@ import (
 // clientFleet is a Tidemark deployment, used as an application would use it.
 type clientFleet struct{ *client.Client }
 
-// OpenClient connects through the client package. It takes every server of both clusters.
-func OpenClient(servers []Server, connections int) (Fleet, error) {
-	config := client.Config{Connections: connections}
+// OpenClient connects through the client package. It takes every server of both clusters, and keeps some
+// connections warm to each that is not a primary.
+func OpenClient(servers []Server, connections, warm int) (Fleet, error) {
+	config := client.Config{Connections: connections, Warm: warm}
 	for _, s := range servers {
 		config.Servers = append(config.Servers, client.Server{Node: s.Node, Conninfo: s.Conninfo, Name: s.Name, Cluster: s.Cluster})
 	}

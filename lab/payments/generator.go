@@ -31,6 +31,8 @@ type Load struct {
 	Unreplicated bool
 	// Workers is how many transfers may be in flight for each node.
 	Workers int
+	// Warm is how many connections are kept ready to each server that is not a primary.
+	Warm int
 	// Patience is how long a transfer may wait for a worker, and again for its outcome. The default is 10 s.
 	Patience time.Duration
 }
