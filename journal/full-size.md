@@ -58,4 +58,9 @@ What to try next:
 
 The handoff itself kept writes closed for 1.8 s. Clients saw up to 9.2 s, because some 20,000 connections, each with a SCRAM
 handshake and cold caches, arrived together at machines that could not hold the load even when warm. A standby must be as large as
-its primary. The client could also keep its pool to the standby warm; it does not yet.
+its primary. The client can now keep its pools to the other servers warm (`Config.Warm`, and `load --warm` in the lab).
+
+We tried that only on two node pairs that shared four cores of a busy machine, at 2,000 transfers a second with up to 97 connections
+a node, and without SCRAM. The longest wait for a commit through a switchover was 1,194, 1,670 and 1,366 ms from cold, and 1,059,
+1,115 and 942 ms when warm. A warm connection has parsed its statements, but has not planned them or touched the tables' pages.
+It is off by default, since it takes connections on every server. It has not been run at full size.
