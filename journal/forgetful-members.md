@@ -20,4 +20,23 @@ a partition would otherwise remove the member's successor.
 near 200, the member had its vote again at most 10.6 s after the other two had recovered. etcd itself wants 5 s of calm before
 each of the two changes.
 
-**What it cannot see** is listed in [docs/fleet.md](../docs/fleet.md#a-member-of-etcd).
+## The last half second
+
+The count dates a disk only to within two pulses. We had taken that for a small hole, but it is the likeliest old disk of all: one
+that lies about `fsync` and loses power. A test put back a member's Raft files and kept its count. With the knowing member slow to
+start, though answering, the other two elected a leader and a confirmed write was gone. With a leader that remembered the member,
+Raft panicked at the first heartbeat.
+
+| Option | Verdict |
+|---|---|
+| Count faster | The hole shrinks and stays. |
+| Do not start until the other two have committed something | Three that restart together never start. |
+| Do not start until both peers have the longest log | A witness that restarts while the link is cut would stop all writes. |
+| Copy the missing entries into its log before etcd starts | We would be writing Raft's log by hand, snapshots included. |
+| **Start, but deal only with peers that have the longest log** | Chosen. The holder of that log is one, so no quorum is lost. |
+
+etcd has no hook before its server starts, so the peers are cut off just after. In between lie a few function calls, and an election
+needs two round trips and a synced write. That is a margin and not a proof. The first version also mended peers that it had never
+cut, which restarts a pipeline inside etcd; the race detector found it.
+
+**What it cannot see** is one case, which no rule can tell from an honest restart. It is in [docs/fleet.md](../docs/fleet.md#a-member-of-etcd).

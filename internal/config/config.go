@@ -78,6 +78,8 @@ type EtcdMember struct {
 	ListenClient string `yaml:"listen_client,omitempty"` // defaults to Client
 	ListenPeer   string `yaml:"listen_peer,omitempty"`   // defaults to Peer
 	HTTP         string `yaml:"http,omitempty"`          // metrics and health
+	// WaitForAll keeps a member from starting until every other one has vouched for its disk, and not just a quorum.
+	WaitForAll bool `yaml:"wait_for_all,omitempty"`
 }
 
 // Cluster is one region's fleet.

@@ -127,6 +127,120 @@ func (x *PulseReply) GetMemberId() uint64 {
 	return 0
 }
 
+type LogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogRequest) Reset() {
+	*x = LogRequest{}
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogRequest) ProtoMessage() {}
+
+func (x *LogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
+func (*LogRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+type LogReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry on disk. Both are 0 if there is none, or if the disk is known to be an old one.
+	Term  uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// If this member leads: its term, and the last entry that the caller has told it that it has stored.
+	LeadingTerm   uint64 `protobuf:"varint,3,opt,name=leading_term,json=leadingTerm,proto3" json:"leading_term,omitempty"`
+	Acknowledged  uint64 `protobuf:"varint,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogReply) Reset() {
+	*x = LogReply{}
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogReply) ProtoMessage() {}
+
+func (x *LogReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
+func (*LogReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogReply) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogReply) GetLeadingTerm() uint64 {
+	if x != nil {
+		return x.LeadingTerm
+	}
+	return 0
+}
+
+func (x *LogReply) GetAcknowledged() uint64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return 0
+}
+
 type ReadmitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -138,7 +252,7 @@ type ReadmitRequest struct {
 
 func (x *ReadmitRequest) Reset() {
 	*x = ReadmitRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +264,7 @@ func (x *ReadmitRequest) String() string {
 func (*ReadmitRequest) ProtoMessage() {}
 
 func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +277,7 @@ func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitRequest.ProtoReflect.Descriptor instead.
 func (*ReadmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadmitRequest) GetMember() string {
@@ -190,7 +304,7 @@ type ReadmitReply struct {
 
 func (x *ReadmitReply) Reset() {
 	*x = ReadmitReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +316,7 @@ func (x *ReadmitReply) String() string {
 func (*ReadmitReply) ProtoMessage() {}
 
 func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +329,7 @@ func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitReply.ProtoReflect.Descriptor instead.
 func (*ReadmitReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadmitReply) GetPeers() []string {
@@ -236,14 +350,23 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"PulseReply\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\x04R\x05heard\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"E\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"$\n" +
+	"\n" +
+	"LogRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\"{\n" +
+	"\bLogReply\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
+	"\fleading_term\x18\x03 \x01(\x04R\vleadingTerm\x12\"\n" +
+	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\"E\n" +
 	"\x0eReadmitRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"$\n" +
 	"\fReadmitReply\x12\x14\n" +
-	"\x05peers\x18\x01 \x03(\tR\x05peers2\x89\x01\n" +
+	"\x05peers\x18\x01 \x03(\tR\x05peers2\xc0\x01\n" +
 	"\aWitness\x12;\n" +
-	"\x05Pulse\x12\x19.tidemark.v1.PulseRequest\x1a\x17.tidemark.v1.PulseReply\x12A\n" +
+	"\x05Pulse\x12\x19.tidemark.v1.PulseRequest\x1a\x17.tidemark.v1.PulseReply\x125\n" +
+	"\x03Log\x12\x17.tidemark.v1.LogRequest\x1a\x15.tidemark.v1.LogReply\x12A\n" +
 	"\aReadmit\x12\x1b.tidemark.v1.ReadmitRequest\x1a\x19.tidemark.v1.ReadmitReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
@@ -258,20 +381,24 @@ func file_internal_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_wire_witness_proto_rawDescData
 }
 
-var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_witness_proto_goTypes = []any{
 	(*PulseRequest)(nil),   // 0: tidemark.v1.PulseRequest
 	(*PulseReply)(nil),     // 1: tidemark.v1.PulseReply
-	(*ReadmitRequest)(nil), // 2: tidemark.v1.ReadmitRequest
-	(*ReadmitReply)(nil),   // 3: tidemark.v1.ReadmitReply
+	(*LogRequest)(nil),     // 2: tidemark.v1.LogRequest
+	(*LogReply)(nil),       // 3: tidemark.v1.LogReply
+	(*ReadmitRequest)(nil), // 4: tidemark.v1.ReadmitRequest
+	(*ReadmitReply)(nil),   // 5: tidemark.v1.ReadmitReply
 }
 var file_internal_wire_witness_proto_depIdxs = []int32{
 	0, // 0: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
-	2, // 1: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
-	1, // 2: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
-	3, // 3: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	2, // 1: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
+	4, // 2: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
+	1, // 3: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
+	3, // 4: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
+	5, // 5: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -288,7 +415,7 @@ func file_internal_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_witness_proto_rawDesc), len(file_internal_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Witness_Pulse_FullMethodName   = "/tidemark.v1.Witness/Pulse"
+	Witness_Log_FullMethodName     = "/tidemark.v1.Witness/Log"
 	Witness_Readmit_FullMethodName = "/tidemark.v1.Witness/Readmit"
 )
 
@@ -31,6 +32,8 @@ const (
 type WitnessClient interface {
 	// Pulse tells of a count that is on the caller's disk. It is answered even before etcd runs.
 	Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseReply, error)
+	// Log tells a member that is starting how far this one's Raft log goes. It too is answered before etcd runs.
+	Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogReply, error)
 	// Readmit removes the caller from etcd, and adds it again as a learner.
 	Readmit(ctx context.Context, in *ReadmitRequest, opts ...grpc.CallOption) (*ReadmitReply, error)
 }
@@ -47,6 +50,16 @@ func (c *witnessClient) Pulse(ctx context.Context, in *PulseRequest, opts ...grp
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PulseReply)
 	err := c.cc.Invoke(ctx, Witness_Pulse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *witnessClient) Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LogReply)
+	err := c.cc.Invoke(ctx, Witness_Log_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +84,8 @@ func (c *witnessClient) Readmit(ctx context.Context, in *ReadmitRequest, opts ..
 type WitnessServer interface {
 	// Pulse tells of a count that is on the caller's disk. It is answered even before etcd runs.
 	Pulse(context.Context, *PulseRequest) (*PulseReply, error)
+	// Log tells a member that is starting how far this one's Raft log goes. It too is answered before etcd runs.
+	Log(context.Context, *LogRequest) (*LogReply, error)
 	// Readmit removes the caller from etcd, and adds it again as a learner.
 	Readmit(context.Context, *ReadmitRequest) (*ReadmitReply, error)
 	mustEmbedUnimplementedWitnessServer()
@@ -85,6 +100,9 @@ type UnimplementedWitnessServer struct{}
 
 func (UnimplementedWitnessServer) Pulse(context.Context, *PulseRequest) (*PulseReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pulse not implemented")
+}
+func (UnimplementedWitnessServer) Log(context.Context, *LogRequest) (*LogReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Log not implemented")
 }
 func (UnimplementedWitnessServer) Readmit(context.Context, *ReadmitRequest) (*ReadmitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Readmit not implemented")
@@ -128,6 +146,24 @@ func _Witness_Pulse_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Log_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Log(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Log_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Log(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Witness_Readmit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadmitRequest)
 	if err := dec(in); err != nil {
@@ -156,6 +192,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pulse",
 			Handler:    _Witness_Pulse_Handler,
+		},
+		{
+			MethodName: "Log",
+			Handler:    _Witness_Log_Handler,
 		},
 		{
 			MethodName: "Readmit",

@@ -23,18 +23,21 @@ import (
 )
 
 const (
-	// pulseEvery is the least age at which a disk is found to be old.
+	// pulseEvery is the least age at which its count shows a disk to be old.
 	pulseEvery = 250 * time.Millisecond
 	// callPatience bounds a pulse, and so how long a starting member waits for a peer that it can do without.
 	callPatience    = 1500 * time.Millisecond
 	readmitPatience = 10 * time.Second
+	// logPatience is for a peer that has just answered a pulse, and must read a file of its log.
+	logPatience = 10 * time.Second
 )
 
 // peers are the other members, as one member calls them.
 type peers struct {
-	self  string
-	conns []*grpc.ClientConn
-	log   *slog.Logger
+	self    string
+	members []config.EtcdMember
+	conns   []*grpc.ClientConn // to each of members
+	log     *slog.Logger
 	// heard is the highest count of ours that any of them has told of.
 	heard atomic.Uint64
 }
@@ -59,7 +62,7 @@ func dialPeers(cfg *config.Config, self string, t *transport.Transport, log *slo
 			p.close()
 			return nil, err
 		}
-		p.conns = append(p.conns, conn)
+		p.members, p.conns = append(p.members, m), append(p.conns, conn)
 	}
 	return p, nil
 }
@@ -83,30 +86,56 @@ func (p *peers) pulse(ctx context.Context, conn *grpc.ClientConn, count uint64) 
 	return reply, err
 }
 
-// judge asks until the peers' answers settle whether a disk with this count is the member's latest.
-func (p *peers) judge(ctx context.Context, own uint64) (verdict, error) {
+// answer is what a peer tells a member that is starting.
+type answer struct {
+	heard uint64
+	log   *wire.LogReply // nil from a plain etcd
+}
+
+// survey asks every peer once, and gives the answers by name.
+func (p *peers) survey(ctx context.Context) map[string]answer {
+	var mu sync.Mutex
+	answers := map[string]answer{}
+	var calls sync.WaitGroup
+	for i, conn := range p.conns {
+		calls.Go(func() {
+			pulse, err := p.pulse(ctx, conn, 0)
+			if err != nil {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, logPatience)
+			defer cancel()
+			log, err := wire.NewWitnessClient(conn).Log(ctx, &wire.LogRequest{Member: p.self})
+			if err == nil || status.Code(err) == codes.Unimplemented {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[p.members[i].Name] = answer{pulse.Heard, log}
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// judge asks until the peers' answers settle whether a disk with this count and this log is the member's latest.
+func (p *peers) judge(ctx context.Context, own uint64, end position, waitForAll bool) (verdict, map[string]answer, error) {
 	for round, began := 1, time.Now(); ; round++ {
-		var mu sync.Mutex
+		answers := p.survey(ctx)
 		var heard []uint64
-		var calls sync.WaitGroup
-		for _, conn := range p.conns {
-			calls.Go(func() {
-				if reply, err := p.pulse(ctx, conn, 0); err == nil {
-					mu.Lock()
-					defer mu.Unlock()
-					heard = append(heard, reply.Heard)
-				}
-			})
+		for _, a := range answers {
+			if end.lacks(a.log) {
+				return outdated, answers, nil
+			}
+			heard = append(heard, a.heard)
 		}
-		calls.Wait()
-		if v := judgeDisk(own, heard, len(p.conns), time.Since(began) >= callPatience); v != undecided {
-			return v, nil
+		if v := judgeDisk(own, heard, len(p.conns), !waitForAll && time.Since(began) >= callPatience); v != undecided {
+			return v, answers, nil
 		}
 		if round%10 == 2 {
 			p.log.Warn("waiting for the other members to confirm that this disk is not an old one", "answered", len(heard), "of", len(p.conns))
 		}
 		if err := pause(ctx); err != nil {
-			return undecided, err
+			return undecided, nil, err
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -21,8 +22,11 @@ type service struct {
 	wire.UnimplementedWitnessServer
 	config *config.Config
 	pulses *pulses
-	log    *slog.Logger
-	etcd   *etcdserver.EtcdServer // nil until this member has a quorum
+	dir    string
+	// outdated is set while the disk is known to be an old one, whose log nobody should wait for.
+	outdated *atomic.Bool
+	log      *slog.Logger
+	etcd     *etcdserver.EtcdServer // nil until this member has a quorum
 }
 
 // errStarting makes a client try another member.
@@ -47,6 +51,20 @@ func (s service) Pulse(_ context.Context, r *wire.PulseRequest) (*wire.PulseRepl
 		return nil, wire.ToStatus(err)
 	}
 	return &wire.PulseReply{Heard: s.pulses.hear(r.Member, r.Count), MemberId: uint64(s.find(member))}, nil
+}
+
+// Log implements wire.WitnessServer.
+func (s service) Log(_ context.Context, r *wire.LogRequest) (*wire.LogReply, error) {
+	member, err := s.config.EtcdMember(r.Member)
+	if err != nil || s.outdated.Load() {
+		return &wire.LogReply{}, wire.ToStatus(err)
+	}
+	end, err := readLogEnd(s.dir)
+	reply := &wire.LogReply{Term: end.term, Index: end.index}
+	if s.etcd != nil {
+		reply.LeadingTerm, reply.Acknowledged = acknowledgedBy(s.etcd, s.find(member))
+	}
+	return reply, err
 }
 
 // Readmit implements wire.WitnessServer. The new member has a new id, so nobody counts on what the old one promised. It is

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
@@ -66,7 +67,7 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, repl
 	if !cfg.TLS.Disabled {
 		options = append(options, guard{t, log}.options()...)
 	}
-	m := &process{service: service{config: cfg, pulses: disk, log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
+	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.run(groupCtx, group) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -99,7 +100,8 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 		return nil
 	})
 
-	if err := m.checkDisk(ctx); err != nil {
+	lag, err := m.checkDisk(ctx)
+	if err != nil {
 		return err
 	}
 	etcd, err := embed.StartEtcd(m.settings)
@@ -108,6 +110,11 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
 	}
 	defer etcd.Close()
+	running := m.service
+	running.etcd = etcd.Server
+	// First of all, since an election takes only two round trips and a synced write.
+	cut := m.shun(running, lag)
+	group.Go(func() error { return m.overcome(ctx, running, lag, cut) })
 	group.Go(func() error { return m.others.keepBeating(ctx, m.pulses) })
 	group.Go(func() error {
 		select {
@@ -124,9 +131,8 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 		return err
 	}
 
-	m.etcd = etcd.Server
 	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
-	wire.RegisterWitnessServer(clients, m.service)
+	wire.RegisterWitnessServer(clients, running)
 	lobby.Stop()
 	<-lobbyClosed
 	m.log.Info("serving clients", "address", m.member.ListenClient)
@@ -134,23 +140,37 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 }
 
 // checkDisk leaves the settings and the folder ready for etcd. A crash at any step leaves a disk that is outdated still.
-func (m *process) checkDisk(ctx context.Context) error {
-	own, dir := m.pulses.own(), m.settings.Dir
-	if _, err := os.Stat(filepath.Join(dir, "member")); err != nil {
+func (m *process) checkDisk(ctx context.Context) (lag, error) {
+	own := m.pulses.own()
+	if _, err := os.Stat(filepath.Join(m.dir, "member")); err != nil {
 		own = 0
 	}
 	if !m.replace {
-		if v, err := m.others.judge(ctx, own); v != outdated {
-			return err
+		end, err := readLogEnd(m.dir)
+		if err != nil {
+			return lag{}, err
+		}
+		if v, answers, err := m.others.judge(ctx, own, end, m.member.WaitForAll); v != outdated {
+			return newLag(end, answers), err
 		}
 	}
 	m.log.Warn("this member's disk is old or empty, so it will be removed from etcd and added again", "count", own, "heard", m.others.heard.Load())
+	return lag{}, m.startAfresh(ctx)
+}
+
+func (m *process) startAfresh(ctx context.Context) error {
+	m.outdated.Store(true)
+	defer m.outdated.Store(false)
+	// A leader's memory may be the only proof, and that will not last. A disk with no count stays an old one.
+	if err := os.RemoveAll(m.pulses.path); err != nil {
+		return err
+	}
 	rest, err := m.others.readmit(ctx)
 	if err != nil {
 		return err
 	}
 	// Only now is it certain that a quorum has all that is in here.
-	if err := os.RemoveAll(dir); err != nil {
+	if err := os.RemoveAll(m.dir); err != nil {
 		return err
 	}
 	m.settings.ClusterState = embed.ClusterStateFlagExisting
