@@ -40,6 +40,9 @@ CREATE TABLE tidemark.markers (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 
+-- Each row is a marker whose predecessor the node has missed, as the primary or with its disk, and not yet fetched.
+CREATE TABLE tidemark.marker_gaps (below bigint PRIMARY KEY);
+
 -- A checkpoint of each table's LtHash.
 CREATE TABLE tidemark.sums (
     table_id bigint PRIMARY KEY,

@@ -37,8 +37,6 @@ CREATE TABLE tidemark.reigns (
     -- As the standby: the next thing to do before it may follow, and the reason if it has to be copied again.
     todo   text CHECK (todo IN ('save', 'rewind', 'start', 'recopy')),
     recopy text,
-    -- As the standby: how far it has filled in the markers that were published while it was the primary.
-    marker bigint,
     CHECK (pin IS NULL OR todo IS NULL)
 );
 

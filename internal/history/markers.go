@@ -10,8 +10,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
-// SaveMarkers copies published markers into the node's table. Markers never change, so it needs no term.
+// SaveMarkers copies an unbroken run of published markers into the node's table. Markers never change, so it needs no term.
+// The same transaction notes the gap that they leave below them, and forgets any that is closed or pruned.
 func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker) error {
+	if len(markers) == 0 {
+		return nil
+	}
 	statements := &pgx.Batch{}
 	for _, m := range markers {
 		statements.Queue(`
@@ -19,7 +23,21 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 			VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING`,
 			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:])
 	}
+	statements.Queue(`
+		WITH closed AS (
+			DELETE FROM tidemark.marker_gaps
+			WHERE (SELECT true FROM tidemark.markers WHERE number = below - 1) OR (SELECT true FROM tidemark.markers WHERE number = below) IS NULL)
+		INSERT INTO tidemark.marker_gaps SELECT $1::bigint
+		WHERE $1 > 1 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = $1 - 1) ON CONFLICT DO NOTHING`, int64(markers[0].Number))
 	return q.SendBatch(ctx, statements).Close()
+}
+
+// NewestGap gives the first number that is missing in the node's newest gap, and the first that is there again; or zeros.
+func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce((SELECT max(number) FROM tidemark.markers WHERE number < below) + 1, least(below, 1)), below
+		FROM (SELECT coalesce(max(below), 0) AS below FROM tidemark.marker_gaps) newest`).Scan(&from, &below)
+	return from, below, err
 }
 
 // Markers reads up to limit of the node's markers, from number from on.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/rig"
 )
 
 func (t *Trial) cluster(name string) oracle.Cluster {
@@ -99,19 +100,7 @@ func (t *Trial) Conclude(ctx context.Context) error {
 		return err
 	}
 	for _, server := range t.Lab.Leaders(t.Standby()) {
-		var listing oracle.Listing
-		err := Until(ctx, Patience, func(ctx context.Context) (err error) {
-			listing, err = oracle.ReadListing(ctx, "tidemark.sync_points on "+server.Name, server.AdminConninfo)
-			if n := len(listing.Points); err == nil && (n == 0 || listing.Points[n-1].Number < last.Number) {
-				err = fmt.Errorf("%s does not list sync point %d", server.Name, last.Number)
-			}
-			return err
-		})
-		listing.Through = last.Number
-		t.mu.Lock()
-		t.listings = append(t.listings, listing)
-		t.mu.Unlock()
-		if err != nil {
+		if err := t.keepListings(ctx, server, last.Number); err != nil {
 			return err
 		}
 	}
@@ -122,4 +111,31 @@ func (t *Trial) Conclude(ctx context.Context) error {
 		t.CaptureTables(ctx, t.Primary(), oracle.Everything),
 		t.CaptureTables(ctx, t.Standby(), oracle.Everything),
 	)
+}
+
+// keepListings records the first listing in which a node has the last sync point. That may start late, while the node
+// fetches what it has missed, but must have no gap. It then records one that must start at the first sync point too.
+func (t *Trial) keepListings(ctx context.Context, server rig.Server, last int64) error {
+	for _, whole := range []bool{false, true} {
+		var listing oracle.Listing
+		err := Until(ctx, Patience, func(ctx context.Context) (err error) {
+			listing, err = oracle.ReadListing(ctx, "tidemark.sync_points on "+server.Name, server.AdminConninfo)
+			switch n := len(listing.Points); {
+			case err != nil:
+			case n == 0 || listing.Points[n-1].Number < last:
+				err = fmt.Errorf("%s does not list sync point %d", server.Name, last)
+			case whole && listing.Points[0].Number != 1:
+				err = fmt.Errorf("%s does not list the sync points before %d", server.Name, listing.Points[0].Number)
+			}
+			return err
+		})
+		listing.Whole, listing.Through = whole || len(listing.Points) > 0 && listing.Points[0].Number == 1, last
+		t.mu.Lock()
+		t.listings = append(t.listings, listing)
+		t.mu.Unlock()
+		if err != nil || listing.Whole {
+			return err
+		}
+	}
+	return nil
 }

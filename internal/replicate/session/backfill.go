@@ -2,9 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -13,8 +10,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 )
 
-// backfill gives a node that is new, or that lost its disk, the markers that etcd no longer has. It takes them from the
-// other nodes, newest first, and moves the node's first point down as it goes. Replication does not wait for it.
+// backfill gives a node that is new, has lost its disk or was the primary the markers that etcd no longer has. It takes them
+// from the other nodes, newest first, so what the node lists grows backwards and never has a gap. There may be millions, so
+// replication does not wait for it.
 func (b *books) backfill(ctx context.Context) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "markers")
 	if err != nil {
@@ -22,12 +20,8 @@ func (b *books) backfill(ctx context.Context) error {
 	}
 	defer database.Close(conn)
 	for {
-		var first uint64
-		if err := conn.QueryRow(ctx, `
-			SELECT first_point FROM tidemark.copy JOIN tidemark.markers ON number = first_point
-			WHERE first_point > 1 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = first_point - 1)`).Scan(&first); errors.Is(err, pgx.ErrNoRows) {
-			return nil
-		} else if err != nil {
+		from, first, err := history.NewestGap(ctx, conn)
+		if err != nil || from >= first {
 			return err
 		}
 		known, err := history.Markers(ctx, conn, first, 1)
@@ -35,7 +29,7 @@ func (b *books) backfill(ctx context.Context) error {
 			return err
 		}
 		var page []fleet.Marker
-		from := first - min(first-1, markersPage)
+		from = first - min(first-from, markersPage)
 		if err := ledger.NewCursor(b.ledger(), ledger.NewTables(b.Config), from).ReadThrough(ctx, known[0], func(m fleet.Marker) error {
 			page = append(page, m)
 			return nil

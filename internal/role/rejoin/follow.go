@@ -80,7 +80,7 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role)
 	}
 }
 
-// Acknowledge reports that Follow has returned, and then fills in the markers that the node missed as the primary.
+// Acknowledge reports that Follow has returned.
 func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	if role.Reign == 1 {
 		return nil
@@ -94,11 +94,7 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
-	err = env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
-	if err != nil {
-		return err
-	}
-	return fillMarkers(ctx, env, conn, role)
+	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
 }
 
 func readStage(ctx context.Context, q database.Querier, r fleet.Epoch) (stage, recopy string, err error) {

@@ -34,8 +34,7 @@ func (f *follower) stepDown(ctx context.Context) error {
 	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
-	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, marker)
-		SELECT $1, $2, $3, nullif($4, ''), coalesce(max(number), 0) FROM tidemark.markers`,
+	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy) VALUES ($1, $2, $3, nullif($4, ''))`,
 		int64(f.role.Reign), int64(f.role.Base.U), stage, recopy)
 	return f.conn.SendBatch(ctx, statements).Close()
 }
