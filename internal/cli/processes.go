@@ -83,6 +83,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		d.showCoordinator(ctx, group, server, self, c)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return c.Run(ctx) })
+		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, name, o.log) })
 		group.Go(func() error {
 			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Log: o.log}, cfg.Cluster(self.Cluster).Servers())

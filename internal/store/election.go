@@ -77,6 +77,13 @@ func (s *Store) Campaign(ctx context.Context, cluster fleet.ClusterName, name st
 	return lead(ctx, term)
 }
 
+// Unseat frees the seat before its lease has run out, unless it has changed hands.
+func (s *Store) Unseat(ctx context.Context, cluster fleet.ClusterName, holder Elected) error {
+	key := s.coordinatorKey(cluster)
+	_, err := s.txn(ctx, []clientv3.Cmp{unchanged(key, holder.Term)}, []clientv3.Op{clientv3.OpDelete(key)})
+	return err
+}
+
 // takeSeat gives the new term, or 0 if the seat has changed hands since it was seen.
 func (s *Store) takeSeat(ctx context.Context, cluster fleet.ClusterName, name string, seen int64) (int64, clientv3.LeaseID, error) {
 	lease, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.LeaseGrantResponse, error) {
