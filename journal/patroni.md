@@ -13,7 +13,7 @@ Our stand-in calls `pg_rewind` without the attribute, so it could not show this.
 | Give Patroni's roles `tidemark.internal` | They could then write past the fence. |
 | Never announce the fence to superusers | An application that connects as one would stop finding the primary. |
 | Go by `application_name` | `pg_rewind` sends none. |
-| **A setting that changes only what is announced, set on those roles** | Chosen. It is one more step for the operator, and nothing checks for it yet. |
+| **A setting that changes only what is announced, set on those roles** | Chosen. It is one more step for the operator, which `doctor` checks. |
 
 **The second hang.** With that mended, the same fault hung again. Strict mode sets `synchronous_standby_names` to `*` until it has a
 replica, and Patroni restarts the replica once to copy the slot. In that moment our own stream became the synchronous standby. The
@@ -23,4 +23,11 @@ granted under it and we confirm only what is already durable. That was true of s
 
 **The third hang was Patroni's.** A leader was frozen with its Patroni, replaced, and woken. Patroni 3.0.2 then wrote the leader's key
 in etcd with no comparison, and the new leader demoted itself. Tidemark refused the old server a lease, and the node stayed down.
-We cannot mend that from here. The scenario now ends the frozen Patroni, as a watchdog would, and wakes the server and its agent.
+For a while the scenario ended the frozen Patroni instead of waking it, which hid the case and did not settle it.
+
+Patroni's source shows that only its `etcd3` store writes without comparing. `patroni` now uses the older `etcd` store and wakes all
+three processes again, and the node mends itself. `patroni-usurps` keeps `etcd3`. There the woken Patroni won its race with its own
+watch in 2 of 4 pauses. Its server never took a write, and one `patronictl switchover` brought the node back with no copy.
+
+`doctor` cannot read Patroni's file, so it takes for the rewind user any role that was granted what `pg_rewind` needs. Only that user
+needs the setting. We had also asked it of the replication user, but Patroni adds the attribute to that one only in a standby cluster.

@@ -32,11 +32,6 @@ func leaderScenarios() []Scenario {
 		Name: "bare-slot-copy", Summary: "a leader moves to a replica whose slot lacks its saved snapshot: a copy at worst, and never a skipped commit",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2}, Setup: withReplicas,
 		Play: inTurn(bareSlotCopy(true), bareSlotCopy(false)),
-	}, {
-		Name: "patroni", Summary: "real Patroni moves leaders on both sides, and switchovers follow, with no copy",
-		Full: Extent{Faults: 8}, Short: Extent{Faults: 4},
-		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Nodes, s.Layout.Shards = 1, 1, 10 },
-		Play:  underPatroni,
 	}}
 }
 
@@ -49,30 +44,6 @@ func leaderFaults() []Fault {
 		}
 		return r.moveLeader(ctx, r.pickLeader(side(r)), how)
 	}}}
-}
-
-func underPatroni(ctx context.Context, r *Run) error {
-	var patroni *rig.Patroni
-	if err := copying(nothing, func(ctx context.Context, r *Run) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, trial.Patience)
-		defer cancel()
-		if patroni, err = r.Lab.StartPatroni(ctx); err == nil {
-			r.atEnd = append(r.atEnd, patroni.Close)
-		}
-		return err
-	})(ctx, r); err != nil {
-		return err
-	}
-	move := func(side func(*Run) string, how rig.Departure) func(context.Context, *Run) error {
-		return copying(nothing, func(ctx context.Context, r *Run) error {
-			leader := r.pickLeader(side(r))
-			r.Fault("patroni-"+string(how), leader.Name)
-			return patroni.MoveLeader(ctx, placeOf(leader), how)
-		})
-	}
-	primary, standby, handOver := (*Run).Primary, (*Run).Standby, copying(nothing, switchover)
-	return inTurn(move(primary, rig.Planned), move(standby, rig.Planned), handOver, move(primary, rig.Killed),
-		move(standby, rig.Killed), move(primary, rig.Frozen), move(standby, rig.Frozen), handOver)(ctx, r)
 }
 
 // inTurn gives a scenario that does these things one after another, and lets the lab recover in between.

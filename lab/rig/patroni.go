@@ -8,16 +8,12 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/claim"
@@ -30,7 +26,7 @@ const patroniConfig = `
 scope: %[1]s
 name: %[2]s
 restapi: {listen: "127.0.0.1:%[3]d", connect_address: "127.0.0.1:%[3]d"}
-etcd3: {host: "%[4]s"}
+%[9]s: {host: "%[4]s"}
 watchdog: {mode: "off"}
 bootstrap:
   dcs:
@@ -69,15 +65,27 @@ postgresql:
     rewind: {username: failover}
 `
 
-// deludedFor is how long a frozen leader runs after it wakes, before Patroni is there to demote it.
-const deludedFor = 2 * time.Second
+// PatroniStore is how Patroni speaks to its etcd, by the name of that section of its configuration.
+type PatroniStore string
 
-// Patroni is real Patroni in place of the lab's keeper. Its etcd runs in the calling process.
+const (
+	// EtcdV2 renews the leader's key only if it still names the caller.
+	EtcdV2 PatroniStore = "etcd"
+	// EtcdV3 lets a Patroni 3.0.2 that wakes from a pause overwrite its successor's key.
+	EtcdV3 PatroniStore = "etcd3"
+)
+
+const patroniEtcd = "patroni-etcd"
+
+// Patroni is real Patroni in place of the lab's keeper. It has an etcd of its own, from Debian's package.
 type Patroni struct {
 	lab   *Lab
-	etcd  *embed.Etcd
+	store PatroniStore
+	etcd  string // its address
 	ports *claim.Ports
 	rest  map[string]int // by server
+	// Usurpations counts the frozen leaders that woke and took the node back.
+	Usurpations int
 }
 
 func (l *Lab) patroniFile(server topology.Process) string {
@@ -91,21 +99,23 @@ func (l *Lab) underPatroni(server topology.Process) bool {
 
 // StartPatroni hands every node, each of a leader and one replica, over to Patroni. That restarts the servers. From then on
 // only the result's MoveLeader may harm them.
-func (l *Lab) StartPatroni(ctx context.Context) (*Patroni, error) {
+func (l *Lab) StartPatroni(ctx context.Context, store PatroniStore) (*Patroni, error) {
+	program, err := exec.LookPath("etcd")
+	if err != nil {
+		return nil, problem.New(problem.Refused, "cannot find an etcd for Patroni").WithHint("Install it: apt-get install etcd-server.")
+	}
 	servers := l.local(topology.Server)
 	ports, err := claim.ReservePorts(len(servers)+2, math.MaxUint16)
 	if err != nil {
 		return nil, err
 	}
-	at := func(port int) []url.URL { return []url.URL{{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", port)}} }
-	settings := embed.NewConfig()
-	settings.Dir, settings.LogLevel, settings.EnableGRPCGateway, settings.UnsafeNoFsync = l.path("state", "patroni"), "fatal", true, true
-	settings.ListenClientUrls, settings.AdvertiseClientUrls = at(ports.First), at(ports.First)
-	settings.ListenPeerUrls, settings.AdvertisePeerUrls = at(ports.First+1), at(ports.First+1)
-	settings.InitialCluster = settings.InitialClusterFromName(settings.Name)
-	p := &Patroni{lab: l, ports: ports, rest: map[string]int{}}
-	if p.etcd, err = embed.StartEtcd(settings); err != nil {
-		ports.Close()
+	p := &Patroni{lab: l, store: store, etcd: fmt.Sprint("127.0.0.1:", ports.First), ports: ports, rest: map[string]int{}}
+	client, peer := "http://"+p.etcd, fmt.Sprint("http://127.0.0.1:", ports.First+1)
+	if _, err := l.table.Start(ctx, process.Spec{Name: patroniEtcd, Dir: "/", Log: l.LogPath(patroniEtcd), Args: []string{
+		program, "--enable-v2", "--unsafe-no-fsync", "--data-dir", l.path("state", patroniEtcd), "--initial-cluster", "default=" + peer,
+		"--listen-client-urls", client, "--advertise-client-urls", client, "--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer,
+	}}); err != nil {
+		p.Close()
 		return nil, err
 	}
 	for i, server := range servers {
@@ -119,11 +129,8 @@ func (l *Lab) StartPatroni(ctx context.Context) (*Patroni, error) {
 	return p, l.describe(ctx)
 }
 
-// Close stops Patroni's etcd, upon which Patroni demotes its leaders.
-func (p *Patroni) Close() {
-	p.etcd.Close()
-	p.ports.Close()
-}
+// Close frees the ports. The processes end with the lab.
+func (p *Patroni) Close() { p.ports.Close() }
 
 func (p *Patroni) replicaOf(leader topology.Process) topology.Process {
 	members := p.lab.Topology.Members(leader.Place())
@@ -148,8 +155,8 @@ func (p *Patroni) adopt(ctx context.Context, leader topology.Process) error {
 		}
 		for _, server := range []topology.Process{leader, replica} {
 			folder := filepath.Dir(l.patroniFile(server))
-			text := fmt.Appendf(nil, patroniConfig, server.Place(), server.Name, p.rest[server.Name], p.etcd.Config().ListenClientUrls[0].Host,
-				server.Port, l.dataDir(server), l.postgres.BinDir, filepath.Join(folder, "pgpass"))
+			text := fmt.Appendf(nil, patroniConfig, server.Place(), server.Name, p.rest[server.Name], p.etcd,
+				server.Port, l.dataDir(server), l.postgres.BinDir, filepath.Join(folder, "pgpass"), p.store)
 			if err := errors.Join(l.postgres.MakeDir(folder), l.postgres.WriteFile(l.patroniFile(server), text),
 				l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(l.setup.Settings, "\n")+"\n"))); err != nil {
 				return err
@@ -203,35 +210,38 @@ func (p *Patroni) awaitStatus(ctx context.Context, server topology.Process, path
 	})
 }
 
-// awaitReplica waits until it may be promoted: it is synchronous, and has the slot.
 func (p *Patroni) awaitReplica(ctx context.Context, replica topology.Process) error {
-	if err := until(ctx, replica.Name+" has the slot", func() error {
-		return p.lab.expect(ctx, replica, "SELECT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", logicalSlot)
-	}); err != nil {
+	return until(ctx, replica.Name+" may be promoted", func() error { return p.isReady(ctx, replica) })
+}
+
+// isReady fails unless a replica is synchronous, and has the slot.
+func (p *Patroni) isReady(ctx context.Context, replica topology.Process) error {
+	if pid, _ := p.lab.look(replica.ID()); pid == 0 {
+		return hopeless{p.lab.crash(replica.ID())}
+	}
+	if err := p.lab.expect(ctx, replica, "SELECT pg_is_in_recovery() AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", logicalSlot); err != nil {
 		return err
 	}
-	if err := p.awaitStatus(ctx, replica, "/synchronous"); err != nil {
+	if _, err := p.call(ctx, replica, http.MethodGet, "/synchronous", ""); err != nil {
 		return err
 	}
 	// The leader goes by what the replica last wrote to etcd. After the restart that copies the slot, that is "starting"
 	// for one more loop, and a leader that reads it stops counting the replica as synchronous.
-	return until(ctx, replica.Name+" has told its leader that it runs", func() error {
-		text, err := p.call(ctx, replica, http.MethodGet, "/cluster", "")
-		if err != nil {
-			return err
-		}
-		type member struct{ Name, Role, State string }
-		var cluster struct{ Members []member }
-		if err := json.Unmarshal(text, &cluster); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(cluster.Members, func(m member) bool {
-			return m.Name == replica.Name && m.Role == "sync_standby" && (m.State == "running" || m.State == "streaming")
-		}) {
-			return fmt.Errorf("the members are %v", cluster.Members)
-		}
-		return nil
-	})
+	text, err := p.call(ctx, replica, http.MethodGet, "/cluster", "")
+	if err != nil {
+		return err
+	}
+	type member struct{ Name, Role, State string }
+	var cluster struct{ Members []member }
+	if err := json.Unmarshal(text, &cluster); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(cluster.Members, func(m member) bool {
+		return m.Name == replica.Name && m.Role == "sync_standby" && (m.State == "running" || m.State == "streaming")
+	}) {
+		return fmt.Errorf("the members are %v", cluster.Members)
+	}
+	return nil
 }
 
 // MoveLeader has Patroni replace the leader of a node such as "east-n0", and returns once it could do so again.
@@ -259,7 +269,7 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 
 	switch how {
 	case Planned:
-		_, err = p.call(ctx, old, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, old.Name, next.Name))
+		err = p.switchOver(ctx, old, next)
 	case Killed:
 		err = errors.Join(l.table.Kill(ctx, ids(machine)...), process.Kill(ctx, postmaster))
 	case Frozen:
@@ -272,13 +282,8 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 		return err
 	}
 	if how == Frozen {
-		// The server and its agent wake, and believe that they lead. Patroni does not wake: release 3.0.2 would take the
-		// leader's key back from its cache, and demote the rightful leader. A watchdog would have ended it too.
-		if err := l.table.Kill(ctx, old.ID()); err != nil {
-			return err
-		}
 		process.Resume(everything...)
-		if err := sleep(ctx, deludedFor); err != nil {
+		if err := p.outlast(ctx, old, next); err != nil {
 			return err
 		}
 	}
@@ -286,4 +291,33 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 		return err
 	}
 	return p.awaitReplica(ctx, old)
+}
+
+func (p *Patroni) switchOver(ctx context.Context, from, to topology.Process) error {
+	_, err := p.call(ctx, from, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, from.Name, to.Name))
+	return err
+}
+
+// outlast waits until a leader that has woken, with its Patroni and its agent, is a replica. It must never take writes.
+// Under EtcdV3 it may depose its successor instead. This then does what docs/patroni.md tells an operator to.
+func (p *Patroni) outlast(ctx context.Context, old, next topology.Process) error {
+	l, usurped := p.lab, false
+	return until(ctx, old.Name+" is a replica", func() error {
+		if l.expect(ctx, old, "SELECT writable FROM tidemark.state()") == nil {
+			return hopeless{fmt.Errorf("%s takes writes, though %s was promoted after it", old.Name, next.Name)}
+		}
+		if p.store == EtcdV3 && l.expect(ctx, next, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')") == nil {
+			if !usurped {
+				usurped = true
+				p.Usurpations++
+			}
+			if err := p.isReady(ctx, next); err != nil {
+				return err
+			}
+			if err := p.switchOver(ctx, old, next); err != nil {
+				return err
+			}
+		}
+		return errors.Join(l.expect(ctx, old, "SELECT pg_is_in_recovery()"), l.expect(ctx, next, "SELECT NOT pg_is_in_recovery()"))
+	})
 }

@@ -63,6 +63,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		if c.Replica {
 			continue
 		}
+		c.checkPatroni()
 		c.checkTables()
 		for _, twin := range reached {
 			if twin.server.Node == c.server.Node && twin.server.Cluster != c.server.Cluster && !twin.Replica {
@@ -169,6 +170,31 @@ func (c serverCheck) checkReplicas() {
 	}
 	if c.Settings["hot_standby_feedback"] != "on" {
 		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))
+	}
+}
+
+// checkPatroni looks for the role with which Patroni rewinds. It is one that was granted what pg_rewind needs, or failing
+// that a superuser. Patroni connects with it only to a server that says that it takes writes.
+func (c serverCheck) checkPatroni() {
+	if !c.Patroni {
+		return
+	}
+	const fact = "Patroni cannot rewind an old leader from a fenced server, because "
+	dedicated := slices.DeleteFunc(slices.Clone(c.Rewinders), func(r rewinder) bool { return r.Superuser })
+	quiet := slices.ContainsFunc(c.Rewinders, func(r rewinder) bool { return !r.Announces })
+	for _, role := range dedicated {
+		report := c.fail
+		if quiet {
+			report = c.warn // this one may be for something else
+		}
+		if role.Announces {
+			report(Privileges, fact+"role "+role.Name+" is told that it is read-only",
+				"If that is Patroni's rewind user, on the primary: ALTER ROLE "+role.Name+" SET tidemark.announce_fence = off;")
+		}
+	}
+	if len(dedicated) == 0 && !quiet {
+		c.fail(Privileges, fact+"every role that may rewind is told that it is read-only",
+			"Give Patroni a rewind user of its own. Then, on the primary: ALTER ROLE ... SET tidemark.announce_fence = off;")
 	}
 }
 

@@ -53,11 +53,21 @@ type serverFacts struct {
 	Databases    []string          `json:"databases"`
 	Extensions   []string          `json:"extensions"`
 	Installable  []string          `json:"installable"`
+	// Patroni says that it runs the server. Rewinders are the roles that it could give to pg_rewind.
+	Patroni   bool       `json:"patroni"`
+	Rewinders []rewinder `json:"rewinders"`
 
 	// identity is nil for a server that is enrolled as the node that the configuration takes it for.
 	identity error
 	// The server's clock is ahead of ours by skew, give or take doubt.
 	skew, doubt time.Duration
+}
+
+type rewinder struct {
+	Name      string `json:"name"` // quoted
+	Superuser bool   `json:"superuser"`
+	// Announces is tidemark.announce_fence, as the role's sessions begin with it.
+	Announces bool `json:"announces"`
 }
 
 const surveySQL = `
@@ -89,7 +99,15 @@ SELECT json_build_object(
     'prepared', ARRAY(SELECT gid FROM pg_prepared_xacts WHERE gid NOT LIKE 'tidemark%' ORDER BY 1),
     'databases', ARRAY(SELECT datname FROM pg_database WHERE NOT datistemplate AND datname NOT IN ('postgres', current_database()) ORDER BY 1),
     'extensions', ARRAY(SELECT extname FROM pg_extension WHERE extname <> 'tidemark' ORDER BY 1),
-    'installable', ARRAY(SELECT name FROM pg_available_extensions))`
+    'installable', ARRAY(SELECT name FROM pg_available_extensions),
+    'patroni', EXISTS (SELECT FROM pg_stat_activity WHERE application_name ~ '^Patroni'),
+    'rewinders', ARRAY(
+        SELECT json_build_object('name', quote_ident(rolname), 'superuser', rolsuper, 'announces', coalesce((
+            SELECT split_part(setting, '=', 2) FROM pg_db_role_setting, unnest(setconfig) setting
+            WHERE setrole IN (0, r.oid) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+              AND setting ^@ 'tidemark.announce_fence=' ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
+            (SELECT setting FROM pg_settings WHERE name = 'tidemark.announce_fence' AND source = 'configuration file'), 'on')::boolean)
+        FROM pg_roles r WHERE rolcanlogin AND has_function_privilege(r.oid, 'pg_read_binary_file(text)', 'EXECUTE') ORDER BY rolname))`
 
 func survey(ctx context.Context, cfg *config.Config, t *transport.Transport) *facts {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
