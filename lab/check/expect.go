@@ -120,7 +120,13 @@ type fleetStatus struct {
 	Nodes       []struct {
 		Name       string
 		SpoolBytes int64 `json:"spool_bytes"`
+		Copy       *copyStatus
 	}
+}
+
+type copyStatus struct {
+	Stage             string
+	Done, Total, Rows int64
 }
 
 type holdup struct {

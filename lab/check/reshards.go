@@ -88,14 +88,23 @@ func (draw reshard) play(ctx context.Context, r *Run, meanwhile func() error) er
 		return err
 	}
 	from := r.Points.Newest().Number
+	if err := r.amid(ctx, run, meanwhile); err != nil {
+		return err
+	}
+	return r.readPointsSince(ctx, from)
+}
+
+// amid does two things at once, and heals.
+func (r *Run) amid(ctx context.Context, run, meanwhile func() error) error {
 	var group errgroup.Group
 	group.Go(run)
 	if err := errors.Join(meanwhile(), group.Wait()); err != nil {
 		return err
 	}
-	if err := r.heal(ctx); err != nil {
-		return err
-	}
+	return r.heal(ctx)
+}
+
+func (r *Run) readPointsSince(ctx context.Context, from int64) error {
 	const most = 12
 	points := r.Points.Sightings()
 	points = slices.DeleteFunc(slices.Clone(points), func(p oracle.Sighting) bool { return p.Number <= from })

@@ -62,8 +62,10 @@ func Scenarios() []Scenario {
 		overlapScenarios(),
 		migrationScenarios(),
 		leaderScenarios(),
+		patroniScenarios(),
 		diskScenarios(),
 		reshardScenarios(),
+		stormScenarios(),
 		restoreScenarios(),
 		certificateScenarios(),
 	)
