@@ -1,0 +1,65 @@
+package spool
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Any frame that a twin can send is summed, indexed and offered without harm.
+func FuzzFrame(f *testing.F) {
+	tagged := frame(1, 5, 15, 10)
+	tagged.Records, tagged.Cuts[0].Tags, tagged.Cuts[0].Sequences = nil, make([]byte, 30), map[int64]int64{1: 2}
+	for _, seed := range []*wire.Frame{{}, tagged, {Low: -5, High: 1 << 62, Cuts: []*wire.Cut{{}}}} {
+		text, _ := proto.Marshal(seed)
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		sent := &wire.Frame{}
+		if proto.Unmarshal(text, sent) != nil {
+			return
+		}
+		sum := sent.Sum()
+		for _, cut := range sent.Cuts {
+			for range cut.TableTags() {
+			}
+		}
+		s := create(t, 1<<20)
+		if s.Append(t.Context(), sent) != nil {
+			return
+		}
+		offer, _ := s.Offer(0, 2500)
+		ended, end := context.WithCancel(t.Context())
+		end() // so that it does not wait for the rest of a batch
+		_ = s.Read(ended, offer, func(read *wire.Frame) error {
+			if read.Sum() != sum {
+				t.Errorf("%v came back as %v", sent, read)
+			}
+			return nil
+		})
+	})
+}
+
+// Whatever overwrites a file, a frame is read as it was written or not at all.
+func FuzzDamagedFile(f *testing.F) {
+	f.Add(uint8(0), []byte{0, 0, 0, 0})
+	f.Add(uint8(9), []byte("damage"))
+	f.Fuzz(func(t *testing.T, offset uint8, damage []byte) {
+		files, written := &segments{dir: t.TempDir(), size: maxSegment}, frame(1, 5, 15, 10)
+		defer files.close()
+		at, err := files.write(written)
+		if err == nil {
+			_, err = at.segment.file.WriteAt(damage, int64(offset))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if read, err := files.read(at); !problem.Has(err, problem.Corrupt) && !proto.Equal(read, written) {
+			t.Fatalf("read %v, %v", read, err)
+		}
+	})
+}
