@@ -25,6 +25,7 @@
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
+#define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
 #define tm_permissions(plan)	((plan)->permInfos)
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
@@ -39,6 +40,7 @@
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
+#define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
 #define tm_permissions(plan)	((plan)->rtable)
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)

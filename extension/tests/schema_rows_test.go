@@ -144,3 +144,17 @@ func TestSchemaViewWhoseRowsAreStored(t *testing.T) {
 	w.logs("CREATE OR REPLACE VIEW v AS SELECT 1 AS a, 2 AS b", 1, 2)
 	w.replicates()
 }
+
+// A catalog row of a savepoint that was rolled back can be vacuumed at once, and a later change of the same transaction then
+// takes its place. Before 15.20, PostgreSQL's decoder dates that change from the savepoint, and misreads the rows in between.
+func TestSchemaChangeInThePlaceOfOneThatWasRolledBack(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (id int, c0 int, last int)")
+	for i := range 3 {
+		rename := fmt.Sprintf("ALTER TABLE t RENAME c%d TO c%d", i, i+1)
+		w.exec(w.admin, "VACUUM (INDEX_CLEANUP ON) pg_attribute")
+		w.exec(w.app, "BEGIN; SAVEPOINT p", rename, "ROLLBACK TO p", fmt.Sprintf("CREATE TABLE other%d ()", i), "INSERT INTO t VALUES (1, 2, 3)")
+		w.exec(w.admin, "VACUUM (INDEX_CLEANUP ON) pg_attribute")
+		w.replicates(rename, "COMMIT")
+	}
+}

@@ -28,6 +28,7 @@
 
 #include "rows/continuity.h"
 #include "rows/image.h"
+#include "rows/savepoints.h"
 #include "rows/shutdown.h"
 #include "tidemark.h"
 
@@ -218,6 +219,7 @@ static void
 on_begin(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
 {
 	((Decoder *) ctx->output_plugin_private)->began = false;
+	tm_redate_catalog_rows(txn);
 }
 
 static void

@@ -10,6 +10,10 @@
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
  * plugin.c		the output plugin
+ * continuity.c	proof that its slot skips no commit
+ * savepoints.c	works round a flaw in PostgreSQL's decoder
+ * shutdown.c	keeps it from holding up a shutdown
+ * pieces.c		a long value in pieces
  * multiset.c	counting equal images
  * term.c		the apply term
  * access.c		which index finds old rows, and in what order

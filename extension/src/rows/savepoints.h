@@ -1,0 +1,12 @@
+/*
+ * savepoints.h
+ *		Works round a flaw in the decoder of PostgreSQL before 15.20.
+ */
+#ifndef TIDEMARK_SAVEPOINTS_H
+#define TIDEMARK_SAVEPOINTS_H
+
+#include "replication/reorderbuffer.h"
+
+extern void tm_redate_catalog_rows(ReorderBufferTXN *txn);
+
+#endif							/* TIDEMARK_SAVEPOINTS_H */
