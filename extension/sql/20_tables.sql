@@ -31,8 +31,8 @@ CREATE FUNCTION tidemark.definitions() RETURNS SETOF jsonb
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_definitions';
 CREATE FUNCTION tidemark.bind(definition jsonb) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_bind';
-CREATE FUNCTION tidemark.sequence_values(OUT id bigint, OUT value bigint) RETURNS SETOF record
-    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_sequence_values';
+CREATE FUNCTION tidemark.sequence_values(only_news boolean DEFAULT false, OUT id bigint, OUT value bigint) RETURNS SETOF record
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_sequence_values';
 CREATE FUNCTION tidemark.images(id bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images';
 CREATE FUNCTION tidemark.image(record) RETURNS bytea

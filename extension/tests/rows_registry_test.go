@@ -68,3 +68,24 @@ func TestRowsSequenceValuesNeverWait(t *testing.T) {
 	migration.run(`SELECT nextval('renamed'); COMMIT`)
 	s.expect("50 70", values)
 }
+
+func TestRowsSequenceNewsFollowsASequenceToItsNewFile(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "primary")
+	s.define(`CREATE SEQUENCE a; CREATE SEQUENCE b START 100; SELECT nextval('a'), nextval('b')`)
+	sampler := s.internal()
+	const news = `SELECT 'news:' || coalesce(string_agg(' ' || value, '' ORDER BY value), '') FROM tidemark.sequence_values(true)`
+	sampler.expect("news: 1 100", news)
+	sampler.expect("news:", news)
+	for _, step := range [][2]string{
+		{`SELECT nextval('a')`, "news: 2"},
+		{`ALTER SEQUENCE a RESTART 50; SELECT nextval('a')`, "news: 50"},
+		{`BEGIN; ALTER SEQUENCE a RESTART 60; SELECT nextval('a'); ROLLBACK`, "news:"},
+		{`VACUUM FULL pg_class`, "news:"},
+		{`SELECT nextval('a'), nextval('b')`, "news: 51 101"},
+		{`SELECT setval('b', 100)`, "news: 100"},
+	} {
+		s.run(step[0])
+		sampler.expect(step[1], news)
+	}
+}

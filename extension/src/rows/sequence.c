@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #include "access/genam.h"
+#include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "catalog/pg_class.h"
@@ -24,6 +25,7 @@
 #include "storage/buf_internals.h"
 #include "storage/fd.h"
 #include "utils/fmgroids.h"
+#include "utils/hsearch.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
@@ -31,12 +33,30 @@
 
 PG_FUNCTION_INFO_V1(tidemark_sequence_values);
 
+/* What this backend remembers of a sequence.  It may be asked fifty times a second about thousands. */
+typedef struct Sighting
+{
+	int64		id;				/* the key */
+	ItemPointerData class_row;	/* where its row in pg_class was: only a hint */
+	bool		told;
+	int64		told_value;
+} Sighting;
+
+static HTAB *sightings;
+
+static RelFileLocator
+file_of(Form_pg_class class)
+{
+	return (RelFileLocator) {OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace,
+		MyDatabaseId, class->relfilenode};
+}
+
 /*
- * The file that the sequence has now, or false if it was dropped.  A cache
- * would not do: a commit is visible a moment before its invalidations arrive.
+ * The file that the sequence has now, or false if it was dropped.  The catalog
+ * cache would not do: a commit is visible a moment before its invalidations arrive.
  */
 static bool
-locate(Relation classes, Oid relid, RelFileLocator *file)
+locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
 {
 	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	ScanKeyData key;
@@ -48,14 +68,31 @@ locate(Relation classes, Oid relid, RelFileLocator *file)
 	scan = systable_beginscan(classes, ClassOidIndexId, true, snapshot, 1, &key);
 	if ((tuple = systable_getnext(scan)) != NULL)
 	{
-		Form_pg_class class = (Form_pg_class) GETSTRUCT(tuple);
-		Oid			tablespace = OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace;
-
-		*file = (RelFileLocator) {tablespace, MyDatabaseId, class->relfilenode};
-		found = class->relkind == RELKIND_SEQUENCE;
+		*file = file_of((Form_pg_class) GETSTRUCT(tuple));
+		*class_row = tuple->t_self;
+		found = ((Form_pg_class) GETSTRUCT(tuple))->relkind == RELKIND_SEQUENCE;
 	}
 	systable_endscan(scan);
 	UnregisterSnapshot(snapshot);
+	return found;
+}
+
+/* The same without the index, if the snapshot still sees the sequence's row where it was. */
+static bool
+locate_by_hint(Relation classes, BlockNumber pages, Snapshot snapshot, Oid relid, RelFileLocator *file, ItemPointer class_row)
+{
+	HeapTupleData tuple = {.t_self = *class_row};
+	Buffer		buffer;
+	Form_pg_class class;
+	bool		found;
+
+	if (!ItemPointerIsValid(class_row) || ItemPointerGetBlockNumber(class_row) >= pages ||
+		!heap_fetch(classes, snapshot, &tuple, &buffer, false))
+		return false;
+	class = (Form_pg_class) GETSTRUCT(&tuple);
+	found = class->oid == relid && class->relkind == RELKIND_SEQUENCE;
+	*file = file_of(class);
+	ReleaseBuffer(buffer);
 	return found;
 }
 
@@ -105,12 +142,12 @@ read_from_file(RelFileLocator file, FormData_pg_sequence_data *position)
 
 /* False if the sequence was dropped. */
 static bool
-read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position)
+read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position, ItemPointer class_row)
 {
 	RelFileLocator file;
 	Oid			unreadable = InvalidOid;
 
-	while (locate(classes, relid, &file))
+	while (locate(classes, relid, &file, class_row))
 	{
 		if (read_from_buffers(file, position) || read_from_file(file, position))
 			return true;
@@ -135,27 +172,64 @@ has_moved(Oid relid, FormData_pg_sequence_data *position)
 	return tuple != NULL && ((Form_pg_sequence) GETSTRUCT(tuple))->seqstart != position->last_value;
 }
 
+static Sighting *
+sighting_of(int64 id)
+{
+	bool		known;
+	Sighting   *sighting;
+
+	if (sightings == NULL)
+		sightings = hash_create("tidemark sequences", 256, &(HASHCTL) {.keysize = sizeof(int64),.entrysize = sizeof(Sighting)},
+								HASH_ELEM | HASH_BLOBS);
+	sighting = hash_search(sightings, &id, HASH_ENTER, &known);
+	if (!known)
+		*sighting = (Sighting) {.id = id};
+	return sighting;
+}
+
+/* With "only_news", it leaves out the values that such a call in this session has already given. */
 Datum
 tidemark_sequence_values(PG_FUNCTION_ARGS)
 {
+	bool		only_news = PG_GETARG_BOOL(0);
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
 	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	BlockNumber pages = RelationGetNumberOfBlocks(classes);
+	List	   *sequences = tm_identities(true);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	ListCell   *cell;
 
+	/* Those of dropped sequences must not pile up. */
+	if (sightings != NULL && hash_get_num_entries(sightings) > 2 * list_length(sequences) + 256)
+	{
+		hash_destroy(sightings);
+		sightings = NULL;
+	}
 	InitMaterializedSRF(fcinfo, 0);
-	foreach(cell, tm_identities(true))
+	foreach(cell, sequences)
 	{
 		TmIdentity *sequence = lfirst(cell);
+		Sighting   *sighting = sighting_of(sequence->id);
 		FormData_pg_sequence_data position;
+		RelFileLocator file;
 
-		if (read_position(classes, sequence->relid, &position) && has_moved(sequence->relid, &position))
+		if (!(locate_by_hint(classes, pages, snapshot, sequence->relid, &file, &sighting->class_row) &&
+			  read_from_buffers(file, &position)) &&
+			!read_position(classes, sequence->relid, &position, &sighting->class_row))
+			continue;
+		if (only_news && sighting->told && sighting->told_value == position.last_value)
+			continue;
+		if (has_moved(sequence->relid, &position))
 		{
 			Datum		values[] = {Int64GetDatum(sequence->id), Int64GetDatum(position.last_value)};
 			bool		nulls[] = {false, false};
 
 			tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
+			sighting->told = only_news;
+			sighting->told_value = position.last_value;
 		}
 	}
+	UnregisterSnapshot(snapshot);
 	table_close(classes, AccessShareLock);
 	return (Datum) 0;
 }

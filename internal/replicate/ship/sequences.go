@@ -12,9 +12,8 @@ import (
 
 // sampler reads the node's sequences, which the log does not show.
 type sampler struct {
-	conn *pgx.Conn
+	conn *pgx.Conn       // remembers what it has told, so it must live no longer than the stream
 	asOf fleet.Timestamp // every commit at or below this had drawn its values before the last sample
-	sent map[int64]int64
 }
 
 // attach adds the sequences that have moved to the first of some cuts, unless the last sample covers them all, as it
@@ -29,12 +28,10 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 		_, err := pgx.ForEachRow(rows, []any{&s.asOf}, func() error { return nil })
 		return err
 	})
-	statements.Queue(`SELECT id, value FROM tidemark.sequence_values()`).Query(func(rows pgx.Rows) error {
+	statements.Queue(`SELECT id, value FROM tidemark.sequence_values(only_news => true)`).Query(func(rows pgx.Rows) error {
 		var id, value int64
 		_, err := pgx.ForEachRow(rows, []any{&id, &value}, func() error {
-			if sent, ok := s.sent[id]; !ok || sent != value {
-				s.sent[id], moved[id] = value, value
-			}
+			moved[id] = value
 			return nil
 		})
 		return err

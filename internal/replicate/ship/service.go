@@ -153,7 +153,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
 	defer overflow.close()
 	intervals := newCutter(grid, from, copied, overflow)
-	sequences := sampler{conn: conn, sent: map[int64]int64{}}
+	sequences := sampler{conn: conn}
 	for {
 		message, long, err := log.Next()
 		if problem.Has(err, problem.StreamGap) {
