@@ -147,6 +147,22 @@ func TestRowsPluginHaltsRatherThanGuess(t *testing.T) {
 	}
 }
 
+// Without the extension a TRUNCATE logs none of its rows, so it is the only trace that they have gone.
+func TestRowsPluginHaltsAtATruncateWithoutTheExtension(t *testing.T) {
+	t.Parallel()
+	s := rowsStartDecoding(t)
+	s.run(`INSERT INTO t VALUES (1, 'a')`)
+	for _, libraries := range []string{"", "tidemark"} {
+		s.Crash()
+		pgtest.Must(t, s.Configure(fmt.Sprintf("shared_preload_libraries = '%s'", libraries)))
+		s.Boot()
+		if libraries == "" {
+			s.Server.Exec(`TRUNCATE t`)
+		}
+	}
+	s.internal().refuses("TM004", rowsPeekSQL)
+}
+
 // rowsStream reads the slot as an agent does. The channel closes when the stream ends.
 func rowsStream(ctx context.Context, s *rowsServer) <-chan []change.Record {
 	t := s.t

@@ -85,6 +85,17 @@ send_records(LogicalDecodingContext *ctx)
 	decoder->began = false;
 }
 
+static void
+require_timestamp(ReorderBufferTXN *txn)
+{
+	if (txn->origin_id == InvalidRepOriginId)
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_BROKEN_STREAM),
+				 errmsg("transaction %u changed replicated data and has no timestamp", txn->xid),
+				 errdetail("It committed at %X/%X.", LSN_FORMAT_ARGS(txn->final_lsn)),
+				 errhint("The server may have run without Tidemark loaded. The node must be copied again.")));
+}
+
 /* Starts a record of a transaction, in a new message if this one is full. */
 static StringInfo
 start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
@@ -96,12 +107,7 @@ start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
 		send_records(ctx);
 	if (!decoder->began)
 	{
-		if (txn->origin_id == InvalidRepOriginId)
-			ereport(ERROR,
-					(errcode(ERRCODE_TM_BROKEN_STREAM),
-					 errmsg("transaction %u changed replicated data and has no timestamp", txn->xid),
-					 errdetail("It committed at %X/%X.", LSN_FORMAT_ARGS(txn->final_lsn)),
-					 errhint("The server may have run without Tidemark loaded. The node must be copied again.")));
+		require_timestamp(txn);
 		pq_sendbyte(out, RECORD_BEGIN);
 		pq_sendint64(out, txn->xact_time.commit_time + TM_EPOCH_OFFSET);
 		pq_sendint64(out, txn->final_lsn);
@@ -393,7 +399,15 @@ on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, b
 				 errmsg("the Tidemark message that ends at %X/%X is malformed", LSN_FORMAT_ARGS(end))));
 }
 
-/* There is no callback for TRUNCATE, since its rows are logged as deltas. */
+/* Its rows were logged as deltas, unless the extension was not there to do it. */
+static void
+on_truncate(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, int count, Relation *tables, ReorderBufferChange *change)
+{
+	for (int i = 0; i < count; i++)
+		if (tm_layout(tables[i]) != NULL)
+			require_timestamp(txn);
+}
+
 void
 _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 {
@@ -402,6 +416,7 @@ _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 	callbacks->filter_by_origin_cb = on_record;
 	callbacks->begin_cb = on_begin;
 	callbacks->change_cb = on_change;
+	callbacks->truncate_cb = on_truncate;
 	callbacks->message_cb = on_message;
 	callbacks->commit_cb = on_commit;
 }
