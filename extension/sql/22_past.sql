@@ -7,10 +7,13 @@ GRANT SELECT ON tidemark.sync_points TO PUBLIC;
 CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 
--- The two halves that the planner puts in the place of at(). The cost puts other conditions first.
-CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid) RETURNS boolean
+-- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a key, they are
+-- right only for the rows in which that column has that value.
+CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid,
+                                  key_column name DEFAULT NULL, key bigint DEFAULT NULL) RETURNS boolean
     LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
-CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int) RETURNS SETOF anyelement
+CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
+                                     key_column name DEFAULT NULL, key bigint DEFAULT NULL) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
 CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea

@@ -52,6 +52,43 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 	s.refuses("42804", `EXECUTE p`)
 }
 
+// A read by key skips the history of other rows. WITH ORDINALITY keeps the call as it is, and so skips nothing.
+func TestRowsAtByKeyGivesWhatTheWholeTableDoes(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE t (n int, k bigint);
+		INSERT INTO t VALUES (1, 1), (1, 1), (2, 2), (3, -1), (4, 0), (5, NULL), (6, 11), (7, 9223372036854775807)`)
+	s.publish(10)
+	s.apply(20, "t", rowsDelete(1, 1), change.Pair{Old: rowsImage(2, 2), New: rowsImage(2, 1)}, rowsInsert(6, 11), rowsInsert(8, 12),
+		change.Pair{Old: rowsImage(3, -1), New: rowsImage(3, 0)}, change.Pair{Old: rowsImage(5), New: rowsImage(5, 2)}, rowsDelete(4, 0),
+		change.Pair{Old: rowsImage(7, "9223372036854775807"), New: rowsImage(8, "9223372036854775807")})
+	s.publish(20)
+	s.run(`SET plan_cache_mode = force_generic_plan`)
+	for _, query := range []string{
+		`SELECT n FROM AT WHERE k = KEY`,
+		`SELECT n FROM AT WHERE n > 0 AND (KEY = k AND n < 9)`,
+		`SELECT k FROM AT WHERE n = KEY`,
+		`SELECT n FROM AT WHERE k = KEY OR n = 3`,
+		`SELECT n FROM AT WHERE NOT k = KEY`,
+		`SELECT (g, n) FROM generate_series(1, 8) g LEFT JOIN AT ON n = g WHERE k = KEY`,
+		`SELECT (g, n) FROM generate_series(1, 8) g RIGHT JOIN AT ON n = g AND k = KEY`,
+		`SELECT n FROM generate_series(0, 2) g (k), AT WHERE g.k = KEY`,
+		`SELECT (SELECT count(*) FROM AT WHERE g.k = KEY) FROM generate_series(0, 2) g (k)`,
+	} {
+		for _, key := range []int64{1, 2, -1, 0, 11, 12, 7, 9223372036854775807} {
+			ask := func(call, value string, args ...any) string {
+				inner := strings.NewReplacer("AT", "tidemark.at(NULL::t, 11) "+call+" a", "KEY", value).Replace(query)
+				return rowsColumn[string](s.rowsConn, `SELECT ARRAY(SELECT r::text FROM (`+inner+`) r ORDER BY 1)::text`, args...)[0]
+			}
+			want := ask("WITH ORDINALITY", fmt.Sprint(key))
+			if constant, parameter := ask("", fmt.Sprint(key)), ask("", "$1::bigint", key); constant != want || parameter != want {
+				t.Errorf("%s with the key %d gave %s and %s, not %s", query, key, constant, parameter, want)
+			}
+		}
+	}
+	s.expect("3", `SELECT count(*) FROM tidemark.at_restores(NULL::t, 11, 1, 'k', 1)`) // its own, a null and a zero
+}
+
 func TestRowsAtRefusesWhatItCannotShow(t *testing.T) {
 	t.Parallel()
 	s := rowsStartAccounts(t)

@@ -65,6 +65,11 @@ type AuditReport struct {
 	KeyedP50   float64 `json:"keyed_p50_ms"`
 	KeyedP99   float64 `json:"keyed_p99_ms"`
 	KeyedMax   float64 `json:"keyed_max_ms"`
+	// Every fifth read is the hardest: the busiest account, at the oldest of those sync points.
+	HardestReads int     `json:"hardest_reads"`
+	HardestAge   float64 `json:"hardest_least_age_s"`
+	HardestP50   float64 `json:"hardest_p50_ms"`
+	HardestMax   float64 `json:"hardest_max_ms"`
 	trial.Findings
 	Machine string `json:"machine"`
 	Commit  string `json:"commit"`
@@ -76,9 +81,11 @@ restore   %v
 pg_dump   %v
 verify    %v
 keyed     p50 %.1f ms, p99 %.1f ms, max %.1f ms over %d reads, under %.0f transfers a second
+hardest   p50 %.1f ms, max %.1f ms over %d reads of the busiest account, at least %.1f s back
 where     %s; commit %s
 checked   %v`, r.Rows, float64(r.Bytes)/1e6, r.Nodes, jobs, r.Restore, r.Dump, r.Verify,
-		r.KeyedP50, r.KeyedP99, r.KeyedMax, r.KeyedReads, r.Committed, r.Machine, r.Commit, r.Findings)
+		r.KeyedP50, r.KeyedP99, r.KeyedMax, r.KeyedReads, r.Committed, r.HardestP50, r.HardestMax, r.HardestReads, r.HardestAge,
+		r.Machine, r.Commit, r.Findings)
 }
 
 // Audit times keyed reads of the past under load. Then, on the quiet lab, it times a restore of the last sync point, which
@@ -181,27 +188,41 @@ func (r *run) readKeyed(ctx context.Context, report *AuditReport) (indexed bool,
 	defer conn.Close(ctx)
 	r.logf("loading for %v, then reading the past for %v more", r.Warmup, r.For)
 	started, random := time.Now(), rand.New(rand.NewPCG(r.Seed, 0))
-	var times []time.Duration
+	var times, hardest []time.Duration
 	var query string
-	for pause := r.Warmup; time.Since(started) < r.Warmup+r.For || len(times) == 0; pause = 50 * time.Millisecond {
+	for pause := r.Warmup; time.Since(started) < r.Warmup+r.For || len(hardest) == 0; pause = 50 * time.Millisecond {
 		if err := trial.Sleep(ctx, pause); err != nil {
 			return false, err
 		}
 		points := r.Points.Sightings()
 		recent := points[max(0, slices.IndexFunc(points, func(p oracle.Sighting) bool { return p.U > trial.Now()-time.Minute.Microseconds() })):]
-		shard := random.IntN(shardsPerNode)
+		shard, point, account := random.IntN(shardsPerNode), recent[random.IntN(len(recent))], random.Int64N(int64(r.Accounts))
+		hard := len(times) > 4*len(hardest)
+		if hard {
+			shard, point, account = 0, recent[0], 0 // the load draws the first of each most often
+			if age := float64(trial.Now()-point.U) / 1e6; len(hardest) == 0 || age < report.HardestAge {
+				report.HardestAge = age
+			}
+		}
 		query = fmt.Sprintf("SELECT balance FROM tidemark.at(NULL::%s.accounts, %d) WHERE id = %d",
-			payments.ShardName(shard), recent[random.IntN(len(recent))].D, r.Layout.FirstAccount(shard)+random.Int64N(int64(r.Accounts)))
+			payments.ShardName(shard), point.D, r.Layout.FirstAccount(shard)+account)
 		asked := time.Now()
 		if err := conn.QueryRow(ctx, query, pgx.QueryExecModeSimpleProtocol).Scan(new(int64)); err != nil {
 			return false, fmt.Errorf("%s: %w", query, err)
 		}
-		times = append(times, time.Since(asked))
+		if hard {
+			hardest = append(hardest, time.Since(asked))
+		} else {
+			times = append(times, time.Since(asked))
+		}
 	}
 	report.Committed = float64(load.Counts().Acknowledged) / time.Since(started).Seconds()
 	slices.Sort(times)
 	report.KeyedReads, report.KeyedP50 = len(times), measure.Milliseconds(times[len(times)/2])
 	report.KeyedP99, report.KeyedMax = measure.Milliseconds(times[len(times)*99/100]), measure.Milliseconds(times[len(times)-1])
+	slices.Sort(hardest)
+	report.HardestReads, report.HardestP50 = len(hardest), measure.Milliseconds(hardest[len(hardest)/2])
+	report.HardestMax = measure.Milliseconds(hardest[len(hardest)-1])
 	rows, _ := conn.Query(ctx, "EXPLAIN "+query)
 	plan, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	return strings.Contains(strings.Join(plan, "\n"), "accounts_pkey"), err

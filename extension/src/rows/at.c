@@ -49,6 +49,8 @@ typedef struct Reading
 	List	   *members;
 	Member	   *last_member;
 	bool		snapshot_serves;
+	NameData	key_column;		/* empty, or the query wants it to equal "key" */
+	int64		key;
 	MemoryContext memory;
 
 	/* Who shares it: one call of at() in one execution of a query. */
@@ -61,9 +63,9 @@ typedef struct Reading
 
 static dlist_head shared_readings = DLIST_STATIC_INIT(shared_readings);
 
-/* The table whose row type the first argument has. */
+/* The table whose row type the first argument has.  The next few may not be null. */
 static Oid
-table_argument(FunctionCallInfo fcinfo)
+table_argument(FunctionCallInfo fcinfo, int required)
 {
 	Oid			type = get_fn_expr_argtype(fcinfo->flinfo, 0);
 	Oid			relid = get_typ_typrelid(type);
@@ -74,7 +76,7 @@ table_argument(FunctionCallInfo fcinfo)
 				(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 				 errmsg("%s is not a table", format_type_be(type)),
 				 errhint("Write tidemark.at(NULL::some_table, d).")));
-	for (int i = 1; i < PG_NARGS(); i++)
+	for (int i = 1; i < required; i++)
 		if (PG_ARGISNULL(i))
 			ereport(ERROR,
 					(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
@@ -174,10 +176,18 @@ unlink_reading(void *reading)
 	dlist_delete(&((Reading *) reading)->link);
 }
 
-/* The reading for the arguments (table, d, site).  A site has one at a time. */
+/*
+ * The reading for the arguments (table, d, site, ..., key_column, key).  A site
+ * has one at a time.
+ */
 static Reading *
-shared_reading(FunctionCallInfo fcinfo, Oid relid)
+shared_reading(FunctionCallInfo fcinfo)
 {
+	int			key_at = PG_NARGS() - 2;
+	Oid			relid = table_argument(fcinfo, key_at);
+	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
+	const char *key_column = keyed ? NameStr(*PG_GETARG_NAME(key_at)) : "";
+	int64		key = keyed ? PG_GETARG_INT64(key_at + 1) : 0;
 	Reading    *reading;
 	dlist_iter	each;
 
@@ -186,7 +196,8 @@ shared_reading(FunctionCallInfo fcinfo, Oid relid)
 		reading = dlist_container(Reading, link, each.cur);
 		if (reading->query != fcinfo->flinfo->fn_mcxt || reading->site != PG_GETARG_INT32(2))
 			continue;
-		if (reading->relid == relid && reading->d == PG_GETARG_INT64(1) && reading->user == GetUserId())
+		if (reading->relid == relid && reading->d == PG_GETARG_INT64(1) && reading->user == GetUserId() &&
+			reading->key == key && namestrcmp(&reading->key_column, key_column) == 0)
 			return reading;
 		MemoryContextDelete(reading->memory);
 		break;
@@ -195,6 +206,8 @@ shared_reading(FunctionCallInfo fcinfo, Oid relid)
 	reading->query = fcinfo->flinfo->fn_mcxt;
 	reading->site = PG_GETARG_INT32(2);
 	reading->user = GetUserId();
+	reading->key = key;
+	namestrcpy(&reading->key_column, key_column);
 	reading->unlink = (MemoryContextCallback) {unlink_reading, reading};
 	MemoryContextRegisterResetCallback(reading->memory, &reading->unlink);
 	dlist_push_head(&shared_readings, &reading->link);
@@ -210,7 +223,8 @@ shared_net(Reading *reading, Member *member, Relation rel)
 		HASHCTL		tids = {.keysize = sizeof(ItemPointerData),.entrysize = sizeof(ItemPointerData),.hcxt = reading->memory};
 
 		member->hidden = hash_create("tidemark hidden rows", 64, &tids, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
-		member->net = tm_net_since(tm_require_layout(rel), reading->u, GetActiveSnapshot());
+		member->net = tm_net_of_key(tm_require_layout(rel), reading->u, GetActiveSnapshot(),
+									get_attnum(member->relid, NameStr(reading->key_column)), reading->key);
 		MemoryContextSwitchTo(caller);
 	}
 	return member->net;
@@ -316,17 +330,17 @@ return_members(FunctionCallInfo fcinfo, Reading *reading, bool only_removed)
 Datum
 tidemark_at(PG_FUNCTION_ARGS)
 {
-	Oid			relid = table_argument(fcinfo);
+	Oid			relid = table_argument(fcinfo, 2);
 
 	return_members(fcinfo, open_reading(relid, PG_GETARG_INT64(1), CurrentMemoryContext), false);
 	return (Datum) 0;
 }
 
-/* at_restores(table, d, site) */
+/* at_restores(table, d, site, key_column, key) */
 Datum
 tidemark_at_restores(PG_FUNCTION_ARGS)
 {
-	Reading    *reading = shared_reading(fcinfo, table_argument(fcinfo));
+	Reading    *reading = shared_reading(fcinfo);
 
 	return_members(fcinfo, reading, reading->snapshot_serves);
 	return (Datum) 0;
@@ -378,11 +392,11 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 	return true;
 }
 
-/* at_keeps(table, d, site, tableoid, ctid): was this live row there at d? */
+/* at_keeps(table, d, site, tableoid, ctid, key_column, key): was this live row there at d? */
 Datum
 tidemark_at_keeps(PG_FUNCTION_ARGS)
 {
-	Reading    *reading = shared_reading(fcinfo, table_argument(fcinfo));
+	Reading    *reading = shared_reading(fcinfo);
 	Member	   *member = find_member(reading, PG_GETARG_OID(3));
 	ItemPointer tid = (ItemPointer) PG_GETARG_POINTER(4);
 	Relation	rel;

@@ -8,6 +8,7 @@
 #include "postgres.h"
 
 #include "miscadmin.h"
+#include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
@@ -25,12 +26,39 @@ typedef struct Tally
 	tm_multiset_hash *net;
 	TmBytes    *texts;
 	StringInfoData trimmed;
+	int32		key_id;			/* of the column that must be "key", or 0 */
+	TmBytes		key;
 } Tally;
+
+/*
+ * Only text that is plainly an integer is compared.  The column may have had
+ * another type, and what that wrote is for the caller to accept or refuse.
+ */
+static bool
+has_other_key(Tally *tally, TmBytes image)
+{
+	TmImageReader reader = {.rest = image};
+	int			first;
+
+	while (reader.id < tally->key_id && tm_next_column(&reader))
+		;
+	if (reader.id != tally->key_id || reader.text.length == 0)
+		return false;
+	first = reader.text.data[0] == '-';
+	if (first == reader.text.length || reader.text.data[first] == '0')
+		return false;
+	for (int i = first; i < reader.text.length; i++)
+		if (reader.text.data[i] < '0' || reader.text.data[i] > '9')
+			return false;
+	return !tm_bytes_equal(reader.text, tally->key);
+}
 
 /* Counts an image, less any columns that have been dropped since. */
 static void
 count_image(Tally *tally, TmBytes image, int count)
 {
+	if (tally->key_id != 0 && has_other_key(tally, image))
+		return;
 	if (!tm_split_image(tally->layout, image, tally->texts))
 	{
 		resetStringInfo(&tally->trimmed);
@@ -66,8 +94,18 @@ count_delta(const char *data, int length, void *tally)
 tm_multiset_hash *
 tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot)
 {
-	Tally		tally = {layout};
+	return tm_net_of_key(layout, u, snapshot, InvalidAttrNumber, 0);
+}
 
+tm_multiset_hash *
+tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key)
+{
+	char		digits[MAXINT8LEN + 1];
+	Tally		tally = {.layout = layout,.key = {digits, pg_lltoa(key, digits)}};
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].index == attnum - 1)
+			tally.key_id = layout->columns[i].id;
 	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
 	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	initStringInfo(&tally.trimmed);

@@ -21,6 +21,9 @@ extern Snapshot tm_fresh_snapshot(int64 u);
  */
 extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
 
+/* The same, but it may leave out images that have another integer in a column. */
+extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
+
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
 {

@@ -11,21 +11,27 @@
  *
  * and conditions reach the scan of t.  A call that is not plainly safe to
  * replace stays as it is, and gives the same rows.
+ *
+ * If the query wants only rows with one value of an integer column, both
+ * halves are told, and skip the history of all other rows.
  */
 #include "postgres.h"
 
 #include "access/relation.h"
 #include "access/transam.h"
+#include "catalog/pg_type.h"
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "optimizer/planner.h"
 #include "parser/analyze.h"
+#include "parser/parse_coerce.h"
 #include "parser/parser.h"
 #include "parser/parsetree.h"
 #include "rewrite/rewriteManip.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
@@ -77,13 +83,61 @@ columns_still_match(Query *query, int number, TupleDesc desc)
 	return true;
 }
 
+static bool
+is_integer_equality(OpExpr *test)
+{
+	static const Oid functions[] = {
+		F_INT2EQ, F_INT24EQ, F_INT28EQ, F_INT42EQ, F_INT4EQ, F_INT48EQ, F_INT82EQ, F_INT84EQ, F_INT8EQ
+	};
+
+	for (int i = 0; i < lengthof(functions); i++)
+		if (get_opcode(test->opno) == functions[i])
+			return true;
+	return false;
+}
+
+/*
+ * Looks for "column = value" among conditions that must all hold, where the
+ * value cannot change while the query runs.  Gives it as a bigint.
+ */
+static Node *
+find_key(Node *condition, int number, AttrNumber *attnum)
+{
+	OpExpr	   *test = (OpExpr *) condition;
+	Node	   *key = NULL;
+	ListCell   *cell;
+
+	if (is_andclause(condition))
+		foreach(cell, ((BoolExpr *) condition)->args)
+			key = key ? key : find_key(lfirst(cell), number, attnum);
+	if (!is_opclause(condition) || !is_integer_equality(test))
+		return key;
+	for (int side = 0; side < 2; side++)
+	{
+		Var		   *column = list_nth(test->args, side);
+		Node	   *value = list_nth(test->args, 1 - side);
+
+		if (!IsA(column, Var) || column->varno != number || column->varlevelsup != 0 || column->varattno <= 0)
+			continue;
+		if (IsA(value, Const) || (IsA(value, Param) && ((Param *) value)->paramkind == PARAM_EXTERN))
+		{
+			*attnum = column->varattno;
+			return coerce_to_target_type(NULL, copyObject(value), exprType(value), INT8OID, -1,
+										 COERCION_IMPLICIT, COERCE_IMPLICIT_CAST, -1);
+		}
+	}
+	return NULL;
+}
+
 /* The replacement, with 0 for D.  Dropped columns keep their places. */
 static Query *
-parse_union(Relation rel, int site)
+parse_union(Relation rel, int site, AttrNumber key_attnum)
 {
 	char	   *table = quote_qualified_identifier(get_namespace_name(RelationGetNamespace(rel)),
 												   RelationGetRelationName(rel));
 	ParseState *state = make_parsestate(NULL);
+	char	   *key_column = key_attnum == InvalidAttrNumber ? "NULL" :
+		quote_literal_cstr(NameStr(TupleDescAttr(RelationGetDescr(rel), key_attnum - 1)->attname));
 	StringInfoData columns;
 
 	initStringInfo(&columns);
@@ -95,16 +149,18 @@ parse_union(Relation rel, int site)
 						 column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname)));
 	}
 	state->p_sourcetext =
-		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid) "
-				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d)",
-				 columns.data, table, table, site, columns.data, table, site);
+		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s::pg_catalog.name, NULL::bigint) "
+				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s::pg_catalog.name, NULL::bigint)",
+				 columns.data, table, table, site, key_column, columns.data, table, site, key_column);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
-/* Puts D into a call in one arm of the union, two levels below where it was. */
+/* Puts D and the key into a call in one arm of the union, two levels below where they were. */
 static void
-pass_d(Query *arm, Node *call, Node *d)
+pass_arguments(Query *arm, Node *call, Node *d, Node *key)
 {
+	if (key != NULL)
+		llast(castNode(FuncExpr, call)->args) = copyObject(key);
 	d = copyObject(d);
 	IncrementVarSublevelsUp(d, 2, 0);
 	lsecond(castNode(FuncExpr, call)->args) = d;
@@ -128,13 +184,16 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 	/* The scan has no policies, and a condition could leak what it is shown. */
 	if (!rel->rd_rel->relrowsecurity && columns_still_match(query, number, RelationGetDescr(rel)))
 	{
-		Query	   *both = parse_union(rel, ++*sites);
+		/* The condition of a MERGE does not drop the rows that fail it. */
+		AttrNumber	attnum = InvalidAttrNumber;
+		Node	   *key = query->commandType == CMD_SELECT ? find_key(query->jointree->quals, number, &attnum) : NULL;
+		Query	   *both = parse_union(rel, ++*sites, attnum);
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
 
-		pass_d(live, live->jointree->quals, lsecond(call->args));
-		pass_d(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
-			   lsecond(call->args));
+		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
+		pass_arguments(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
+					   lsecond(call->args), key);
 		entry->rtekind = RTE_SUBQUERY;
 		entry->subquery = both;
 		entry->functions = NIL;
