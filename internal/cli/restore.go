@@ -115,7 +115,7 @@ interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
 			defer done()
 			r.Memory = memoryMiB << 20
 			// Every row passes through a heap that is usually small, so the collector would hardly ever rest.
-			debug.SetGCPercent(800)
+			debug.SetGCPercent(200)
 			debug.SetMemoryLimit(r.Memory + int64(len(r.Target.Nodes)*r.Jobs)*jobBytes)
 			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r)
 			if err != nil {

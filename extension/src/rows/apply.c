@@ -53,6 +53,7 @@ typedef struct Applier
 	TmAccess   *access;
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
+	int			insert_options;
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
@@ -321,7 +322,7 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 			build_row(applier, images[rows], NULL, rows);
 			bytes += images[rows].length;
 		}
-		table_multi_insert(applier->rel, applier->slots, rows, applier->command, 0, NULL);
+		table_multi_insert(applier->rel, applier->slots, rows, applier->command, applier->insert_options, NULL);
 		for (int i = 0; i < rows; i++)
 		{
 			index_row(applier, applier->slots[i], false, TU_All);
@@ -416,13 +417,13 @@ name_table(void *rel)
 	errcontext("applying a delta to table \"%s\"", RelationGetRelationName((Relation) rel));
 }
 
-void
-tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
+static void
+apply_delta(int64 table_id, TmBytes delta, bool inverse, int insert_options)
 {
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark apply", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
 	Relation	rel = tm_open_table(table_id, RowExclusiveLock);
-	Applier		applier = {.rel = rel,.per_table = memory};
+	Applier		applier = {.rel = rel,.insert_options = insert_options,.per_table = memory};
 	ErrorContextCallback context = {error_context_stack, name_table, rel};
 	Oid			user;
 	int			security;
@@ -458,4 +459,17 @@ tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(memory);
 	CommandCounterIncrement();
+}
+
+void
+tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
+{
+	apply_delta(table_id, delta, inverse, 0);
+}
+
+/* For a table that is being filled, and so has no free space worth a map. */
+void
+tm_load_delta(int64 table_id, TmBytes delta)
+{
+	apply_delta(table_id, delta, false, TABLE_INSERT_SKIP_FSM);
 }

@@ -151,9 +151,13 @@ tidemark_apply(PG_FUNCTION_ARGS)
 			continue;
 		if (tm_before_delta != NULL)
 			tm_before_delta(DatumGetInt64(ids[i]), delta.data, delta.length);
-		tm_apply_delta(DatumGetInt64(ids[i]), delta, false);
 		if (keep)
+		{
+			tm_apply_delta(DatumGetInt64(ids[i]), delta, false);
 			append(history, indexes, PG_GETARG_INT64(1), PG_GETARG_INT32(2), DatumGetInt64(ids[i]), deltas[i]);
+		}
+		else
+			tm_load_delta(DatumGetInt64(ids[i]), delta);
 	}
 	CatalogCloseIndexes(indexes);
 	table_close(history, NoLock);

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -71,8 +72,9 @@ type scanned struct {
 func (n *node) doAll(ctx context.Context, queue <-chan job) (checksum.Sums, error) {
 	var mu sync.Mutex
 	sums, unhashed := checksum.Sums{}, make(chan scanned, 2*n.jobs)
+	spent := make(chan []byte, 5*n.jobs)
 	group, ctx := errgroup.WithContext(ctx)
-	for range n.jobs {
+	for range 2 * n.jobs { // a row takes about twice as long to hash as to read
 		group.Go(func() error {
 			for s := range unhashed {
 				var sum checksum.Sum
@@ -83,6 +85,7 @@ func (n *node) doAll(ctx context.Context, queue <-chan job) (checksum.Sums, erro
 				sums.Of(s.table).Add(&sum)
 				n.result.Bytes += int64(len(s.delta))
 				mu.Unlock()
+				recycle(spent, s.delta)
 			}
 			return nil
 		})
@@ -91,7 +94,7 @@ func (n *node) doAll(ctx context.Context, queue <-chan job) (checksum.Sums, erro
 		defer close(unhashed)
 		return n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error {
 			for j := range queue {
-				if err := n.do(ctx, conn, j, unhashed); err != nil {
+				if err := n.do(ctx, conn, j, unhashed, spent); err != nil {
 					return err
 				}
 				n.report(func(p *Progress) { p.Done += j.Pages })
@@ -102,7 +105,7 @@ func (n *node) doAll(ctx context.Context, queue <-chan job) (checksum.Sums, erro
 	return sums, group.Wait()
 }
 
-func (n *node) do(ctx context.Context, conn *pgx.Conn, j job, unhashed chan<- scanned) error {
+func (n *node) do(ctx context.Context, conn *pgx.Conn, j job, unhashed chan<- scanned, spent <-chan []byte) error {
 	if j.Index != "" {
 		// It marks the index valid again.
 		statements := n.term.Statements()
@@ -112,9 +115,11 @@ func (n *node) do(ctx context.Context, conn *pgx.Conn, j job, unhashed chan<- sc
 		}
 		return nil
 	}
-	var delta []byte
+	var delta pgtype.DriverBytes
 	rows, _ := conn.Query(ctx, `SELECT tidemark.page_images($1, $2, $3)`, j.Table, j.First, j.Pages)
-	_, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return send(ctx, unhashed, scanned{change.TableID(j.Table), delta}) })
+	_, err := pgx.ForEachRow(rows, []any{&delta}, func() error {
+		return send(ctx, unhashed, scanned{change.TableID(j.Table), append(reuse(spent, loadBytes), delta...)})
+	})
 	return err
 }
 

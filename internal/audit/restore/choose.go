@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -16,6 +17,7 @@ const (
 	pollEvery   = 200 * time.Millisecond
 	// ledgerPatience is short, because a restore may be wanted for the very reason that etcd is gone.
 	ledgerPatience = 2 * time.Second
+	noLedger       = "etcd has no answer, so only the archive's own markers are used"
 )
 
 // Choice names a sync point in an archive.
@@ -41,14 +43,16 @@ type Ledger interface {
 func (choice Choice) Find(ctx context.Context, hold func(fleet.Marker) error) (fleet.Marker, []*archive.Itinerary, error) {
 	c := &chooser{Choice: choice, deadline: time.Now().Add(choice.Wait)}
 	m, err := retry(ctx, c, c.marker)
-	if err == nil {
-		err = hold(m)
-	}
 	if err != nil {
 		return m, nil, err
 	}
-	itineraries, err := retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Itinerary, error) { return view.Fleet(ctx, m) })
-	return m, itineraries, err
+	confirmed := make(chan error, 1)
+	go func() { confirmed <- c.confirm(ctx, m) }() // etcd may be a region away
+	var itineraries []*archive.Itinerary
+	if err = hold(m); err == nil {
+		itineraries, err = retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Itinerary, error) { return view.Fleet(ctx, m) })
+	}
+	return m, itineraries, cmp.Or(<-confirmed, err)
 }
 
 type chooser struct {
@@ -89,14 +93,17 @@ func (c *chooser) askLedger(ctx context.Context) {
 	defer cancel()
 	var err error
 	if c.head, err = c.Ledger.Head(ctx); err != nil || c.head.Number == 0 {
-		c.Log.Warn("etcd has no answer, so only the archive's own markers are used", "error", err)
+		c.Log.Warn(noLedger, "error", err)
 		c.Ledger = nil
 	}
 }
 
 func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marker, err error) {
-	c.askLedger(ctx)
-	if c.Ledger != nil && c.Point > c.head.Number && c.Point > view.Span().To.Number {
+	beyond := c.Point > view.Span().To.Number
+	if beyond || c.Point == 0 {
+		c.askLedger(ctx)
+	}
+	if c.Ledger != nil && beyond && c.Point > c.head.Number {
 		return m, problem.New(problem.NoSuchPoint, "cannot restore sync point %d: the newest is %d", c.Point, c.head.Number).
 			WithHint(`"tidemark points --last 10" lists the newest ones.`)
 	}
@@ -114,7 +121,7 @@ func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marke
 			WithHint(`"tidemark status" says what holds the archive back. --point %d restores the newest that it has.`, m.Number)
 	}
 	c.recent = time.Since(m.Time) < 2*time.Minute
-	return m, c.confirm(ctx, m)
+	return m, nil
 }
 
 // confirm compares the marker with etcd's, if that still has it.
@@ -138,6 +145,7 @@ func (choice Choice) Published() archive.Published {
 		defer cancel()
 		markers, err := choice.Ledger.Markers(ctx, number, 1)
 		if err != nil {
+			choice.Log.Warn(noLedger, "error", err)
 			choice.Ledger = nil
 		}
 		if len(markers) == 0 || markers[0].Number != number {

@@ -15,7 +15,7 @@ import (
 const (
 	// openObjects are read at once, each up to blocksAhead blocks beyond the sieve.
 	openObjects = 4
-	blocksAhead = 2
+	blocksAhead = 4
 	// An object is opened again this often if the store breaks off without a block's progress.
 	fetchAttempts = 5
 )

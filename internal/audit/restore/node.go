@@ -44,6 +44,7 @@ type plan struct {
 	Salt      uint64        `json:"salt,string"`
 	SieveRows int           `json:"sieve_rows"`
 	LoadBytes int           `json:"load_bytes"`
+	Lanes     int           `json:"lanes"`
 }
 
 // record is the row of tidemark.restore.
@@ -75,6 +76,7 @@ type node struct {
 	conn    *pgx.Conn // took the term
 	term    history.Term
 	jobs    int
+	ahead   int // loads that may wait for a connection
 	wanted  map[change.TableID]bool
 	result  Result
 
@@ -94,7 +96,7 @@ func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes, lanesFor(n.jobs)}, StageSchema)
 }
 
 // run takes a node whose term we hold from wherever it is to a good check.
@@ -107,22 +109,16 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 			return nil, err
 		}
 	}
-	if n.stage == StageSchema {
-		n.enter(StageSchema)
-		if err := n.createSchema(ctx); err != nil {
+	// Only the restore of one shard needs the schema to know which tables it wants.
+	if n.shard != "" {
+		if err := n.prepareTables(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if err := n.chooseTables(ctx); err != nil {
 		return nil, err
 	}
-	if n.stage == StageSchema {
-		if err := n.switchIndexesOff(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if n.stage == StageRows {
-		n.enter(StageRows)
+	if n.stage == StageSchema || n.stage == StageRows {
 		if err := n.loadRows(ctx); err != nil {
 			return nil, err
 		}
@@ -134,7 +130,23 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 		}
 	}
 	n.enter(StageCheck)
+	if err := n.rejected(seed.Complete(ctx, n.seedEnv())); err != nil {
+		return nil, err
+	}
+	n.enter(StageCheck) // which counts pages from here on
 	return n.check(ctx)
+}
+
+// prepareTables sees the first stage through, unless it is over.
+func (n *node) prepareTables(ctx context.Context) error {
+	if n.stage != StageSchema {
+		return nil
+	}
+	n.enter(StageSchema)
+	if err := n.createSchema(ctx); err != nil {
+		return err
+	}
+	return n.switchIndexesOff(ctx)
 }
 
 func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) error {
@@ -143,13 +155,22 @@ func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) 
 	return n.conn.SendBatch(ctx, statements).Close()
 }
 
-func (n *node) createSchema(ctx context.Context) error {
-	if err := seed.Install(ctx, seed.Env{
+func (n *node) seedEnv() seed.Env {
+	return seed.Env{
 		Config: &config.Config{Agent: config.Agent{CopyWorkers: n.jobs}}, Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
 		Progress: func(copied seed.Progress) {
 			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
 		},
-	}, n.Manifest.Schema); err != nil {
+	}
+}
+
+// createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
+// of another shard, so with either it creates them at once.
+func (n *node) createSchema(ctx context.Context) error {
+	if err := seed.Install(ctx, n.seedEnv(), n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" {
+		return err
+	}
+	if err := seed.Complete(ctx, n.seedEnv()); err != nil {
 		return err
 	}
 	conn, err := database.ConnectUnsynced(ctx, n.server, "restore")
@@ -205,12 +226,12 @@ func (n *node) chooseTables(ctx context.Context) error {
 	return err
 }
 
-// switchIndexesOff leaves them as an interrupted CREATE INDEX CONCURRENTLY would. That keeps their definitions and all
+// switchIndexesOff leaves any that exist as an interrupted CREATE INDEX CONCURRENTLY would. That keeps their definitions and all
 // that depends on them, whatever the schema changes have made of those.
 func (n *node) switchIndexesOff(ctx context.Context) error {
 	var large []int64
-	for id := range n.wanted {
-		if n.Contents.Tables[id].Rows >= lateIndexRows {
+	for id, table := range n.Contents.Tables {
+		if table.Rows >= lateIndexRows {
 			large = append(large, int64(id))
 		}
 	}
@@ -228,7 +249,7 @@ func (n *node) enter(stage string) {
 func (n *node) report(update func(*Progress)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if update(&n.progress); n.watcher != nil {
+	if update(&n.progress); n.watcher != nil && n.progress.Stage != "" {
 		n.watcher(n.progress)
 	}
 }

@@ -152,3 +152,32 @@ func TestTheAuditorsGuide(t *testing.T) {
 		}
 	}
 }
+
+// With no schema change to replay, the indexes and constraints are created after the rows. That too can be interrupted.
+func TestIndexesThatComeAfterTheRowsAreAllThere(t *testing.T) {
+	s := startSite(t, rig.Options{}, largeTables)
+	ctx := t.Context()
+	s.write(`UPDATE shard_0000.large SET filler = 'y' WHERE id % 3 = 0`, `DELETE FROM shard_0000.large WHERE id > 29000`)
+	args := strings.Fields(fmt.Sprint("restore --jobs 5 --point ", s.archived().Number, " ", s.into()))
+
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `
+		CREATE FUNCTION tidemark.spoil() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'planted'; END $$;
+		CREATE TRIGGER spoil BEFORE DELETE ON tidemark.copy_steps FOR EACH ROW WHEN (OLD.kind = 'FK CONSTRAINT') EXECUTE FUNCTION tidemark.spoil();
+		ALTER TABLE tidemark.copy_steps ENABLE ALWAYS TRIGGER spoil`))
+	if err := s.Tidemark(ctx, args...).Run(); err == nil || ask[string](s, s.target(), `SELECT stage FROM tidemark.restore`) != restore.StageCheck {
+		t.Fatalf("it should stop after the rows, and gave %v", err)
+	}
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `SET tidemark.internal = on`, `DROP FUNCTION tidemark.spoil CASCADE`))
+	s.run(new(restore.Result), strings.Join(args, " "))
+
+	const described = `
+		SELECT string_agg(d, E'\n' ORDER BY d) FROM (
+			SELECT pg_get_indexdef(indexrelid) || indisvalid || indisready FROM pg_index WHERE indrelid::regclass::text LIKE 'shard%'
+			UNION ALL SELECT conrelid::regclass || pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid::regclass::text LIKE 'shard%') all_of (d)`
+	if got, want := ask[string](s, s.target(), described), ask[string](s, s.Leaders("east")[0], described); got != want {
+		t.Errorf("the target has:\n%s\nand the primary:\n%s", got, want)
+	}
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION amcheck`,
+		`SELECT bt_index_check(oid, true) FROM pg_class WHERE relkind = 'i' AND relam = 403 AND relnamespace = 'shard_0000'::regnamespace`))
+	pgtest.Must(t, trial.Exec(ctx, s.target().Conninfo, `INSERT INTO shard_0000.large (code) VALUES ('takes the next id')`))
+}

@@ -2,9 +2,11 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
@@ -16,6 +18,9 @@ import (
 // loadBytes of images make a transaction. A restore cannot be resumed across a change of it, so it is part of the plan.
 const loadBytes = 1 << 20
 
+// loadsAhead, for each connection, even out the segments, which are slow to sift, and the base, which is slow to store.
+const loadsAhead = 16
+
 // load is rows that are stored in one transaction, together with its number.
 type load struct {
 	number int64
@@ -23,7 +28,8 @@ type load struct {
 	deltas [][]byte
 }
 
-// loadRows stores the loads that are missing. It has to sift from the start even so, but that is the cheap part.
+// loadRows stores the loads that are missing. It has to sift from the start even so, but that is the cheap part. The sifting
+// begins while the tables are still being created.
 func (n *node) loadRows(ctx context.Context) error {
 	stored := map[int64]bool{}
 	var number int64
@@ -36,11 +42,11 @@ func (n *node) loadRows(ctx context.Context) error {
 	}
 	n.result.ResumedLoads = len(stored)
 
-	loads := make(chan load, n.jobs)
+	loads, spent := make(chan load, n.ahead), make(chan []byte, n.ahead+2*n.jobs)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(loads)
-		return n.sift(ctx, func(l load) error {
+		return n.sift(ctx, spent, func(l load) error {
 			if stored[l.number] {
 				return nil
 			}
@@ -48,87 +54,75 @@ func (n *node) loadRows(ctx context.Context) error {
 		})
 	})
 	group.Go(func() error {
-		return n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error {
-			for l := range loads {
-				statements := &pgx.Batch{}
-				statements.Queue(`SELECT tidemark.apply($1, NULL, 0, $2, $3)`, int64(n.term), l.tables, l.deltas)
-				statements.Queue(`INSERT INTO tidemark.restore_loads VALUES ($1)`, l.number)
-				if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		if err := n.prepareTables(ctx); err != nil {
+			return err
+		}
+		n.enter(StageRows)
+		return n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error { return n.store(ctx, conn, loads, spent) })
 	})
 	return group.Wait()
 }
 
-// packer cuts rows into numbered loads.
-type packer struct {
-	limit int
-	emit  func(load) error
-	err   error // the first that emit gave
-
-	next   load
-	bytes  int
-	place  int // of the last row's table
-	places map[change.TableID]int
-}
-
-func (p *packer) add(table change.TableID, image change.Image) {
-	if p.bytes == 0 || p.next.tables[p.place] != int64(table) {
-		var known bool
-		if p.place, known = p.places[table]; !known {
-			p.place, p.places[table] = len(p.next.tables), len(p.next.tables)
-			p.next.tables, p.next.deltas = append(p.next.tables, int64(table)), append(p.next.deltas, nil)
-			if p.place == 0 { // most loads are of one table
-				p.next.deltas[0] = make([]byte, 0, p.limit+p.limit/16)
+// store sends each load while the server is still busy with the one before, so that it never waits for the client.
+func (n *node) store(ctx context.Context, conn *pgx.Conn, loads <-chan load, spent chan<- []byte) error {
+	statement, err := conn.Prepare(ctx, "load", `
+		WITH noted AS (INSERT INTO tidemark.restore_loads VALUES ($2)) SELECT tidemark.apply($1, NULL, 0, $3, $4)`)
+	if err != nil {
+		return err
+	}
+	pipeline := conn.PgConn().StartPipeline(ctx)
+	finishOne := func() error {
+		for {
+			switch result, err := pipeline.GetResults(); result := result.(type) {
+			case *pgconn.ResultReader:
+				if _, err := result.Close(); err != nil {
+					return err
+				}
+			default: // the end of its transaction
+				return err
 			}
 		}
 	}
-	p.next.deltas[p.place] = change.Delta(p.next.deltas[p.place]).Append(change.Pair{New: image})
-	if p.bytes += len(image) + 2; p.bytes >= p.limit {
-		p.flush()
-	}
-}
-
-func (p *packer) flush() {
-	if p.bytes > 0 && p.err == nil {
-		p.err = p.emit(p.next)
-	}
-	p.next, p.bytes = load{number: p.next.number + 1}, 0
-	clear(p.places)
-}
-
-// sift cuts the rows that are left at the sync point into loads, the same way every time.
-func (n *node) sift(ctx context.Context, emit func(load) error) error {
-	loads := &packer{limit: n.plan.LoadBytes, emit: emit, places: map[change.TableID]int{}}
-	sources := sourcesOf(n.Itinerary)
-	var total int64
-	for _, s := range sources {
-		total += s.size
-	}
-	for s, passes := newSieve(n.plan.Salt, n.plan.SieveRows), int64(1); s.nextPass(); passes++ {
-		err := fetch(ctx, n.archive, sources, func(b block) error {
-			for _, c := range b.changes {
-				table := change.TableID(c.Table)
-				if n.wanted[table] && s.sift(table, c.Delta, func(image change.Image) { loads.add(table, image) }) != nil {
-					return n.inconsistent(table, "A delta cannot be parsed.")
-				}
+	values, sent := make([][]byte, len(statement.ParamOIDs)), false
+	for l := range loads {
+		for i, value := range []any{int64(n.term), l.number, l.tables, l.deltas} {
+			if values[i], err = conn.TypeMap().Encode(statement.ParamOIDs[i], pgx.BinaryFormatCode, value, values[i][:0]); err != nil {
+				return err
 			}
-			n.report(func(p *Progress) { p.Done, p.Total = p.Done+b.bytes, total*(passes+int64(len(s.later))) })
-			n.result.ArchiveBytes += b.bytes
-			return loads.err
-		})
-		if err != nil {
+		}
+		recycle(spent, l.deltas[0])
+		pipeline.SendQueryPrepared(statement.Name, values, []int16{pgx.BinaryFormatCode}, nil)
+		if err = pipeline.Sync(); err == nil && sent {
+			err = finishOne()
+		}
+		if sent = true; err != nil {
 			return err
 		}
-		if table, found := s.unexplained(); found {
-			return n.inconsistent(table, "Its history removes a row that it never had.")
+	}
+	if sent {
+		err = finishOne()
+	}
+	return errors.Join(err, pipeline.Close())
+}
+
+// reuse gives an empty buffer with room for about size bytes. One that has been used before costs no page faults.
+func reuse(spent <-chan []byte, size int) []byte {
+	select {
+	case buffer := <-spent:
+		return buffer[:0]
+	default:
+		return make([]byte, 0, size+size/16)
+	}
+}
+
+// recycle keeps a buffer for reuse, unless a long row has blown it up.
+func recycle(spent chan<- []byte, buffer []byte) {
+	if cap(buffer) <= 2*loadBytes {
+		select {
+		case spent <- buffer:
+		default:
 		}
 	}
-	loads.flush()
-	return loads.err
 }
 
 // inconsistent is for objects that each pass their own checksum, and do not add up.

@@ -24,10 +24,11 @@ type sieve struct {
 	limit int
 
 	share
-	later   []share
-	seen    int64 // deltas in this pass
-	gone    map[row]int
-	goneFor map[change.TableID]int
+	later []share
+	seen  int64 // deltas in this pass
+	// gone has a map for each table, so that the lookups of one delta stay in the processor's cache.
+	gone       map[change.TableID]copies
+	remembered int // entries in all of them
 }
 
 // share is the work of one pass: the images whose hashes lie in a range, bounds included. Those in the first deltas have
@@ -37,14 +38,20 @@ type share struct {
 	given     int64
 }
 
-// row stands for an image. The table is not mixed into the hash's seed: for short input, two seeds give related hashes.
-type row struct {
-	table change.TableID
-	hash  xxh3.Uint128
-}
+// copies counts images by their hashes.
+type copies map[xxh3.Uint128]int
 
 func newSieve(salt uint64, limit int) *sieve {
 	return &sieve{salt: salt, limit: limit, later: []share{{high: math.MaxUint64}}}
+}
+
+// part narrows a new sieve to one of several equal ranges of hashes.
+func (s *sieve) part(i, of int) *sieve {
+	first, width := &s.later[0], math.MaxUint64/uint64(of)
+	if first.low = uint64(i) * width; i+1 < of {
+		first.high = first.low + width - 1
+	}
+	return s
 }
 
 // nextPass is false when no share is left.
@@ -53,28 +60,28 @@ func (s *sieve) nextPass() bool {
 		return false
 	}
 	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
-	s.seen, s.gone, s.goneFor = 0, map[row]int{}, map[change.TableID]int{}
+	s.seen, s.gone, s.remembered = 0, map[change.TableID]copies{}, 0
 	return true
 }
 
-// hash is false for an image of another share.
-func (s *sieve) hash(table change.TableID, image change.Image) (row, bool) {
+// hash is false for an image of another share. The table is not mixed into the seed: for short input, two seeds give related
+// hashes.
+func (s *sieve) hash(table change.TableID, image change.Image) (xxh3.Uint128, bool) {
 	h := xxh3.Hash128Seed(image, s.salt)
 	h.Hi += uint64(table) * 0x9e3779b97f4a7c15 // so that one image in many tables can be divided among shares
-	return row{table, h}, s.low <= h.Hi && h.Hi <= s.high
+	return h, s.low <= h.Hi && h.Hi <= s.high
 }
 
 // sift gives out the rows of a delta that are in the result.
 func (s *sieve) sift(table change.TableID, delta change.Delta, give func(change.Image)) error {
 	s.seen++
-	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.goneFor[table]
+	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.gone[table]
+	s.remembered -= len(gone)
 	err := delta.Each(func(p change.Pair) {
 		if keep := p.New != nil; keep {
-			if gone > 0 || !whole {
-				var h row
-				if h, keep = s.hash(table, p.New); keep && s.cancel(h) {
-					keep, gone = false, gone-1
-				}
+			if len(gone) > 0 || !whole {
+				h, ours := s.hash(table, p.New)
+				keep = ours && !gone.cancel(h)
 			}
 			if keep && giving {
 				give(p.New)
@@ -82,43 +89,53 @@ func (s *sieve) sift(table change.TableID, delta change.Delta, give func(change.
 		}
 		if p.Old != nil {
 			if h, ours := s.hash(table, p.Old); ours {
-				s.gone[h]++
-				gone++
+				if gone == nil {
+					gone = copies{}
+					s.gone[table] = gone
+				}
+				gone[h]++
 			}
 		}
 	})
-	for s.goneFor[table] = gone; len(s.gone) > s.limit && s.low < s.high; {
+	if len(gone) == 0 {
+		delete(s.gone, table) // a map never gives its memory back
+	}
+	for s.remembered += len(gone); s.remembered > s.limit && s.low < s.high; {
 		s.halve()
 	}
 	return err
 }
 
-func (s *sieve) cancel(r row) bool {
-	copies := s.gone[r]
-	if copies > 1 {
-		s.gone[r]--
-	} else if copies == 1 {
-		delete(s.gone, r)
+func (c copies) cancel(h xxh3.Uint128) bool {
+	n := c[h]
+	if n > 1 {
+		c[h] = n - 1
+	} else if n == 1 {
+		delete(c, h)
 	}
-	return copies > 0
+	return n > 0
 }
 
 func (s *sieve) halve() {
 	middle := s.low + (s.high-s.low)/2
 	s.later = append(s.later, share{middle + 1, s.high, max(s.given, s.seen)})
 	s.high = middle
-	for r, copies := range s.gone {
-		if r.hash.Hi > middle {
-			delete(s.gone, r)
-			s.goneFor[r.table] -= copies
+	for _, gone := range s.gone {
+		for h := range gone {
+			if h.Hi > middle {
+				delete(gone, h)
+				s.remembered--
+			}
 		}
 	}
 }
 
 // unexplained names a table from which the pass saw a row removed that was never created.
 func (s *sieve) unexplained() (change.TableID, bool) {
-	for r := range s.gone {
-		return r.table, true
+	for table, gone := range s.gone {
+		if len(gone) > 0 {
+			return table, true
+		}
 	}
 	return 0, false
 }

@@ -52,8 +52,12 @@ func siftAll(t *testing.T, s *sieve, deltas []tableDelta) (order []string, passe
 	for explained = true; s.nextPass(); passes++ {
 		for _, d := range deltas {
 			err := s.sift(d.table, d.delta, func(row change.Image) { order = append(order, fmt.Sprint(d.table, row)) })
-			if err != nil || len(s.gone) > s.limit {
-				t.Fatalf("it remembers %d rows of at most %d, with error %v", len(s.gone), s.limit, err)
+			remembered := 0
+			for _, gone := range s.gone {
+				remembered += len(gone)
+			}
+			if err != nil || remembered > s.limit {
+				t.Fatalf("it remembers %d rows of at most %d, with error %v", remembered, s.limit, err)
 			}
 		}
 		if _, found := s.unexplained(); found {

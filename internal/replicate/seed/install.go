@@ -49,7 +49,7 @@ func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, er
 	return schema, proto.Unmarshal(stored, schema)
 }
 
-// Install replaces the replicated schemas with empty ones that have all their indexes and identities. After an error it
+// Install replaces the replicated schemas with empty tables that have their identities, and can take rows. After an error it
 // goes on where it stopped, until the caller deletes the row of tidemark.copy. It does not use the twin.
 func Install(ctx context.Context, env Env, schema *wire.CopySchema) error {
 	c := &copier{Env: env}
@@ -82,8 +82,15 @@ func Install(ctx context.Context, env Env, schema *wire.CopySchema) error {
 	if err := c.runSteps(ctx, "schema", true); err != nil {
 		return err
 	}
-	if err := c.runSteps(ctx, "indexes", false); err != nil {
+	return c.bind(ctx, &wire.CopyPlan{Schema: schema})
+}
+
+// Complete creates what Install has left out: indexes, constraints, views, grants and so on. It too can be repeated.
+func Complete(ctx context.Context, env Env) error {
+	c := &copier{Env: env}
+	defer c.closeWorkers()
+	if err := c.connectWorkers(ctx); err != nil {
 		return err
 	}
-	return c.bind(ctx, &wire.CopyPlan{Schema: schema})
+	return c.runSteps(ctx, "indexes", false)
 }

@@ -2,7 +2,6 @@ package seed
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -70,43 +69,83 @@ func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) er
 		return err
 	}
 	c.startStage(stage, 0, int64(len(steps)))
-	for len(steps) > 0 {
-		n, workers := 1, c.workers[:1]
-		if kind := steps[0].Kind; kind == "INDEX" || kind == "CONSTRAINT" {
-			for workers = c.workers; n < len(steps) && steps[n].Kind == kind; {
-				n++
-			}
-		} else if n = plainSteps(steps); c.runTogether(ctx, steps[:n]) == nil {
-			steps = steps[n:]
-			continue
+	for len(steps) > 0 && err == nil {
+		n := 1
+		for n < len(steps) && steps[n].manner() == steps[0].manner() {
+			n++
 		}
-		if err := inParallel(ctx, workers, steps[:n], c.runStep); err != nil {
-			return err
+		switch steps[0].manner() {
+		case "INDEX", "CONSTRAINT":
+			err = inParallel(ctx, c.workers, steps[:n], c.runStep)
+		case "EXTENSION":
+			err = inParallel(ctx, c.workers[:1], steps[:n], c.runStep)
+		case "TABLE":
+			err = c.createTables(ctx, steps[:n])
+		default:
+			err = c.runInOrder(ctx, steps[:n])
 		}
 		steps = steps[n:]
+	}
+	return err
+}
+
+// manner is the same for steps that may be run as one lot.
+func (s step) manner() string {
+	switch s.Kind {
+	case "INDEX", "CONSTRAINT", "EXTENSION":
+		return s.Kind
+	case "TABLE", "SEQUENCE", "SEQUENCE OWNED BY":
+		return "TABLE"
+	}
+	return ""
+}
+
+// createTables works side by side, because most of a new table's time is a wait for the disk. The steps name everything in
+// full, so one that comes before a table that it needs can only fail. Whatever fails is then run in the script's order.
+func (c *copier) createTables(ctx context.Context, steps []step) error {
+	type lot struct {
+		steps []step
+		done  bool
+	}
+	var lots []*lot
+	for some := range slices.Chunk(steps, min(perTransaction, len(steps)/len(c.workers)+1)) {
+		lots = append(lots, &lot{steps: some})
+	}
+	err := inParallel(ctx, c.workers, lots, func(ctx context.Context, conn *pgx.Conn, l *lot) error {
+		err := c.runTogether(ctx, conn, l.steps)
+		if l.done = err == nil; database.ServerError(err).SeverityUnlocalized == "ERROR" {
+			return nil
+		}
+		return err
+	})
+	for _, l := range lots {
+		if err == nil && !l.done {
+			err = c.runInOrder(ctx, l.steps)
+		}
+	}
+	return err
+}
+
+func (c *copier) runInOrder(ctx context.Context, steps []step) error {
+	for some := range slices.Chunk(steps, perTransaction) {
+		if len(some) > 1 && c.runTogether(ctx, c.workers[0], some) == nil {
+			continue
+		}
+		if err := inParallel(ctx, c.workers[:1], some, c.runStep); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// plainSteps counts the first steps that may share a transaction.
-func plainSteps(steps []step) (n int) {
-	for n < min(len(steps), perTransaction) && !slices.Contains([]string{"INDEX", "CONSTRAINT", "EXTENSION"}, steps[n].Kind) {
-		n++
-	}
-	return max(n, 1)
-}
-
 // runTogether runs steps in one round trip. If any of them needs more care, it changes nothing, and they are run singly.
-func (c *copier) runTogether(ctx context.Context, steps []step) error {
-	if len(steps) == 1 {
-		return errors.ErrUnsupported
-	}
+func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	statements := c.Term.Statements()
 	for _, s := range steps {
 		statements.Queue(`SELECT tidemark.run_dumped($1, NULL)`, s.SQL)
 	}
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number BETWEEN $1 AND $2`, steps[0].Number, steps[len(steps)-1].Number)
-	err := c.workers[0].SendBatch(ctx, statements).Close()
+	err := conn.SendBatch(ctx, statements).Close()
 	if err == nil {
 		c.report(func(p *Progress) { p.Done += int64(len(steps)) })
 	}
