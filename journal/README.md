@@ -4,3 +4,55 @@ One file for each design decision: what the problem was and how we knew, what we
 we did. Wrong guesses stay in. An option that was only reasoned about says so.
 
 The entries are records of their day. [docs/architecture.md](../docs/architecture.md) says how things stand now.
+
+## The path of a change
+
+- [The commit path](commit-path.md)
+- [The output plugin](output-plugin.md)
+- [Where rows are encoded and hashed](decoding-ceiling.md)
+- [What the two sides hash and compare](what-is-compared.md)
+- [Applying rows below the executor](applying-rows.md)
+- [Set-based SQL against applying in the extension](sql-apply.md)
+- [The barrier and the interval](barrier-and-interval.md)
+- [The marker's commit point](marker-commit-point.md)
+- [One way to recover](one-way-to-recover.md)
+- [Bounded memory](bounded-memory.md)
+- [Replicating schema changes](schema-changes.md)
+- [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
+- [The first copy](first-copy.md)
+- [A slot that skips commits](copied-slots.md)
+
+## The path of a handoff
+
+- [Leases](leases.md)
+- [Switchover, failover and rejoin](handoff.md)
+- [An etcd member that has forgotten](forgetful-members.md)
+- [What real Patroni showed](patroni.md)
+- [Moving shards and retiring nodes](resharding.md)
+
+## Auditing
+
+- [Reading a table at D](reading-the-past.md)
+- [Verifying stored rows](deep-verification.md)
+- [The archive](archive.md)
+- [Restoring without replaying](restoring.md)
+
+## Operating
+
+- [Naming the laggard](naming-the-laggard.md)
+- [Who may do what](who-may-do-what.md)
+- [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
+
+## Measuring, and growing
+
+- [Measuring age](benchmark.md)
+- [The first benchmark measured its own observer](following-the-ledger.md)
+- [The baseline](baseline.md)
+- [One coordinator for 500 pairs](many-nodes.md)
+- [What 60 nodes showed that 4 did not](full-size.md)
+
+## Testing
+
+- [An oracle that can be trusted](oracle.md)
+- [The lab's machinery](lab-machinery.md)
+- [Running every test at once](the-whole-suite.md)
