@@ -7,7 +7,7 @@ deployment: payments
 # Optional. The schemas that are shards; * matches any text. Other schemas are replicated too, but belong to no shard.
 shards: "shard_*"
 
-# Optional. Schemas that are not replicated. By default there are none.
+# Optional. Schemas that are not replicated. By default there are none. This and shards are fixed by "tidemark init".
 exclude_schemas: [scratch]
 
 # Optional. Where each process keeps its spool, its etcd data and its reports.

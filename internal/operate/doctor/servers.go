@@ -99,7 +99,7 @@ func (c serverCheck) checkExtension() {
 	case major < 15:
 		c.fail(Extension, fmt.Sprintf("PostgreSQL %d is too old", major), "Upgrade to PostgreSQL 15.")
 	case major > 15:
-		c.warn(Extension, fmt.Sprintf("Tidemark has not been tested on PostgreSQL %d", major), `Run "make test" with PG_CONFIG set to this version first.`)
+		c.warn(Extension, fmt.Sprintf("Tidemark has not been fully tested on PostgreSQL %d", major), `Read docs/limits.md, and run "make test" with PG_CONFIG set to this version first.`)
 	}
 	if _, loaded := c.Settings["tidemark.database"]; !c.Available && !loaded {
 		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
@@ -116,6 +116,22 @@ func (c serverCheck) checkExtension() {
 	}
 	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled {
 		c.fail(Extension, p.Detail, p.Hint)
+	}
+	c.checkScope()
+}
+
+// checkScope catches an edit of the file that has had no effect. Its author would take a schema for replicated that is not.
+func (c serverCheck) checkScope() {
+	if c.scope == nil {
+		return
+	}
+	const fix = "Put that back in the file. It is fixed when a server is enrolled."
+	if is := slices.Sorted(slices.Values(c.scope.Excluded)); !slices.Equal(is, slices.Sorted(slices.Values(c.cfg.ExcludeSchemas))) {
+		c.fail(Extension, fmt.Sprintf("the server goes by exclude_schemas: [%s], and not by the file", strings.Join(is, ", ")),
+			fix+" To start replicating an excluded table, copy its rows into a new one in a replicated schema.")
+	}
+	if c.scope.Shards != c.cfg.Shards {
+		c.fail(Extension, fmt.Sprintf("the server goes by shards: %q, and not by the file", c.scope.Shards), fix)
 	}
 }
 

@@ -59,8 +59,15 @@ type serverFacts struct {
 
 	// identity is nil for a server that is enrolled as the node that the configuration takes it for.
 	identity error
+	// scope is what the server was told when it was enrolled, and goes by. It is nil before that.
+	scope *scope
 	// The server's clock is ahead of ours by skew, give or take doubt.
 	skew, doubt time.Duration
+}
+
+type scope struct {
+	Shards   string   `json:"shard_pattern"`
+	Excluded []string `json:"excluded_schemas"`
 }
 
 type rewinder struct {
@@ -148,6 +155,11 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	if f.Superuser {
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
+	}
+	if f.Superuser && f.identity == nil {
+		if err := conn.QueryRow(ctx, `SELECT row_to_json(s) FROM (SELECT shard_pattern, excluded_schemas FROM tidemark.node) s`).Scan(&f.scope); err != nil {
+			return err
+		}
 	}
 	return f.readClock(ctx, conn)
 }
