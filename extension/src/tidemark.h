@@ -58,6 +58,9 @@ extern const char *tm_message_prefix(void);
 /* The microseconds until the mark after this one is due; negative if it is late. */
 extern int64 tm_until_next_mark(int64 resolved);
 
+/* Is this the last mark that the running server has logged? */
+extern bool tm_is_newest_mark(int64 resolved);
+
 /* Has the worker that logs marks ended?  A signal handler may ask. */
 extern bool tm_marker_has_left(void);
 

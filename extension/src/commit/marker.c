@@ -89,6 +89,12 @@ note_leaving(int code, Datum arg)
 	tm_shared->marker_left = true;
 }
 
+bool
+tm_is_newest_mark(int64 resolved)
+{
+	return resolved == tm_get(&tm_shared->resolved);
+}
+
 void
 tm_marker_main(Datum arg)
 {

@@ -36,7 +36,8 @@
 #define MESSAGE_TARGET			(256 * 1024)
 #define CHANGES_PER_KEEPALIVE	1024
 #define DURABLE_POLL_MS			1
-#define DOZE_HEAD_START_US		500
+#define DOZE_POLL_US			500
+#define MAX_DOZE_POLLS			20
 #define MAX_DOZE_US				100000
 
 #define RECORD_BEGIN	'B'
@@ -321,20 +322,24 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
  * A WAL sender that has caught up is woken by every commit, and sends a
  * keepalive each time that it catches up again.  That costs more than the
  * decoding does, and nothing is sent before the next mark anyway.  So sleep
- * through the interval, off the latch, and then decode it in one go.
+ * through the interval, off the latch, and then decode it in one go.  Commits in
+ * flight make the mark a little late, and we sleep through that too.
  */
 static void
 doze_until_next_mark(TmBytes resolved)
 {
 	uint64		big_endian;
+	int64		mark;
 	int64		sleep_us;
 
 	memcpy(&big_endian, resolved.data, sizeof(big_endian));
-	sleep_us = Min(tm_until_next_mark(pg_ntoh64(big_endian)) - DOZE_HEAD_START_US, MAX_DOZE_US);
-	if (sleep_us <= 0)
-		return;
-	pgstat_report_wait_start(WAIT_EVENT_WAL_SENDER_WAIT_FOR_WAL);
-	pg_usleep(sleep_us);
+	mark = pg_ntoh64(big_endian);
+	sleep_us = tm_until_next_mark(mark);
+	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	if (sleep_us > 0)
+		pg_usleep(Min(sleep_us, MAX_DOZE_US));
+	for (int polls = 0; polls < MAX_DOZE_POLLS && tm_is_newest_mark(mark); polls++)
+		pg_usleep(DOZE_POLL_US);
 	pgstat_report_wait_end();
 }
 
