@@ -54,6 +54,8 @@ func Workers(rate int64, nodes int) int { return int(min(max(rate/int64(nodes)/1
 type Options struct {
 	Size
 	Dir, BinDir string
+	// PrimaryDir, if set, is where Cost keeps the data of the primary's servers, apart from all else.
+	PrimaryDir  string
 	Peer        Peer
 	Hot         bool
 	Seed        uint64
@@ -78,7 +80,7 @@ type run struct {
 func start(ctx context.Context, o Options) (*run, error) {
 	r := &run{Options: o}
 	var enrolled time.Time
-	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, RTT: roundTrip, Progress: func(step string) {
+	lab := rig.Options{Dir: o.Dir, BinDir: o.BinDir, EastDir: o.PrimaryDir, RTT: roundTrip, Progress: func(step string) {
 		if r.logf("%s", step); step == rig.Enrolling {
 			enrolled = time.Now()
 		}

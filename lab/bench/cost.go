@@ -49,8 +49,8 @@ func (c CostReport) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%d nodes of the primary, with their agents, on %d cores\n", c.Nodes, c.Cores)
 	for _, run := range c.Runs {
-		fmt.Fprintf(&b, "%-9s peak %.0f a second (age p99 %.0f ms; CPU s a million: primary %.0f, decoding %.0f); commit p50 %.2f, p99 %.2f ms at %d; checked %v\n",
-			run.Replicator, run.Peak, run.AgeAtPeak, run.CPUAtPeak.Primary, run.CPUAtPeak.Decoding, run.CommitP50, run.CommitP99, run.HalfRate, run.Findings)
+		fmt.Fprintf(&b, "%-9s peak %.0f a second (age p99 %.0f ms; CPU s a million: primary %.0f, decoding %.0f, its agents %.0f); commit p50 %.2f, p99 %.2f ms at %d; checked %v\n",
+			run.Replicator, run.Peak, run.AgeAtPeak, run.CPUAtPeak.Primary, run.CPUAtPeak.Decoding, run.CPUAtPeak.Shipping, run.CommitP50, run.CommitP99, run.HalfRate, run.Findings)
 	}
 	fmt.Fprintf(&b, "ratios    peak %.3f, commit p99 %.3f\nwhere     %s; commit %s; seed %d", c.PeakRatio, c.CommitP99Ratio, c.Machine, c.Commit, c.Seed)
 	return b.String()
@@ -106,6 +106,15 @@ func Cost(ctx context.Context, o Options, cores, rounds int) (CostReport, error)
 }
 
 func costRun(ctx context.Context, o Options, cores *unix.CPUSet, half int64) (result CostRun, err error) {
+	if o.PrimaryDir != "" {
+		if o.PrimaryDir, err = os.MkdirTemp(o.PrimaryDir, "tidemark-primary-"); err != nil {
+			return result, err
+		}
+		defer os.RemoveAll(o.PrimaryDir)
+		if err := os.Chmod(o.PrimaryDir, 0o755); err != nil { // the servers may run as another user
+			return result, err
+		}
+	}
 	r, err := start(ctx, o)
 	if err != nil {
 		return result, err

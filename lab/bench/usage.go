@@ -24,6 +24,7 @@ type CPU struct {
 	Control  float64 `json:"control"`  // coordinators and etcd
 	Primary  float64 `json:"primary"`  // the rest of the primary's PostgreSQL
 	Load     float64 `json:"load"`     // the generator
+	Shipping float64 `json:"shipping"` // the part of Agents that is on the primary's side
 }
 
 // usage is a reading of the lab's counters.
@@ -51,6 +52,7 @@ func (u usage) since(before usage, transactions int64) Usage {
 		CPUPerMillion: CPU{
 			perMillion(a.Agents, b.Agents), perMillion(a.Decoding, b.Decoding), perMillion(a.Apply, b.Apply),
 			perMillion(a.Control, b.Control), perMillion(a.Primary, b.Primary), perMillion(a.Load, b.Load),
+			perMillion(a.Shipping, b.Shipping),
 		},
 		LinkBytes:      tenth(float64(u.linkBytes-before.linkBytes) / n),
 		RetainedWALMiB: [2]float64{mib(before.retainedWAL), mib(u.retainedWAL)},
@@ -99,6 +101,8 @@ func readCPU(lab *rig.Lab, senders map[int]bool) (CPU, error) {
 	for _, p := range lab.Processes() {
 		switch {
 		case p.Pid == 0:
+		case p.Kind == topology.Agent && p.Site == topology.East:
+			accounts[p.Pid] = &cpu.Shipping
 		case p.Kind == topology.Agent:
 			accounts[p.Pid] = &cpu.Agents
 		case p.Kind != topology.Server:
@@ -128,6 +132,7 @@ func readCPU(lab *rig.Lab, senders map[int]bool) (CPU, error) {
 			cpu.Load = stat.CPUTime()
 		}
 	}
+	cpu.Agents += cpu.Shipping
 	return cpu, err
 }
 

@@ -37,6 +37,9 @@ func benchCommand() *cobra.Command {
 			if o.Name == bench.LargeSize && (drain || cost || o.Peer != bench.Tidemark) {
 				return problem.New(problem.BadConfig, "cannot measure the size large with --drain, --cost or --peer").WithHint("Leave those out.")
 			}
+			if o.PrimaryDir != "" && !cost {
+				return problem.New(problem.BadConfig, "cannot use --primary-dir without --cost").WithHint("Use --dir.")
+			}
 			if o.Hot, err = isHot(workload); err != nil {
 				return err
 			}
@@ -83,6 +86,7 @@ func benchCommand() *cobra.Command {
 	flags.Int64Var(&backlog, "backlog", 0, "with --drain: transfers in the backlog (default: the rate times --for)")
 	flags.BoolVar(&cost, "cost", false, "measure the primary's peak throughput, and commit p99 at half of it, with and without replication")
 	flags.IntVar(&cores, "cores", 0, "with --cost: cores for the primary and its agents (default: 4 a node, and at most half)")
+	flags.StringVar(&o.PrimaryDir, "primary-dir", "", "with --cost: keep the primary's data in this folder, such as on a disk of its own")
 	flags.IntVar(&rounds, "rounds", 3, "with --cost or --audit: rounds of runs")
 	flags.BoolVar(&audit, "audit", false, "measure keyed reads of the past, and restore and deep verification beside pg_dump and pg_restore")
 	flags.BoolVar(&growth, "growth", false, "check that history, spool and etcd stay flat under a short retention")

@@ -57,6 +57,7 @@ type setup struct {
 	PostgresDir string `json:"postgres_dir"`
 	// ServersDir is outside the lab's folder if the servers' user cannot reach that.
 	ServersDir string   `json:"servers_dir"`
+	EastDir    string   `json:"east_dir,omitempty"`
 	Settings   []string `json:"settings"`
 }
 

@@ -19,6 +19,9 @@ import (
 const connectPatience = 10 * time.Second
 
 func (l *Lab) dataDir(server topology.Process) string {
+	if l.setup.EastDir != "" && server.Site == topology.East {
+		return filepath.Join(l.setup.EastDir, server.Name)
+	}
 	return filepath.Join(l.setup.ServersDir, server.Name)
 }
 func (l *Lab) templateDir() string { return filepath.Join(l.setup.ServersDir, "template") }

@@ -24,7 +24,9 @@ type Options struct {
 	Dir string
 	// BinDir holds tidemark, tidemark-lab and extension/. The default is the folder of the running program.
 	BinDir string
-	Mode   Mode
+	// EastDir, if set, holds the data of east's servers, so that they can have a disk to themselves. The caller removes it.
+	EastDir string
+	Mode    Mode
 
 	Nodes    int
 	Shards   int
