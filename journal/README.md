@@ -10,6 +10,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The commit path](commit-path.md)
 - [The output plugin](output-plugin.md)
 - [Where rows are encoded and hashed](decoding-ceiling.md)
+- [What Tidemark costs the primary](cost-to-the-primary.md)
 - [What the two sides hash and compare](what-is-compared.md)
 - [Applying rows below the executor](applying-rows.md)
 - [Set-based SQL against applying in the extension](sql-apply.md)
