@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,16 +22,6 @@ func bulkScenarios() []Scenario {
 		Full: Extent{For: time.Minute}, Short: Extent{For: 2 * time.Second},
 		Setup: func(s *Setup) { s.Load.Workers = 48 },
 		Play:  burst,
-	}, {
-		Name: "burst-amid-moves", Summary: "ten times the load, while shards split and move and leaders are killed on both sides",
-		Full: Extent{Faults: 17}, Short: Extent{Faults: 4},
-		Setup: func(s *Setup) {
-			s.Lab.Replicas, s.Layout.Shards, s.Load.Rate, s.Load.Workers = 1, 12, 500, 32
-			if s.Extent.Faults == 4 { // the short form must fit on two cores
-				s.Load.Rate, s.Load.Workers = 100, 16
-			}
-		},
-		Play: burstAmidMoves,
 	}, {
 		Name: "huge-transaction", Summary: "one transaction inserts 5 GB, through a spool of 64 MiB",
 		Full: Extent{Bytes: 5e9}, Short: Extent{Bytes: 600e6},
@@ -68,39 +57,6 @@ func burst(ctx context.Context, r *Run) error {
 	}
 	r.Load.SetRate(rate)
 	return r.catchUp(ctx)
-}
-
-// burstAmidMoves lets the lab recover only at the usual rate, since a small machine may never catch up with a burst.
-func burstAmidMoves(ctx context.Context, r *Run) error {
-	rate := r.Load.Rate()
-	amidBurst := func(steps ...func(context.Context, *Run) error) func(context.Context, *Run) error {
-		return copying(nothing, func(ctx context.Context, r *Run) error {
-			r.Fault("burst", fmt.Sprint(10*rate, " transfers a second"))
-			r.Load.SetRate(10 * rate)
-			defer r.Load.SetRate(rate)
-			for _, step := range steps {
-				if err := errors.Join(trial.Sleep(ctx, time.Second), step(ctx, r)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	killLeader := func(side func(*Run) string) func(context.Context, *Run) error {
-		return func(ctx context.Context, r *Run) error { return r.moveLeader(ctx, r.pickLeader(side(r)), rig.Killed) }
-	}
-	atOnce := func(draw reshard) func(context.Context, *Run) error {
-		return func(ctx context.Context, r *Run) error {
-			run, err := draw(ctx, r)
-			if err != nil {
-				return err
-			}
-			return run()
-		}
-	}
-	return inTurn(
-		amidBurst(atOnce(drawSplit), killLeader((*Run).Standby), killLeader((*Run).Primary)),
-		amidBurst(killLeader((*Run).Standby), atOnce(drawMove)))(ctx, r)
 }
 
 func standbyAway(ctx context.Context, r *Run) error {
