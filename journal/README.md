@@ -55,5 +55,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## Testing
 
 - [An oracle that can be trusted](oracle.md)
+- [Judging machines that really fail](real-faults.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)
