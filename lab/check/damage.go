@@ -72,7 +72,7 @@ func (r *Run) awaitComplaint(ctx context.Context, agent rig.Server, complaint st
 
 // fillSpool limits the size of the agent's files. Unlike a small file system, that needs no root.
 func fillSpool(ctx context.Context, r *Run) error {
-	victim := r.Lab.Leaders(r.Standby())[r.Random.IntN(r.Layout.Nodes)]
+	victim := r.pickLeader(r.Standby())
 	room := []uint64{0, 256 << 10}[r.faultCount()%2]
 	r.Fault("full-spool", fmt.Sprintf("%s, with room for %d bytes", victim.Name, room))
 	var usual unix.Rlimit
@@ -108,7 +108,7 @@ func (r *Run) holdApplier(ctx context.Context, victim rig.Server, seconds int, t
 }
 
 func corruptSpool(ctx context.Context, r *Run) error {
-	node := r.Random.IntN(r.Layout.Nodes)
+	node := r.Random.IntN(len(r.Lab.Leaders(r.Standby())))
 	victim, cutShort := r.Lab.Leaders(r.Standby())[node], r.faultCount()%2 == 1
 	r.Fault("corrupt-spool", fmt.Sprintf("%s, cut short: %v", victim.Name, cutShort))
 	spoil := func(path string) error {
