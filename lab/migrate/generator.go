@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -49,7 +50,7 @@ func (g *Generator) Step(ctx context.Context, conn *pgx.Conn) error {
 			kind, sql, err = g.draw(ctx, conn)
 		}
 		if err == nil {
-			_, err = conn.Exec(ctx, sql)
+			err = run(ctx, conn, sql)
 			if g.Trace != nil {
 				g.Trace(sql, err)
 			}
@@ -62,6 +63,19 @@ func (g *Generator) Step(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	return nil
+}
+
+func run(ctx context.Context, conn *pgx.Conn, sql string) (err error) {
+	out, in, isCopy := strings.Cut(sql, piped)
+	if !isCopy {
+		_, err = conn.Exec(ctx, sql)
+		return err
+	}
+	var rows bytes.Buffer
+	if _, err = conn.PgConn().CopyTo(ctx, &rows, out); err == nil {
+		_, err = conn.PgConn().CopyFrom(ctx, &rows, in)
+	}
+	return err
 }
 
 // PostgreSQL itself raises these internal errors when two sessions change one object.
@@ -140,6 +154,10 @@ var sources = []source{
 	{[]string{"{table}", "{table oid}"}, "SELECT " + relationName + ", c.oid::text" + ownRelations + "WHERE relkind IN ('r', 'p')"},
 	{[]string{"{other}"}, "SELECT " + relationName + ownRelations + "WHERE relkind IN ('r', 'p')"},
 	{[]string{"{index}"}, "SELECT " + relationName + ownRelations + "WHERE relkind IN ('i', 'I')"},
+	{[]string{"{view}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'v'"},
+	{[]string{"{sequence}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'S'"},
+	{[]string{"{triggered}", "{trigger}"}, "SELECT " + relationName + ", quote_ident(tgname)" + ownRelations + "JOIN pg_trigger ON tgrelid = c.oid WHERE NOT tgisinternal"},
+	{[]string{"{function}"}, "SELECT format('%I.%I()', nspname, proname) FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace AND starts_with(nspname, $1)"},
 	{[]string{"{composite}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'c'"},
 	{[]string{"{partition}", "{parent}", "{bound}"}, "SELECT " + relationName + ", inhparent::regclass::text, pg_get_expr(relpartbound, 0)" +
 		ownRelations + "JOIN pg_inherits ON inhrelid = c.oid WHERE relispartition AND relkind = 'r'"},

@@ -6,11 +6,17 @@ type template struct {
 	sql    string
 }
 
+// piped stands between a COPY that gives rows and one that takes them.
+const piped = " | "
+
 var templates = []template{
 	{70, "INSERT INTO {table} ({columns}) SELECT {values} FROM generate_series({n}, {n} + 5) n ON CONFLICT DO NOTHING"},
 	{20, "UPDATE {table} SET {column} = {value} FROM (SELECT {n} AS n) pick WHERE hashtext({column}::text) % 2 = 0"},
 	{5, "UPDATE {table} SET {column} = NULL WHERE hashtext({column}::text) % 3 = 0"},
 	{8, "DELETE FROM {table} WHERE hashtext({column}::text) % 4 = 0"},
+	{4, "COPY (SELECT {values} FROM generate_series({n} + 200, {n} + 220) n) TO STDOUT" + piped + "COPY {table} ({columns}) FROM STDIN"},
+	// Two rows exchange their keys.
+	{3, "UPDATE {table} SET id = -1 WHERE id = {n}; UPDATE {table} SET id = {n} WHERE id = {n} + 1; UPDATE {table} SET id = {n} + 1 WHERE id = -1"},
 
 	{2, "CREATE SCHEMA {prefix}{new}"},
 	{2, "ALTER SCHEMA {schema} RENAME TO {prefix}{new}"},
@@ -75,7 +81,20 @@ var templates = []template{
 	{1, "DROP TYPE {composite} CASCADE"},
 	{1, "CREATE DOMAIN {schema}.{new} AS int DEFAULT {n} CHECK (VALUE >= 0)"},
 	{1, "CREATE VIEW {schema}.{new} AS SELECT {column} FROM {table}"},
+	{1, "ALTER VIEW {view} RENAME TO {new}"},
+	{1, "DROP VIEW {view} CASCADE"},
 	{1, "CREATE SEQUENCE {schema}.{new}"},
+	{1, "ALTER SEQUENCE {sequence} RENAME TO {new}"},
+	{1, "DROP SEQUENCE {sequence} CASCADE"},
+	// Such a trigger would give other rows if it fired on the standby too.
+	{2, "CREATE FUNCTION {schema}.{new}() RETURNS trigger LANGUAGE plpgsql AS " +
+		"'BEGIN RETURN jsonb_populate_record(NEW, jsonb_build_object(''id'', (random() * 200)::int)); END'"},
+	{1, "ALTER FUNCTION {function} RENAME TO {new}"},
+	{1, "DROP FUNCTION {function} CASCADE"},
+	{3, "CREATE TRIGGER {new} BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {function}"},
+	{1, "ALTER TABLE {triggered} ENABLE ALWAYS TRIGGER {trigger}"},
+	{1, "ALTER TRIGGER {trigger} ON {triggered} RENAME TO {new}"},
+	{1, "DROP TRIGGER {trigger} ON {triggered}"},
 	{1, "GRANT SELECT ON ALL TABLES IN SCHEMA {schema} TO PUBLIC"},
 	{1, "REVOKE ALL ON {table} FROM PUBLIC"},
 	{1, "COMMENT ON TABLE {table} IS '{new}'"},
