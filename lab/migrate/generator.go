@@ -156,7 +156,7 @@ var sources = []source{
 	{[]string{"{index}"}, "SELECT " + relationName + ownRelations + "WHERE relkind IN ('i', 'I')"},
 	{[]string{"{view}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'v'"},
 	{[]string{"{sequence}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'S'"},
-	{[]string{"{triggered}", "{trigger}"}, "SELECT " + relationName + ", quote_ident(tgname)" + ownRelations + "JOIN pg_trigger ON tgrelid = c.oid WHERE NOT tgisinternal"},
+	{[]string{"{triggered}", "{trigger}"}, "SELECT " + relationName + ", quote_ident(tgname)" + ownRelations + "JOIN pg_trigger ON tgrelid = c.oid WHERE NOT tgisinternal AND tgparentid = 0"},
 	{[]string{"{function}"}, "SELECT format('%I.%I()', nspname, proname) FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace AND starts_with(nspname, $1)"},
 	{[]string{"{composite}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'c'"},
 	{[]string{"{partition}", "{parent}", "{bound}"}, "SELECT " + relationName + ", inhparent::regclass::text, pg_get_expr(relpartbound, 0)" +
