@@ -49,6 +49,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Measuring age](benchmark.md)
 - [The first benchmark measured its own observer](following-the-ledger.md)
 - [The baseline](baseline.md)
+- [The tail of age, and the cost of being idle](tail-of-age.md)
+- [Workloads that are not ours](other-workloads.md)
 - [One coordinator for 500 pairs](many-nodes.md)
 - [What 60 nodes showed that 4 did not](full-size.md)
 
