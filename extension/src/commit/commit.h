@@ -141,7 +141,6 @@ extern TmFlight *tm_flights;
 extern char *tm_database;
 extern int	tm_stated_epoch;
 extern int	tm_max_clock_skew_ms;
-extern int	tm_wal_segments_ahead;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);
 extern void tm_worker_start(void);
@@ -248,6 +247,5 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);
-extern PGDLLEXPORT void tm_forerunner_main(Datum arg);
 
 #endif							/* TIDEMARK_COMMIT_H */

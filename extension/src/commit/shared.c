@@ -160,10 +160,6 @@ tm_commit_init(void)
 							"How far beyond the wall clock a client may push the node's clock.",
 							NULL, &tm_max_clock_skew_ms, 10000, 0, INT_MAX,
 							PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
-	DefineCustomIntVariable("tidemark.wal_segments_ahead",
-							"The most WAL segments to create in advance, so that no commit waits for a new one.",
-							NULL, &tm_wal_segments_ahead, 4, 0, 64,
-							PGC_SIGHUP, 0, NULL, NULL, NULL);
 
 	next_shmem_request = shmem_request_hook;
 	shmem_request_hook = request_memory;
@@ -176,5 +172,4 @@ tm_commit_init(void)
 	tm_receipt_init();
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
-	register_worker("tidemark forerunner", "tm_forerunner_main");
 }

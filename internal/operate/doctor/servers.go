@@ -153,7 +153,7 @@ func (c serverCheck) checkSettings() {
 		{"max_prepared_transactions", 1, c.number("max_connections"), "commits across nodes and schema changes are prepared first"},
 		{"max_replication_slots", c.OtherSlots + 2, c.OtherSlots + 4, "the stream needs a slot, and a deep verification another"},
 		{"max_wal_senders", c.OtherSlots + 3, c.OtherSlots + 6, "Tidemark needs three senders"},
-		{"max_worker_processes", 4, 8, "the extension runs three workers"},
+		{"max_worker_processes", 3, 8, "the extension runs two workers"},
 		{"max_connections", agent.ApplyWorkers + 2*agent.CopyWorkers + 16, 100, "the agent alone may need that many"},
 	} {
 		if c.number(need.setting) < need.least {
