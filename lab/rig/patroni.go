@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/process"
@@ -282,6 +283,9 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 		return err
 	}
 	if how == Frozen {
+		if err := l.awaitAdmission(ctx, next); err != nil {
+			return err
+		}
 		process.Resume(everything...)
 		if err := p.outlast(ctx, old, next); err != nil {
 			return err
@@ -291,6 +295,27 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 		return err
 	}
 	return p.awaitReplica(ctx, old)
+}
+
+// awaitAdmission waits until etcd names a server as its node's leader. Patroni calls a server the primary before it has
+// even promoted it, and until this moment the old leader has not been replaced and may rightly renew its lease.
+func (l *Lab) awaitAdmission(ctx context.Context, server topology.Process) error {
+	etcd, err := l.openStore()
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	return until(ctx, server.Name+" is admitted", func() error {
+		role, err := etcd.Role(ctx)
+		if err != nil {
+			return err
+		}
+		leader, err := etcd.Incumbent(ctx, role, fleet.ClusterName(server.Site), fleet.NodeName(server.Node))
+		if err == nil && string(leader.Server) != server.Name {
+			return errNotYet
+		}
+		return err
+	})
 }
 
 func (p *Patroni) switchOver(ctx context.Context, from, to topology.Process) error {

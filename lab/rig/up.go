@@ -168,16 +168,21 @@ func (l *Lab) enrol(ctx context.Context, o Options) error {
 	return err
 }
 
-func (l *Lab) awaitEtcd(ctx context.Context) error {
+// openStore connects to etcd as the operator.
+func (l *Lab) openStore() (*store.Store, error) {
 	cfg, err := config.Load(l.ConfigPath())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	operator, err := transport.New(cfg, "")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	etcd, err := store.Open(cfg, "", operator)
+	return store.Open(cfg, "", operator)
+}
+
+func (l *Lab) awaitEtcd(ctx context.Context) error {
+	etcd, err := l.openStore()
 	if err != nil {
 		return err
 	}
