@@ -36,3 +36,30 @@ Two more failures were the checks' own. The growth check restored a sync point u
 still being published, so on a slow machine it had rightly expired. It now stops sync points first. And when a failover lost a
 migration that rewrote a ledger, the report rightly listed every row as deleted and inserted, and the oracle took the inserts for
 transfers. It now cancels such pairs within a transaction. The same record then had no violations, where it had had 17,044.
+
+## Ports
+
+A test server once could not bind its port. Tests asked the kernel for a free port, closed it, and started the server a moment later.
+A lock kept other tests away, but the kernel could give the port to any outgoing connection. Labs already stayed below the ephemeral
+range, in blocks of 64. Single servers are too many for blocks, so they now take the 4,536 ports above that range, one claim each.
+
+## Two cores, and an ordinary user
+
+These runs were pinned to two cores of a machine whose other cores were busy. Some shared their two with a build or another test.
+
+| Failure | Cause | Mended in |
+|---|---|---|
+| A commit during a handoff came back as unknown | The client closed the old primary's sockets as it found the new one, with a refusal on its way. | Calls on an old primary get two seconds from its last sign of life. |
+| A lab in a folder named `it's a lab` did not start | The path went into `postgresql.conf` unquoted. As root the servers live elsewhere, so only a user saw it. | The lab quotes it. |
+| `patroni-usurps`: the old leader took writes | Patroni says "primary" before it promotes. The old leader was woken 55 ms before the promotion, and its successor was never admitted and never had a lease. The oracle found nothing wrong. | The check: it wakes the old leader once the successor is admitted, and asserts the same. |
+
+We hoped to find waste, and found little.
+
+- **A template instead of `initdb`** would save about half a second of CPU a server. We left it. The disk cost more: `initdb` took
+  1.2 s of system time on ext4 and 0.2 s in memory, much of it in the search for a free inode. Single servers never sync, so they now
+  live in `/dev/shm`. 22 of the extension's tests went from 33 to 16 s of CPU. Labs stay on disk, where a sync is real.
+- **The labs are real work.** In `kills` the two cores were 79% busy: 43% PostgreSQL, 19% Tidemark, 13% the lab. No function had 4%.
+  So a second lab at a time would gain nothing, and less work would mean fewer checks.
+
+24 scenarios took 90 s each on average. From that, the whole suite takes between two and three hours on two cores. We did not run it
+to its end there.
