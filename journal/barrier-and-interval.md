@@ -17,7 +17,15 @@ three targets be in the works.
 
 It did not show. While batches take less than an interval, nobody waits. In a drain, the standby waits for the decoder. We kept the
 strict barrier, which leaves less to undo. Two nodes are a weak test, though: with many, and a different one slow each time, running
-ahead should gain. We did not measure that. The barrier still takes its depth as an argument.
+ahead should gain. So we later tried 12 nodes at 5,000 a second, in three alternating runs of 15 s on 14 cores of a busy machine.
+
+| | Strict | Ahead |
+|---|---|---|
+| Age p50 in ms | 110, 111, 107 | 110, 113, 111 |
+| Age p99 in ms | 159, 142, 136 | 208, 231, 149 |
+
+Still no gain. A node that is slow is slow for every sync point, wherever the others are. The barrier takes its depth as an argument,
+for whoever finds a fleet on which that is not so.
 
 ## A fixed step, or one that grows
 
@@ -47,6 +55,6 @@ At `small`:
 The link sets most of the age. Going below 20 ms buys 15 ms at best, and costs half as much again or more. It stays the default.
 
 Only the targets adapt. Marks and cuts follow the grid whatever the load, and `dense` pays for that: at 20 ms its 120 agents took 12
-cores, and the primary could not hold its rate. About 40% of a lightly loaded agent's profile is Go's scheduler waking and parking
+cores, and the primary could not hold its rate. ([That was later cut by nearly half](tail-of-age.md#what-an-idle-agent-does).) About 40% of a lightly loaded agent's profile is Go's scheduler waking and parking
 threads, and the rest is flat. At 100 ms they took 7 cores. A primary that skips grid lines when it has little to say would do this
 by itself, but every node would have to skip the same lines. We did not build it.
