@@ -32,6 +32,16 @@ At this size the gain is small, because both must read the history and rebuild e
 figure has no term for the size of the table. An index on history that starts with the table would cut it further, but every
 apply would pay for it.
 
+### Telling history about the key
+
+Random accounts at random sync points made the benchmark look safe: p50 13 ms. The busiest account a full minute back took 65 ms, and
+96 ms at worst, on a quiet 32-core machine under 20,000 transfers a second. The goal is 100 ms. We hashed every changed row of the table,
+and rebuilt every removed one, for the query to throw away all but one.
+
+Now the planner's hook looks for `column = value` among the conditions that must all hold, and both halves skip the images that have
+another integer there. In `BenchmarkRowsAt` one row takes 8.8 ms, and 34 ms with the plain function, on a busy machine. What is left is
+walking history. Only integers are handled, because equal integers have equal text. A `MERGE` is left alone: its condition drops no rows.
+
 ## What could have given a wrong answer
 
 - An old snapshot sees no rows after a rewrite, and sees a new column's default in rows whose history lacks it. The answer at D

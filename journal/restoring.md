@@ -20,14 +20,15 @@ new image. Whatever is not cancelled is a final row, and is stored at once. Inse
 times needs one entry. When the entries do not fit, half of the range of hashes is put off to another pass. The output is the same
 every time, so a resumed restore only has to know the numbers of the loads that were stored. Segments are written newest first for this.
 
-Schema changes are replayed on empty tables, before any row. They may name indexes, so the indexes must exist by then. Dropping and
+Indexes are created after the rows, unless there are schema changes to replay. Those are replayed on empty tables, before any row.
+They may name indexes, so the indexes must exist by then. Dropping and
 creating them again would mean describing all that hangs on an index. Instead we mark them not ready in the catalog, as a failed
 `CREATE INDEX CONCURRENTLY` does, and `REINDEX` at the end.
 
 A wrong guess: that the table's id could go into the hash's seed. One image in several tables must get unrelated hashes, and also
 be divisible between passes. The id is now part of the key, and moves the hash afterwards.
 
-## Measured
+## The first measurements
 
 All on a 32-core machine that others kept at a load average of 200 to 290, with 4 jobs a node. These are rough.
 
@@ -43,9 +44,37 @@ The servers were mostly waiting for the client. We then hashed beside the connec
 once, and created plain objects 50 to a transaction. That gave 2.2, 1.9 and 1.4 s, and 6.3 s in all, against 6.3 s for PostgreSQL's
 tools: one run each. Batching did nothing for the schema, so its time is probably in syncing each new empty index.
 
-**The goal is not met.** In the benchmark a restore still took 1.9 times as long as the tools, in both rounds. It has not been run on a
-quiet machine. A restore hashes every row, which the tools do not, and creates each index twice. The next thing to try is to create
-indexes only after the rows when there is no schema change to replay.
+In the benchmark a restore still took 1.9 times as long as the tools, in both rounds.
 
-The same two runs timed keyed reads at sync points of the last minute, which used the index: p99 114 ms and 71 ms, at most 143 ms and
-89 ms. The machine committed only 3,000 and 2,400 transfers a second on each node, of the 5,000 offered.
+## Where the time really went
+
+One node, 1.26 million rows, 6 cores of a busy machine. The tools took 1.5 to 2.7 s there, as the shared disk allowed, so only large
+differences count. A profile showed the cores idle for half of a 2.7 s restore. We were not short of CPU; each stage waited for something.
+
+| Stage, at first | Waited for | Change | Then |
+|---|---|---|---|
+| Schema, 0.7 to 1.1 s | A new file and an `fsync` for each empty index, on one connection | Indexes after the rows. Tables side by side. | 0.2 to 0.5 s |
+| Rows, 1.0 to 1.2 s | One goroutine, which sifted and packed. The connections were idle for a third to a half of the time. | See below | 0.6 s |
+| Indexes and scan, 0.5 s | | | 0.6 s, as it now creates the indexes |
+
+What we tried on the rows, in order:
+
+| Try | Rows stage |
+|---|---|
+| A map for each table, and buffers that are used again | 0.7 to 0.9 s |
+| Two sieves, each with half of the hashes | 0.9 to 1.1 s: no gain that we could see |
+| The same, started while the tables are created, with 64 loads of room | 0.6 to 0.8 s |
+| No free space map while loading | No gain that we could see |
+
+The second was a wrong guess about one bottleneck. Timing each load showed two. The segments are many tiny deltas, slow to sift, and the
+connections starve. The base is fast to sift, and the connections are the limit. A short queue let neither phase borrow from the other.
+
+After that the server's time for our loads, 1.6 to 1.7 s in all, was that of `pg_restore`'s `COPY`, 1.7 to 1.8 s. So a binary `COPY` has
+nothing to give. `COPY FREEZE` needs a table's rows in one transaction, which would end parallel and resumable loads of a large table.
+What we do beyond `pg_restore` is to ask etcd, create the extension (0.15 s) and scan (0.3 s). What it does beyond us is `pg_dump` (0.35 s).
+
+On a quiet machine, at the `local` size, that version took 3.07, 3.47 and 3.90 s against 2.71, 2.85 and 2.89 s. It spent 0.6 s before the
+first table, partly on two reads of etcd across the link, and 0.5 s in the scan. Now one read runs beside the other preparations, and the
+scan has twice as many hashers as connections. [The figures](../docs/audit-speed.md) are of that version.
+
+We did not give our sessions `wal_init_zero = off`, or more connections than the tools have. They could have the same.
