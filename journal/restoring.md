@@ -75,6 +75,11 @@ What we do beyond `pg_restore` is to ask etcd, create the extension (0.15 s) and
 
 On a quiet machine, at the `local` size, that version took 3.07, 3.47 and 3.90 s against 2.71, 2.85 and 2.89 s. It spent 0.6 s before the
 first table, partly on two reads of etcd across the link, and 0.5 s in the scan. Now one read runs beside the other preparations, and the
-scan has twice as many hashers as connections. [The figures](../docs/audit-speed.md) are of that version.
+scan has twice as many hashers as connections. [That version](../docs/audit-speed.md) takes 1.03 to 1.11 times as long as the
+tools, so **the goal is still missed**, by about a quarter of a second.
 
 We did not give our sessions `wal_init_zero = off`, or more connections than the tools have. They could have the same.
+
+The next thing to try is what `pg_restore` does: build a table's indexes, and scan it, as soon as its last load is stored. Our stages wait
+for each other, so the disk and the processors take turns. Loads of one table also meet at its extension lock, in about a sixth of the
+samples that we took.
