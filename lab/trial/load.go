@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -18,6 +19,7 @@ type Load struct {
 	bank   *payments.Bank
 	record func(payments.Transfer)
 	abort  context.CancelFunc
+	lastID atomic.Int64 // of Send, which has one run of ids: there are too few runs to start one for each transfer
 	// Finish stops the generator, and closes its connections and its record. It may be called again.
 	Finish func() error
 }
@@ -30,6 +32,7 @@ func StartLoad(ctx context.Context, lab *rig.Lab, load payments.Load, recordPath
 		return nil, err
 	}
 	l := &Load{record: func(payments.Transfer) {}}
+	l.lastID.Store(payments.FreshID())
 	closeRecord := func() error { return nil }
 	if l.bank, err = payments.OpenBank(ctx, load.Layout, fleet); err == nil && recordPath != "" {
 		var recorder *payments.Recorder
@@ -59,7 +62,7 @@ func (l *Load) Abort() error {
 
 // Send commits one transfer of the caller's choice, between two accounts that started on one node, and records it.
 func (l *Load) Send(ctx context.Context, debit, credit int64) (payments.Transfer, error) {
-	t := payments.Transfer{ID: payments.FreshID(), Debit: debit, Credit: credit, Amount: 1, Due: Now()}
+	t := payments.Transfer{ID: l.lastID.Add(1), Debit: debit, Credit: credit, Amount: 1, Due: Now()}
 	err := l.bank.Commit(ctx, &t)
 	l.record(t)
 	return t, err
