@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
+	"github.com/tidemark-db/tidemark/lab/process"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -17,7 +20,7 @@ func overlapScenarios() []Scenario {
 	return []Scenario{{
 		Name: "held-commit", Summary: "commits wait for frozen replicas while their primary is replaced; none may be acknowledged when those wake",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
-		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Audit = 1, 20, true },
+		Setup: func(s *Setup) { s.Lab.Replicas, s.Layout.Shards, s.Audit, s.MustTry = 1, 20, true, "stalled_commits" },
 		Play:  repeat(heldCommit),
 	}, {
 		Name: "fast-home", Summary: "a home decides timestamps ahead of another node's clock; what that node commits next must lie above them",
@@ -64,12 +67,17 @@ func heldCommit(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.Fault("held-commit", old)
-	if err := r.Lab.Pause(ctx, replicas); err != nil {
+	// The clock's ceiling needs the replica too, so only a commit within a second of the freeze passes the fence. On a
+	// busy machine, opening connections takes that long, and so does freezing whole servers.
+	if err := warmUp(ctx, loyal); err != nil {
+		return err
+	}
+	if err := r.freezeReceivers(ctx, old); err != nil {
 		return err
 	}
 	stall := oracle.Stall{Cluster: old, From: trial.Now()}
 	loyal.SetRate(300)
-	if err := errors.Join(r.Linger(ctx, 500*time.Millisecond, time.Second), r.Lab.Partition(ctx, old)); err != nil {
+	if err := errors.Join(r.Lab.Pause(ctx, replicas), r.Linger(ctx, 500*time.Millisecond, time.Second), r.Lab.Partition(ctx, old)); err != nil {
 		return err
 	}
 	failover, err := r.Handoff(ctx, "failover")
@@ -82,6 +90,54 @@ func heldCommit(ctx context.Context, r *Run) error {
 		return err
 	}
 	return r.Rejoin(ctx, failover)
+}
+
+// warmUp has a generator open its connections and prepare its statements, and leaves it idle.
+func warmUp(ctx context.Context, load *trial.Load) error {
+	enough := load.Counts().Acknowledged + 100
+	load.SetRate(300)
+	return trial.Until(ctx, trial.Patience, func(context.Context) error {
+		counts := load.Counts()
+		if counts.Acknowledged >= enough {
+			load.SetRate(0)
+		}
+		if counts.Acknowledged < enough || counts.Acknowledged+counts.Refused+counts.Unknown < counts.Offered {
+			return fmt.Errorf("the generator has not warmed up: %+v", counts)
+		}
+		return nil
+	})
+}
+
+// freezeReceivers stops the process by which each replica of a cluster takes in the log, and returns as soon as all have stopped.
+func (r *Run) freezeReceivers(ctx context.Context, cluster string) error {
+	var receivers []process.Identity
+	for _, server := range r.Lab.Servers() {
+		if server.Cluster != cluster || server.Leader || server.Pid == 0 {
+			continue
+		}
+		if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			pid, err := trial.Ask[int](ctx, server.AdminConninfo, `SELECT pid FROM pg_stat_wal_receiver WHERE status = 'streaming'`)
+			if err != nil {
+				return fmt.Errorf("%s is not streaming: %w", server.Name, err)
+			}
+			receiver, err := process.Identify(pid)
+			if err == nil {
+				receivers = append(receivers, receiver)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	for _, receiver := range receivers {
+		receiver.Signal(syscall.SIGSTOP)
+	}
+	return trial.Until(ctx, trial.Patience, func(context.Context) error {
+		if slices.ContainsFunc(receivers, func(receiver process.Identity) bool { return receiver.State() != process.Paused }) {
+			return errors.New("a replica's WAL receiver has not stopped")
+		}
+		return nil
+	})
 }
 
 // fastHome keeps the sum of its leads within tidemark.max_clock_skew.

@@ -37,6 +37,9 @@ type Extent struct {
 
 // Setup is the lab and the load of a scenario.
 type Setup struct {
+	// MustTry, if set, is one of the oracle's counts of what was tried. A run in which it is zero fails.
+	MustTry string
+
 	Lab    rig.Options // its size comes from Layout
 	Layout payments.Layout
 	Load   payments.Load
