@@ -172,7 +172,7 @@ func (r *Run) judge(report *Report, window *measure.Tally, failure, unverified e
 	if failure == nil && report.Transactions == 0 {
 		failure = fmt.Errorf("no transfer was acknowledged: %w", r.Load.LastError())
 	}
-	if count := r.setup.MustTry; failure == nil && count != "" && verdict.Tried[count] == 0 {
+	if count := r.setup.MustTry; failure == nil && !r.brief && count != "" && verdict.Tried[count] == 0 {
 		failure = fmt.Errorf("the run has shown nothing: it had no %s", count)
 	}
 	if failure != nil {

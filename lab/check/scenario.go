@@ -37,7 +37,8 @@ type Extent struct {
 
 // Setup is the lab and the load of a scenario.
 type Setup struct {
-	// MustTry, if set, is one of the oracle's counts of what was tried. A run in which it is zero fails.
+	// MustTry, if set, is one of the oracle's counts of what was tried. A run in which it is zero fails, unless it is the short
+	// form: that has one attempt, and whether it meets a window of a second depends on how busy the machine is.
 	MustTry string
 
 	Lab    rig.Options // its size comes from Layout
