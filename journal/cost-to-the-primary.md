@@ -32,14 +32,24 @@ statements, and one across nodes takes four fewer than before. The documented SQ
 The danger is a server that does not know the parameters: it ignores them, and a home would commit without its decision. So the
 client trusts no server that lacks the setting `tidemark.receipt_format`, and takes a commit without a receipt as unknown.
 
-Afterwards we compared the backends' profiles symbol by symbol, at the peak on two cores. Our library is 1.3% of a backend, and no
-other symbol's share grew by more than 0.4 points.
+This machine's speed drifts too much for runs in turn to show a few percent. So four labs ran at once on the same four cores, each at
+800 transfers a second. These are the microseconds that the application's backends used for a transfer, in three spans of 8 s:
+
+| Lab | | Over stock |
+|---|---|---|
+| Stock | 457, 449, 453 | |
+| Stock, with `wal_level = logical` and whole old rows | 452, 449, 455 | 0% |
+| Tidemark, with the two statements | 530, 561, 535 | 20% |
+| Tidemark, with the receipt | 489, 493, 475 | 7% |
+
+Both Tidemark labs ran a build that created WAL segments ahead of need, which may have spared their backends a little. Our library is
+1 to 2% of a backend's profile, and nothing else in it stands out.
 
 ## Wrong guesses
 
 - **A logical message in each commit.** There is none. The timestamp rides in the commit record.
-- **Whole old rows, the hooks and the decision's row.** None shows in the profile beyond that 1.3%.
-- **That the rest is in our backends.** After the change, one set of runs still gave ratios of 0.67, 0.71 and 0.81, with backends that
+- **Whole old rows.** They cost the backends nothing that we could measure.
+- **That this would bring the peak near the goal.** After the change, one set of runs still gave ratios of 0.67, 0.71 and 0.81, with backends that
   used 12 to 37% more CPU a transfer. So we ran at the peak on a machine that did nothing else, paused the standby's servers, and then
   the WAL senders too. These are transfers a second, each the mean of three slices of 3 s:
 
@@ -51,8 +61,10 @@ other symbol's share grew by more than 0.4 points.
 
   With nothing decoded, Tidemark's backends were 0.97 of stock on average, which here still asked for the WAL position. Pausing the
   WAL senders gave 8 to 9% in each run, though stock rose as much between those times in two of them. Pausing the standby, whose cores
-  are not the primary's, gave between nothing and a fifth. We take that for the disk and the processor's caches that they share. The
-  host's other tenants do the same: stock alone ranged from 13,499 to 21,905 within one run.
+  are not the primary's, gave between nothing and a fifth. That is too noisy to prove anything: with the host's other tenants,
+  stock alone ranged from 13,499 to 21,905 within one run.
+- **That the standby's writes to the same disk were to blame.** With the standby and etcd in memory, the ratios were 0.74 to 0.77,
+  against 0.73 to 0.78. About a third of the cost is still not explained. A run with the standby on other machines would settle it.
 
 ## The WAL sender and the agent
 
@@ -68,7 +80,8 @@ We were also counting the sender's system calls, which makes `recv` look dearer 
 | Sampling sequences | 6% | | |
 
 The sender slept until the next mark was due. But commits in flight make a mark late, and each commit in that time woke the sender,
-whose keepalive then woke the agent. It now sleeps until the mark is logged. Two labs ran side by side on the same four cores, at
+whose keepalive then woke the agent. It now sleeps until the mark is logged (1681c98), and so decodes the whole interval after it.
+We expect that to add 1 to 3 ms to age, and did not measure it. Two labs ran side by side on the same four cores, at
 1,250 transfers a second a node. In milliseconds of CPU for 6 s, three times:
 
 | | Until the mark is due | Until it is logged |
