@@ -120,3 +120,15 @@ same two tests then took 25 and 27 s from start to end. A large node still needs
 failovers among them, about 17,000 random statements that succeeded, 291 sync points read row for row, no violation. The age
 was seconds, not milliseconds. Replaying one `CREATE TABLE` with a key took 17 ms on that machine, and each batch with a schema change
 waits for its marker before the next can start. So a storm of migrations costs freshness. We have not measured it on a quiet machine.
+
+## A read of the past that changed in mid-scan
+
+A test that verifies a healthy lab during random migrations began to fail, one run in three, once the migrations drew other
+statements. Several tables in different schemas were wrong at once, and right a moment later. That pointed to something shared: a type.
+
+Renaming an enum label changes how stored values read, and PostgreSQL locks no table for it. The primary took those locks itself, to log
+the rows. The standby did not, and catalogs ignore a reader's snapshot. So a read at D that was under way gave the old label for its first
+rows and the new one for the rest. That is a wrong answer, and `verify` was right to complain. Composite types and `regclass` values are open to the same.
+
+A schema change now lists the tables that it emptied, and the standby locks their readers out first.
+`TestSchemaChangeOfATypeWaitsForReadersOfThePast` read `paid` for `due` before that.

@@ -3,6 +3,10 @@ package extension_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func (w *schemaTwins) showsAt(table string, d int64, want string) {
@@ -72,4 +76,36 @@ func TestSchemaPastUnderAnOldSnapshot(t *testing.T) {
 	w.ship()
 	w.showsAt("s.a", first, "(1)")
 	w.showsAt("s.b", first, "(2,)")
+}
+
+// These change how stored values read, and PostgreSQL locks no table for them.
+func TestSchemaChangeOfATypeWaitsForReadersOfThePast(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TYPE state AS ENUM ('due'); CREATE TYPE pair AS (a int); CREATE TABLE named ();
+		CREATE TABLE labels AS SELECT 'due'::state AS v FROM generate_series(1, 3);
+		CREATE TABLE pairs AS SELECT ROW(1)::pair AS v FROM generate_series(1, 3);
+		CREATE TABLE names AS SELECT 'named'::regclass AS v FROM generate_series(1, 3)`)
+	for _, c := range []struct{ table, statement, was string }{
+		{"labels", "ALTER TYPE state RENAME VALUE 'due' TO 'paid'", "due"},
+		{"pairs", "ALTER TYPE pair ADD ATTRIBUTE b int", "(1)"},
+		{"names", "ALTER TABLE named RENAME TO renamed", "s.named"},
+	} {
+		w.exec(w.reader, "BEGIN", fmt.Sprintf("DECLARE past CURSOR FOR SELECT v::text FROM tidemark.at(NULL::s.%s, %d)", c.table, w.u), "MOVE 1 IN past")
+		w.exec(w.app, c.statement)
+		w.read()
+		w.exec(w.applier, "SET lock_timeout = 200")
+		refusal := w.prepare()
+		if refusal == nil {
+			w.exec(w.applier, "COMMIT PREPARED 'batch'")
+		}
+		w.exec(w.reader, "LOCK tidemark.decisions IN ACCESS SHARE MODE") // any new lock lets the news in
+		var value string
+		pgtest.Must(t, w.reader.QueryRow(t.Context(), "FETCH past", pgx.QueryExecModeSimpleProtocol).Scan(&value))
+		if value != c.was || refusal == nil {
+			t.Fatalf("during %s the past read as %q, and the change ended with %v", c.statement, value, refusal)
+		}
+		w.exec(w.reader, "COMMIT")
+		w.exec(w.applier, "RESET lock_timeout")
+		w.ship()
+	}
 }

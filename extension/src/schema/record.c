@@ -406,6 +406,17 @@ tm_record_clustering(TmChange *change, ClusterStmt *cluster)
 	MemoryContextSwitchTo(caller);
 }
 
+static void
+put_emptied(StringInfo json, TmChange *change)
+{
+	ListCell   *cell;
+
+	appendStringInfoString(json, ",\"emptied\":[");
+	foreach(cell, change->emptied)
+		appendStringInfo(json, "%s\"" INT64_FORMAT "\"", foreach_current_index(cell) > 0 ? "," : "", tm_table_id(lfirst_oid(cell)));
+	appendStringInfoChar(json, ']');
+}
+
 /* Brings the identities up to date, and adds new tables to "filled". */
 static void
 put_identities(StringInfo json, TmChange *change, List **filled)
@@ -454,6 +465,7 @@ log_records(TmChange *change, List *records, List **filled)
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
+	put_emptied(&json, change);
 	put_identities(&json, change, filled);
 
 	initStringInfo(&message);

@@ -16,6 +16,7 @@
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "parser/parser.h"
+#include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
@@ -291,6 +292,25 @@ bind_definition(JsonbValue *value, int64 u)
 		tm_clear_table(relid);
 }
 
+/*
+ * A statement on a type, such as renaming a label, changes how stored values
+ * read without locking their tables.  Catalogs ignore a reader's snapshot, so
+ * a read of the past would show the new label from the middle of its scan on.
+ */
+static void
+exclude_readers(JsonbContainer *change)
+{
+	ListCell   *cell;
+
+	foreach(cell, elements(change, "emptied"))
+	{
+		Oid			relid = tm_table_relid(pg_strtoint64(string_of(lfirst(cell), "emptied")));
+
+		if (OidIsValid(relid))
+			LockRelationOid(relid, AccessExclusiveLock);
+	}
+}
+
 Datum
 tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 {
@@ -309,6 +329,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	bytes = PG_GETARG_BYTEA_PP(3);
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
+
+	exclude_readers(&change->root);
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};
