@@ -40,7 +40,8 @@ last reader. The next run took 6 s.
 **Retries fed overload.** A slow request was sent again every 400 ms, thirteen times in all. Three runs at load averages of 190 to 290
 failed because leases lapsed (17 to 1,472 times). One of them came after the watches were shared and still cost 12 s of CPU a member, with
 22 s of no writes. The pause now grows, which makes seven copies. No run since has had a lapse. But we also gave the stand-ins a
-scheduling group of their own (`setsid`), and the machine grew quieter, so we cannot say which helped. This needs real machines.
+scheduling group of their own (`setsid`), and the machine grew quieter, so we cannot say which helped. They have
+[come back since](#the-lapses-again).
 
 **Idle threads spun.** The coordinator's work is thousands of tiny wake-ups. Two threads do it for half the CPU of 32.
 
@@ -53,6 +54,52 @@ names every node. The resolver reads the head every 5 s, not every second.
 
 **A wrong guess.** We suspected that `barrier.Step` scans every member at every report. It stops at the first that is behind, so we left
 it. That is from reading it, not from a profile.
+
+## Towards 1,000 machines
+
+We never got them: a start of 500 failed, and so did one of 208. [docs/full-size.md](../docs/full-size.md#many-small-machines) has the
+rehearsal, with up to 192 real pairs. To prepare, we read every path whose work grows with the fleet. None of these changes was
+measured against the code before it.
+
+**The stand-ins hid a storm.** A former primary lacks its reign's markers. The stand-in assumed that it has them from its twin. The real
+agent read the 2,000 that etcd keeps, in two places, and all older ones from the first node in the configuration. By arithmetic, 500
+pairs ask one member for two million keys just when the new primary needs its first leases, and open 500 connections to one server. No
+short run shows it, because the ledger is still small. Now each node asks its own twin first. A stand-in is only as good as its likeness.
+
+**etcd's leader moved at the worst time.** The new standby's coordinator draws the leader to its site, and waited 2 s for the first
+leases to pass. That suited 60 pairs. We counted each member's requests by the second in a switchover of 500: the move came while most
+nodes had still to open. The wait now starts at the round's first sync point.
+
+**The checks before a switchover ran in waves.** Each server took a read of etcd and about ten round trips, 64 at a time: sixteen waves
+for 1,000 servers. There is now one read for all, and 256 at a time. The checks took about 2 s at both 24 and 192 pairs. `init` is as wide,
+and took 3.7 s for 192 pairs from no distance.
+
+**A client searches every node at once in a handoff.** It asked each server every 20 ms, which at 1,000 servers is up to 50,000 questions
+a second. The pauses now grow to keep that near 5,000. Up to 100 servers, nothing changes.
+
+**Each dial listed the whole fleet,** to learn whose certificate to expect, so `status` was quadratic. With an index it took 0.7 to 1.1 s
+for 384 agents across the link.
+
+We left clock gossip and the resolver alone: an agent has about log N peers in the one, and connects on demand in the other. We also
+left renewals in step with each other. Spreading them would smooth etcd's load, but should cost it the batching.
+
+### The lapses, again
+
+With all of `crowd` on three cores of a busy machine, before these changes, both runs at 500 pairs failed: 659 and 408 violations. Those
+printed were lapses, around the announcement in one run and at the start in the other. So the growing pause did not cure them. The
+stand-ins waited over 3 s for a core for each second on one. A member's profile was flat, with applying, gRPC and the collector at 10 to
+18% each, and a switchover cost it 4 to 5 s of CPU. We think that the cause is starvation, and **have not shown it at 500 pairs**.
+
+With 192 real pairs, and etcd on its own machines, no member passed half a core in any second. We kept the logs of one agent in eight.
+One of those logged a renewal that timed out, on the new primary during the switchover. None did in the steady window.
+
+One weakness stands. A change of the role record cancels the renewal in flight, and the next needs two rounds, because it has forgotten
+the holder. That is three slow requests in a row, at the moment when etcd is busiest. A lapse costs writes for a time, never an answer.
+
+### Waits of 0.4 s
+
+Each 30 s window had one or two, at 24 pairs as at 192. The markers' own times put them before the proposal, so it was not etcd. No machine
+showed a wait for its disk or a stall of its own. A lost packet across the link would cost about that, but we did not count retransmissions.
 
 ## A slow client is not an abandoned one
 
