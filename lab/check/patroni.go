@@ -58,7 +58,10 @@ func underPatroni(store rig.PatroniStore, story ...departure) func(context.Conte
 				return patroni.MoveLeader(ctx, placeOf(leader), d.how)
 			}))
 		}
-		defer func() { r.Note("usurpations", int64(patroni.Usurpations)) }()
+		defer func() {
+			r.Note("usurpations", int64(patroni.Usurpations))
+			r.Note("reinits", int64(patroni.Reinits))
+		}()
 		return inTurn(steps...)(ctx, r)
 	}
 }

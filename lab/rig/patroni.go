@@ -60,6 +60,7 @@ postgresql:
   data_dir: %[6]q
   bin_dir: %[7]q
   pgpass: %[8]q
+  basebackup: {checkpoint: fast}
   authentication:
     superuser: {username: postgres}
     replication: {username: failover}
@@ -87,6 +88,8 @@ type Patroni struct {
 	rest  map[string]int // by server
 	// Usurpations counts the frozen leaders that woke and took the node back.
 	Usurpations int
+	// Reinits counts the usurpations after which the rightful leader needed a new base backup.
+	Reinits int
 }
 
 func (l *Lab) patroniFile(server topology.Process) string {
@@ -228,18 +231,25 @@ func (p *Patroni) isReady(ctx context.Context, replica topology.Process) error {
 	}
 	// The leader goes by what the replica last wrote to etcd. After the restart that copies the slot, that is "starting"
 	// for one more loop, and a leader that reads it stops counting the replica as synchronous.
-	text, err := p.call(ctx, replica, http.MethodGet, "/cluster", "")
+	return p.expectMember(ctx, replica, func(m member) bool {
+		return m.Name == replica.Name && m.Role == "sync_standby" && (m.State == "running" || m.State == "streaming")
+	})
+}
+
+// member is a line of "patronictl list".
+type member struct{ Name, Role, State string }
+
+// expectMember fails unless a server's Patroni lists such a member.
+func (p *Patroni) expectMember(ctx context.Context, asked topology.Process, wanted func(member) bool) error {
+	text, err := p.call(ctx, asked, http.MethodGet, "/cluster", "")
 	if err != nil {
 		return err
 	}
-	type member struct{ Name, Role, State string }
 	var cluster struct{ Members []member }
 	if err := json.Unmarshal(text, &cluster); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(cluster.Members, func(m member) bool {
-		return m.Name == replica.Name && m.Role == "sync_standby" && (m.State == "running" || m.State == "streaming")
-	}) {
+	if !slices.ContainsFunc(cluster.Members, wanted) {
 		return fmt.Errorf("the members are %v", cluster.Members)
 	}
 	return nil
@@ -270,7 +280,7 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 
 	switch how {
 	case Planned:
-		err = p.switchOver(ctx, old, next)
+		err = p.switchOver(ctx, old, next, postmaster)
 	case Killed:
 		err = errors.Join(l.table.Kill(ctx, ids(machine)...), process.Kill(ctx, postmaster))
 	case Frozen:
@@ -286,8 +296,12 @@ func (p *Patroni) MoveLeader(ctx context.Context, node string, how Departure) er
 		if err := l.awaitAdmission(ctx, next); err != nil {
 			return err
 		}
+		promoted, err := l.timeline(ctx, next)
+		if err != nil {
+			return err
+		}
 		process.Resume(everything...)
-		if err := p.outlast(ctx, old, next); err != nil {
+		if err := p.outlast(ctx, old, next, promoted); err != nil {
 			return err
 		}
 	}
@@ -318,31 +332,23 @@ func (l *Lab) awaitAdmission(ctx context.Context, server topology.Process) error
 	})
 }
 
-func (p *Patroni) switchOver(ctx context.Context, from, to topology.Process) error {
-	_, err := p.call(ctx, from, http.MethodPost, "/switchover", fmt.Sprintf(`{"leader": %q, "candidate": %q}`, from.Name, to.Name))
-	return err
+// switchOver is "patronictl switchover". Patroni gives the candidate two seconds to answer, and on a busy machine may decline
+// for that alone. It is asked again only if it has declined, and has left the leader's postmaster running.
+func (p *Patroni) switchOver(ctx context.Context, from, to topology.Process, postmaster process.Identity) error {
+	return until(ctx, "Patroni switches over to "+to.Name, func() error {
+		err := p.handOver(ctx, "/switchover", from, to)
+		if err == nil {
+			return nil
+		}
+		declined := strings.Contains(err.Error(), "no good candidates") || strings.Contains(err.Error(), "Switchover failed")
+		if !declined || postmaster.State() == process.Gone {
+			return hopeless{err}
+		}
+		return err
+	})
 }
 
-// outlast waits until a leader that has woken, with its Patroni and its agent, is a replica. It must never take writes.
-// Under EtcdV3 it may depose its successor instead. This then does what docs/patroni.md tells an operator to.
-func (p *Patroni) outlast(ctx context.Context, old, next topology.Process) error {
-	l, usurped := p.lab, false
-	return until(ctx, old.Name+" is a replica", func() error {
-		if l.expect(ctx, old, "SELECT writable FROM tidemark.state()") == nil {
-			return hopeless{fmt.Errorf("%s takes writes, though %s was promoted after it", old.Name, next.Name)}
-		}
-		if p.store == EtcdV3 && l.expect(ctx, next, "SELECT EXISTS (SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming')") == nil {
-			if !usurped {
-				usurped = true
-				p.Usurpations++
-			}
-			if err := p.isReady(ctx, next); err != nil {
-				return err
-			}
-			if err := p.switchOver(ctx, old, next); err != nil {
-				return err
-			}
-		}
-		return errors.Join(l.expect(ctx, old, "SELECT pg_is_in_recovery()"), l.expect(ctx, next, "SELECT NOT pg_is_in_recovery()"))
-	})
+func (p *Patroni) handOver(ctx context.Context, path string, from, to topology.Process) error {
+	_, err := p.call(ctx, from, http.MethodPost, path, fmt.Sprintf(`{"leader": %q, "candidate": %q}`, from.Name, to.Name))
+	return err
 }
