@@ -29,5 +29,19 @@ Patroni's source shows that only its `etcd3` store writes without comparing. `pa
 three processes again, and the node mends itself. `patroni-usurps` keeps `etcd3`. There the woken Patroni won its race with its own
 watch in 2 of 4 pauses. Its server never took a write, and one `patronictl switchover` brought the node back with no copy.
 
+**That remedy was wrong.** Once the scenario woke the old leader only after its successor's admission, a run of the whole suite hung for
+five minutes. We delayed Patroni's watch by hand, so that the woken one always wins, and it hung in 2 of 2 runs. The successor had
+written Patroni's `/sync` key, and a leader that finds another's name there never names a synchronous replica. So no switchover is
+possible. `patronictl failover` is. Patroni's source suggested two more states, and we forced each in the same way:
+
+| Forced by | State | What we learnt |
+|---|---|---|
+| Holding back the successor's first checkpoint | `pg_rewind` finds "the same timeline" and does nothing. | The WAL receiver still says `streaming` for a moment. Our first remedy believed it, and could have stopped the old leader amid a rewind. It now asks the sender. |
+| One timeout of the woken Patroni's renewal | It demotes its server, takes the key, and promotes it to the successor's timeline number. | Tidemark refused it. Only `reinit` makes the successor its replica. |
+
+Our second remedy hung in both, after `reinit`. Patroni copied the slot, but a base backup lacks the WAL from before itself, and the slot
+had stood still. Tidemark then asks for the missing segment for ever, where it should copy the twin again. That is still so. The remedy
+copies the segments. The forcing was done with a wrapper around Patroni that is not in the lab, so the suite meets these states only by chance.
+
 `doctor` cannot read Patroni's file, so it takes for the rewind user any role that was granted what `pg_rewind` needs. Only that user
 needs the setting. We had also asked it of the replication user, but Patroni adds the attribute to that one only in a standby cluster.
