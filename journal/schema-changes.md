@@ -132,3 +132,17 @@ rows and the new one for the rest. That is a wrong answer, and `verify` was righ
 
 A schema change now lists the tables that it emptied, and the standby locks their readers out first.
 `TestSchemaChangeOfATypeWaitsForReadersOfThePast` read `paid` for `due` before that.
+
+## Migrations that outrun the standby
+
+We had once seen the standby stay a minute behind under nonstop migrations, and never found why. It came again, on a machine at a load
+average of 400, and this time the log was kept. Nothing was stuck. Each batch took 3 to 4 s, most of it in one shard whose tables a session
+was rewriting twice a second.
+
+[A rewrite costs the standby ten times what it costs the primary](other-workloads.md#large-statements): it deletes and inserts each row,
+with its indexes and its history, on one connection. A session that does nothing else can therefore outrun it. The switchover was refused,
+as it should be, and `verify` gave way to the schema changes, as it should. The two checks had demanded that both succeed regardless.
+
+They now do what the hints tell an operator to: hold the migrations, and require that the standby then catches up and the command succeeds.
+That asks less of speed, and the same of every answer. **The slow replay remains.** Building a rewritten table's indexes afterwards would help
+somewhat. Only a checksum that knows a column's default would make adding one free.

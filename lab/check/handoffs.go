@@ -46,6 +46,7 @@ func (r *Run) Handoff(ctx context.Context, command string) (oracle.Handoff, erro
 		err := r.Tidemark(ctx, to, &told, command, "--yes", "--to", to)
 		if err != nil {
 			r.Logf("%v", err)
+			r.yieldToSwitchover(ctx, err, to)
 		}
 		return err
 	}); err != nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -60,7 +61,9 @@ type Run struct {
 	started time.Time
 	sampler *sampler
 	atEnd   []func() // what a scenario needs to outlast its Play
-	brief   bool     // it is the short form
+	// migrating is set while random migrations run, and yielding while they wait for the standby.
+	migrating, yielding atomic.Bool
+	brief               bool // it is the short form
 
 	mu         sync.Mutex
 	faults     map[string]int

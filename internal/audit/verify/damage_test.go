@@ -245,6 +245,7 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 	conn, err := pgx.Connect(t.Context(), s.Leaders("east")[0].AdminConninfo)
 	pgtest.Must(t, err)
 	defer conn.Close(t.Context())
+	s.migrations = new(sync.Mutex)
 	var migrating sync.WaitGroup
 	defer migrating.Wait()
 	done := make(chan struct{})
@@ -256,7 +257,9 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 				return
 			case <-time.After(10 * time.Millisecond):
 			}
-			if err := generator.Step(t.Context(), conn); err != nil {
+			s.migrations.Lock()
+			err := generator.Step(t.Context(), conn)
+			if s.migrations.Unlock(); err != nil {
 				t.Error(err)
 				return
 			}
