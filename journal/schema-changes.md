@@ -141,8 +141,9 @@ was rewriting twice a second.
 
 [A rewrite costs the standby ten times what it costs the primary](other-workloads.md#large-statements): it deletes and inserts each row,
 with its indexes and its history, on one connection. A session that does nothing else can therefore outrun it. The switchover was refused,
-as it should be, and `verify` gave way to the schema changes, as it should. The two checks had demanded that both succeed regardless.
+as it should be, and `verify` gave way to the schema changes. So `restore-any-fault` and a test of `verify` failed, with no wrong answer.
 
-They now do what the hints tell an operator to: hold the migrations, and require that the standby then catches up and the command succeeds.
-That asks less of speed, and the same of every answer. **The slow replay remains.** Building a rewritten table's indexes afterwards would help
-somewhat. Only a checksum that knows a column's default would make adding one free.
+We first changed those two checks to hold their migrations after such a refusal (5cdc16b). A second reader pointed out that this eased
+their workload and left the system as it was, so we took it back. **The slow replay is still to be fixed,** and both checks can fail on a
+starved machine until it is. Building a rewritten table's indexes after its rows should help. Only a checksum that knows a column's
+default would make adding one free.

@@ -46,7 +46,6 @@ func (r *Run) Handoff(ctx context.Context, command string) (oracle.Handoff, erro
 		err := r.Tidemark(ctx, to, &told, command, "--yes", "--to", to)
 		if err != nil {
 			r.Logf("%v", err)
-			r.yieldToSwitchover(ctx, err, to)
 		}
 		return err
 	}); err != nil {

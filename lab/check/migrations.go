@@ -27,8 +27,6 @@ const (
 	sessionsPerNode = 3
 	// leastSteps is how many statements must be tried in a round, however short its faults are.
 	leastSteps = 300
-	// outrunBy is a lag that no fault of a round explains.
-	outrunBy = 15 * time.Second
 )
 
 func migrationScenarios() []Scenario {
@@ -96,8 +94,6 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 	var done atomic.Bool
 	var steps, succeeded atomic.Int64
 	var sessions errgroup.Group
-	r.migrating.Store(true)
-	defer r.migrating.Store(false)
 	for _, server := range r.Lab.Leaders(r.Primary()) {
 		for session := range sessionsPerNode + 1 {
 			seed := r.Random.Uint64()
@@ -112,13 +108,7 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 				step = r.migrateShard(rand.New(rand.NewPCG(seed, 0)))
 			}
 			sessions.Go(func() error {
-				unlessYielding := func(ctx context.Context, conn *pgx.Conn) error {
-					if r.yielding.Load() {
-						return nil
-					}
-					return step(ctx, conn)
-				}
-				return migrate.Persist(ctx, server.Conninfo, unlessYielding, func() bool { return !done.Load() })
+				return migrate.Persist(ctx, server.Conninfo, step, func() bool { return !done.Load() })
 			})
 		}
 	}
@@ -135,28 +125,6 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 	err = errors.Join(sessions.Wait(), err)
 	r.Logf("%d of %d random statements succeeded", succeeded.Load(), steps.Load())
 	return err
-}
-
-var behindBy = regexp.MustCompile(`it is (\S+) behind \(refused\)`)
-
-// yieldToSwitchover does what an operator must when a switchover is refused because migrations outrun the standby, as
-// nonstop rewrites can. It holds them until the switchover is allowed, and no longer, so that it still runs among them.
-func (r *Run) yieldToSwitchover(ctx context.Context, refusal error, to string) {
-	found := behindBy.FindStringSubmatch(refusal.Error())
-	if found == nil || !r.migrating.Load() {
-		return
-	}
-	if lag, _ := time.ParseDuration(found[1]); lag < outrunBy {
-		return
-	}
-	r.Logf("holding the migrations until the standby has caught up")
-	r.Note("migrations_held", 1)
-	r.yielding.Store(true)
-	defer r.yielding.Store(false)
-	// The caller's patience bounds this, and the caller reports its end.
-	_ = trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		return r.Tidemark(ctx, to, new(struct{}), "switchover", "--dry-run", "--to", to)
-	})
 }
 
 // migrateShard gives a step that migrates the tables under load, in ways that leave the oracle's columns alone.

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -61,9 +60,7 @@ type Run struct {
 	started time.Time
 	sampler *sampler
 	atEnd   []func() // what a scenario needs to outlast its Play
-	// migrating is set while random migrations run, and yielding while they wait for the standby.
-	migrating, yielding atomic.Bool
-	brief               bool // it is the short form
+	brief   bool     // it is the short form
 
 	mu         sync.Mutex
 	faults     map[string]int

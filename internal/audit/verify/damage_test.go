@@ -245,7 +245,6 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 	conn, err := pgx.Connect(t.Context(), s.Leaders("east")[0].AdminConninfo)
 	pgtest.Must(t, err)
 	defer conn.Close(t.Context())
-	s.migrations = new(sync.Mutex)
 	var migrating sync.WaitGroup
 	defer migrating.Wait()
 	done := make(chan struct{})
@@ -257,9 +256,7 @@ func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
 				return
 			case <-time.After(10 * time.Millisecond):
 			}
-			s.migrations.Lock()
-			err := generator.Step(t.Context(), conn)
-			if s.migrations.Unlock(); err != nil {
+			if err := generator.Step(t.Context(), conn); err != nil {
 				t.Error(err)
 				return
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -31,8 +30,7 @@ const cold = `
 type site struct {
 	*testing.T
 	*rig.Lab
-	scanning   bool        // in the background, so that an older finding may be recorded at any time
-	migrations *sync.Mutex // held by each step of the random migrations, if there are any
+	scanning bool // in the background, so that an older finding may be recorded at any time
 }
 
 func startSite(t *testing.T, options rig.Options) site {
@@ -90,16 +88,6 @@ func (s site) run(result any, args ...string) {
 	cmd := s.Tidemark(s.Context(), append(args, "--json")...)
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()
-	if s.migrations != nil && strings.Contains(complaints.String(), "(scan_interrupted)") {
-		// Migrations that outrun the standby leave a scan no gap. We do as its hint says, and then it must succeed.
-		s.Log("holding the migrations:", &complaints)
-		s.migrations.Lock()
-		defer s.migrations.Unlock()
-		s.migrations = nil
-		s.fresh()
-		s.run(result, args...)
-		return
-	}
 	var verdict struct{ OK *bool }
 	if json.Unmarshal(out, &verdict) != nil || verdict.OK == nil || *verdict.OK != (err == nil) {
 		s.Fatalf("%v ended with %v, and printed:\n%s\n%s", args, err, out, &complaints)
