@@ -63,4 +63,39 @@ its primary. The client can now keep its pools to the other servers warm (`Confi
 We tried that only on two node pairs that shared four cores of a busy machine, at 2,000 transfers a second with up to 97 connections
 a node, and without SCRAM. The longest wait for a commit through a switchover was 1,194, 1,670 and 1,366 ms from cold, and 1,059,
 1,115 and 942 ms when warm. A warm connection has parsed its statements, but has not planned them or touched the tables' pages.
-It is off by default, since it takes connections on every server. It has not been run at full size.
+It is off by default, since it takes connections on every server. It did not close the gap at full size, as the next part tells.
+
+## The second run
+
+We went back with a cheaper client, warm connections, and 6 cores on both sides. We expected both misses to go. Age p99 fell to
+610 ms. The gap was 7.9 s, and something new went wrong: 0.4% of transfers failed, and commit p99 was near 10 s.
+
+Transfers began to fail 10 to 15 s into the load. We left it running, with the window where it was. The failures stopped after 80 s, and then
+came and went for the whole ten minutes. Lack of CPU was not the direct cause: in one look at the start, n4 used 1.2 of its 6 cores while n18 used 5.
+Nearly all errors named nodes below n30. Later, when the same thing followed the failover, we sampled what the clients' backends waited for:
+
+| Node | n0 | n2 | n4 | n7 | n12 | n21 | n30 | n45 | n58 |
+|---|---|---|---|---|---|---|---|---|---|
+| Waiting for a row lock, of about 380 | 206 | 241 | 247 | 304 | 235 | 145 | 10 | 4 | 1 |
+
+This is the first run's slope again. A transfer across nodes locks an account on the lower node, and keeps it while it waits on the
+higher one. Once a hot account has a queue, that wait is long, so queues grow on the nodes below. The load is open loop, so
+every worker is then busy and joins a queue, and the state sustains itself. "Prepare last" took this wait out of the sync point's way, which
+is why age stayed low. It did nothing for the clients.
+
+Were the warm connections to blame? No: without them, 16 workers a node committed 88% of the load. With 8 workers, the same machines
+took all of it and none failed ([figures](../docs/full-size.md#the-second-run)). Fewer workers bound the queue on a hot row. Those are single
+windows of 30 s. We had kept 16 because it worked on 8 cores; we should have tried both before the window.
+
+What we do not know:
+
+- Whether PostgreSQL alone queues like this on these machines. We ran no such control, and cannot say how much is Tidemark's cost or the new client's.
+- What the switchover's gap is with healthy clients. The handoff closed writes for 2.0 s. `reconcile` gives only the longest gap of a whole load, and
+  a load with no handoff at all had one of 7.5 s. We did not repeat the switchover with 8 workers, so the target stands as missed.
+
+Age was over 1 s six times in the window. Five of them ended as an agent finished an abandoned prepared transaction, which it does after a
+second. Probably its client had run out of time between preparing and committing. A process on each server that woke every 50 ms was never
+100 ms late, so whole machines did not stall.
+
+The machine that lost power took 32 s to recover, against 11 s for the whole outage in the first run. Of that, 28 s was PostgreSQL replaying WAL. Every sync
+point waits for it, so a standby node without a replica wants frequent checkpoints.
