@@ -77,4 +77,5 @@ model found no bug in the design. It leaves out leader moves within a node, and 
 
 `check --scenario write-gap --nodes 4 --shards 160 --rate 20000` made 20 switchovers and lost nothing. The gap on any shard had a
 median of 1.16 s and was 1.76 s at worst; by node, 0.78 s and 1.35 s. The machine was running the test suite too, and committed only
-9,109 transfers a second, so the figure at the full rate is still to be taken. At 60 nodes the gap [missed its goal](full-size.md).
+9,109 transfers a second. Alone on the machine, at `8c50a95`, the same command committed 19,576 a second and lost nothing. The gap on any
+shard then had a median of 0.70 s and was 0.84 s at worst. At 60 nodes the gap [missed its goal](full-size.md).
