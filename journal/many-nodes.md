@@ -88,7 +88,8 @@ left renewals in step with each other. Spreading them would smooth etcd's load, 
 With all of `crowd` on three cores of a busy machine, before these changes, both runs at 500 pairs failed: 659 and 408 violations. Those
 printed were lapses, around the announcement in one run and at the start in the other. So the growing pause did not cure them. The
 stand-ins waited over 3 s for a core for each second on one. A member's profile was flat, with applying, gRPC and the collector at 10 to
-18% each, and a switchover cost it 4 to 5 s of CPU. We think that the cause is starvation, and **have not shown it at 500 pairs**.
+18% each, and a switchover cost it 4 to 5 s of CPU. We think that the cause is starvation. One later run, at `8c50a95` with all 32 cores to itself, agrees: no
+lapse, a p99 age of 252 ms, a switchover in 1.5 s, the coordinator at 0.39 of a core and the busiest member at 0.48.
 
 With 192 real pairs, and etcd on its own machines, no member passed half a core in any second. We kept the logs of one agent in eight.
 One of those logged a renewal that timed out, on the new primary during the switchover. None did in the steady window.
