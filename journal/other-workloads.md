@@ -21,8 +21,8 @@ The checksum's definition is the same. A tree within each schema would remove th
 
 ## Thousands of sequences
 
-The log does not show sequences, so each cut reads them all. With 4,000, the backend that does so took 79% of a core, and each
-cut waited about 16 ms for it. It found each sequence's file by an index scan of `pg_class` under a fresh snapshot, and sent every value.
+The log does not show sequences, so each cut reads them all. With 4,000, the backend that does so took 79% of a core, which
+works out at 16 ms for each cut. It found each sequence's file by an index scan of `pg_class` under a fresh snapshot, and sent every value.
 
 The catalog cache is no help, because it lags a commit. The backend now remembers where each sequence's row was, and checks under one
 snapshot that it is still there. It sends only what moved. That came to 40%. We had hoped for a quarter of that: what is left is cache

@@ -137,7 +137,7 @@ A schema change now lists the tables that it emptied, and the standby locks thei
 
 We had once seen the standby stay a minute behind under nonstop migrations, and never found why. It came again, on a machine at a load
 average of 400, and this time the log was kept. Nothing was stuck. Each batch took 3 to 4 s, most of it in one shard whose tables a session
-was rewriting twice a second.
+kept rewriting.
 
 [A rewrite costs the standby ten times what it costs the primary](other-workloads.md#large-statements): it deletes and inserts each row,
 with its indexes and its history, on one connection. A session that does nothing else can therefore outrun it. The switchover was refused,
