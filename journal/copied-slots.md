@@ -30,3 +30,28 @@ from its leader. The scenario `bare-slot-copy` promotes with and without that ag
 
 **What we missed.** The first run without the agent found the gap, and then copied the node again and again. A copy starts where the
 slot is, and that slot could not be read from there. The primary's agent now drops a slot that refuses a position it has not passed.
+
+## A slot without its WAL
+
+A base backup has no WAL from before its own checkpoint, and Patroni copies the slot to it all the same. After a promotion the stream
+failed with SQLSTATE 58P01 for ever. `wal_status` does not say `lost` of such a slot: PostgreSQL works that out from positions, and from
+what it has itself removed since it started.
+
+| Way to find out | Verdict |
+|---|---|
+| The SQLSTATE | It is that of any missing file, the plugin's library included. A wrong guess costs a copy of a node. |
+| The message | It is translated. |
+| The SQLSTATE, and then a look at `pg_wal` | Sound, but each reader of the slot would need it, and a copy would first run to its end on a slot that cannot be read. |
+| **Look at `pg_wal` whenever the slot's position is asked for** | Chosen. Every user of the slot already knows what to do with a lost one. |
+
+Reading those users showed two more victims. A standby's agent could not move such a slot on, and said so only at the debug level, so
+WAL would have piled up until the next handoff met the same error. And a `rejoin` would have retried for ever.
+
+The look must never be wrong in the costly direction. A segment counts as there under any timeline. The end of the log is read before
+the folder. And a finding counts only if `restart_lsn` is the same after the listing as before, since a checkpoint may remove what a
+moving slot has just let go of. A stale file of another timeline could hide a missing one. We know of no way to get there.
+
+**Not paying a copy.** The leader still has that WAL, because its own slot needs it. So the replica's agent fetches it, as it does the
+snapshot, and only from the timeline that the replica follows. The replica takes a file only if it has replayed beyond it and the header
+names that position and system. It marks the file as archived: an `archive_command` that refuses duplicates would otherwise fail for
+ever after a promotion. The scenario `slot-without-wal` promotes with and without that agent, and on the standby's side.

@@ -40,8 +40,8 @@ possible. `patronictl failover` is. Patroni's source suggested two more states, 
 | One timeout of the woken Patroni's renewal | It demotes its server, takes the key, and promotes it to the successor's timeline number. | Tidemark refused it. Only `reinit` makes the successor its replica. |
 
 Our second remedy hung in both, after `reinit`. Patroni copied the slot, but a base backup lacks the WAL from before itself, and the slot
-had stood still. Tidemark then asks for the missing segment for ever, where it should copy the twin again. That is still so. The remedy
-copies the segments. The forcing was done with a wrapper around Patroni that is not in the lab, so the suite meets these states only by chance.
+had stood still. Tidemark then asks for the missing segment for ever, where it should copy the twin again. The remedy then
+copied the segments by hand; [the agent does so now](copied-slots.md#a-slot-without-its-wal). The forcing was done with a wrapper around Patroni that is not in the lab, so the suite meets these states only by chance.
 
 `doctor` cannot read Patroni's file, so it takes for the rewind user any role that was granted what `pg_rewind` needs. Only that user
 needs the setting. We had also asked it of the replication user, but Patroni adds the attribute to that one only in a standby cluster.

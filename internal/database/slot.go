@@ -12,11 +12,12 @@ import (
 // SlotName is the logical replication slot, and its output plugin, on every leader of both clusters.
 const SlotName = "tidemark"
 
-// SlotPosition gives the LSN up to which the slot is confirmed, or 0 if it is missing or has lost its WAL.
+// SlotPosition gives the LSN up to which the slot is confirmed, or 0 if it is missing or has lost its WAL. PostgreSQL
+// knows only of WAL that it removed itself. A promoted replica may never have had it, so the files are looked for.
 func SlotPosition(ctx context.Context, q Querier) (lsn fleet.LSN, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT (confirmed_flush_lsn - '0/0')::bigint FROM pg_replication_slots
-		WHERE slot_name = $1 AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL`, SlotName).Scan(&lsn)
+		WHERE slot_name = $1 AND wal_status <> 'lost' AND confirmed_flush_lsn IS NOT NULL AND tidemark.missing_wal() = '{}'`, SlotName).Scan(&lsn)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return 0, nil
 	}

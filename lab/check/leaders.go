@@ -32,6 +32,13 @@ func leaderScenarios() []Scenario {
 		Name: "bare-slot-copy", Summary: "a leader moves to a replica whose slot lacks its saved snapshot: a copy at worst, and never a skipped commit",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2}, Setup: withReplicas,
 		Play: inTurn(bareSlotCopy(true), bareSlotCopy(false)),
+	}, {
+		Name: "slot-without-wal", Summary: "a leader moves to a replica whose slot lacks its WAL: no copy if its agent ran, and else one that status explains",
+		Full: Extent{Faults: 12}, Short: Extent{Faults: 4},
+		Setup: func(s *Setup) {
+			s.Lab.Replicas, s.Layout.Shards, s.Layout.Accounts, s.Load.Rate = 1, 6, 50_000, 100
+		},
+		Play: inTurn(fetchedWAL, lostWALOnPrimary, lostWALOnStandby, copying(nothing, switchover)),
 	}}
 }
 

@@ -5,10 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -84,39 +80,11 @@ func (u *usurpation) step(ctx context.Context) error {
 	if err := l.expect(ctx, u.rightful, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1)", logicalSlot); err != nil {
 		return fmt.Errorf("%s lacks the slot: %w", u.rightful.Name, err)
 	}
-	if err := l.copyOlderWAL(u.usurper, u.rightful); err != nil {
-		return hopeless{err}
+	if err := l.expect(ctx, u.rightful, "SELECT tidemark.missing_wal() = '{}'"); err != nil {
+		return fmt.Errorf("the agent of %s has not fetched the slot's WAL: %w", u.rightful.Name, err)
 	}
 	// Not a switchover: that needs a synchronous replica, which a usurper cannot name while Patroni's /sync key is another's.
 	return p.handOver(ctx, "/failover", u.usurper, u.rightful)
-}
-
-// copyOlderWAL gives a replica its leader's segments from before its own first. A base backup has none of them, and the slot that
-// Patroni copied needs them, since it has stood still from before the backup.
-func (l *Lab) copyOlderWAL(leader, replica topology.Process) error {
-	segments := func(server topology.Process) []string {
-		files, _ := filepath.Glob(filepath.Join(l.dataDir(server), "pg_wal", strings.Repeat("[0-9A-F]", 24)))
-		return files
-	}
-	position := func(file string) string { return filepath.Base(file)[8:] } // what follows the timeline
-	own := segments(replica)
-	if len(own) == 0 {
-		return fmt.Errorf("%s has no WAL", replica.Name)
-	}
-	first := slices.MinFunc(own, func(a, b string) int { return strings.Compare(position(a), position(b)) })
-	for _, file := range segments(leader) {
-		if position(file) >= position(first) {
-			continue
-		}
-		content, err := os.ReadFile(file)
-		if err == nil {
-			err = l.postgres.WriteFile(filepath.Join(filepath.Dir(first), filepath.Base(file)), content)
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) { // the leader removes only what its slot does not need
-			return err
-		}
-	}
-	return nil
 }
 
 // timeline fails on a replica.

@@ -22,7 +22,7 @@ func Applying(p session.Progress) *wire.Applying {
 		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(),
 	}
 	if p.Stage == session.Copying {
-		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes}
+		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap}
 	}
 	var all, most int64
 	for schema, changes := range p.LastBatch {

@@ -117,8 +117,11 @@ func (p pair) broken() (Holdup, bool) {
 		return h, true
 	}
 	if c := a.GetCopy(); c != nil && (c.Stage != "" || a.GetFailure() == nil) {
-		return p.holdup(p.standby, StageCopy, codeCopying, fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent()),
-			`Wait. "tidemark init --wait" shows the progress.`), true
+		cause := fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent())
+		if c.Reason != "" {
+			cause += " (" + c.Reason + ")"
+		}
+		return p.holdup(p.standby, StageCopy, codeCopying, cause, `Wait. "tidemark init --wait" shows the progress.`), true
 	}
 	return Holdup{}, false
 }

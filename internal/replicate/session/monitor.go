@@ -43,6 +43,8 @@ type Progress struct {
 	LastBatchTook time.Duration
 	// Err ended the last session. It is cleared by the next seal.
 	Err error
+	// Gap says why the node is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
+	Gap string
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
@@ -74,7 +76,7 @@ func (m *Monitor) enter(stage Stage) { m.update(func(p *Progress) { p.Stage = st
 
 func (m *Monitor) sealed(batch apply.Sealed) {
 	m.update(func(p *Progress) {
-		p.Applied, p.Err = batch.U, nil
+		p.Applied, p.Err, p.Gap = batch.U, nil, ""
 		p.LastBatch, p.LastBatchTook, p.BatchBegan = batch.Changes, time.Since(p.BatchBegan), time.Time{}
 		p.Batches++
 		p.ApplyTime += p.LastBatchTook

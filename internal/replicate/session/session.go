@@ -99,6 +99,7 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	err = s.follow(ctx)
 	if problem.Has(err, problem.StreamGap) {
 		env.Log.Error("the stream has a gap, so this node will be copied again", "error", err)
+		env.Monitor.update(func(p *Progress) { p.Gap = err.Error() })
 		err = errors.Join(err, s.forgetCopy(ctx))
 	}
 	return err

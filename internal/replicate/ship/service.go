@@ -198,10 +198,24 @@ func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.
 		return err
 	}
 	if slot == 0 {
-		return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
-			WithHint("The twin will be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
+		return s.lostSlot(ctx, q)
 	}
 	return database.FreeSlot(ctx, q)
+}
+
+// lostSlot says why the slot cannot be read. The copy that follows makes it anew.
+func (s *Service) lostSlot(ctx context.Context, q database.Querier) error {
+	var segments []string
+	if err := q.QueryRow(ctx, `SELECT tidemark.missing_wal()`).Scan(&segments); err != nil {
+		return err
+	}
+	if len(segments) > 0 {
+		return problem.New(problem.StreamGap, "cannot continue the log of %q: it lacks WAL that its slot needs", s.server.Name).
+			WithDetail("Segments missing from pg_wal: %d. The name of the first ends in %s.", len(segments), segments[0]).
+			WithHint("The twin will be copied again. Before you promote a new replica, let its agent fetch that WAL.")
+	}
+	return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
+		WithHint("The twin will be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
 }
 
 // dropUnreadableSlot is for a slot that has refused a position. If it has not been confirmed beyond that, it lacks its
