@@ -21,3 +21,18 @@ the shard's name. That is right for the table and wrong for the shard. The oracl
 **A failover while a node joins** goes back to a point that does not cover it. That node could never open, and the rejoin and every
 later sync point would wait for it. We found this by reading, not by a run. The swap now retires such a node, and `add-and-retire`
 plays it.
+
+**That went by a count, and the count was wrong.** A marker says how many nodes it covers, not which. If one node was retired and
+another added with no sync point between, the two numbers agreed, and the failover waited for the new node for ever.
+
+| Option | Verdict |
+|---|---|
+| Refuse to add a node until a sync point has passed | It needs the same knowledge, or else refuses whenever sync points are stalled. |
+| Put the names in the marker | A thousand names, fifty times a second, and a new format for auditors. |
+| Note the head's number when a node is added | The head moves faster than a round trip, so that compare-and-swap would never succeed. |
+| **Note revisions** | Chosen. etcd's head says under which role record it was published, and the record says after which one each node came. |
+
+Retiring a node that *is* covered would lose its data, so a test tries every order of up to seven additions, retirements and sync points.
+`retire` used the same count to find the last markers of its node, and then stored none. It now also asks which points the node sealed.
+
+One gap stays. If the failover comes before `retire` has returned, the retired node's last sync points may never reach the archive.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -52,6 +53,8 @@ type Role struct {
 	Nodes []NodeName `json:"nodes"`
 	// Added are the members that came after the first ones, in that order.
 	Added []NodeName `json:"added,omitempty"`
+	// AddedAfter has, for each of those, the revision of the last record that lacked it.
+	AddedAfter map[NodeName]int64 `json:"added_after,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
 	// Grid is fixed for a reign, because both sides must agree on it.
@@ -63,17 +66,40 @@ type Role struct {
 	Revision int64 `json:"-"`
 }
 
+// Add gives the record that is to replace this one, with further members.
+func (r Role) Add(nodes ...NodeName) Role {
+	r.Nodes = slices.Sorted(slices.Values(slices.Concat(r.Nodes, nodes)))
+	if r.Revision == 0 {
+		return r // these are the first
+	}
+	after := map[NodeName]int64{}
+	maps.Copy(after, r.AddedAfter)
+	for _, node := range nodes {
+		after[node] = r.Revision
+	}
+	r.Added, r.AddedAfter = slices.Concat(r.Added, nodes), after
+	return r
+}
+
 // Retire gives the record with a member moved to Retired.
 func (r Role) Retire(node NodeName) Role {
 	is := func(n NodeName) bool { return n == node }
 	r.Nodes, r.Added = slices.DeleteFunc(slices.Clone(r.Nodes), is), slices.DeleteFunc(slices.Clone(r.Added), is)
-	r.Retired = append(slices.Clone(r.Retired), node)
+	r.Retired, r.AddedAfter = append(slices.Clone(r.Retired), node), maps.Clone(r.AddedAfter)
+	delete(r.AddedAfter, node)
 	return r
 }
 
-// Uncovered lists the members that were added after the ledger's head was published.
-func (r Role) Uncovered(head Marker) []NodeName {
-	return r.Added[len(r.Added)-min(max(len(r.Nodes)-head.Nodes, 0), len(r.Added)):]
+// Uncovered lists the members that were added after the ledger's head was published, under the record of this revision.
+//
+// The head's count of nodes shows that at least so many were, but one that has been retired since hides one. The revision
+// is exact. An older release does not store it, so it may be 0.
+func (r Role) Uncovered(head Marker, under int64) []NodeName {
+	first := len(r.Added) - min(max(len(r.Nodes)-head.Nodes, 0), len(r.Added))
+	for under != 0 && first > 0 && r.AddedAfter[r.Added[first-1]] >= under {
+		first--
+	}
+	return r.Added[first:]
 }
 
 // SideOf is the side that a cluster is on.

@@ -18,6 +18,8 @@ func (s *Store) handoffKey(epoch fleet.Epoch) string {
 // Tip is the ledger's head, with the revision at which it was published.
 type Tip struct {
 	fleet.Marker
+	// Under is the revision of the role record that it was published under, and so says which nodes it covers.
+	Under    int64 `json:"under,omitempty"`
 	Revision int64 `json:"-"`
 }
 

@@ -61,7 +61,7 @@ func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
 		return lapsed(a) // nodes are already undoing what lies beyond the head
 	}
 	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Number-1)),
-		[]clientv3.Op{put(s.headKey(), m), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
+		[]clientv3.Op{put(s.headKey(), Tip{Marker: m, Under: a.Role.Revision}), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
 	if err != nil || reply.Succeeded {
 		return err
 	}

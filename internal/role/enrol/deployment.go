@@ -67,11 +67,7 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 	if len(added) > 0 && role.Phase != fleet.Open {
 		return role, nil, problem.New(problem.Refused, "cannot add nodes during a handoff").WithHint("Try again when it has ended.")
 	}
-	if role.Revision != 0 {
-		role.Added = slices.Concat(role.Added, added)
-	}
-	role.Nodes = slices.Sorted(slices.Values(slices.Concat(role.Nodes, added)))
-	return role, added, nil
+	return role.Add(added...), added, nil
 }
 
 func firstRole(cfg *config.Config, primary fleet.ClusterName) (fleet.Role, error) {

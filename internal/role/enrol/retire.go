@@ -201,9 +201,10 @@ func (r Retirement) closeBooks(ctx context.Context, standby fleet.ClusterName) e
 	}
 	defer database.Close(conn)
 	var last uint64
+	var lastU fleet.Timestamp
 	var nodes int
-	if err := conn.QueryRow(ctx, `SELECT number, nodes FROM tidemark.markers JOIN tidemark.batches USING (u) ORDER BY number DESC LIMIT 1`).
-		Scan(&last, &nodes); errors.Is(err, pgx.ErrNoRows) {
+	if err := conn.QueryRow(ctx, `SELECT number, u, nodes FROM tidemark.markers JOIN tidemark.batches USING (u) ORDER BY number DESC LIMIT 1`).
+		Scan(&last, &lastU, &nodes); errors.Is(err, pgx.ErrNoRows) {
 		return nil // no sync point ever covered it
 	} else if err != nil {
 		return err
@@ -212,7 +213,13 @@ func (r Retirement) closeBooks(ctx context.Context, standby fleet.ClusterName) e
 	if err != nil {
 		return err
 	}
-	missed = missed[:max(0, slices.IndexFunc(missed, func(m fleet.Marker) bool { return m.Nodes != nodes }))]
+	// The count alone would not show the end, if another node has been added meanwhile.
+	rows, _ := conn.Query(ctx, `SELECT u FROM tidemark.batches WHERE u > $1`, int64(lastU))
+	sealed, err := pgx.CollectRows(rows, pgx.RowTo[fleet.Timestamp])
+	if err != nil {
+		return err
+	}
+	missed = missed[:max(0, slices.IndexFunc(missed, func(m fleet.Marker) bool { return m.Nodes != nodes || !slices.Contains(sealed, m.U) }))]
 	if err := history.SaveMarkers(ctx, conn, missed); err != nil || r.Config.Archive.URL == "" {
 		return err
 	}

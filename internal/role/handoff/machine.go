@@ -206,7 +206,7 @@ func swap(s situation, m *store.Move) {
 	r.Primary, r.Standby = r.Standby, r.Primary
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
-	for _, node := range s.Role.Uncovered(r.Base) {
+	for _, node := range s.Role.Uncovered(r.Base, s.Head.Under) {
 		*r = r.Retire(node)
 	}
 }

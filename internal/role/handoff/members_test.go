@@ -1,0 +1,76 @@
+package handoff_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func (o operator) role() fleet.Role {
+	role, err := o.store.Role(o.t.Context())
+	pgtest.Must(o.t, err)
+	return role
+}
+
+// replaceNode stops sync points, and then takes one node out and another in. The last sync point then covers as many nodes
+// as there are members, but not the same ones.
+func (o operator) replaceNode(leaving, coming fleet.NodeName) {
+	t, ctx := o.t, o.t.Context()
+	pgtest.Must(t, o.Kill(ctx, "coordinator:west"))
+	// This is where "retire" stands while it waits for the first sync point without the node.
+	_, err := o.store.SwapRole(ctx, o.role().Retire(leaving))
+	pgtest.Must(t, err)
+	adding, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	added := make(chan error, 1)
+	go func() {
+		_, err := o.AddNode(adding)
+		added <- err
+	}()
+	pgtest.Eventually(t, "the new node is a member", func() bool { return slices.Contains(o.role().Nodes, coming) })
+	if giveUp(); <-added == nil {
+		t.Fatal("a sync point was published")
+	}
+}
+
+func TestAFailoverAfterOneNodeLeftAndAnotherCame(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Reserve: 2})
+	_, err := o.AddNode(t.Context()) // this one is covered, and must stay
+	pgtest.Must(t, err)
+	o.replaceNode("n1", "n3")
+	o.expect("west", 2, "failover --yes")
+	if r := o.role(); !slices.Equal(r.Nodes, []fleet.NodeName{"n0", "n2"}) || !slices.Equal(r.Retired, []fleet.NodeName{"n1", "n3"}) {
+		t.Fatalf("the members are %v, and %v are retired", r.Nodes, r.Retired)
+	}
+	_, err = o.Output(t.Context(), "rejoin", "--yes")
+	pgtest.Must(t, err)
+	o.awaitPoint("west")
+}
+
+func TestARetiredNodeGetsItsLastMarkersThoughAnotherHasCome(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 2, Shards: 2, Reserve: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }})
+	ctx := t.Context()
+	const newest = "SELECT coalesce(max(number), 0) FROM tidemark.markers"
+	pgtest.Eventually(t, "n1 has some markers", func() bool { return o.ask("west", 1, newest) > 2 })
+	o.replaceNode("n1", "n2")
+	last, err := o.store.Head(ctx)
+	pgtest.Must(t, err)
+	// Whether its session lived to store the last marker is a matter of luck.
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n1"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[1].AdminConninfo, "SET tidemark.internal = on",
+		fmt.Sprint("DELETE FROM tidemark.markers WHERE number = ", last.Number)))
+
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	_, err = o.Output(ctx, "retire", "--node", "n1", "--yes")
+	pgtest.Must(t, err)
+	if got := o.ask("west", 1, newest); got != int64(last.Number) {
+		t.Fatalf("n1 has the markers up to %d, and was in those up to %d", got, last.Number)
+	}
+}
