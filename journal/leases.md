@@ -44,3 +44,27 @@ with one 5 s fast and one 5 s slow, a sync point covered the fastest clock in a 
 
 At 100% a lead would never decay. There is no bound on how far a clock can be pulled: a node that was left alone an hour ahead would
 keep acknowledging commits that no sync point holds, which is worse than a fleet that tells the wrong time.
+
+## Through a change of the role record
+
+Renewing was part of an agent's duty, and a new role record ends the duty. So the renewal in flight was cancelled, the next waited until
+all the old duty's work had stopped, and it then spent a request on learning the holder. The backups started over at the same moment.
+
+**Could that close a healthy primary?** Yes, when etcd is slow. We shortened the lease to 1 s, stopped the member in the primary's region,
+and rewrote the record 12 times at each round trip. This is the least that was left of the lease after each change, lowest and median:
+
+| Round trip | Before | After |
+|---|---|---|
+| 80 ms | 230 and 424 ms | 390 and 507 ms |
+| 120 ms | 4 and 247 ms | 227 and 453 ms |
+| 160 ms | **lapsed 6 times** | 170 and 330 ms |
+
+Each column is one run, and we did not choose etcd's leader. With no change at 160 ms, 525 ms were left in the first and 330 ms in the
+second, so the second had the harder time. Scaled to the usual lease, that round trip is about a second.
+
+**Did it lengthen the gap in writes?** By reading, not at a switchover that succeeds. The new primary has no renewal in flight, and a new
+reign has no holder to learn. It did cost an aborted one a request, since the sealed nodes wait for a lease in the new epoch.
+
+Renewals now run for as long as the reign does, and are told of each record. That needs no new argument for safety, since any number of
+processes could already renew with any stale record. A new record is taken up only before etcd is asked, so a lease is always for the
+epoch that etcd allowed. We left alone that etcd refuses a renewal whose record has changed in any way, so a change can still cost one request.

@@ -94,8 +94,8 @@ lapse, a p99 age of 252 ms, a switchover in 1.5 s, the coordinator at 0.39 of a 
 With 192 real pairs, and etcd on its own machines, no member passed half a core in any second. We kept the logs of one agent in eight.
 One of those logged a renewal that timed out, on the new primary during the switchover. None did in the steady window.
 
-One weakness stands. A change of the role record cancels the renewal in flight, and the next needs two rounds, because it has forgotten
-the holder. That is three slow requests in a row, at the moment when etcd is busiest. A lapse costs writes for a time, never an answer.
+One weakness stood. A change of the role record cancelled the renewal in flight, and the next needed two rounds, because it had forgotten
+the holder. That was three slow requests in a row, at the moment when etcd is busiest. [It is mended](leases.md#through-a-change-of-the-role-record).
 
 ### Waits of 0.4 s
 

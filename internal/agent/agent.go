@@ -1,5 +1,6 @@
 // Package agent is the process beside each PostgreSQL server. It watches the role record and its server, and runs the
-// duty that they call for. A change to either ends the duty and starts the right one afresh.
+// duty that they call for. A change to either ends the duty and starts the right one afresh. Only the lease's
+// renewals run on from one duty to the next.
 package agent
 
 import (
@@ -46,6 +47,8 @@ type Agent struct {
 
 	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
 	admitted store.Leader
+	// tenure is started by a primary's duty, and outlives it unless it fails. It too belongs to the duty.
+	tenure lease.Tenure
 }
 
 // New gives an agent that does nothing until Run.
@@ -86,10 +89,14 @@ func (a *Agent) Run(ctx context.Context) error {
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Log: a.log}, lease.Wards(a.config, a.server))
 	})
 	group.Go(func() error {
+		life := ctx
+		defer a.tenure.End()
 		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
+			a.tenure.Follow(role)
 			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error {
-				err := a.serve(ctx, role)
+				err := a.serve(ctx, life, role)
 				if ctx.Err() == nil {
+					a.tenure.End()
 					a.admitted = store.Leader{}
 					a.standing.set(err)
 				}

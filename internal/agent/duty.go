@@ -40,7 +40,8 @@ type duty struct {
 	role   fleet.Role
 }
 
-func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
+// serve runs one duty. life is the agent's own context.
+func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	if slices.Contains(role.Retired, a.server.Node) {
 		a.log.Info(`this node is retired; its agent can be stopped once "tidemark retire" has returned`)
 		if a.server.Cluster == role.Standby {
@@ -89,6 +90,7 @@ func (a *Agent) serve(ctx context.Context, role fleet.Role) error {
 			return err
 		}
 		if side == fleet.Primary {
+			a.tenure.Keep(life, d.leaseEnv(), role)
 			d.startPrimary(ctx, group)
 		} else if role.Phase != fleet.Revoked {
 			d.startStandby(ctx, group)
@@ -196,7 +198,6 @@ func (d duty) leaseEnv() lease.Env {
 }
 
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
-	group.Go(func() error { return lease.Keep(ctx, d.leaseEnv(), d.role) })
 	group.Go(func() error { return d.feedTwin(ctx) })
 	group.Go(func() error {
 		if d.role.Phase == fleet.Revoked {

@@ -3,13 +3,10 @@ package lease
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // Wards are the servers that an agent backs up: those of the next node, in a ring. With the cluster's coordinators,
@@ -23,21 +20,28 @@ func Wards(cfg *config.Config, self config.Server) []config.Server {
 // BackUp renews the lease of any ward whose own agent has missed a renewal, until ctx ends. While the agents are well it
 // asks nothing of etcd. env.Server is not used.
 func BackUp(ctx context.Context, env Env, wards []config.Server) error {
-	return supervise.Follow(ctx, env.Store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
-		var watchers sync.WaitGroup
-		for _, ward := range wards {
-			if env := env; ward.Cluster == role.Primary && role.Phase != fleet.Revoked {
-				env.Server = ward
-				watchers.Go(func() { newKeeper(env, role).standBy(ctx) })
+	tenures := make([]Tenure, len(wards))
+	defer func() {
+		for i := range tenures {
+			tenures[i].End()
+		}
+	}()
+	for roles := env.Store.WatchRole(ctx); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case role := <-roles:
+			for i, ward := range wards {
+				if tenures[i].Follow(role); ward.Cluster == role.Primary {
+					env.Server = ward
+					tenures[i].start(ctx, env, role, (*keeper).standBy)
+				}
 			}
 		}
-		watchers.Wait()
-		return nil
-	})
+	}
 }
 
 func (k *keeper) standBy(ctx context.Context) {
-	defer k.disconnect()
 	for {
 		select {
 		case <-ctx.Done():

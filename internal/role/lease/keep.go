@@ -18,10 +18,21 @@ const (
 	retryAfter = 100 * time.Millisecond
 )
 
-// Keep renews the lease of env.Server until ctx ends, whenever the role record allows one. role need not be fresh.
-func Keep(ctx context.Context, env Env, role fleet.Role) error {
-	k := newKeeper(env, role)
-	defer k.disconnect()
+// keeper drives a renewer.
+type keeper struct {
+	renewer
+	env      Env
+	roles    chan fleet.Role // the newest record that the renewer has not been given
+	conn     *pgx.Conn
+	lastNews string
+}
+
+func newKeeper(env Env, role fleet.Role) *keeper {
+	return &keeper{renewer: renewer{cluster: env.Server.Cluster, node: env.Server.Node, role: role}, env: env, roles: make(chan fleet.Role, 1)}
+}
+
+// keep renews until ctx ends. A new role record is answered at once, since it may start an epoch that has no lease yet.
+func (k *keeper) keep(ctx context.Context) {
 	for {
 		pause := k.role.Lease / RenewalsPerLease
 		if !k.renew(ctx) {
@@ -29,22 +40,12 @@ func Keep(ctx context.Context, env Env, role fleet.Role) error {
 		}
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return
+		case role := <-k.roles:
+			k.learn(role)
 		case <-time.After(pause):
 		}
 	}
-}
-
-// keeper drives a renewer.
-type keeper struct {
-	renewer
-	env      Env
-	conn     *pgx.Conn
-	lastNews string
-}
-
-func newKeeper(env Env, role fleet.Role) *keeper {
-	return &keeper{renewer: renewer{cluster: env.Server.Cluster, node: env.Server.Node, role: role}, env: env}
 }
 
 func (k *keeper) connect(ctx context.Context) (err error) {
@@ -98,6 +99,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	if err != nil {
 		return refused, err
+	}
+	// Never later in a round: a lease is for the epoch that etcd was asked about.
+	select {
+	case role := <-k.roles:
+		k.learn(role)
+	default:
 	}
 	renewal, err := k.ask(time.Now(), o)
 	if err != nil {
