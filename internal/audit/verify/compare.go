@@ -45,45 +45,51 @@ func (c comparison) place(i int, id change.TableID) Place {
 	return InBoth
 }
 
-// compare has both twins scan at the same time, at the U that the primary chooses.
+// compare is compareOnce, until it succeeds.
 func (a *audit) compare(ctx context.Context, request *wire.ScanRequest) (c comparison, err error) {
-	request.Twin = &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
-	request.BytesPerSecond = a.meter.bytesPerSecond
-	err = a.persist(ctx, func() error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
-		if err != nil {
-			return err
-		}
-		defer twin.Close()
-		stream, err := wire.NewAuditClient(twin).Scan(ctx, request)
-		if err == nil {
-			c.primary, err = stream.Recv()
-		}
-		if err != nil {
-			return fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
-		}
-		c.u, c.standby = fleet.Timestamp(c.primary.U), newTally(request)
-		if c.contents, err = a.scanStandby(ctx, request.Tables, c); err != nil {
-			return err
-		}
-		if c.primary, err = stream.Recv(); err != nil {
-			return fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
-		}
-		if len(c.primary.Digests) != len(request.Tables) || len(c.primary.Sketch) != len(c.standby.sketch) {
-			return problem.New(problem.WrongPeer, "cannot use the primary's scan: it is not the one that was asked for").
-				WithHint("Check that both agents come from compatible releases.")
-		}
-		a.meter.rows.Add(c.primary.Rows)
-		a.meter.bytes.Add(c.primary.Bytes)
-		return nil
+	err = a.persist(ctx, func() (err error) {
+		c, err = a.compareOnce(ctx, request)
+		return err
 	})
 	return c, err
 }
 
+// compareOnce has both twins scan at the same time, at the U that the primary chooses.
+func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c comparison, err error) {
+	request.Twin = &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
+	request.BytesPerSecond = a.meter.bytesPerSecond
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
+	if err != nil {
+		return c, err
+	}
+	defer twin.Close()
+	stream, err := wire.NewAuditClient(twin).Scan(ctx, request)
+	if err == nil {
+		c.primary, err = stream.Recv()
+	}
+	if err != nil {
+		return c, fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+	}
+	c.u, c.standby = fleet.Timestamp(c.primary.U), newTally(request)
+	if c.contents, err = a.scanStandby(ctx, request.Tables, c); err != nil {
+		return c, err
+	}
+	if c.primary, err = stream.Recv(); err != nil {
+		return c, fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
+	}
+	if len(c.primary.Digests) != len(request.Tables) || len(c.primary.Sketch) != len(c.standby.sketch) {
+		return c, problem.New(problem.WrongPeer, "cannot use the primary's scan: it is not the one that was asked for").
+			WithHint("Check that both agents come from compatible releases.")
+	}
+	a.meter.rows.Add(c.primary.Rows)
+	a.meter.bytes.Add(c.primary.Bytes)
+	return c, nil
+}
+
 func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {
-	r, err := openReader(ctx, a.Server, tables, c.standby, &a.meter)
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), c.standby, &a.meter)
 	if err != nil {
 		return contents, err
 	}
@@ -105,10 +111,15 @@ func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (
 
 // checkStored compares what both twins store with the recorded digests.
 func (a *audit) checkStored(ctx context.Context, tables []int64) error {
-	c, err := a.compare(ctx, &wire.ScanRequest{Tables: tables})
-	if err != nil {
+	var c comparison
+	return a.inParts(ctx, tables, func(part []int64) (err error) {
+		c, err = a.compareOnce(ctx, &wire.ScanRequest{Tables: part})
 		return err
-	}
+	}, func(part []int64) error { return a.reportStored(ctx, part, c) })
+}
+
+// reportStored turns a comparison of tables into findings.
+func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) error {
 	for _, table := range c.primary.Untracked {
 		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
 	}

@@ -68,6 +68,35 @@ func (a *audit) persist(ctx context.Context, step func() error) error {
 	}
 }
 
+// inParts reads each of the tables once: all together if it can, and else in parts. Schema changes that never pause may
+// always want one of many tables, so a part that gives way is cut down, if need be to one table. What has been read is
+// kept, and patience starts anew with each part. then, if set, follows each read that succeeds, and is not repeated.
+func (a *audit) inParts(ctx context.Context, tables []int64, read, then func(part []int64) error) error {
+	for size := len(tables); len(tables) > 0; size = min(2*size, len(tables)) {
+		err := a.persist(ctx, func() error {
+			for {
+				err := read(tables[:size])
+				gaveWay := problem.Has(err, Interrupted)
+				// A reader that the applier has ended sees only a broken connection.
+				if err == nil || size == 1 || !gaveWay && problem.From(err) != nil {
+					return err
+				}
+				if size = max(size/4, 1); !gaveWay {
+					return err
+				}
+			}
+		})
+		if err == nil && then != nil {
+			err = then(tables[:size])
+		}
+		if err != nil {
+			return err
+		}
+		tables = tables[size:]
+	}
+	return nil
+}
+
 // connected runs a step on a connection of its own.
 func (a *audit) connected(ctx context.Context, step func(*pgx.Conn) error) error {
 	return a.persist(ctx, func() error {
@@ -113,7 +142,7 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 	for _, round := range rounds(contents, request.Shard) {
 		tables += len(round)
 		if err == nil && request.Read {
-			err = a.persist(ctx, func() error { return a.checkRead(ctx, round, contents, point) })
+			err = a.inParts(ctx, round, func(part []int64) error { return a.checkRead(ctx, part, contents, point) }, nil)
 		}
 		if err == nil && request.Read {
 			var damaged []int64
@@ -168,7 +197,7 @@ func recorded(contents history.Contents, id change.TableID) fleet.Digest {
 // checkRead hashes tables as an auditor reads them at the point.
 func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.Contents, point fleet.Marker) error {
 	t := newTally(&wire.ScanRequest{Tables: tables})
-	r, err := openReader(ctx, a.Server, tables, t, &a.meter)
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &a.meter)
 	if err != nil {
 		return err
 	}

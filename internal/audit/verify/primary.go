@@ -40,7 +40,7 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 		return err
 	}
 	t, m := newTally(request), &meter{bytesPerSecond: request.BytesPerSecond}
-	r, err := openReader(ctx, s.Server, request.Tables, t, m)
+	r, err := openReader(ctx, s.Server, request.Tables, onPrimary(request.Tables), t, m)
 	if err != nil {
 		return err
 	}

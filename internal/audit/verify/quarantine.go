@@ -134,13 +134,13 @@ func newestPublished(ctx context.Context, conn *pgx.Conn) (u fleet.Timestamp, co
 // examine hashes tables as they are at the newest sync point, puts the damaged ones in quarantine, and lets the others out.
 func (a *audit) examine(ctx context.Context, tables []int64) (damaged []int64, err error) {
 	for some := range slices.Chunk(tables, roundTables) {
-		if err := a.persist(ctx, func() error {
-			found, err := a.examineOnce(ctx, some)
+		if err := a.inParts(ctx, some, func(part []int64) error {
+			found, err := a.examineOnce(ctx, part)
 			if err == nil {
 				damaged = append(damaged, found...)
 			}
 			return err
-		}); err != nil {
+		}, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -149,7 +149,7 @@ func (a *audit) examine(ctx context.Context, tables []int64) (damaged []int64, e
 
 func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int64, err error) {
 	began, look, t := time.Now(), a.aside(), newTally(&wire.ScanRequest{Tables: tables})
-	r, err := openReader(ctx, a.Server, tables, t, &look.meter)
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &look.meter)
 	if err != nil {
 		return nil, err
 	}

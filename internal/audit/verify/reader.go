@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +25,35 @@ const (
 	hashers       = 3
 	// A schema change waits about this long for a scan, and so do the queries behind it.
 	yieldEvery = 250 * time.Millisecond
+	// How long a reader queues for its first lock. One with several tables can go on with fewer instead.
+	queueWithMany = 5 * time.Second
+	queueWithOne  = time.Minute
+	// standbyLinger is how long a reader of one table may keep the applier waiting. No payment waits behind that.
+	standbyLinger = time.Second
 )
+
+// manners say how a reader shares its tables with schema changes.
+type manners struct {
+	queue  time.Duration // for the first lock. Holding none, it keeps nobody waiting meanwhile.
+	linger time.Duration // for which someone may wait for it before it gives way
+}
+
+func onPrimary(tables []int64) manners {
+	if len(tables) == 1 {
+		return manners{queue: queueWithOne}
+	}
+	return manners{queue: queueWithMany}
+}
+
+func (a *audit) onStandby(tables []int64) manners {
+	switch {
+	case a.patience == 0:
+		return manners{queue: yieldEvery}
+	case len(tables) == 1:
+		return manners{queue: queueWithOne, linger: standbyLinger}
+	}
+	return manners{queue: queueWithMany}
+}
 
 // Interrupted is the code for a scan that gave way to a schema change. It is tried again.
 const Interrupted problem.Code = "scan_interrupted"
@@ -74,21 +104,22 @@ func sleep(ctx context.Context, d time.Duration) error {
 }
 
 // reader is a snapshot in which some tables can be read exactly. A rewrite would hide rows from an older snapshot, so
-// the tables are locked before it is taken. It gives up as soon as anyone waits for one of those locks.
+// the tables are locked before it is taken. It gives up when anyone waits for one of those locks.
 type reader struct {
 	*pgx.Conn
 	tally   *tally
 	meter   *meter
 	pages   map[change.TableID]int64 // of the tables that exist
+	linger  time.Duration
 	checked time.Time
 }
 
-func openReader(ctx context.Context, server config.Server, tables []int64, t *tally, m *meter) (_ *reader, err error) {
+func openReader(ctx context.Context, server config.Server, tables []int64, how manners, t *tally, m *meter) (_ *reader, err error) {
 	conn, err := database.Connect(ctx, server, "verify")
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{Conn: conn, tally: t, meter: m, pages: map[change.TableID]int64{}, checked: time.Now()}
+	r := &reader{Conn: conn, tally: t, meter: m, pages: map[change.TableID]int64{}, linger: how.linger}
 	defer func() {
 		if err != nil {
 			r.close()
@@ -97,16 +128,10 @@ func openReader(ctx context.Context, server config.Server, tables []int64, t *ta
 			err = interrupted(server, err)
 		}
 	}()
-	const existing = `FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
-	var lock string
-	if err := conn.QueryRow(ctx, `SELECT coalesce('LOCK ' || string_agg('ONLY ' || relid, ', ') || ' IN ACCESS SHARE MODE', '') `+existing, tables).
-		Scan(&lock); err != nil {
+	if err := r.lock(ctx, tables, how.queue); err != nil {
 		return nil, err
 	}
-	// We give up before the deadlock detector could choose an application's transaction instead.
-	if _, err := conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = 200; `+lock); err != nil {
-		return nil, err
-	}
+	r.checked = time.Now()
 	var id, pages int64
 	rows, _ := conn.Query(ctx, `
 		SELECT id, CASE WHEN relid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')
@@ -118,6 +143,30 @@ func openReader(ctx context.Context, server config.Server, tables []int64, t *ta
 		return nil
 	})
 	return r, err
+}
+
+const existing = `FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid WHERE t.id = ANY ($1)`
+
+// lock begins the transaction. It queues for one table, a busy one if there is any, and is given it when that schema change
+// commits. The others are most likely free at that moment, even if the next change follows at once.
+func (r *reader) lock(ctx context.Context, tables []int64, queue time.Duration) error {
+	var names []string
+	if err := r.QueryRow(ctx, `
+		SELECT ARRAY(SELECT 'ONLY ' || relid `+existing+` ORDER BY c.oid NOT IN (
+			SELECT relation FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'), t.id)`, tables).Scan(&names); err != nil {
+		return err
+	}
+	sql := `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;`
+	if len(names) > 0 {
+		sql += fmt.Sprintf(`SET LOCAL lock_timeout = %d; LOCK %s IN ACCESS SHARE MODE;`, queue.Milliseconds(), names[0])
+	}
+	// Once we hold a lock, we give up before the deadlock detector could choose an application's transaction instead.
+	sql += `SET LOCAL lock_timeout = 200;`
+	if len(names) > 1 {
+		sql += `LOCK ` + strings.Join(names[1:], ", ") + ` IN ACCESS SHARE MODE`
+	}
+	_, err := r.Exec(ctx, sql)
+	return err
 }
 
 func (r *reader) close() { database.Close(r.Conn) }
@@ -186,7 +235,8 @@ func (r *reader) yield(ctx context.Context) error {
 	r.checked = time.Now()
 	var blocking bool
 	err := r.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)))`).Scan(&blocking)
+		SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))
+			AND coalesce(clock_timestamp() - waitstart, '0') >= $1)`, r.linger).Scan(&blocking)
 	if blocking {
 		return problem.New(Interrupted, "could not finish a scan: a schema change was waiting for it").WithHint(afterMigration)
 	}
