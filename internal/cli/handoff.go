@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ standby by itself.
 
 It is refused unless the standby is close behind and replication could run the other way. If it cannot finish within the
 deadline, it is aborted and the old primary opens again. If this command is stopped, a coordinator finishes the handoff.
+
+If the standby is behind and is replaying schema changes, new ones are made to wait until it has caught up and writes have
+stopped. Other writes go on meanwhile. That hold ends with this command, however it ends.
 
 Without --to, each run swaps the clusters. With --to, it is safe to repeat.`,
 		Example: "  tidemark switchover --to west --dry-run\n  tidemark switchover --to west",
@@ -74,13 +78,19 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
 	var acceptDamage bool
+	var holdFor time.Duration
 	if kind == fleet.Failover {
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
+	} else {
+		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *deadline <= 0 {
 			return problem.New(problem.BadConfig, "cannot keep a deadline of %v", *deadline).WithHint("Give a time such as 60s.")
+		}
+		if !cmd.Flags().Changed("hold-migrations") {
+			holdFor = *deadline / 2
 		}
 		d, err := o.connect()
 		if err != nil {
@@ -93,7 +103,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		planner, started := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}, time.Now()
 		var plan handoff.Plan
 		if kind == fleet.Switchover {
-			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6)
+			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
 		} else {
 			plan, err = planner.Failover(cmd.Context(), fleet.ClusterName(*to))
 		}
@@ -107,7 +117,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			}
 		}
 		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
-		describePlan(o.commentary(), kind, plan)
+		describePlan(o.commentary(), kind, plan, holdFor)
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
@@ -116,24 +126,53 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			return o.print(now, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name}
+		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
+		defer hold.Close()
 		if !plan.Begun {
 			asked := time.Now()
 			if err := c.ask(cmd); err != nil {
 				return err
 			}
-			if time.Since(asked) > time.Second { // a scan may have ended while a person was thinking
+			if len(plan.Replaying) > 0 {
+				since := time.Now()
+				if plan, err = o.catchUp(cmd.Context(), planner, plan, hold, holdFor, *deadline/6); err != nil {
+					return err
+				}
+				left = max(left-time.Since(since), *deadline/2)
+			}
+			if !plan.Begun && time.Since(asked) > time.Second { // a scan may have ended meanwhile
 				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
 					return err
 				}
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged}
 		}
-		return o.driveHandoff(cmd.Context(), d, machine, kind, plan.Epoch < plan.Role.Epoch, left+lease.Outlast(plan.Role.Lease))
+		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, plan.Epoch < plan.Role.Epoch, left+lease.Outlast(plan.Role.Lease))
 	}
 	return cmd
 }
 
-func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan) {
+// catchUp lets the standby work off its schema changes.
+func (o *options) catchUp(ctx context.Context, planner handoff.Planner, plan handoff.Plan, hold *handoff.Hold, limit, patience time.Duration) (handoff.Plan, error) {
+	started := time.Now()
+	// Whatever a look waits for, the hold is not to last much beyond its limit.
+	ctx, cancel := context.WithTimeoutCause(ctx, limit+patience,
+		problem.New(problem.Refused, "cannot switch over to %q: it was not seen to catch up in %v", plan.Role.Standby, limit).
+			WithDetail("Nothing was changed.").WithHint(`"tidemark status" shows more.`))
+	defer cancel()
+	plan, err := planner.CatchUp(ctx, plan, hold, limit, patience, func(nodes []fleet.NodeName) {
+		fmt.Fprintf(o.commentary(), "Holding new schema changes on %s.\n", handoff.NameNodes(nodes))
+	})
+	if err != nil {
+		return plan, cmp.Or(context.Cause(ctx), err)
+	}
+	if !plan.Begun {
+		fmt.Fprintf(o.commentary(), "%s has caught up, after %v.\n", plan.Role.Standby, time.Since(started).Round(100*time.Millisecond))
+	}
+	return plan, nil
+}
+
+func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFor time.Duration) {
 	switch role := plan.Role; {
 	case plan.Needless || plan.Epoch < role.Epoch:
 		fmt.Fprintf(w, "%s is the primary already, in epoch %d.\n", role.Primary, role.Epoch)
@@ -143,6 +182,10 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan) {
 		fmt.Fprintf(w, "Switchover from %s to %s, ending epoch %d.\n", role.Primary, role.Standby, role.Epoch)
 		fmt.Fprintf(w, "All %d nodes are well on both sides, and %s is %v behind. Writes will stop briefly. None will be lost.\n",
 			len(role.Nodes), role.Standby, plan.Age.Round(time.Millisecond))
+		if len(plan.Replaying) > 0 {
+			fmt.Fprintf(w, "First %s must catch up, and it is replaying schema changes. New ones will wait for up to %v while it does, "+
+				"and then until writes stop.\n", role.Standby, holdFor)
+		}
 	default:
 		fmt.Fprintf(w, "Failover from %s to %s, ending epoch %d.\n", role.Primary, role.Standby, role.Epoch)
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago). Later ones will be lost.\n",
@@ -153,11 +196,12 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan) {
 const milliseconds = "2006-01-02 15:04:05.000 MST"
 
 // driveHandoff fails unless the handoff does what was asked, or had already swapped the clusters before the asking.
-func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, asked fleet.HandoffKind, past bool, patience time.Duration) error {
+func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, past bool, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
 	v, err := handoff.Drive(ctx, d.store, m, func(v handoff.View, waitingFor string) {
+		hold.Follow(v.Handoff.Step())
 		for ; shown < len(v.Handoff.Timeline); shown++ {
 			printStep(o.commentary(), v.Handoff, shown)
 		}

@@ -1,7 +1,7 @@
 // Package handoff moves the primary role from one cluster to the other.
 //
 // A handoff is a record in etcd and a table of moves. Each move is one compare-and-swap, so any number of processes may
-// drive the same handoff at once, and any of them may die at any point. None of them touches a database: agents watch
+// drive the same handoff at once, and any of them may die at any point. No move touches a database: agents watch
 // the records, do their node's part (package reign), and report it.
 //
 // The invariant: a reign starts only when the one before it can commit nothing more, either because every node has

@@ -2,7 +2,9 @@ package handoff
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,9 +28,10 @@ const (
 	checkTimeout = 3 * time.Second
 	// A look is about ten round trips and little work, so across an ocean each wave of them takes most of a second.
 	parallelChecks = 256
+	lookEvery      = 100 * time.Millisecond
 )
 
-// Planner decides what a command should do, and changes nothing.
+// Planner decides what a command should do. It changes nothing, though CatchUp makes schema changes wait.
 type Planner struct {
 	Config    *config.Config
 	Store     *store.Store
@@ -47,6 +50,9 @@ type Plan struct {
 	Needless bool
 	// Age is how far the standby is behind. It is known only for a switchover.
 	Age time.Duration
+	// Replaying are the standby's nodes that are busy with schema changes, if it is too far behind and otherwise fit. The
+	// switchover must not begin until CatchUp has succeeded.
+	Replaying []fleet.NodeName
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to may be empty.
@@ -94,7 +100,8 @@ func (p Planner) RequireWhole(ctx context.Context, role fleet.Role, kind fleet.H
 }
 
 // Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.
-func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration) (Plan, error) {
+// If mayHold, a standby that is behind with schema changes is no reason to refuse yet: see Plan.Replaying.
+func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration, mayHold bool) (Plan, error) {
 	plan, last, err := p.look(ctx, to)
 	switch {
 	case err != nil || plan.Begun || plan.Needless:
@@ -107,28 +114,84 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 		return plan, nil
 	}
 	for giveUp := time.Now().Add(patience); ; {
-		plan.Age, err = p.fitness(ctx, plan.Role)
-		// Another operator's handoff makes the nodes look unfit. It is the one that this operator wanted, too.
-		now, readErr := p.Store.Standing(ctx, plan.Epoch)
-		if readErr != nil {
-			return plan, readErr
-		}
-		if plan.Head, plan.Begun = now.Head.Marker, now.Handoff.Step() != fleet.Unbegun; plan.Begun || err == nil {
-			return plan, nil
+		unfit, err := p.assess(ctx, &plan)
+		if err != nil || unfit == nil || mayHold && len(plan.Replaying) > 0 {
+			return plan, err
 		}
 		if time.Now().After(giveUp) {
-			refusal := problem.New(problem.Refused, "cannot switch over to %q: %w", plan.Role.Standby, err).WithDetail("Nothing was changed.")
-			if plan.Role.AwaitsRejoin(plan.Head) {
-				return plan, refusal.WithHint(`It was the primary before a failover. Run "tidemark rejoin" first.`)
+			if len(plan.Replaying) > 0 {
+				return plan, refuse(plan, unfit).WithDetail("It is replaying the schema changes of %s. Nothing was changed.", NameNodes(plan.Replaying)).
+					WithHint("Without --dry-run, and unless --hold-migrations is 0, a switchover makes new ones wait so that it can catch up.")
 			}
-			return plan, refusal.WithHint(`"tidemark status" shows more. If the primary is lost, run "tidemark failover".`)
+			return plan, refuse(plan, unfit)
 		}
-		select {
-		case <-ctx.Done():
-			return plan, context.Cause(ctx)
-		case <-time.After(100 * time.Millisecond):
+		if err := pause(ctx, lookEvery); err != nil {
+			return plan, err
 		}
 	}
+}
+
+// CatchUp waits up to limit for the standby to come close, and refuses if it does not. Meanwhile it holds each node whose twin
+// it finds replaying schema changes, and tells holding first. It refuses sooner if anything else is wrong for patience.
+func (p Planner) CatchUp(ctx context.Context, plan Plan, hold *Hold, limit, patience time.Duration, holding func([]fleet.NodeName)) (Plan, error) {
+	for started, otherwiseFit := time.Now(), time.Now(); ; {
+		unfit, err := p.assess(ctx, &plan)
+		if err != nil || unfit == nil {
+			return plan, err
+		}
+		if errors.As(unfit, new(behind)) {
+			otherwiseFit = time.Now()
+		}
+		switch {
+		case time.Since(otherwiseFit) > patience:
+			return plan, refuse(plan, unfit)
+		case time.Since(started) > limit:
+			return plan, refuse(plan, unfit).
+				WithDetail("New schema changes were held for %v, and go on now. Nothing was changed.%s", limit, hold.failure()).
+				WithHint(`If "tidemark status" shows that it was catching up, run this again at once, or with a longer --hold-migrations.`)
+		}
+		if added := hold.add(plan.Replaying); len(added) > 0 {
+			holding(added)
+		}
+		if err := pause(ctx, lookEvery); err != nil {
+			return plan, err
+		}
+	}
+}
+
+// assess brings a plan up to date, and says why it cannot begin now, if it cannot.
+func (p Planner) assess(ctx context.Context, plan *Plan) (unfit, err error) {
+	plan.Age, unfit = p.fitness(ctx, plan.Role)
+	// Another operator's handoff makes the nodes look unfit. It is the one that this operator wanted, too.
+	now, err := p.Store.Standing(ctx, plan.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if plan.Head, plan.Begun, plan.Replaying = now.Head.Marker, now.Handoff.Step() != fleet.Unbegun, nil; plan.Begun {
+		return nil, nil
+	}
+	if late, is := errors.AsType[behind](unfit); is {
+		plan.Replaying = late.replaying
+	}
+	return unfit, nil
+}
+
+func refuse(plan Plan, unfit error) *problem.Error {
+	refusal := problem.New(problem.Refused, "cannot switch over to %q: %w", plan.Role.Standby, unfit).WithDetail("Nothing was changed.")
+	if plan.Role.AwaitsRejoin(plan.Head) {
+		return refusal.WithHint(`It was the primary before a failover. Run "tidemark rejoin" first.`)
+	}
+	return refusal.WithHint(`"tidemark status" shows more. If the primary is lost, run "tidemark failover".`)
+}
+
+// behind is what is wrong with a standby that is otherwise fit.
+type behind struct {
+	age       time.Duration
+	replaying []fleet.NodeName
+}
+
+func (b behind) Error() string {
+	return fmt.Sprintf("it is %v behind", b.age.Round(100*time.Millisecond))
 }
 
 // fitness checks that the standby is close behind, and that replication could run the other way.
@@ -140,6 +203,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	}
 	var mu sync.Mutex
 	var clock fleet.Timestamp
+	var replaying []fleet.NodeName
 	group, checks := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	group.Go(func() error { return p.reachCoordinator(checks, role.Primary) })
@@ -149,6 +213,8 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 				state, err := p.checkNode(checks, role, cluster, node, admitted.Leader(cluster, node))
 				if mu.Lock(); cluster == role.Primary {
 					clock = max(clock, state.Clock)
+				} else if state.replaying {
+					replaying = append(replaying, node)
 				}
 				mu.Unlock()
 				return err
@@ -166,12 +232,18 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 		return 0, fmt.Errorf("it has published no sync point since %q became the primary", role.Primary)
 	}
 	if age = max(clock.Sub(head.U), 0); age > maxAge+time.Duration(role.Grid) {
-		return age, fmt.Errorf("it is %v behind", age.Round(100*time.Millisecond))
+		slices.Sort(replaying)
+		return age, behind{age, replaying}
 	}
 	return age, nil
 }
 
-func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state database.State, err error) {
+type nodeState struct {
+	database.State
+	replaying bool
+}
+
+func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state nodeState, err error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	server, err := p.Config.Server(leader)
@@ -183,7 +255,7 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 		return state, fmt.Errorf("server %q does not answer", server.Name)
 	}
 	defer database.Close(conn)
-	if state, err = database.ReadState(ctx, conn); err != nil {
+	if state.State, err = database.ReadState(ctx, conn); err != nil {
 		return state, err
 	}
 	if cluster == role.Primary && !state.Writable {
@@ -192,7 +264,10 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
 		return state, fmt.Errorf("server %q has no replication slot", server.Name)
 	}
-	return state, nil
+	if cluster == role.Standby {
+		state.replaying, err = isReplaying(ctx, conn)
+	}
+	return state, err
 }
 
 // reachCoordinator finds one in the cluster that is about to become the standby.
