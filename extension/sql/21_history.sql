@@ -64,9 +64,13 @@ CREATE FUNCTION tidemark.hold_term(term bigint) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_term';
 CREATE FUNCTION tidemark.apply(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply';
+-- As apply, but faster if a delta's old rows are all that its table holds. It then rewrites the table.
+CREATE FUNCTION tidemark.replace_rows(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_replace_rows';
 CREATE FUNCTION tidemark.guarded_columns(id bigint) RETURNS int[]
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_guarded_columns';
 CREATE FUNCTION tidemark.undo(term bigint, above bigint, max_bytes bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_undo';
 
-REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.guarded_columns, tidemark.undo FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.take_term, tidemark.hold_term, tidemark.apply, tidemark.replace_rows, tidemark.guarded_columns,
+    tidemark.undo FROM PUBLIC;

@@ -17,6 +17,9 @@ CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
 $$;
 
 -- The rest are called by the C code, as the superuser and with the search path fixed.
+--
+-- Those that run for each statement keep their plans, since planning cost more than the statement itself. A kept plan must
+-- not scan a catalog that was small when it was made.
 
 -- The tables that store values of these types: directly, or in arrays, domains, ranges and composite types.
 CREATE FUNCTION tidemark.tables_using(types oid[]) RETURNS oid[] LANGUAGE sql STABLE AS $$
@@ -68,7 +71,8 @@ $$;
 -- Of the objects that a statement created, those that PostgreSQL may have named itself. It avoids names that are taken,
 -- and the two sides differ in which are. "place" says what the object is for, the same way on both sides.
 CREATE FUNCTION tidemark.nameable(classes oid[], objects oid[])
-    RETURNS TABLE (place text, name name, namespace oid, rename text, "position" bigint) LANGUAGE plpgsql STABLE AS $$
+    RETURNS TABLE (place text, name name, namespace oid, rename text, "position" bigint) LANGUAGE plpgsql STABLE
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
     RETURN QUERY
     SELECT o.place, o.name, o.namespace, o.rename, made.position
@@ -104,7 +108,8 @@ BEGIN
 END $$;
 
 -- Gives the objects that a replayed statement created the names that they have on the primary.
-CREATE FUNCTION tidemark.adopt_names(classes oid[], objects oid[], names jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.adopt_names(classes oid[], objects oid[], names jsonb) RETURNS void LANGUAGE plpgsql
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     pair record;
     later text[] = '{}';

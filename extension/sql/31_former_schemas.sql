@@ -11,7 +11,8 @@ CREATE INDEX ON tidemark.former_definitions (u);
 CREATE INDEX ON tidemark.former_definitions (name);
 
 -- Called before a change is replayed. Gives the change as history keeps it, without passwords.
-CREATE FUNCTION tidemark.before_schema_change(batch bigint, change jsonb) RETURNS bytea LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.before_schema_change(batch bigint, change jsonb) RETURNS bytea LANGUAGE plpgsql
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
     DELETE FROM tidemark.former_definitions WHERE u <= (SELECT min(u) FROM tidemark.batches);
     INSERT INTO tidemark.former_definitions
@@ -27,7 +28,8 @@ END $$;
 
 -- at() follows tables and columns through renames. Where a name has passed from one to another, that would answer a
 -- question about the old one with the new one's values, so at() is told to refuse the time when the old one had the name.
-CREATE FUNCTION tidemark.after_schema_change(batch bigint, change jsonb) RETURNS text LANGUAGE plpgsql AS $$
+CREATE FUNCTION tidemark.after_schema_change(batch bigint, change jsonb) RETURNS text LANGUAGE plpgsql
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     present jsonb;
     until bigint;

@@ -53,6 +53,7 @@
 #define TU_All					true
 #define RelFileLocator			RelFileNode
 #define relNumber				relNode
+#define RelationSetNewRelfilenumber RelationSetNewRelfilenode
 #define InitBufferTag(tag, file, fork, block) INIT_BUFFERTAG(*(tag), *(file), fork, block)
 #define rd_newRelfilelocatorSubid	rd_newRelfilenodeSubid
 #define rd_firstRelfilelocatorSubid rd_firstRelfilenodeSubid
@@ -65,7 +66,7 @@
 
 #define tm_log_logical_message(prefix, data, size, transactional) \
 	LogLogicalMessage(prefix, data, size, transactional, false)
-#define tm_reindex_index(index, persistence, options) reindex_index(NULL, index, true, persistence, options)
+#define tm_reindex_index(index, unchecked, persistence, options) reindex_index(NULL, index, unchecked, persistence, options)
 #define tm_logged_tuple(logged)	(logged)
 #define tm_proc_of(vxid)		ProcNumberGetProc((vxid).procNumber)
 #define tm_local_xid(proc)		((proc)->vxid.lxid)
@@ -77,7 +78,7 @@
 
 #define tm_log_logical_message(prefix, data, size, transactional) \
 	LogLogicalMessage(prefix, data, size, transactional)
-#define tm_reindex_index(index, persistence, options) reindex_index(index, true, persistence, options)
+#define tm_reindex_index(index, unchecked, persistence, options) reindex_index(index, unchecked, persistence, options)
 #define tm_logged_tuple(logged)	((logged) != NULL ? &(logged)->tuple : NULL)
 #define tm_proc_of(vxid)		BackendIdGetProc((vxid).backendId)
 #define tm_local_xid(proc)		((proc)->lxid)

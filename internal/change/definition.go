@@ -58,6 +58,7 @@ type SchemaChange struct {
 	SQL     string
 	Defined []Definition
 	Dropped []TableID
+	Emptied []TableID // all their rows are logged as deleted before it, and as inserted after it
 }
 
 // ParseSchemaChange reads a schema change's JSON. The result does not point into text.
@@ -66,11 +67,12 @@ func ParseSchemaChange(text []byte) (SchemaChange, error) {
 		SQL     string            `json:"sql"`
 		Defined []json.RawMessage `json:"defined"`
 		Dropped []TableID         `json:"dropped"`
+		Emptied []TableID         `json:"emptied"`
 	}
 	if err := json.Unmarshal(text, &raw); err != nil {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
-	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped}
+	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied}
 	for _, text := range raw.Defined {
 		d, err := ParseDefinition(text)
 		if err != nil {

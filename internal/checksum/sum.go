@@ -117,3 +117,11 @@ func (m Sums) Of(table change.TableID) *Sum {
 	}
 	return s
 }
+
+// Rows is the count in a table's Sum.
+func (m Sums) Rows(table change.TableID) int64 {
+	if s := m[table]; s != nil {
+		return s.Rows
+	}
+	return 0
+}

@@ -34,6 +34,7 @@
 #include "utils/snapmgr.h"
 
 #include "rows/access.h"
+#include "rows/files.h"
 #include "rows/history.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
@@ -54,6 +55,7 @@ typedef struct Applier
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
 	int			insert_options;
+	bool		emptied;		/* the old rows are gone, and the indexes come last */
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
@@ -139,7 +141,7 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 static void
 index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes which)
 {
-	if (!applier->rel->rd_rel->relhasindex)
+	if (!applier->rel->rd_rel->relhasindex || applier->emptied)
 		return;
 	if (applier->target == NULL)
 	{
@@ -345,7 +347,7 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	MemoryContextSwitchTo(applier->per_row);
 	for (TmPair *pair = pairs; pair < pairs + count; pair++)
 	{
-		bool		stored = pair->old.data != NULL && replace_row(applier, pair->old, pair->new);
+		bool		stored = pair->old.data != NULL && !applier->emptied && replace_row(applier, pair->old, pair->new);
 
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
@@ -356,6 +358,8 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 		delete_by_scan(applier);
 	insert_rows(applier, inserts, ninserts);
 	MemoryContextSwitchTo(applier->per_table);
+	if (applier->emptied && ninserts > 0)
+		tm_build_indexes(applier->rel);
 }
 
 static void
@@ -417,13 +421,13 @@ name_table(void *rel)
 	errcontext("applying a delta to table \"%s\"", RelationGetRelationName((Relation) rel));
 }
 
-static void
-apply_delta(int64 table_id, TmBytes delta, bool inverse, int insert_options)
+void
+tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 {
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark apply", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
-	Relation	rel = tm_open_table(table_id, RowExclusiveLock);
-	Applier		applier = {.rel = rel,.insert_options = insert_options,.per_table = memory};
+	Relation	rel = tm_open_table(table_id, mode == TM_REPLACE ? AccessExclusiveLock : RowExclusiveLock);
+	Applier		applier = {.rel = rel,.insert_options = mode == TM_LOAD ? TABLE_INSERT_SKIP_FSM : 0,.per_table = memory};
 	ErrorContextCallback context = {error_context_stack, name_table, rel};
 	Oid			user;
 	int			security;
@@ -441,8 +445,9 @@ apply_delta(int64 table_id, TmBytes delta, bool inverse, int insert_options)
 	PG_TRY();
 	{
 		error_context_stack = &context;
+		applier.emptied = mode == TM_REPLACE && tm_discard_old_rows(rel, delta);
 		prepare(&applier);
-		run_passes(&applier, delta, inverse);
+		run_passes(&applier, delta, mode == TM_TAKE_BACK);
 		release(&applier);
 	}
 	PG_CATCH();
@@ -459,17 +464,4 @@ apply_delta(int64 table_id, TmBytes delta, bool inverse, int insert_options)
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(memory);
 	CommandCounterIncrement();
-}
-
-void
-tm_apply_delta(int64 table_id, TmBytes delta, bool inverse)
-{
-	apply_delta(table_id, delta, inverse, 0);
-}
-
-/* For a table that is being filled, and so has no free space worth a map. */
-void
-tm_load_delta(int64 table_id, TmBytes delta)
-{
-	apply_delta(table_id, delta, false, TABLE_INSERT_SKIP_FSM);
 }

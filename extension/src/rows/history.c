@@ -26,6 +26,7 @@
 #include "rows/registry.h"
 
 PG_FUNCTION_INFO_V1(tidemark_apply);
+PG_FUNCTION_INFO_V1(tidemark_replace_rows);
 PG_FUNCTION_INFO_V1(tidemark_undo);
 
 void		(*tm_before_delta) (int64 table_id, const char *delta, int length) = NULL;
@@ -113,9 +114,9 @@ tm_read_history(int64 table_id, int64 u, Snapshot snapshot, TmDeltaSink sink, vo
 	end_above(history);
 }
 
-/* apply(term, u, step, table_ids, deltas) */
-Datum
-tidemark_apply(PG_FUNCTION_ARGS)
+/* The arguments are (term, u, step, table_ids, deltas).  With no u, no history is kept. */
+static void
+apply_deltas(FunctionCallInfo fcinfo, TmApplyMode mode)
 {
 	bool		keep = !PG_ARGISNULL(1);
 	Datum	   *ids;
@@ -151,18 +152,27 @@ tidemark_apply(PG_FUNCTION_ARGS)
 			continue;
 		if (tm_before_delta != NULL)
 			tm_before_delta(DatumGetInt64(ids[i]), delta.data, delta.length);
+		tm_apply_delta(DatumGetInt64(ids[i]), delta, mode);
 		if (keep)
-		{
-			tm_apply_delta(DatumGetInt64(ids[i]), delta, false);
 			append(history, indexes, PG_GETARG_INT64(1), PG_GETARG_INT32(2), DatumGetInt64(ids[i]), deltas[i]);
-		}
-		else
-			tm_load_delta(DatumGetInt64(ids[i]), delta);
 	}
 	CatalogCloseIndexes(indexes);
 	table_close(history, NoLock);
 	tm_restore_settings(level);
 	CommandCounterIncrement();
+}
+
+Datum
+tidemark_apply(PG_FUNCTION_ARGS)
+{
+	apply_deltas(fcinfo, PG_ARGISNULL(1) ? TM_LOAD : TM_APPLY);
+	PG_RETURN_VOID();
+}
+
+Datum
+tidemark_replace_rows(PG_FUNCTION_ARGS)
+{
+	apply_deltas(fcinfo, TM_REPLACE);
 	PG_RETURN_VOID();
 }
 
@@ -193,7 +203,7 @@ take_back(Relation history, HeapTuple tuple)
 				 errdetail("It holds a schema change."),
 				 errhint("The node must be copied again.")));
 	delta = tm_bytes_of(DatumGetByteaPP(values[HISTORY_DELTA]));
-	tm_apply_delta(DatumGetInt64(values[HISTORY_TABLE_ID]), delta, true);
+	tm_apply_delta(DatumGetInt64(values[HISTORY_TABLE_ID]), delta, TM_TAKE_BACK);
 	CatalogTupleDelete(history, &tuple->t_self);
 	return delta.length;
 }

@@ -7,9 +7,16 @@
 
 #include "rows/image.h"
 
-/* Applies a delta, or its inverse.  The fixed settings must be in force. */
-extern void tm_apply_delta(int64 table_id, TmBytes delta, bool inverse);
-extern void tm_load_delta(int64 table_id, TmBytes delta);
+typedef enum TmApplyMode
+{
+	TM_APPLY,
+	TM_TAKE_BACK,				/* applies the inverse */
+	TM_LOAD,					/* a table being filled has no free space worth a map */
+	TM_REPLACE,					/* locks out readers; see files.c */
+} TmApplyMode;
+
+/* The fixed settings must be in force. */
+extern void tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode);
 
 /* Passes each delta of one table from the batches above u, oldest first. */
 extern void tm_read_history(int64 table_id, int64 u, Snapshot snapshot, TmDeltaSink sink, void *arg);

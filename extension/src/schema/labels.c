@@ -70,7 +70,7 @@ before_delta(int64 table_id, const char *delta, int length)
 		if (would_outlive_label(lfirst_oid(cell)))
 		{
 			XactReadOnly = true;	/* for the index's expressions */
-			tm_reindex_index(lfirst_oid(cell), rel->rd_rel->relpersistence, &options);
+			tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
 			XactReadOnly = false;
 			CommandCounterIncrement();
 		}

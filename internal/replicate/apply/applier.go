@@ -90,7 +90,10 @@ type Sealed struct {
 // Through applies and seals everything up to u.
 func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp) (Sealed, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	b := &batch{Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{}}
+	b := &batch{
+		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{},
+		rewritten: map[change.TableID]bool{},
+	}
 	b.end.U = u
 	defer func() {
 		cancel()

@@ -34,6 +34,8 @@ type batch struct {
 	changed checksum.Sums // by the chunks that are done
 	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
 	inTransaction bool
+	// rewritten has the tables whose next rows a schema change has logged.
+	rewritten map[change.TableID]bool
 }
 
 type flight struct {
@@ -127,6 +129,13 @@ func (b *batch) addMessage(ctx context.Context) error {
 
 // take empties the chunk into shares, and waits until they may be applied.
 func (b *batch) take(ctx context.Context, lanes int) ([]share, error) {
+	whole, err := b.takeWholeTables()
+	if err == nil {
+		err = b.replace(ctx, whole)
+	}
+	if err != nil {
+		return nil, err
+	}
 	for id, f := range b.chunk.tables {
 		b.changes[b.state.Definitions[id].Schema] += f.changes
 	}
@@ -202,6 +211,12 @@ func (b *batch) changeSchema(ctx context.Context, text []byte) error {
 	if err != nil {
 		return err
 	}
+	b.expectRows(s.Emptied)
+	b.expectRows(losingColumns(b.state.Definitions, s))
+	whole, err := b.takeWholeTables()
+	if err != nil {
+		return err
+	}
 	if err := b.flush(ctx); err != nil {
 		return err
 	}
@@ -215,11 +230,15 @@ func (b *batch) changeSchema(ctx context.Context, text []byte) error {
 		b.inTransaction = true
 		go b.evictReaders(ctx, b.conn.PgConn().PID())
 	}
+	if err := b.replace(ctx, whole); err != nil {
+		return err
+	}
 	b.step++
 	if _, err := b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text); err != nil {
 		return problem.New(SchemaChangeFailed, "could not replay a schema change: %w", err).WithDetail("The statement was: %s", s.SQL).
 			WithHint(`Give the standby what it lacks, such as an extension or a tablespace, or run "tidemark recopy" for this node.`)
 	}
 	b.state.Redefine(s)
+	b.expectRows(s.Emptied)
 	return nil
 }

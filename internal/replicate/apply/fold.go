@@ -68,6 +68,16 @@ func (r foldedRow) unchanged() bool {
 	return (r.Old == nil) == (r.New == nil) && bytes.Equal(r.Old, r.New)
 }
 
+// replaced counts the old rows of the delta.
+func (f *fold) replaced() (n int64) {
+	for _, r := range f.rows {
+		if r.Old != nil && !r.unchanged() {
+			n++
+		}
+	}
+	return n
+}
+
 // size is about the length of the delta.
 func (f *fold) size() (n int) {
 	for _, r := range f.rows {

@@ -1,0 +1,124 @@
+/*
+ * files.c
+ *		Replacing all of a table's rows, by giving it new files.
+ *
+ * Deleting rows one by one leaves them in the heap and in each index until
+ * the batch commits, where they slow every insert and index build after them.
+ * A rollback brings the old files back.  A snapshot from before the commit
+ * finds no rows, as after any rewrite, so this is only for tables that a
+ * schema change has altered.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "pgstat.h"
+#include "storage/bufmgr.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+
+#include "rows/files.h"
+#include "rows/multiset.h"
+#include "rows/scan.h"
+#include "tidemark.h"
+
+/* A rebuild would bring an invalid index to life, or fail for the reason that it did. */
+static bool
+has_invalid_index(Relation rel)
+{
+	bool		any = false;
+	ListCell   *cell;
+
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
+
+		any |= !index->rd_index->indisvalid;
+		index_close(index, NoLock);
+	}
+	return any;
+}
+
+/* Are the table's rows exactly the delta's old ones? */
+static bool
+holds_old_rows(Relation rel, TmBytes delta)
+{
+	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark old rows", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(memory);
+	tm_multiset_hash *unseen = tm_multiset_create(memory, 1024, NULL);
+	TmScan	   *scan = tm_scan_begin(rel, GetActiveSnapshot());
+	StringInfoData encoded;
+	TmBytes		old;
+	TmBytes		new;
+	bool		holds = true;
+
+	initStringInfo(&encoded);
+	while (tm_next_pair(&delta, &old, &new))
+		if (old.data != NULL)
+			tm_multiset_add(unseen, old, 1);
+
+	MemoryContextSwitchTo(per_row);
+	while (holds && tm_scan_next(scan))
+	{
+		resetStringInfo(&encoded);
+		tm_put_image(&encoded, scan->layout, tm_row_of(scan->slot));
+		old = (TmBytes) {encoded.data, encoded.len};
+		holds = tm_multiset_lookup(unseen, old) != NULL;
+		tm_multiset_add(unseen, old, -1);
+		MemoryContextReset(per_row);
+	}
+	holds &= unseen->members == 0;
+	tm_scan_end(scan);
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(memory);
+	return holds;
+}
+
+/* Deferrable constraints are not checked, as in any delta. */
+void
+tm_build_indexes(Relation rel)
+{
+	ReindexParams options = {0};
+	ListCell   *cell;
+
+	CommandCounterIncrement();
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
+		bool		unchecked = !index->rd_index->indimmediate;
+
+		index_close(index, NoLock);
+		tm_reindex_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence, &options);
+		CommandCounterIncrement();
+	}
+}
+
+static void
+renew_files(Relation rel)
+{
+	RelationSetNewRelfilenumber(rel, rel->rd_rel->relpersistence);
+	if (OidIsValid(rel->rd_rel->reltoastrelid))
+	{
+		Relation	toast = table_open(rel->rd_rel->reltoastrelid, AccessExclusiveLock);
+
+		renew_files(toast);
+		table_close(toast, NoLock);
+	}
+	tm_build_indexes(rel);
+}
+
+bool
+tm_discard_old_rows(Relation rel, TmBytes delta)
+{
+	if (has_invalid_index(rel) || !holds_old_rows(rel, delta))
+		return false;
+	if (RelationGetNumberOfBlocks(rel) > 0)
+	{
+		renew_files(rel);
+		pgstat_count_truncate(rel);
+	}
+	return true;
+}
