@@ -142,6 +142,12 @@ func (w *schemaTwins) ship() int64 {
 	if err := w.prepare(); err != nil {
 		w.t.Fatalf("cannot apply: %s", schemaErrorText(err))
 	}
+	return w.publish()
+}
+
+// publish commits the prepared batch, and gives the D of its sync point.
+func (w *schemaTwins) publish() int64 {
+	w.t.Helper()
 	w.pending = nil
 	w.u++
 	w.exec(w.applier, "COMMIT PREPARED 'batch'", fmt.Sprintf(`INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous)

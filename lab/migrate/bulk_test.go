@@ -45,3 +45,31 @@ func TestBulkStatementsOnTablesWithSeveralUniqueIndexes(t *testing.T) {
 	}
 	f.compare()
 }
+
+// Row by row, each of these would leave a dead copy of the table for the next to wade through.
+func TestRewritesLeaveNoDeadRowsOnTheStandby(t *testing.T) {
+	f := start(t)
+	primary, standby := f.Leaders(f.primary)[0], f.Leaders(f.standby)[0]
+	pgtest.Must(t, trial.Exec(t.Context(), primary.Conninfo, `CREATE SCHEMA shard_1; SET search_path = shard_1;
+		CREATE TABLE small (id int PRIMARY KEY, kind int); CREATE INDEX ON small (kind);
+		INSERT INTO small SELECT i, i % 7 FROM generate_series(1, 3000) i;
+		CREATE TABLE large (id int PRIMARY KEY, pad text); -- of several chunks
+		INSERT INTO large SELECT i, repeat('x', 1000) FROM generate_series(1, 20000) i`))
+	f.catchUp()
+	for _, step := range [][2]string{
+		{"small", `ALTER TABLE small ADD flag int DEFAULT 5`},
+		{"small", `UPDATE small SET kind = 0 WHERE id < 10; ALTER TABLE small DROP flag`},
+		{"small", `ALTER TABLE small ADD a float8 DEFAULT random(); DELETE FROM small WHERE id < 10; ALTER TABLE small DROP a, ADD b int DEFAULT 1`},
+		{"large", `ALTER TABLE large ADD flag int DEFAULT 5`},
+	} {
+		pgtest.Must(t, trial.Exec(t.Context(), primary.Conninfo, `SET search_path = shard_1; `+step[1]))
+		f.catchUp()
+		unused, err := trial.Ask[int64](t.Context(), standby.AdminConninfo,
+			`SELECT pg_relation_size('shard_1.`+step[0]+`') / 8192 - count(DISTINCT (ctid::text::point)[0]) FROM shard_1.`+step[0])
+		pgtest.Must(t, err)
+		if unused > 0 {
+			t.Errorf("%s left %d pages with no live row", step[1], unused)
+		}
+	}
+	f.compare()
+}
