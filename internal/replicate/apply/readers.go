@@ -22,8 +22,11 @@ const (
 //
 // Whoever finds a deadlock is its victim. The applier must not be: its next batch would be larger, and hold more locks for
 // longer. So it does not look until the reader in its way should have been ended.
+//
+// Replay would set the replication role for each statement, and every change of it discards the session's plans.
 func (a *Applier) beginSchemaChanges() string {
-	return fmt.Sprintf("BEGIN; SET LOCAL deadlock_timeout = %d", min((a.limits.ReaderPatience+evictGrace).Milliseconds(), math.MaxInt32))
+	return fmt.Sprintf("BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL deadlock_timeout = %d",
+		min((a.limits.ReaderPatience+evictGrace).Milliseconds(), math.MaxInt32))
 }
 
 // evictReaders ends the sessions that keep the applier waiting for a lock for too long, until ctx ends.
