@@ -144,6 +144,36 @@ with its indexes and its history, on one connection. A session that does nothing
 as it should be, and `verify` gave way to the schema changes. So `restore-any-fault` and a test of `verify` failed, with no wrong answer.
 
 We first changed those two checks to hold their migrations after such a refusal (5cdc16b). A second reader pointed out that this eased
-their workload and left the system as it was, so we took it back. **The slow replay is still to be fixed,** and both checks can fail on a
-starved machine until it is. Building a rewritten table's indexes after its rows should help. Only a checksum that knows a column's
-default would make adding one free.
+their workload and left the system as it was, so we took it back, and changed the system in three ways. Replay got faster, as follows. But
+any replay on one connection can be outrun, so `verify` now [goes on with fewer tables](deep-verification.md), and a switchover
+[makes migrations wait](handoff.md).
+
+**Rows.** Ten times was the cost of one rewrite. In a row of them it was worse, since a batch is one transaction and nothing can clear away
+what it has deleted. Each rewrite waded through the dead rows and index entries of all before it. We weighed three ways out:
+
+- **Leave the rows in place.** Run the statement on the full table, compare it with the logged rows, and refill it only if they differ. That
+  would cost about what the primary pays. But the applier would have to know that a delete belongs to a schema change before it has seen
+  the change, which needs a new kind of record. And a statement could then fail on the standby over values that the primary never had. Not built.
+- **Let the checksum know a column's default,** so that nothing is logged. That is the only way to make it free, and it changes the
+  specification that auditors rely on. Not built.
+- **New files.** If a chunk replaces every row of a table that a schema change has altered, scan the table once to check that it holds
+  exactly the old rows, give it new files, insert, and build the indexes last. History is unchanged, and so are restores and reads at D. If the
+  check fails, the delta goes row by row and meets the damage as before. Built.
+
+**Statements.** In a profile of the `migrations` scenario, our own SQL helpers took 1.9 times as long as the statements that they replayed,
+mostly in planning. We guessed that PostgreSQL was choosing custom plans, forced generic ones, and the ratio stayed at 1.8. The profile also
+showed parsing, so the plans were being thrown away. Replay set `session_replication_role` for each statement, and any change of that
+setting discards every plan of the session. Set once for a batch, the ratio is 0.8. We kept the generic plans, and did not measure them apart.
+
+`scripts/bulk-ages`, with 200 tables in the last line, in three alternating runs on 32 quiet cores. Seconds from the last commit to its sync point:
+
+| | On the primary | Before (0753bef) | After (f532d04) |
+|---|---|---|---|
+| 40 times add a column with a default and drop it, 20,000 rows | 1.3 to 1.9 | 22.0, 19.7, 20.2 | 3.5, 3.8, 4.5 |
+| 40 times rewrite a column of those | 2.5 to 3.1 | 0.57, 0.69, 0.60 | 0.43, 0.38, 0.50 |
+| Add a column with a default once, 700,000 rows | 0.3 to 0.5 | 5.2, 4.2, 4.3 | 3.6, 3.6, 4.1 |
+| 200 times create, alter and rename a table | 2.8 to 3.6 | 0.30, 0.34, 0.31 | 0.25, 0.22, 0.22 |
+
+The second line flatters both, since one rewrite's inserts fold away against the next one's deletes. Where the primary only reads the table,
+the standby is still four times slower, and the profile of that is flat. A table of many chunks gains little: only its last deletes and first inserts take the new
+way. The age in the `migrations` scenario did not change (p99 8.8 and 8.1 s, single runs on a busy machine), as its kills decide that.
