@@ -83,3 +83,23 @@ would keep it from ever arriving.
 
 One run of `open-transaction` committed only 697 of 1,000 transfers a second, which looked like Tidemark slowing the primary. It had
 shared its disk with the 5 GB run, and in the next lab the backends were found waiting for WAL writes. Run again, it committed all.
+
+## Why `storm` misses its rate
+
+It offers 10,000 transfers a second, and had committed 1,500. We suspected a limit in the generator, or a wait in the commit path that only
+a replica brings out. We ran its load with and without each part, on cores of our own in a busy machine. All have 2 nodes and 20 shards.
+
+| Run | Cores | Committed a second |
+|---|---|---|
+| `storm`, in the 2 s before its last faults | 8, about 90% busy | 2,819 |
+| `burst` with replicas, for 20 s | 4 | 1,639 |
+| The same | 8 | 3,170 |
+| The same with no replicas | 8 | 6,826 |
+| `load` with replicas, twice, until its queue was empty | 8 | about 3,800 and 3,500 |
+| The same on plain PostgreSQL, with nothing else running | 8 | about 6,900 and 7,200 |
+
+The rate doubles with the cores, and plain PostgreSQL misses it too. In the third run the primary's backends took 2.5 cores, the generator
+and judge 0.9, physical replication 0.6, agents and decoding 0.8, etcd 0.4 and the standby's backends 0.3. So it lacks cores, and by that
+line needs about 25. We have not run it on so many, so a further limit above 3,200 a second is not ruled out.
+
+No number of cores gives 10,000 over the whole burst. A node with one replica commits nothing while its leader is replaced.
