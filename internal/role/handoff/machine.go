@@ -20,7 +20,7 @@ import (
 )
 
 // View is what a driver has heard. Its parts may be stale, each by its own amount. That can delay a move or make etcd
-// refuse it, but no guard turns false again once it has been true.
+// refuse it, but no guard on which a promise rests turns false again once it has been true.
 type View struct {
 	store.Standing
 	Sealed store.Reports // in the epoch that ends
@@ -134,10 +134,21 @@ func requested(kind fleet.HandoffKind) func(situation) (bool, string) {
 	return func(s situation) (bool, string) { return s.Request.Kind == kind, "" }
 }
 
+const (
+	// A sync point is fresh if the standby's clock was no further than this beyond U when it was published.
+	freshWithin = 500 * time.Millisecond
+	// longestCatchUp bounds the wait for a fresh one, which a slow link or a wrong clock may never give.
+	longestCatchUp = 5 * time.Second
+)
+
 // flowing: the announcement restarted every stream. Writes stop only once a sync point has been published since, which
-// keeps that restart out of the gap, and leaves writes alone if the standby is stuck.
+// leaves them alone if the standby is stuck. The first such point is as old as the restart was long, and what the standby
+// still lacks when writes stop lies inside the gap. So we wait a little for a fresh one.
 func flowing(s situation) (bool, string) {
-	return s.Head.Revision > s.Role.Revision, "a new sync point"
+	if s.Head.Revision <= s.Role.Revision {
+		return false, "a new sync point"
+	}
+	return s.Head.D.Sub(s.Head.U) <= freshWithin || s.elapsed() >= min(s.Handoff.Deadline/10, longestCatchUp), "the standby to catch up"
 }
 
 // caughtUp: no node will commit again, and the head holds all that they did commit.
@@ -152,11 +163,15 @@ func caughtUp(s situation) (bool, string) {
 	return s.Head.U >= last, "the standby to reach the last commit"
 }
 
-// overdue leaves some of the deadline for what follows. The wall clock counts the time that earlier drivers spent, and
-// this process's own clock ends the wait if the wall clock is wrong. An abort is always safe.
+// elapsed is how long the handoff has taken. The wall clock counts the time that earlier drivers spent, and this process's
+// own clock ends a wait if the wall clock is wrong.
+func (s situation) elapsed() time.Duration {
+	return max(s.now.Sub(s.Handoff.Timeline[0].At), s.now.Sub(s.sawBegun))
+}
+
+// overdue leaves some of the deadline for what follows. An abort is always safe.
 func overdue(s situation) (bool, string) {
-	allowed := s.Handoff.Deadline - min(s.Handoff.Deadline/10, 3*time.Second)
-	return max(s.now.Sub(s.Handoff.Timeline[0].At), s.now.Sub(s.sawBegun)) >= allowed, ""
+	return s.elapsed() >= s.Handoff.Deadline-min(s.Handoff.Deadline/10, 3*time.Second), ""
 }
 
 // silenced: the old primary can acknowledge nothing more. A switchover is closed only when every node has sealed. A

@@ -15,7 +15,7 @@ import (
 // Each file in testdata tells one story. Run with -rewrite to record a new one.
 //
 //	step by=NAME [ask=KIND] [stale]   a process looks, and makes at most one move; "stale" keeps its last view
-//	publish u=N                       a sync point
+//	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
 //	sealed node=A clock=N, opened node=A
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
@@ -45,6 +45,9 @@ func TestTranscripts(t *testing.T) {
 					now = now.Add(span)
 				case "publish":
 					etcd.Head = store.Tip{Marker: fleet.Marker{Number: etcd.Head.Number + 1, Epoch: 1, U: fleet.Timestamp(number)}, Revision: revision}
+					var late time.Duration
+					event.MaybeScanArgs(t, "late", &late)
+					etcd.Head.D = fleet.Timestamp(number + late.Microseconds())
 				case "sealed":
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
 				case "opened":
