@@ -14,6 +14,8 @@ const (
 	// How often a spare is compared with what it should hold, and how often its connections are tried regardless.
 	warmEvery, retryWarmEvery = time.Second, 30 * time.Second
 	warmTimeout               = 10 * time.Second
+	// warmSpread is the longest that opening all of a spare's connections is drawn out for.
+	warmSpread = 15 * time.Second
 	// maxRepertoire leaves a warm connection room for statements that it meets later.
 	maxRepertoire = maxPrepared / 2
 )
@@ -103,13 +105,19 @@ func (n *node) routeTo(e *endpoint) (*route, error) {
 	return s.route, nil
 }
 
-// warm opens one connection at a time, and holds each so that the pool has to give it another.
+// warm takes one connection at a time, and holds each so that the pool has to give it another.
+//
+// It pauses before it opens a further one. After a handoff every client warms the former primary at once, and would
+// otherwise take all its cores just when sync points wait for it to become the standby.
 func (n *node) warm(s *spare, connections int, steps []step) {
 	var preparing sync.WaitGroup
 	defer preparing.Wait()
 	opening, opened := context.WithCancel(s.idle)
 	defer opened()
-	for range connections {
+	for held := range connections {
+		if held > 0 && s.pool.Stat().IdleConns() == 0 && !sleep(s.idle, min(warmEvery, warmSpread/time.Duration(connections))) {
+			return
+		}
 		ctx, cancel := context.WithTimeout(s.idle, warmTimeout)
 		conn, err := s.pool.Acquire(ctx)
 		cancel()

@@ -54,3 +54,25 @@ func TestAHandoffFindsConnectionsOpenAndStatementsPrepared(t *testing.T) {
 		t.Errorf("the write after the handoff is missing: %v", err)
 	}
 }
+
+func TestWarmingOpensConnectionsOneByOne(t *testing.T) {
+	t.Parallel()
+	east, west := startPrimary(t, "a", `CREATE SCHEMA shard_a; CREATE TABLE shard_a.t (a int)`), pgtest.Start(t)
+	west.Exec(`SELECT tidemark.enrol('d', 'west', 'a', 'standby', 1, 'shard_*', '{}')`)
+	fleet, err := client.New(client.Config{Connections: 3, Warm: 3, Servers: []client.Server{
+		{Node: "a", Conninfo: east.Conninfo("postgres")},
+		{Node: "a", Conninfo: west.Conninfo("postgres") + " application_name=spare"},
+	}})
+	pgtest.Must(t, err)
+	defer fleet.Close()
+	_, err = fleet.Commit(t.Context(), insert("shard_a", 1))
+	pgtest.Must(t, err)
+
+	// Only a least time is asserted, which a busy machine cannot break. A search's connection does not count.
+	admin := west.Connect("postgres")
+	pgtest.Eventually(t, "three connections have been opened a second apart", func() bool {
+		return ask[bool](t, admin, `
+			SELECT count(*) = 3 AND max(backend_start) - min(backend_start) >= interval '2s'
+			FROM pg_stat_activity WHERE application_name = 'spare' AND query NOT LIKE '%current_epoch%'`)
+	})
+}
