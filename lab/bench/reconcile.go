@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -29,12 +30,15 @@ type Reconciled struct {
 	Lost int `json:"lost"`
 	// LongestGap is the longest time in which some node acknowledged none of this generator's transfers.
 	LongestGap float64 `json:"longest_gap_ms"`
+	// GapNode and GapFrom say where and when it began, so that it can be laid beside the faults.
+	GapNode int       `json:"longest_gap_node"`
+	GapFrom time.Time `json:"longest_gap_from"`
 	trial.Findings
 }
 
 func (r Reconciled) String() string {
-	return fmt.Sprintf("checked   %d transfers against the ledgers, %d of them lost to the failover: %d violations %v\ngap       %.0f ms at most on any node",
-		r.Transfers, r.Lost, r.Violations, r.Examples, r.LongestGap)
+	return fmt.Sprintf("checked   %d transfers against the ledgers, %d of them lost to the failover: %d violations %v\ngap       %.0f ms at most on any node: on n%d, from %s",
+		r.Transfers, r.Lost, r.Violations, r.Examples, r.LongestGap, r.GapNode, r.GapFrom.Format("15:04:05.000 MST"))
 }
 
 // Reconcile checks that a cluster holds every transfer that a generator was told had committed, none that was refused,
@@ -81,10 +85,12 @@ func Reconcile(ctx context.Context, leaders []rig.Server, layout payments.Layout
 			verdict.Add(oracle.WrongRow, "%v has %d ledger rows, not %d", t, found, whole)
 		}
 	})
-	for _, times := range acknowledged {
+	for node, times := range acknowledged {
 		slices.Sort(times)
 		for i := 1; i < len(times); i++ {
-			result.LongestGap = max(result.LongestGap, float64(times[i]-times[i-1])/1000)
+			if gap := float64(times[i]-times[i-1]) / 1000; gap > result.LongestGap {
+				result.LongestGap, result.GapNode, result.GapFrom = gap, node, time.UnixMicro(times[i-1]).UTC()
+			}
 		}
 	}
 	result.Findings = trial.FindingsOf(verdict)
