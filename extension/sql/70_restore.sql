@@ -14,3 +14,8 @@ CREATE TABLE tidemark.restore (
 
 -- The loads of rows that are stored.
 CREATE TABLE tidemark.restore_loads (number bigint PRIMARY KEY);
+
+-- As apply. With no u it does not check that a new row encodes to its image, which a restore's scan does anyway.
+CREATE FUNCTION tidemark.load_unchecked(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_load_unchecked';
+REVOKE ALL ON FUNCTION tidemark.load_unchecked FROM PUBLIC;

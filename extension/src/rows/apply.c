@@ -55,6 +55,7 @@ typedef struct Applier
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
 	int			insert_options;
+	bool		unchecked;		/* new rows are not encoded again */
 	bool		emptied;		/* the old rows are gone, and the indexes come last */
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
@@ -133,7 +134,7 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 		MemoryContextSwitchTo(applier->per_row);
 	}
 	ExecStoreHeapTuple(heap_form_tuple(desc, row.values, row.nulls), *slot, true);
-	if (!tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
+	if (!applier->unchecked && !tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
 		diverged(applier, "A new row would be stored with other values than it came with.");
 	return *slot;
 }
@@ -427,7 +428,8 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark apply", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
 	Relation	rel = tm_open_table(table_id, mode == TM_REPLACE ? AccessExclusiveLock : RowExclusiveLock);
-	Applier		applier = {.rel = rel,.insert_options = mode == TM_LOAD ? TABLE_INSERT_SKIP_FSM : 0,.per_table = memory};
+	int			options = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED ? TABLE_INSERT_SKIP_FSM : 0;
+	Applier		applier = {.rel = rel,.insert_options = options,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
 	ErrorContextCallback context = {error_context_stack, name_table, rel};
 	Oid			user;
 	int			security;

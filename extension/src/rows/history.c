@@ -26,6 +26,7 @@
 #include "rows/registry.h"
 
 PG_FUNCTION_INFO_V1(tidemark_apply);
+PG_FUNCTION_INFO_V1(tidemark_load_unchecked);
 PG_FUNCTION_INFO_V1(tidemark_replace_rows);
 PG_FUNCTION_INFO_V1(tidemark_undo);
 
@@ -166,6 +167,14 @@ Datum
 tidemark_apply(PG_FUNCTION_ARGS)
 {
 	apply_deltas(fcinfo, PG_ARGISNULL(1) ? TM_LOAD : TM_APPLY);
+	PG_RETURN_VOID();
+}
+
+Datum
+tidemark_load_unchecked(PG_FUNCTION_ARGS)
+{
+	/* History is hashed in place of the stored rows, so it must be checked. */
+	apply_deltas(fcinfo, PG_ARGISNULL(1) ? TM_LOAD_UNCHECKED : TM_APPLY);
 	PG_RETURN_VOID();
 }
 

@@ -12,6 +12,7 @@ typedef enum TmApplyMode
 	TM_APPLY,
 	TM_TAKE_BACK,				/* applies the inverse */
 	TM_LOAD,					/* a table being filled has no free space worth a map */
+	TM_LOAD_UNCHECKED,			/* the caller will hash the stored rows itself */
 	TM_REPLACE,					/* locks out readers; see files.c */
 } TmApplyMode;
 
