@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
@@ -41,18 +42,22 @@ type Ledger interface {
 
 // Find gives the sync point and each node's way to it. hold is called in between, so that those ways stay open.
 func (choice Choice) Find(ctx context.Context, hold func(fleet.Marker) error) (fleet.Marker, []*archive.Itinerary, error) {
+	m, itineraries, confirmed, err := choice.propose(ctx, hold)
+	return m, itineraries, cmp.Or(confirmed(), err)
+}
+
+// propose is Find without the wait for etcd, which may be a region away. confirmed waits for it, and its error comes first.
+func (choice Choice) propose(ctx context.Context, hold func(fleet.Marker) error) (m fleet.Marker, itineraries []*archive.Itinerary, confirmed func() error, err error) {
 	c := &chooser{Choice: choice, deadline: time.Now().Add(choice.Wait)}
-	m, err := retry(ctx, c, c.marker)
-	if err != nil {
-		return m, nil, err
+	if m, err = retry(ctx, c, c.marker); err != nil {
+		return m, nil, func() error { return nil }, err
 	}
-	confirmed := make(chan error, 1)
-	go func() { confirmed <- c.confirm(ctx, m) }() // etcd may be a region away
-	var itineraries []*archive.Itinerary
+	confirmed = sync.OnceValue(func() error { return c.confirm(ctx, m) })
+	go confirmed()
 	if err = hold(m); err == nil {
 		itineraries, err = retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Itinerary, error) { return view.Fleet(ctx, m) })
 	}
-	return m, itineraries, cmp.Or(<-confirmed, err)
+	return m, itineraries, confirmed, err
 }
 
 type chooser struct {

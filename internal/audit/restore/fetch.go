@@ -51,12 +51,17 @@ type block struct {
 
 // fetch visits the sources' blocks in order, while it reads and decompresses the next ones.
 func fetch(ctx context.Context, a *archive.Archive, sources []source, visit func(block) error) error {
+	return fetchAhead(ctx, a, sources, blocksAhead, visit)
+}
+
+// fetchAhead is fetch with room for more blocks of each object. Objects are decompressed side by side only as far as that goes.
+func fetchAhead(ctx context.Context, a *archive.Archive, sources []source, ahead int, visit func(block) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	objects := make(chan chan block, openObjects-1)
 	group.Go(func() error {
 		defer close(objects)
 		for _, s := range sources {
-			blocks := make(chan block, blocksAhead)
+			blocks := make(chan block, ahead)
 			if err := send(ctx, objects, blocks); err != nil {
 				return err
 			}

@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,23 +14,68 @@ import (
 // laneBlocks is how far one lane may fall behind another.
 const laneBlocks = 4
 
-// lanesFor gives enough lanes to keep a node's connections busy.
-func lanesFor(jobs int) int { return min((jobs+1)/2, 4) }
+// lanesFor and tableLanesFor give enough lanes to keep a node's connections busy.
+func lanesFor(jobs int) int      { return min((jobs+1)/2, 4) }
+func tableLanesFor(jobs int) int { return min(jobs, 8) }
 
-// lane makes the loads for one range of the images' hashes. Every lane is shown every delta, and they share nothing. So
-// each one's loads are the same every time, however the lanes are scheduled.
+// lane makes the loads for some tables, and for one range of their images' hashes. Every lane is shown every delta, and they
+// share nothing. So each one's loads are the same every time, however the lanes are scheduled.
 type lane struct {
 	*sieve
-	loads *packer
+	tables map[change.TableID]bool
+	loads  *packer
+}
+
+// divide gives the lanes their tables and their sieves. It depends only on the plan and on the tables' rows at the sync point.
+//
+// A table that has one lane is read once, and needs no hashes if it only grew. So only one that would hold the others up is shared.
+func (p plan) divide(rows map[change.TableID]int64) (lanes []lane) {
+	type group struct {
+		tables map[change.TableID]bool
+		weight int64
+	}
+	var total int64
+	for _, count := range rows {
+		total += count + 1
+	}
+	shared, own := &group{tables: map[change.TableID]bool{}}, []*group{}
+	for _, id := range slices.SortedFunc(maps.Keys(rows), func(a, b change.TableID) int { return cmp.Or(cmp.Compare(rows[b], rows[a]), cmp.Compare(a, b)) }) {
+		g := shared
+		if p.TableLanes > 0 && rows[id] <= total/2 {
+			if len(own) < p.TableLanes {
+				own = append(own, &group{tables: map[change.TableID]bool{}})
+			}
+			g = slices.MinFunc(own, func(a, b *group) int { return cmp.Compare(a.weight, b.weight) })
+		}
+		g.tables[id], g.weight = true, g.weight+rows[id]+1
+	}
+	groups := own
+	if len(shared.tables) > 0 {
+		groups = append([]*group{shared}, own...)
+	}
+	for _, g := range groups {
+		// Most of the memory goes by the rows. The rest is for tables that were larger once.
+		memory, parts := p.SieveRows, 1
+		if len(groups) > 1 {
+			memory = p.SieveRows/4/len(groups) + p.SieveRows/1024*int(768*g.weight/total)
+		}
+		if g == shared {
+			parts = p.Lanes
+		}
+		for i := range parts {
+			lanes = append(lanes, lane{sieve: newSieve(p.Salt, max(memory/parts, 1)).part(i, parts), tables: g.tables})
+		}
+	}
+	return lanes
 }
 
 // sift cuts the rows that are left at the sync point into loads, the same way every time. emit is called from each lane.
-func (n *node) sift(ctx context.Context, spent <-chan []byte, emit func(load) error) error {
-	var lanes []lane
-	for i, count := 0, n.plan.Lanes; i < count; i++ {
-		lanes = append(lanes, lane{newSieve(n.plan.Salt, max(n.plan.SieveRows/count, 1)).part(i, count), &packer{
-			limit: n.plan.LoadBytes, stride: int64(count), emit: emit, spent: spent, next: load{number: int64(i)}, places: map[change.TableID]int{},
-		}})
+func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-chan []byte, emit func(load) error) error {
+	lanes := n.plan.divide(rows)
+	for i := range lanes {
+		lanes[i].loads = &packer{
+			limit: n.plan.LoadBytes, stride: int64(len(lanes)), emit: emit, spent: spent, next: load{number: int64(i)}, places: map[change.TableID]int{},
+		}
 	}
 	for {
 		if lanes = slices.DeleteFunc(lanes, func(l lane) bool { return !l.nextPass() }); len(lanes) == 0 {
@@ -58,7 +105,7 @@ func (n *node) pass(ctx context.Context, lanes []lane) error {
 		group.Go(func() error { return n.runLane(ctx, l, queue) })
 	}
 	group.Go(func() error {
-		if err := fetch(ctx, n.archive, sources, func(b block) error {
+		if err := fetchAhead(ctx, n.archive, sources, max(blocksAhead, n.ahead/openObjects), func(b block) error {
 			for _, queue := range queues {
 				if err := send(ctx, queue, b); err != nil {
 					return err
@@ -92,7 +139,7 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 		}
 		for _, c := range b.changes {
 			table := change.TableID(c.Table)
-			if n.wanted[table] && l.sift(table, c.Delta, func(image change.Image) { l.loads.add(table, image) }) != nil {
+			if l.tables[table] && l.sift(table, c.Delta, func(image change.Image) { l.loads.add(table, image) }) != nil {
 				return n.inconsistent(table, "A delta cannot be parsed.")
 			}
 		}
@@ -124,12 +171,14 @@ func (p *packer) add(table change.TableID, image change.Image) {
 		if p.place, known = p.places[table]; !known {
 			p.place, p.places[table] = len(p.next.tables), len(p.next.tables)
 			p.next.tables, p.next.deltas = append(p.next.tables, int64(table)), append(p.next.deltas, nil)
+			p.next.rows = append(p.next.rows, 0)
 			if p.place == 0 { // most loads are of one table
 				p.next.deltas[0] = reuse(p.spent, p.limit)
 			}
 		}
 	}
 	p.next.deltas[p.place] = change.Delta(p.next.deltas[p.place]).Append(change.Pair{New: image})
+	p.next.rows[p.place]++
 	if p.bytes += len(image) + 2; p.bytes >= p.limit {
 		p.flush()
 	}

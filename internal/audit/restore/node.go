@@ -44,7 +44,9 @@ type plan struct {
 	Salt      uint64        `json:"salt,string"`
 	SieveRows int           `json:"sieve_rows"`
 	LoadBytes int           `json:"load_bytes"`
-	Lanes     int           `json:"lanes"`
+	// Lanes share the largest tables. Each of the TableLanes has some of the others to itself. With none, all are shared.
+	Lanes      int `json:"lanes"`
+	TableLanes int `json:"table_lanes"`
 }
 
 // record is the row of tidemark.restore.
@@ -74,6 +76,7 @@ type node struct {
 	archive *archive.Archive
 	server  config.Server
 	conn    *pgx.Conn // took the term
+	workers []*pgx.Conn
 	term    history.Term
 	jobs    int
 	ahead   int // loads that may wait for a connection
@@ -96,11 +99,12 @@ func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes, lanesFor(n.jobs)}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs)}, StageSchema)
 }
 
-// run takes a node whose term we hold from wherever it is to a good check.
+// run takes a node whose term we hold, and whose workers are connected, from wherever it is to a good check.
 func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
+	defer n.closeWorkers()
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
 		return nil, err
 	}
@@ -118,8 +122,10 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 	if err := n.chooseTables(ctx); err != nil {
 		return nil, err
 	}
+	scanner := startScanner(n.jobs)
+	defer scanner.stop()
 	if n.stage == StageSchema || n.stage == StageRows {
-		if err := n.loadRows(ctx); err != nil {
+		if err := n.loadRows(ctx, scanner); err != nil {
 			return nil, err
 		}
 		statements := n.term.Statements()
@@ -130,11 +136,11 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 		}
 	}
 	n.enter(StageCheck)
-	if err := n.rejected(seed.Complete(ctx, n.seedEnv())); err != nil {
+	if err := n.rejected(seed.Complete(ctx, n.seedEnv(), n.workers)); err != nil {
 		return nil, err
 	}
 	n.enter(StageCheck) // which counts pages from here on
-	return n.check(ctx)
+	return n.check(ctx, scanner)
 }
 
 // prepareTables sees the first stage through, unless it is over.
@@ -157,7 +163,7 @@ func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) 
 
 func (n *node) seedEnv() seed.Env {
 	return seed.Env{
-		Config: &config.Config{Agent: config.Agent{CopyWorkers: n.jobs}}, Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
+		Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
 		Progress: func(copied seed.Progress) {
 			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
 		},
@@ -167,10 +173,10 @@ func (n *node) seedEnv() seed.Env {
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
 // of another shard, so with either it creates them at once.
 func (n *node) createSchema(ctx context.Context) error {
-	if err := seed.Install(ctx, n.seedEnv(), n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" {
+	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" {
 		return err
 	}
-	if err := seed.Complete(ctx, n.seedEnv()); err != nil {
+	if err := seed.Complete(ctx, n.seedEnv(), n.workers); err != nil {
 		return err
 	}
 	conn, err := database.ConnectUnsynced(ctx, n.server, "restore")
@@ -178,6 +184,10 @@ func (n *node) createSchema(ctx context.Context) error {
 		return err
 	}
 	defer database.Close(conn)
+	// Replay would set this for each statement, and every change of it discards the session's plans.
+	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
+		return err
+	}
 	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
 		statements := &pgx.Batch{}
 		statements.Queue(`SELECT tidemark.apply_schema_change($1, NULL, NULL, $2)`, int64(n.term), n.SchemaChanges[i])

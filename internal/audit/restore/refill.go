@@ -53,6 +53,10 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		}
 	}
 	log.Warn("refilling the node from the archive", "point", role.Base.Number, "base", it.Base.At.Number, "segments", len(it.Legs))
+	defer n.closeWorkers()
+	if err := n.connectWorkers(ctx); err != nil {
+		return err
+	}
 	sums, err := n.run(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -33,7 +34,7 @@ type Options struct {
 	Jobs   int   // connections to each node
 	Memory int64 // for the sieves of all nodes
 
-	// Chosen, if set, is told the sync point and the nodes before anything is changed. Progress is called from many goroutines.
+	// Chosen, if set, is told the sync point and the nodes before any is claimed. Progress is called from many goroutines.
 	Chosen   func(fleet.Marker, []fleet.NodeName)
 	Progress func(Progress)
 }
@@ -62,26 +63,26 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	started := time.Now()
 	release := func() {}
 	defer func() { release() }()
-	marker, itineraries, err := o.Find(ctx, func(m fleet.Marker) error {
+	marker, itineraries, confirmed, err := o.propose(ctx, func(m fleet.Marker) error {
 		placed, err := hold(ctx, o.Archive, m, o.Log)
 		if err == nil {
 			release = placed
 		}
 		return err
 	})
-	if err != nil {
-		return Result{}, err
-	}
-	nodes, err := o.assign(itineraries)
-	if err != nil {
-		return Result{}, err
+	var nodes map[fleet.NodeName]*node
+	if err == nil {
+		nodes, err = o.assign(itineraries)
 	}
 	defer func() {
 		for _, n := range nodes {
 			n.close()
 		}
 	}()
-	if err := o.restore(ctx, marker, nodes); err != nil {
+	if err == nil {
+		err = o.restore(ctx, marker, nodes, confirmed)
+	}
+	if err := cmp.Or(confirmed(), err); err != nil {
 		return Result{}, err
 	}
 	r := Result{Point: marker.Number, Epoch: marker.Epoch, U: marker.U, Checksum: marker.Checksum, Shard: o.Shard, Nodes: len(nodes)}
@@ -120,8 +121,9 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 	return nodes, nil
 }
 
-// restore changes no node before all are accepted, and opens none before all are checked.
-func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fleet.NodeName]*node) error {
+// restore changes no node before all are accepted, claims none before the marker is confirmed, and opens none before all
+// are checked.
+func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fleet.NodeName]*node, confirmed func() error) error {
 	each := func(do func(context.Context, fleet.NodeName, *node) error) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for name, n := range nodes {
@@ -145,6 +147,12 @@ func (o Options) restore(ctx context.Context, marker fleet.Marker, nodes map[fle
 		}
 		return n.inspect(ctx, o.Shard)
 	}); err != nil {
+		return err
+	}
+	if err := each(func(ctx context.Context, _ fleet.NodeName, n *node) error { return n.warmUp(ctx) }); err != nil {
+		return err
+	}
+	if err := confirmed(); err != nil {
 		return err
 	}
 	var names []fleet.NodeName

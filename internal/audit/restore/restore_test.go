@@ -47,7 +47,8 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	args := strings.Fields(fmt.Sprint("restore --memory 1 --point ", m.Number, " ", s.into()))
 	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `
 		CREATE FUNCTION tidemark.stall() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
-		CREATE TRIGGER stall BEFORE INSERT ON tidemark.restore_loads FOR EACH ROW WHEN (NEW.number = 2) EXECUTE FUNCTION tidemark.stall()`))
+		CREATE TRIGGER stall BEFORE INSERT ON tidemark.restore_loads FOR EACH ROW WHEN (NEW.number = 2) EXECUTE FUNCTION tidemark.stall();
+		ALTER TABLE tidemark.restore_loads ENABLE ALWAYS TRIGGER stall`))
 	staller, err := pgx.Connect(ctx, s.target().AdminConninfo)
 	pgtest.Must(t, err)
 	_, err = staller.Exec(ctx, `SELECT pg_advisory_lock(1)`)

@@ -2,8 +2,9 @@ package restore
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 )
 
 // loadBytes of images make a transaction. A restore cannot be resumed across a change of it, so it is part of the plan.
@@ -25,12 +27,13 @@ const loadsAhead = 16
 type load struct {
 	number int64
 	tables []int64
+	rows   []int64
 	deltas [][]byte
 }
 
 // loadRows stores the loads that are missing. It has to sift from the start even so, but that is the cheap part. The sifting
-// begins while the tables are still being created.
-func (n *node) loadRows(ctx context.Context) error {
+// begins while the tables are still being created, and a table that is full is indexed and scanned while others are loaded.
+func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 	stored := map[int64]bool{}
 	var number int64
 	rows, _ := n.conn.Query(ctx, `SELECT number FROM tidemark.restore_loads`)
@@ -42,49 +45,93 @@ func (n *node) loadRows(ctx context.Context) error {
 	}
 	n.result.ResumedLoads = len(stored)
 
-	loads, spent := make(chan load, n.ahead), make(chan []byte, n.ahead+2*n.jobs)
+	counts := map[change.TableID]int64{}
+	for id := range n.wanted {
+		counts[id] = n.Contents.Tables[id].Rows
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	tasks, spent := newAgenda(ctx, counts, n.ahead), make(chan []byte, n.ahead+2*n.jobs)
 	group.Go(func() error {
-		defer close(loads)
-		return n.sift(ctx, spent, func(l load) error {
+		err := n.sift(ctx, counts, spent, func(l load) error {
 			if stored[l.number] {
+				tasks.skipLoad(l)
 				return nil
 			}
-			return send(ctx, loads, l)
+			return tasks.addLoad(l)
 		})
+		if err == nil {
+			tasks.endLoads()
+		}
+		return err
 	})
 	group.Go(func() error {
 		if err := n.prepareTables(ctx); err != nil {
 			return err
 		}
+		indexes, err := n.indexChores(ctx)
+		if err != nil {
+			return err
+		}
+		tasks.setChores(append(indexes, n.scanChores(scanner, tasks)...))
 		n.enter(StageRows)
-		return n.work(ctx, func(ctx context.Context, conn *pgx.Conn) error { return n.store(ctx, conn, loads, spent) })
+		for i, conn := range n.workers {
+			group.Go(func() error { return n.rejected(n.serve(ctx, i, conn, tasks, spent)) })
+		}
+		return nil
 	})
-	return group.Wait()
+	err := group.Wait()
+	scanner.keepOnly(tasks.exact)
+	return err
 }
 
-// store sends each load while the server is still busy with the one before, so that it never waits for the client.
-func (n *node) store(ctx context.Context, conn *pgx.Conn, loads <-chan load, spent chan<- []byte) error {
+// indexChores gives the indexes that have yet to be created, and those that are switched off.
+func (n *node) indexChores(ctx context.Context) (chores []chore, err error) {
+	indexes, err := seed.EarlyIndexes(ctx, n.seedEnv())
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range indexes {
+		chores = append(chores, chore{index.Table, index.Exclusive, index.Build})
+	}
+	off, err := n.indexesOff(ctx)
+	for _, index := range off {
+		chores = append(chores, chore{table: index.Table, do: func(ctx context.Context, conn *pgx.Conn) error { return n.reindex(ctx, conn, index.Name) }})
+	}
+	return chores, err
+}
+
+type index struct {
+	Table change.TableID
+	Name  string
+}
+
+// indexesOff lists the largest table's first.
+func (n *node) indexesOff(ctx context.Context) ([]index, error) {
+	rows, _ := n.conn.Query(ctx, `
+		SELECT id, indexrelid::regclass::text FROM tidemark.tables JOIN pg_index ON indrelid = relid
+		WHERE NOT indisready ORDER BY pg_relation_size(relid) DESC`)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[index])
+}
+
+// reindex also marks the index valid again.
+func (n *node) reindex(ctx context.Context, conn *pgx.Conn, index string) error {
+	statements := n.term.Statements()
+	statements.Queue(`REINDEX INDEX ` + index)
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		return fmt.Errorf("could not build index %s: %w", index, err)
+	}
+	return nil
+}
+
+// serve does one connection's share of the agenda.
+func (n *node) serve(ctx context.Context, connection int, conn *pgx.Conn, tasks *agenda, spent chan<- []byte) error {
 	statement, err := conn.Prepare(ctx, "load", `
-		WITH noted AS (INSERT INTO tidemark.restore_loads VALUES ($2)) SELECT tidemark.apply($1, NULL, 0, $3, $4)`)
+		WITH noted AS (INSERT INTO tidemark.restore_loads VALUES ($2)) SELECT tidemark.load_unchecked($1, NULL, 0, $3, $4)`)
 	if err != nil {
 		return err
 	}
-	pipeline := conn.PgConn().StartPipeline(ctx)
-	finishOne := func() error {
-		for {
-			switch result, err := pipeline.GetResults(); result := result.(type) {
-			case *pgconn.ResultReader:
-				if _, err := result.Close(); err != nil {
-					return err
-				}
-			default: // the end of its transaction
-				return err
-			}
-		}
-	}
-	values, sent := make([][]byte, len(statement.ParamOIDs)), false
-	for l := range loads {
+	values := make([][]byte, len(statement.ParamOIDs))
+	send := func(pipeline *pgconn.Pipeline, l *load) (err error) {
 		for i, value := range []any{int64(n.term), l.number, l.tables, l.deltas} {
 			if values[i], err = conn.TypeMap().Encode(statement.ParamOIDs[i], pgx.BinaryFormatCode, value, values[i][:0]); err != nil {
 				return err
@@ -92,17 +139,57 @@ func (n *node) store(ctx context.Context, conn *pgx.Conn, loads <-chan load, spe
 		}
 		recycle(spent, l.deltas[0])
 		pipeline.SendQueryPrepared(statement.Name, values, []int16{pgx.BinaryFormatCode}, nil)
-		if err = pipeline.Sync(); err == nil && sent {
-			err = finishOne()
+		return pipeline.Sync()
+	}
+	// store sends each load while the server is still busy with the one before, so that it never waits for the client.
+	store := func(t task) error {
+		pipeline := conn.PgConn().StartPipeline(ctx)
+		if err := send(pipeline, t.load); err != nil {
+			return err
 		}
-		if sent = true; err != nil {
+		for t.load != nil {
+			next, err := tasks.take(connection, true)
+			if next.load != nil {
+				err = send(pipeline, next.load)
+			}
+			if err == nil {
+				err = awaitCommit(pipeline)
+			}
+			if err != nil {
+				return err
+			}
+			tasks.finish(t)
+			t = next
+		}
+		return pipeline.Close()
+	}
+	for {
+		t, err := tasks.take(connection, false)
+		if t.load != nil {
+			err = store(t)
+		} else if t.chore == nil {
+			return err
+		} else if err = t.chore.do(ctx, conn); err == nil {
+			tasks.finish(t)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if sent {
-		err = finishOne()
+}
+
+// awaitCommit reads the results of the pipeline's oldest transaction.
+func awaitCommit(pipeline *pgconn.Pipeline) error {
+	for {
+		switch result, err := pipeline.GetResults(); result := result.(type) {
+		case *pgconn.ResultReader:
+			if _, err := result.Close(); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
 	}
-	return errors.Join(err, pipeline.Close())
 }
 
 // reuse gives an empty buffer with room for about size bytes. One that has been used before costs no page faults.
@@ -126,24 +213,47 @@ func recycle(spent chan<- []byte, buffer []byte) {
 }
 
 // inconsistent is for objects that each pass their own checksum, and do not add up.
-func (n *node) inconsistent(table change.TableID, detail string) error {
+func (n *node) inconsistent(table change.TableID, detail string) *problem.Error {
 	return problem.New(archive.Damaged, "cannot restore %v of node %q: the archive does not add up to sync point %d",
 		n.Contents.Definitions[table], n.Base.Node, n.Point).WithDetail("%s", detail).
 		WithHint("The standby's history was damaged before it was archived, or someone has rewritten an object. Sync points from a later base snapshot on are not affected.")
 }
 
-// work runs a function on each of the node's parallel connections.
-func (n *node) work(ctx context.Context, do func(context.Context, *pgx.Conn) error) error {
+// connectWorkers opens the node's parallel connections. All stages use the same ones, because a new backend is slow until
+// it has read the catalogs and mapped the shared buffers. The transaction that ends the restore makes their work durable.
+func (n *node) connectWorkers(ctx context.Context) error {
+	n.workers = make([]*pgx.Conn, n.jobs)
+	var group errgroup.Group
+	for i := range n.workers {
+		group.Go(func() (err error) {
+			n.workers[i], err = seed.ConnectWorker(ctx, n.server, "restore")
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (n *node) closeWorkers() {
+	for _, conn := range n.workers {
+		if conn != nil {
+			database.Close(conn)
+		}
+	}
+	n.workers = nil
+}
+
+// work does each of some things on one of the node's parallel connections, in order.
+func work[T any](ctx context.Context, n *node, things []T, do func(context.Context, *pgx.Conn, T) error) error {
+	var next atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range n.jobs {
+	for _, conn := range n.workers {
 		group.Go(func() error {
-			// The transaction that ends the restore waits for all of these to be durable.
-			conn, err := database.ConnectUnsynced(ctx, n.server, "restore")
-			if err != nil {
-				return err
+			for i := next.Add(1); i <= int64(len(things)); i = next.Add(1) {
+				if err := do(ctx, conn, things[i-1]); err != nil {
+					return err
+				}
 			}
-			defer database.Close(conn)
-			return do(ctx, conn)
+			return nil
 		})
 	}
 	return n.rejected(group.Wait())
@@ -160,6 +270,8 @@ func (n *node) rejected(err error) error {
 		what = e.SchemaName + "." + e.TableName
 	}
 	return problem.New(archive.Damaged, "cannot restore %s of node %q: the target rejects its archived rows", what, n.Base.Node).
-		WithDetail("%s (%s)", e.Message, e.Where).
-		WithHint(`If "tidemark proof --point %d" fails too, the archive is damaged. If not, the target differs in its locale or its extensions.`, n.Point)
+		WithDetail("%s (%s)", e.Message, e.Where).WithHint(whoseFault, n.Point)
 }
+
+// whoseFault is the hint for rows that the target does not store as they were.
+const whoseFault = `If "tidemark proof --point %d" fails too, the archive is damaged. If not, the target differs in its locale or its extensions.`

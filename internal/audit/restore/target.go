@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -86,12 +87,20 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	return nil
 }
 
+// warmUp does what any restore into this target would need, whichever sync point it is of.
+func (n *node) warmUp(ctx context.Context) error {
+	connected := make(chan error, 1)
+	go func() { connected <- n.connectWorkers(ctx) }()
+	var err error
+	if n.stage == "" {
+		_, err = n.conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`)
+	}
+	return cmp.Or(<-connected, err)
+}
+
 // claim fences the target, and ends any other restore that is still writing to it.
 func (n *node) claim(ctx context.Context, shard string, memory int64) (err error) {
 	if n.stage == "" {
-		if _, err := n.conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
-			return err
-		}
 		statements := &pgx.Batch{}
 		// A second restore that started at the same moment waits here, and then finds the row.
 		statements.Queue(`
@@ -122,6 +131,7 @@ func (n *node) release(ctx context.Context) error {
 }
 
 func (n *node) close() {
+	n.closeWorkers()
 	if n.conn != nil {
 		database.Close(n.conn)
 	}

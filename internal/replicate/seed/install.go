@@ -50,13 +50,10 @@ func CopiedSchema(ctx context.Context, q database.Querier) (*wire.CopySchema, er
 }
 
 // Install replaces the replicated schemas with empty tables that have their identities, and can take rows. After an error it
-// goes on where it stopped, until the caller deletes the row of tidemark.copy. It does not use the twin.
-func Install(ctx context.Context, env Env, schema *wire.CopySchema) error {
-	c := &copier{Env: env}
-	defer c.closeWorkers()
-	if err := c.connectWorkers(ctx); err != nil {
-		return err
-	}
+// goes on where it stopped, until the caller deletes the row of tidemark.copy. It does not use the twin. The workers come from
+// ConnectWorker.
+func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.CopySchema) error {
+	c := &copier{Env: env, workers: workers}
 	state, err := readState(ctx, c.Conn)
 	if err != nil || state.stage == stageRows {
 		return err
@@ -86,11 +83,7 @@ func Install(ctx context.Context, env Env, schema *wire.CopySchema) error {
 }
 
 // Complete creates what Install has left out: indexes, constraints, views, grants and so on. It too can be repeated.
-func Complete(ctx context.Context, env Env) error {
-	c := &copier{Env: env}
-	defer c.closeWorkers()
-	if err := c.connectWorkers(ctx); err != nil {
-		return err
-	}
+func Complete(ctx context.Context, env Env, workers []*pgx.Conn) error {
+	c := &copier{Env: env, workers: workers}
 	return c.runSteps(ctx, "indexes", false)
 }

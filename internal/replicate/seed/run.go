@@ -77,7 +77,7 @@ func Run(ctx context.Context, env Env) error {
 		for i, conn := range c.workers {
 			// A cancelled query closes its connection.
 			database.Close(conn)
-			if conn, err = connectWorker(ctx, env.Server); err != nil {
+			if conn, err = ConnectWorker(ctx, env.Server, "copy"); err != nil {
 				return err
 			}
 			c.workers[i] = conn
@@ -100,7 +100,7 @@ func Run(ctx context.Context, env Env) error {
 
 func (c *copier) connectWorkers(ctx context.Context) error {
 	for range max(1, c.Config.Agent.CopyWorkers) {
-		conn, err := connectWorker(ctx, c.Server)
+		conn, err := ConnectWorker(ctx, c.Server, "copy")
 		if err != nil {
 			return err
 		}

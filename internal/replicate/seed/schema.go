@@ -25,9 +25,10 @@ type step struct {
 	Kind, Name, Owner, SQL string
 }
 
-// connectWorker opens a connection with the settings that pg_dump's statements were written for.
-func connectWorker(ctx context.Context, server config.Server) (*pgx.Conn, error) {
-	settings, err := database.Settings(server, "copy")
+// ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
+// they are durable.
+func ConnectWorker(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	settings, err := database.Settings(server, purpose)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +62,14 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 	return err
 }
 
+func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
+	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+}
+
 // runSteps runs the stored steps that come before the rows, or after. Adjacent indexes are built side by side.
 func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) error {
-	rows, _ := c.Conn.Query(ctx, `SELECT number, kind, name, owner, sql FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
-	steps, err := pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+	steps, err := pendingSteps(ctx, c.Conn, beforeRows)
 	if err != nil {
 		return err
 	}
