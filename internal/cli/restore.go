@@ -114,8 +114,8 @@ interrupted, run it again and it goes on. Neither cluster nor etcd has to be up.
 			}
 			defer done()
 			r.Memory = memoryMiB << 20
-			// Every row passes through a heap that is usually small, so the collector would hardly ever rest.
-			debug.SetGCPercent(200)
+			// The heap is mostly buffers with no pointers. To collect it costs less than to map more pages and give them back.
+			debug.SetGCPercent(50)
 			debug.SetMemoryLimit(r.Memory + int64(len(r.Target.Nodes)*r.Jobs)*jobBytes)
 			result, err := showRestore(cmd.Context(), cmd.ErrOrStderr(), r)
 			if err != nil {

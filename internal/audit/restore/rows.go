@@ -21,7 +21,7 @@ import (
 const loadBytes = 1 << 20
 
 // loadsAhead, for each connection, even out the segments, which are slow to sift, and the base, which is slow to store.
-const loadsAhead = 16
+const loadsAhead = 8
 
 // load is rows that are stored in one transaction, together with its number.
 type load struct {
@@ -50,7 +50,7 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 		counts[id] = n.Contents.Tables[id].Rows
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	tasks, spent := newAgenda(ctx, counts, n.ahead), make(chan []byte, n.ahead+2*n.jobs)
+	tasks, spent := newAgenda(ctx, counts, n.ahead), scanner.spent // loads and scans take turns with the same buffers
 	group.Go(func() error {
 		err := n.sift(ctx, counts, spent, func(l load) error {
 			if stored[l.number] {

@@ -58,7 +58,7 @@ type scanner struct {
 
 // startScanner must be followed by stop.
 func startScanner(jobs int) *scanner {
-	s := &scanner{unhashed: make(chan scanned, 2*jobs), spent: make(chan []byte, 5*jobs), scans: map[change.TableID]*scan{}}
+	s := &scanner{unhashed: make(chan scanned, 2*jobs), spent: make(chan []byte, (loadsAhead+2)*jobs), scans: map[change.TableID]*scan{}}
 	for range 2 * jobs { // a row takes about twice as long to hash as to read
 		s.hashers.Go(func() {
 			for rows := range s.unhashed {
