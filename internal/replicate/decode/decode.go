@@ -46,23 +46,31 @@ func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, e
 
 // OpenCopy starts decoding from where the slot now is, and gives that position. It reads a temporary copy of the slot,
 // so it does not disturb shipping. Unlike a new slot, a copy waits for no transaction.
+//
+// It leaves out what lies before the node became the primary. Those commits applied the twin's rows, and their timestamps
+// say when that was done, not which sync point the rows belong to.
 func OpenCopy(ctx context.Context, server config.Server) (*Stream, fleet.LSN, error) {
 	conn, err := connect(ctx, server)
 	if err != nil {
 		return nil, 0, err
 	}
 	name := database.SlotName + "_audit_" + strings.ToLower(rand.Text())
-	var from uint64
-	results, err := conn.Exec(ctx, fmt.Sprintf(`SELECT lsn - '0/0' FROM pg_copy_logical_replication_slot('%s', '%s', true)`, database.SlotName, name)).ReadAll()
+	var from, pin uint64
+	results, err := conn.Exec(ctx, fmt.Sprintf(`
+		SELECT lsn - '0/0', coalesce((SELECT pin - '0/0' FROM tidemark.reigns JOIN tidemark.node USING (reign)), 0)
+		FROM pg_copy_logical_replication_slot('%s', '%s', true)`, database.SlotName, name)).ReadAll()
 	if err == nil {
 		from, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
+	}
+	if err == nil {
+		pin, err = strconv.ParseUint(string(results[0].Rows[0][1]), 10, 64)
 	}
 	if err != nil {
 		conn.Close(ctx)
 		return nil, 0, problem.New(problem.Unreachable, "could not copy the replication slot of %q: %w", server.Name, err).
 			WithHint("This needs one replication slot and one WAL sender to spare.")
 	}
-	s, err := start(ctx, server, conn, name, fleet.LSN(from))
+	s, err := start(ctx, server, conn, name, fleet.LSN(max(from, pin)))
 	return s, fleet.LSN(from), err
 }
 
