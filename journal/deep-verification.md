@@ -86,3 +86,32 @@ about 250, so the CPU figures are the ones to trust.
 | `verify --deep --rate 16` | 13.2 s | 150,000, which is 14.7 MiB | |
 
 `pg_dump -j4` and `pg_restore -j4` moved the same rows in 2.1 s, with no link. A scan uses one connection on each server.
+
+## Migrations that never pause
+
+On a starved machine `verify` failed with `scan_interrupted`. A round wanted up to 200 tables at once, and waited 200 ms for each, so
+that it could never make a payment the victim of a deadlock. An applier with a backlog of schema changes is always inside a batch, and always
+holds one of them. Trying the same round again for 30 s could not help.
+
+| Option | Why not, or why |
+|---|---|
+| Wait longer for every lock | It holds tables while it waits, so schema changes and the payments behind them wait too. |
+| Make migrations pause, as a copy does | A scan takes hours. And the standby's backlog would still be there. |
+| One table at a time | Safe, but each table waits for a batch of its own, and each deep round decodes the log again. |
+| Queue for one busy table, then take the rest; on failure, a quarter as many | Chosen. |
+
+A reader that holds nothing may wait as long as it likes. It is granted its lock at the commit, when the others are free too. The last two options
+were reasoned about, not timed. Cutting down to one table is what guarantees progress, and a part doubles again after each success.
+
+The test passes two locks hand over hand, so that no moment has both free. Before, `verify --deep` failed after 30 s and the background scan
+had not finished in 2 minutes. Now both pass. `TestAHealthyLabVerifiesDuringMigrations` passed in 107 s on four cores that it shared with 32 busy loops and
+another lab; that was one run. **What is left:** a table that is altered more often than it can be read. Reading it in pieces would not survive a rewrite.
+
+## A false alarm just after a switchover
+
+While trying the above by hand, we ran `verify --deep` the moment a switchover ended. It blamed the new primary for rows that were right. The
+code before that change did the same, in three tries of four, once we kept the first new sync point from being published.
+
+The scan takes back every commit above U that its snapshot saw. A new primary's slot still holds the commits with which it applied its last
+batches, and their timestamps say when they were applied, which is after U. So the scan took back rows that belong to the sync point. Shipping
+starts at the reign's pin and never saw them. The scan now starts there too. It mattered: the hint was to run `repair`, which with a yes follows the primary.

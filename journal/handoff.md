@@ -79,3 +79,20 @@ model found no bug in the design. It leaves out leader moves within a node, and 
 median of 1.16 s and was 1.76 s at worst; by node, 0.78 s and 1.35 s. The machine was running the test suite too, and committed only
 9,109 transfers a second. Alone on the machine, at `8c50a95`, the same command committed 19,576 a second and lost nothing. The gap on any
 shard then had a median of 0.70 s and was 0.84 s at worst. At 60 nodes the gap [missed its goal](full-size.md).
+
+## Migrations that keep the standby behind
+
+A switchover is refused while the standby is behind, and one session that replays can always be outrun by several that migrate.
+That failed `restore-any-fault` on a starved machine. The operator is about to stop every write, so making schema changes wait
+first is the smaller harm. We use the lock that a copy takes.
+
+- **The command holds it, not the agents.** A new step in etcd would need the model, every driver and a way to clean up. A lock on the command's own
+  connection dies with it, and the server's idle timeout covers a command that is frozen. Safety does not depend on it, so the model is unchanged.
+- **It lasts until every node has sealed.** If it ended when the standby had caught up, a second of new migrations would be replayed inside the gap.
+- **It does not wait for the lock.** Each node is held when it can be. So two commands, or a migration across nodes, cannot deadlock with it.
+- **It gives way.** A waiting statement has locked nothing yet, but its transaction may have. The holder looks ten times a second at who waits
+  behind it, and steps to the back of the queue if that is a payment or a copy. It cannot see such a wait on another node.
+- **Only where it helps.** A node is held if its twin is in a batch with a schema change, or had one in its last 2 s of commits. Lag from rows alone holds nothing.
+
+The test builds an index that takes half a second longer on the standby, five times a second. Before, the switchover was refused after 40 s
+with the standby 38 s behind. Now it passes, and the new primary has exactly the migrations that were acknowledged.
