@@ -33,12 +33,15 @@ BEGIN
 END $$;
 
 -- Gives each hidden index with its table's file. Only this transaction ever sees them hidden.
+--
+-- A session remembers each table's live indexes until the table's own row changes. So both functions write that row too.
 CREATE FUNCTION tidemark.hide_rivals(taken jsonb) RETURNS jsonb LANGUAGE sql AS $$
     WITH wanted AS (SELECT to_regclass(name)::oid AS index FROM jsonb_array_elements_text(taken) name),
     hidden AS (
         UPDATE pg_index SET indislive = false
         WHERE indexrelid IN (SELECT tidemark.rivals_of(index) FROM wanted EXCEPT SELECT index FROM wanted)
-        RETURNING indexrelid, pg_relation_filenode(indrelid) AS file)
+        RETURNING indexrelid, indrelid, pg_relation_filenode(indrelid) AS file),
+    touched AS (UPDATE pg_class SET relhasindex = true WHERE oid IN (SELECT indrelid FROM hidden))
     SELECT coalesce(jsonb_object_agg(indexrelid, file), '{}') FROM hidden
 $$;
 
@@ -48,8 +51,9 @@ DECLARE
 BEGIN
     FOR rival IN
         UPDATE pg_index SET indislive = true FROM jsonb_each_text(hidden) h (index, file) WHERE indexrelid = h.index::oid
-        RETURNING indexrelid::regclass AS index, pg_relation_filenode(indrelid) <> file::oid AS missed_rewrite
+        RETURNING indexrelid::regclass AS index, indrelid, pg_relation_filenode(indrelid) <> file::oid AS missed_rewrite
     LOOP
+        UPDATE pg_class SET relhasindex = true WHERE oid = rival.indrelid;
         IF rival.missed_rewrite THEN
             EXECUTE format('REINDEX INDEX %s', rival.index);
         END IF;

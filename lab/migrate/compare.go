@@ -5,6 +5,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -19,13 +20,30 @@ func texts(ctx context.Context, conn *pgx.Conn, sql string, args ...any) ([]stri
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
+// foreignKeys has what a dump leaves out: the index that each rests on, and its names on partitions. Of a key to a partitioned
+// table, PostgreSQL also keeps a row for each partition there, whose name no statement can use.
+const foreignKeys = `
+	SELECT format('%I.%I has the key %I on %I', nspname, t.relname, k.conname, i.relname)
+	FROM pg_constraint k JOIN pg_class t ON t.oid = k.conrelid JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class i ON i.oid = k.conindid
+	WHERE k.contype = 'f' AND t.relpersistence <> 't' AND nspname <> ALL ($1)
+	  AND NOT EXISTS (SELECT FROM pg_constraint p WHERE p.oid = k.conparentid AND p.confrelid <> k.confrelid)
+	ORDER BY 1`
+
 // Describe gives a database as lines to compare: its "pg_dump --schema-only", and every row of the tables in the schemas with
-// this prefix. The connection must be a superuser's.
+// this prefix. It fails if an index lacks a row. The connection must be a superuser's.
 func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...string) ([]string, error) {
 	lines, err := dumpSchema(ctx, conn, excluded)
 	if err != nil {
 		return nil, err
 	}
+	if err := checkIndexes(ctx, conn); err != nil {
+		return nil, err
+	}
+	keys, err := texts(ctx, conn, foreignKeys, append([]string{"tidemark"}, excluded...))
+	if err != nil {
+		return nil, err
+	}
+	lines = append(lines, keys...)
 	tables, err := texts(ctx, conn, "SELECT "+relationName+ownRelations+"WHERE relkind = 'r' AND relpersistence = 'p' AND nspname <> ALL ($2) ORDER BY 1",
 		prefix, append([]string{"pg_catalog", "information_schema", "tidemark"}, excluded...))
 	if err != nil {
@@ -39,6 +57,18 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 		lines = append(lines, rows...)
 	}
 	return lines, nil
+}
+
+// checkIndexes borrows amcheck's function for one transaction, and so leaves the database as it was.
+func checkIndexes(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, `BEGIN; SET LOCAL tidemark.internal = on;
+		CREATE FUNCTION pg_temp.check_index(regclass, boolean) RETURNS void LANGUAGE c STRICT AS '$libdir/amcheck', 'bt_index_check';
+		SELECT pg_temp.check_index(indexrelid, true) FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
+		WHERE amname = 'btree' AND relkind = 'i' AND indisvalid AND indrelid IN (SELECT relid FROM tidemark.tables)`)
+	if _, rollback := conn.Exec(ctx, `ROLLBACK`); err != nil || rollback != nil {
+		return fmt.Errorf("could not check the indexes: %w", errors.Join(err, rollback))
+	}
+	return nil
 }
 
 // dumpSchema uses the pg_dump that came with the server.

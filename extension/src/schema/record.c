@@ -273,6 +273,19 @@ put_taken_indexes(StringInfo json, TmStatement *statement)
 		appendStringInfo(json, ",\"taken_indexes\":%s", TextDatumGetCString(taken));
 }
 
+static bool
+may_cascade(Node *tree)
+{
+	ListCell   *cell;
+
+	if (IsA(tree, AlterTableStmt))
+		foreach(cell, ((AlterTableStmt *) tree)->cmds)
+			if (lfirst_node(AlterTableCmd, cell)->subtype == AT_DropConstraint ||
+				lfirst_node(AlterTableCmd, cell)->subtype == AT_DropColumn)
+				return true;
+	return IsA(tree, DropStmt);
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -311,7 +324,7 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	}
 	if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
 		put_taken_indexes(json, statement);
-	if (IsA(tree, DropStmt))
+	if (may_cascade(tree))
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
 	{

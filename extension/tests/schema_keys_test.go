@@ -1,0 +1,46 @@
+package extension_test
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+// withRivals gives twins whose two equal indexes were made in opposite orders, as after a copy.
+func withRivals(t *testing.T) *schemaTwins {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE target (id int CONSTRAINT older UNIQUE)", "ALTER TABLE target ADD CONSTRAINT newer UNIQUE (id)")
+	w.exec(w.applier, "ALTER TABLE s.target DROP CONSTRAINT older", "ALTER TABLE s.target ADD CONSTRAINT older UNIQUE (id)")
+	// Applying a row makes the session remember the table's indexes.
+	w.replicates("INSERT INTO target VALUES (1)")
+	return w
+}
+
+func TestANewForeignKeyRestsOnThePrimarysIndex(t *testing.T) {
+	w := withRivals(t)
+	w.replicates("CREATE TABLE source (id int REFERENCES target (id))", "INSERT INTO target VALUES (2)")
+	w.replicates("ALTER TABLE target DROP CONSTRAINT newer CASCADE")
+	w.expect(w.reader, "SELECT count(*) FROM s.target WHERE id = 2", "1")
+}
+
+func TestADropThatWouldTakeAnotherKeyWithItIsNoticed(t *testing.T) {
+	w := withRivals(t)
+	w.replicates("CREATE TABLE source (id int REFERENCES target (id))")
+	w.exec(w.applier, "ALTER TABLE s.source DROP CONSTRAINT source_id_fkey, ADD FOREIGN KEY (id) REFERENCES s.target (id)")
+	w.exec(w.app, "ALTER TABLE target DROP CONSTRAINT newer CASCADE")
+	w.read()
+	if err := w.prepare(); database.ServerError(err).Code != database.RowDiverged {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnIndexThatWasHiddenGetsTheRowsThatFollow(t *testing.T) {
+	w := withRivals(t)
+	w.replicates("CREATE TABLE source (id int)", "INSERT INTO source VALUES (1)",
+		"CREATE TABLE whole (id int UNIQUE) PARTITION BY LIST (id)")
+	w.exec(w.app, "ALTER TABLE target ALTER id SET STATISTICS 5", "ALTER TABLE source ADD FOREIGN KEY (id) REFERENCES target (id)", "INSERT INTO target VALUES (2)",
+		"ALTER TABLE whole ATTACH PARTITION target DEFAULT", "INSERT INTO target VALUES (3)")
+	w.ship()
+	w.exec(w.applier, "CREATE EXTENSION amcheck", "SELECT bt_index_check('s.older', true), bt_index_check('s.newer', true)", "DROP EXTENSION amcheck")
+	w.compare()
+}
