@@ -28,7 +28,8 @@ CREATE TABLE tidemark.copy_steps (
     kind        text    NOT NULL,
     name        text    NOT NULL,
     owner       text    NOT NULL,
-    sql         text    NOT NULL
+    sql         text    NOT NULL,
+    taken_index text    NOT NULL -- that a foreign key must rest on, or empty
 );
 
 -- Ranges of the primary's pages. All of a table's pieces come from one snapshot.
@@ -45,8 +46,15 @@ CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint)
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
+CREATE FUNCTION tidemark.run_dumped_key(sql text, owner name, taken_index text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    hidden jsonb = tidemark.hide_rivals(jsonb_build_array(taken_index));
+BEGIN
+    PERFORM tidemark.run_dumped(sql, owner);
+    PERFORM tidemark.reveal_rivals(hidden);
+END $$;
 
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
-REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.hold_schema FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.run_dumped_key, tidemark.hold_schema FROM PUBLIC;

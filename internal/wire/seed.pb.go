@@ -527,6 +527,7 @@ type CopyStep struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Sql           string                 `protobuf:"bytes,4,opt,name=sql,proto3" json:"sql,omitempty"`
+	TakenIndex    string                 `protobuf:"bytes,5,opt,name=taken_index,json=takenIndex,proto3" json:"taken_index,omitempty"` // the one that a foreign key must rest on, if there is a choice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +590,13 @@ func (x *CopyStep) GetSql() string {
 	return ""
 }
 
+func (x *CopyStep) GetTakenIndex() string {
+	if x != nil {
+		return x.TakenIndex
+	}
+	return ""
+}
+
 var File_internal_wire_seed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_seed_proto_rawDesc = "" +
@@ -636,12 +644,14 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\n" +
 	"has_public\x18\x02 \x01(\bR\thasPublic\x12+\n" +
 	"\x05steps\x18\x03 \x03(\v2\x15.tidemark.v1.CopyStepR\x05steps\x12 \n" +
-	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\"Z\n" +
+	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\"{\n" +
 	"\bCopyStep\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x10\n" +
-	"\x03sql\x18\x04 \x01(\tR\x03sql2\xb2\x01\n" +
+	"\x03sql\x18\x04 \x01(\tR\x03sql\x12\x1f\n" +
+	"\vtaken_index\x18\x05 \x01(\tR\n" +
+	"takenIndex2\xb2\x01\n" +
 	"\x04Seed\x124\n" +
 	"\x04Open\x12\x15.tidemark.v1.SeedOpen\x1a\x13.tidemark.v1.Parcel0\x01\x124\n" +
 	"\x04Read\x12\x15.tidemark.v1.SeedRead\x1a\x13.tidemark.v1.Parcel0\x01\x12>\n" +

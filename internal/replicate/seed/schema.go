@@ -23,6 +23,7 @@ var outsideSchemas = []string{"CAST", "EVENT TRIGGER", "FOREIGN DATA WRAPPER", "
 type step struct {
 	Number                 int
 	Kind, Name, Owner, SQL string
+	TakenIndex             string
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
@@ -55,15 +56,15 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 			last = i
 		}
 	}
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql"},
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql", "taken_index"},
 		pgx.CopyFromSlice(len(steps), func(i int) ([]any, error) {
-			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql}, nil
+			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].TakenIndex}, nil
 		}))
 	return err
 }
 
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
-	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql, taken_index FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
 }
 
@@ -143,11 +144,20 @@ func (c *copier) runInOrder(ctx context.Context, steps []step) error {
 	return nil
 }
 
+// queue runs the step as an owner, or with nil as the superuser.
+func (s step) queue(statements *pgx.Batch, owner *string) {
+	if s.TakenIndex == "" {
+		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
+	} else {
+		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3)`, s.SQL, owner, s.TakenIndex)
+	}
+}
+
 // runTogether runs steps in one round trip. If any of them needs more care, it changes nothing, and they are run singly.
 func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	statements := c.Term.Statements()
 	for _, s := range steps {
-		statements.Queue(`SELECT tidemark.run_dumped($1, NULL)`, s.SQL)
+		s.queue(statements, nil)
 	}
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number BETWEEN $1 AND $2`, steps[0].Number, steps[len(steps)-1].Number)
 	err := conn.SendBatch(ctx, statements).Close()
@@ -159,24 +169,24 @@ func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) 
 
 // runStep runs a step as the superuser if that evaluates nothing of an application's, and else as the object's owner.
 func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
-	attempt := func(sql string, args ...any) error {
+	attempt := func(s step, owner *string) error {
 		statements := c.Term.Statements()
-		statements.Queue(sql, args...)
+		s.queue(statements, owner)
 		statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
 		return conn.SendBatch(ctx, statements).Close()
 	}
 	var err error
 	if s.Kind == "EXTENSION" {
 		// Its script is the operator's, and PostgreSQL would run it as a superuser for anyone.
-		err = attempt(`SELECT tidemark.run_dumped($1, current_user)`, s.SQL)
+		err = attempt(s, &conn.Config().User)
 	} else {
-		err = attempt(`SELECT tidemark.run_dumped($1, NULL)`, s.SQL)
+		err = attempt(s, nil)
 		if database.ServerError(err).Code == "42501" && s.Owner != "" {
-			err = attempt(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, s.Owner)
+			err = attempt(s, &s.Owner)
 		}
 	}
 	if database.ServerError(err).Code == "42710" && slices.Contains(outsideSchemas, s.Kind) {
-		err = attempt(`SELECT`) // it is there from an earlier copy
+		err = attempt(step{Number: s.Number}, nil) // it is there from an earlier copy
 	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
