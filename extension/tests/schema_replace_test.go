@@ -142,3 +142,15 @@ func TestReplacingAllRowsLeavesAnInvalidIndexAlone(t *testing.T) {
 	w.exec(w.applier, "DROP INDEX s.failed")
 	w.compare()
 }
+
+// The primary may change thousands of partitions without locking an index. The standby's lock table is no larger.
+func TestABatchKeepsNoLockOnTheIndexesThatItWrites(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(everyKindOfIndex)
+	w.exec(w.app, "ALTER TABLE t ADD flag int DEFAULT 5")
+	w.read()
+	pgtest.Must(t, w.prepare())
+	w.expect(w.reader, `SELECT count(*) FROM pg_locks JOIN pg_index ON indexrelid = relation
+		WHERE indrelid IN (SELECT relid FROM tidemark.tables) AND pid IS NULL`, "0")
+	w.publish()
+}

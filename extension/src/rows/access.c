@@ -123,7 +123,7 @@ plan_access(Relation rel, TmLayout *layout)
 		}
 		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
 			guard_columns(access, layout, index);
-		index_close(index, NoLock);
+		index_close(index, RowExclusiveLock);	/* a batch must not hoard locks */
 	}
 	return access;
 }

@@ -390,7 +390,7 @@ release(Applier *applier)
 
 		ExecDropSingleTupleTableSlot(applier->found);
 		index_endscan(applier->lookup);
-		index_close(index, NoLock);
+		index_close(index, RowExclusiveLock);
 	}
 	if (applier->target != NULL)
 	{

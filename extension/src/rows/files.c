@@ -36,7 +36,7 @@ has_invalid_index(Relation rel)
 		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
 
 		any |= !index->rd_index->indisvalid;
-		index_close(index, NoLock);
+		index_close(index, AccessShareLock);
 	}
 	return any;
 }

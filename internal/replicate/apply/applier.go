@@ -92,7 +92,7 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 	ctx, cancel := context.WithCancel(ctx)
 	b := &batch{
 		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{},
-		rewritten: map[change.TableID]bool{},
+		rewritten: map[change.TableID]bool{}, renewed: map[change.TableID]bool{},
 	}
 	b.end.U = u
 	defer func() {

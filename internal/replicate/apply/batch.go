@@ -36,6 +36,7 @@ type batch struct {
 	inTransaction bool
 	// rewritten has the tables whose next rows a schema change has logged.
 	rewritten map[change.TableID]bool
+	renewed   map[change.TableID]bool // those that have been given new files
 }
 
 type flight struct {

@@ -13,8 +13,13 @@ import (
 // table gets new files and its indexes are built last. History is the same either way, and the extension goes row by row
 // if it finds other rows than we expect.
 
-// rewriteRows is the least number of rows that is worth new files, each of which is synced.
-const rewriteRows = 1000
+const (
+	// rewriteRows is the least number of rows that is worth new files, each of which is synced.
+	rewriteRows = 1000
+	// rewriteTables bounds the tables that get them in one batch. It keeps a lock on each of their indexes, which the primary
+	// may not have needed.
+	rewriteTables = 16
+)
 
 func (b *batch) expectRows(tables []change.TableID) {
 	for _, id := range tables {
@@ -49,6 +54,10 @@ func (b *batch) takeWholeTables() (whole share, _ error) {
 		if f.replaced() != sealed+b.changed.Rows(id) || max(sealed, int64(len(f.rows))) < rewriteRows {
 			continue
 		}
+		if !b.renewed[id] && len(b.renewed) == rewriteTables {
+			continue
+		}
+		b.renewed[id] = true
 		delete(b.chunk.tables, id)
 		b.changes[b.state.Definitions[id].Schema] += f.changes
 		b.chunk.bytes = max(0, b.chunk.bytes-f.size())
