@@ -63,6 +63,7 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 func checkIndexes(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `BEGIN; SET LOCAL tidemark.internal = on;
 		CREATE FUNCTION pg_temp.check_index(regclass, boolean) RETURNS void LANGUAGE c STRICT AS '$libdir/amcheck', 'bt_index_check';
+		SET LOCAL tidemark.internal = off; SET TRANSACTION READ ONLY;
 		SELECT pg_temp.check_index(indexrelid, true) FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
 		WHERE amname = 'btree' AND relkind = 'i' AND indisvalid AND indrelid IN (SELECT relid FROM tidemark.tables)`)
 	if _, rollback := conn.Exec(ctx, `ROLLBACK`); err != nil || rollback != nil {
