@@ -96,3 +96,6 @@ first is the smaller harm. We use the lock that a copy takes.
 
 The test builds an index that takes half a second longer on the standby, five times a second. Before, the switchover was refused after 40 s
 with the standby 38 s behind. Now it passes, and the new primary has exactly the migrations that were acknowledged.
+
+Once by hand, on a busy machine: 300 payments a second, and nonstop rewrites of a table whose index was made slow on the standby. It was 3.7 s behind and
+caught up in 2.9 s. From `sealing` to `done` took 0.42 s, and the slowest of 369 inserts made meanwhile took 23 ms.
