@@ -56,7 +56,6 @@ func loadCommand() *cobra.Command {
 			ctx, stop := context.WithTimeout(cmd.Context(), length)
 			defer stop()
 			tellLoad(ctx, progress(cmd), running)
-			took := time.Since(began)
 			if err := running.Finish(); err != nil {
 				return err
 			}
@@ -64,7 +63,7 @@ func loadCommand() *cobra.Command {
 			if counts.Acknowledged == 0 {
 				return fmt.Errorf("no transfer was acknowledged: %v", running.LastError())
 			}
-			committed := float64(counts.Acknowledged) / took.Seconds()
+			committed := float64(counts.Acknowledged) / time.Since(began).Seconds() // working off a queue counts
 			if asJSON {
 				return printJSON(cmd, struct {
 					payments.Counts
