@@ -29,7 +29,7 @@ CREATE TABLE tidemark.copy_steps (
     name        text    NOT NULL,
     owner       text    NOT NULL,
     sql         text    NOT NULL,
-    taken_index text    NOT NULL -- that a foreign key must rest on, or empty
+    key_choices text    NOT NULL -- or empty
 );
 
 -- Ranges of the primary's pages. All of a table's pieces come from one snapshot.
@@ -46,15 +46,40 @@ CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint)
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
-CREATE FUNCTION tidemark.run_dumped_key(sql text, owner name, taken_index text) RETURNS void LANGUAGE plpgsql AS $$
+
+-- A foreign key, and the rows that it has for partitions at either end.
+CREATE FUNCTION tidemark.key_family(key oid, OUT classes oid[], OUT objects oid[]) LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE family (oid) AS (SELECT key UNION ALL SELECT c.oid FROM family f JOIN pg_constraint c ON c.conparentid = f.oid)
+    SELECT array_agg('pg_constraint'::regclass::oid), array_agg(oid) FROM family
+$$;
+
+-- What PostgreSQL chose for a foreign key, and a dump does not say. NULL if it had no choice.
+CREATE FUNCTION tidemark.key_choices(key oid) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'index', conindid::regclass,
+                                      'names', tidemark.chosen_names(classes, objects, '{}'))
+            FROM pg_constraint, tidemark.key_family(key)
+            WHERE oid = key AND (cardinality(objects) > 1 OR EXISTS (SELECT FROM tidemark.rivals_of(conindid))));
+END $$;
+
+CREATE FUNCTION tidemark.run_dumped_key(sql text, owner name, choices jsonb) RETURNS void
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    hidden jsonb = tidemark.hide_rivals(jsonb_build_array(taken_index));
+    hidden jsonb = tidemark.hide_rivals(jsonb_build_array(choices->'index'));
 BEGIN
     PERFORM tidemark.run_dumped(sql, owner);
     PERFORM tidemark.reveal_rivals(hidden);
+    BEGIN
+        PERFORM tidemark.adopt_names(classes, objects, choices->'names') FROM pg_constraint k, tidemark.key_family(k.oid)
+        WHERE conrelid = (choices->>'table')::regclass AND conname = choices->>'name';
+    EXCEPTION WHEN SQLSTATE 'TM002' THEN
+        -- Older releases of PostgreSQL left such rows out, or made them twice. The key itself is right.
+        RAISE LOG 'the rows of foreign key % for its partitions are not those of the primary', choices->>'name';
+    END;
 END $$;
 
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
-REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.run_dumped_key, tidemark.hold_schema FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.run_dumped_key,
+    tidemark.hold_schema FROM PUBLIC;

@@ -527,7 +527,7 @@ type CopyStep struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Sql           string                 `protobuf:"bytes,4,opt,name=sql,proto3" json:"sql,omitempty"`
-	TakenIndex    string                 `protobuf:"bytes,5,opt,name=taken_index,json=takenIndex,proto3" json:"taken_index,omitempty"` // the one that a foreign key must rest on, if there is a choice
+	KeyChoices    string                 `protobuf:"bytes,5,opt,name=key_choices,json=keyChoices,proto3" json:"key_choices,omitempty"` // for a foreign key: what tidemark.key_choices gave, if anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,9 +590,9 @@ func (x *CopyStep) GetSql() string {
 	return ""
 }
 
-func (x *CopyStep) GetTakenIndex() string {
+func (x *CopyStep) GetKeyChoices() string {
 	if x != nil {
-		return x.TakenIndex
+		return x.KeyChoices
 	}
 	return ""
 }
@@ -650,8 +650,8 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03sql\x18\x04 \x01(\tR\x03sql\x12\x1f\n" +
-	"\vtaken_index\x18\x05 \x01(\tR\n" +
-	"takenIndex2\xb2\x01\n" +
+	"\vkey_choices\x18\x05 \x01(\tR\n" +
+	"keyChoices2\xb2\x01\n" +
 	"\x04Seed\x124\n" +
 	"\x04Open\x12\x15.tidemark.v1.SeedOpen\x1a\x13.tidemark.v1.Parcel0\x01\x124\n" +
 	"\x04Read\x12\x15.tidemark.v1.SeedRead\x1a\x13.tidemark.v1.Parcel0\x01\x12>\n" +

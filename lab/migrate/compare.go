@@ -20,13 +20,11 @@ func texts(ctx context.Context, conn *pgx.Conn, sql string, args ...any) ([]stri
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// foreignKeys has what a dump leaves out: the index that each rests on, and its names on partitions. Of a key to a partitioned
-// table, PostgreSQL also keeps a row for each partition there, whose name no statement can use.
+// foreignKeys has what a dump leaves out: the index that each rests on, and its names on partitions.
 const foreignKeys = `
 	SELECT format('%I.%I has the key %I on %I', nspname, t.relname, k.conname, i.relname)
 	FROM pg_constraint k JOIN pg_class t ON t.oid = k.conrelid JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class i ON i.oid = k.conindid
 	WHERE k.contype = 'f' AND t.relpersistence <> 't' AND nspname <> ALL ($1)
-	  AND NOT EXISTS (SELECT FROM pg_constraint p WHERE p.oid = k.conparentid AND p.confrelid <> k.confrelid)
 	ORDER BY 1`
 
 // Describe gives a database as lines to compare: its "pg_dump --schema-only", and every row of the tables in the schemas with

@@ -23,7 +23,7 @@ var outsideSchemas = []string{"CAST", "EVENT TRIGGER", "FOREIGN DATA WRAPPER", "
 type step struct {
 	Number                 int
 	Kind, Name, Owner, SQL string
-	TakenIndex             string
+	KeyChoices             string
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
@@ -56,15 +56,15 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 			last = i
 		}
 	}
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql", "taken_index"},
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql", "key_choices"},
 		pgx.CopyFromSlice(len(steps), func(i int) ([]any, error) {
-			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].TakenIndex}, nil
+			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].KeyChoices}, nil
 		}))
 	return err
 }
 
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
-	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql, taken_index FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
 }
 
@@ -146,10 +146,10 @@ func (c *copier) runInOrder(ctx context.Context, steps []step) error {
 
 // queue runs the step as an owner, or with nil as the superuser.
 func (s step) queue(statements *pgx.Batch, owner *string) {
-	if s.TakenIndex == "" {
+	if s.KeyChoices == "" {
 		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
 	} else {
-		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3)`, s.SQL, owner, s.TakenIndex)
+		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3::text::jsonb)`, s.SQL, owner, s.KeyChoices)
 	}
 }
 

@@ -120,9 +120,17 @@ func TestAForeignKeyKeepsItsIndexAndItsNamesOnPartitions(t *testing.T) {
 		CREATE TABLE three PARTITION OF more FOR VALUES IN (3);
 		ALTER TABLE one ADD FOREIGN KEY (id) REFERENCES target;
 		ALTER TABLE two ADD FOREIGN KEY (id) REFERENCES target;
-		ALTER TABLE whole ADD FOREIGN KEY (id) REFERENCES target`)
+		ALTER TABLE whole ADD FOREIGN KEY (id) REFERENCES target;
+
+		CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id);
+		CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1);
+		CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2);
+		CREATE TABLE visits (day int REFERENCES days);
+		ALTER TABLE days DETACH PARTITION day1;
+		ALTER TABLE visits ADD FOREIGN KEY (day) REFERENCES target;
+		CREATE TABLE day0 PARTITION OF days FOR VALUES IN (0)`)
 	w.finish()
-	const keys = `SELECT string_agg(format('%s.%s on %s', t.relname, conname, i.relname), ', ' ORDER BY t.relname)
+	const keys = `SELECT string_agg(format('%s.%s on %s', t.relname, conname, i.relname), ', ' ORDER BY t.relname, conname)
 			|| (SELECT count(*) FROM pg_index WHERE NOT indislive OR NOT indisvalid)
 		FROM pg_constraint JOIN pg_class t ON t.oid = conrelid JOIN pg_class i ON i.oid = conindid
 		WHERE contype = 'f' AND connamespace = 'public'::regnamespace`
