@@ -177,3 +177,28 @@ setting discards every plan of the session. Set once for a batch, the ratio is 0
 The second line flatters both, since one rewrite's inserts fold away against the next one's deletes. Where the primary only reads the table,
 the standby is still four times slower, and the profile of that is flat. A table of many chunks gains little: only its last deletes and first inserts take the new
 way. The age in the `migrations` scenario did not change (p99 8.8 and 8.1 s, single runs on a busy machine), as its kills decide that.
+
+## Two equal indexes
+
+The first full `restore-any-fault` after that work got past its switchover, and failed in a new way. One sync point could not be restored:
+`DROP SCHEMA ... CASCADE` reached 15 constraints, and had reached 16 on the primary. The archive held every statement, so we could trace the
+missing one. It was a foreign key to a table with a primary key and a `UNIQUE` on the same column. It rested on the first. `pg_dump` does not
+say so, and creates the two in order of name, so in the restore it rested on the second. Dropping that one, with `CASCADE`, took the key
+along, and nothing noticed until much later. A copied standby could have lost a foreign key in the same way.
+
+We had seen this risk, and only counted the constraints that a `DROP` reached. Now a copy is told each key's index, and `ALTER TABLE ... DROP` is
+counted too. Writing the first direct test of it turned up two more bugs, both older, and the first is worse:
+
+- **An index could lack rows.** To steer a key, replay hides the rival index by marking it dead for a moment. But a session remembers each
+  table's live indexes, and a change to an index's row does not make it forget. If it had the list already, the hiding did nothing. If it made
+  the list meanwhile, it went on without that index, and later rows were not put into it. Every checksum was right, as they cover the heap.
+  After a failover, a query through that index would have missed rows. Both steps now write the table's row as well.
+- **A copy could fail for ever.** A key to a partitioned table has a numbered row for each partition. After one partition has gone, a
+  copy numbers the rest differently, and can take a name that another key needs. The copy now gives them the primary's names.
+
+Thousands of random migrations had passed over all three, because we compared twins with `pg_dump` and their rows, and neither shows these
+things. The comparison now lists each key's index and runs `amcheck` on every B-tree.
+
+A review found a fourth, by hand. The applier kept a lock on each index that it wrote until its batch ended, where the primary had taken none. A new
+column on 200 partitions with 31 indexes each overflowed a small lock table at every attempt. It now lets them go, as the executor does, and
+gives new files to at most 16 tables a batch.
