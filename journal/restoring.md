@@ -80,6 +80,78 @@ tools, so **the goal is still missed**, by about a quarter of a second.
 
 We did not give our sessions `wal_init_zero = off`, or more connections than the tools have. They could have the same.
 
-The next thing to try is what `pg_restore` does: build a table's indexes, and scan it, as soon as its last load is stored. Our stages wait
-for each other, so the disk and the processors take turns. Loads of one table also meet at its extension lock, in about a sixth of the
-samples that we took.
+## One agenda in place of three stages
+
+A timeline from the server's log showed where 2.33 s went, for one node with 1.4 million rows on 8 cores:
+
+| Part | Seconds | What we saw |
+|---|---|---|
+| Find the sync point, create the extension, create the tables | 0.46 | etcd's answer, then the extension, one after the other |
+| Rows | 1.03 | The connections were busy for 60% of it. Both lanes hashed every image, and took 0.8 s each. |
+| Indexes | 0.41 | New connections |
+| Scan | 0.35 | New connections again, which had to map the shared buffers again |
+| Exit | 0.08 | |
+
+What we changed, in order. The machine was busy, so each time is beside that of the tools in the same minute.
+
+| Change | Restore | The tools |
+|---|---|---|
+| None | 2.16, 2.48 | 2.28, 2.29 |
+| One set of connections. Lanes get whole tables. A full table is indexed at once. The extension is created while etcd is asked. | 1.87, 2.04, 2.22 | 2.80, 2.63, 2.62 |
+| A full table is also scanned at once, and a loaded row is not encoded a second time | 2.00, 2.37 | 2.85, 2.90 |
+| A smaller heap | 2.00, 2.08, 1.68 | 2.30, 2.15, 2.13 |
+
+We know how many rows each table had at the sync point, so a table is full when that many are committed. Nothing new is stored for a
+resume: an index is a step that has gone from the list, and scans are done again.
+
+**We first kept the scan last,** as the plainest proof. Other data changed our mind. On 6.4 million rows of two integers the scan took
+0.95 s, waiting for the hashers, whose cores had been idle until then. An early scan must not miss a later change:
+
+| What could come later | What stops it |
+|---|---|
+| More rows, from a damaged archive | The table's count is then off, so its scan is thrown away |
+| A statement that truncates or rewrites the table | Its file differs at the end, so it is scanned again |
+| A function in another table's index that writes | The extension refuses the write |
+
+The last was a wrong guess. We built an exception for nodes with functions, and a test to show the need. The test showed the refusal, so the
+exception went. We also thought of hashing the rows as they are sent, and comparing the stored ones with them by a cheap hash. That would be
+faster for short rows. But the stored rows would no longer be what gives the marker's checksum, so we did not build it.
+
+A load used to encode each new row again, to compare it with its image. The scan proves the same, so a restore now leaves that out. A target
+with another locale is therefore found by the scan and not by the load, with the same hint.
+
+**The heap was the surprise.** Before that change, one run of the whole benchmark gave only 2.55 s against 2.62, with a first round of 3.27 s.
+One process serves all four nodes. For one node it held 660 MB, and 0.2 s passed between its last line and its exit. Last time we had
+made the collector lazier, which was wrong for a heap of buffers. Collecting at 50% growth, with half the queue, gave 270 MB and under 0.1 s.
+A still shorter queue was slower, in one try.
+
+### The result
+
+[The benchmark](../docs/audit-speed.md), on a quiet machine, with the two commits taking turns. Each figure is a round, in seconds.
+
+| Commit | Restore | The tools | Ratio of the medians |
+|---|---|---|---|
+| `cf2b6c9` | 3.69, 2.86, 2.92 | 2.48, 2.67, 2.65 | 1.10 |
+| `c1b945e` | 2.37, 2.44, 2.50 | 2.73, 2.60, 2.80 | 0.89 |
+| `cf2b6c9` | 2.79, 3.05, 2.83 | 2.60, 2.79, 2.49 | 1.09 |
+| `c1b945e` | 3.13, 2.45, 2.41 | 2.62, 2.81, 2.75 | 0.89 |
+| `cf2b6c9` | 2.88, 2.91, 2.83 | 2.55, 2.59, 2.55 | 1.13 |
+| `c1b945e` | 2.61, 2.34, 2.47 | 2.81, 2.72, 2.53 | 0.91 |
+
+The tools were 5% slower beside the new commit, although nothing of theirs changed. So part of the ratio may be chance. The restore itself
+became 15% faster. We have not explained the slow first rounds.
+
+Other data, on one node and 8 cores, with a load average of 60 to 120. Three rounds each:
+
+| Data | `cf2b6c9` | `c1b945e` | The tools |
+|---|---|---|---|
+| The benchmark's | 2.1 to 2.3 | 2.1 to 2.7 | 3.0 to 3.4 |
+| One large table | 6.5 to 6.9 | 5.4 to 6.1 | 9.9 to 11.1 |
+| 1,000 tiny tables | 4.1 to 4.5 | 6.0 to 8.3 | 13.3 to 15.8 |
+| Long rows | 2.8 to 3.2 | 2.3 to 2.4 | 2.4 to 2.6 |
+| Many types | 3.3 to 3.8 | 2.3 to 2.5 | 2.4 to 2.7 |
+| Two integers | 3.8 to 4.4 | 2.2 to 2.5 | 2.1 to 2.2 |
+
+Two rows got worse, so we ran them again in another order. The benchmark's data then took 2.2 to 2.7 s before and 1.8 to 2.3 s after. The tiny tables
+took 7.5 to 15.1 s before, 10.0 to 15.2 s after, and 34.8 s with the tools. Creating files is slow here just after many were deleted, which
+hides much. **Tiny tables may have become slower,** and need a quiet machine. **Very short rows still lose to the tools.**
