@@ -99,3 +99,38 @@ second. Probably its client had run out of time between preparing and committing
 
 The machine that lost power took 32 s to recover, against 11 s for the whole outage in the first run. Of that, 28 s was PostgreSQL replaying WAL. Every sync
 point waits for it, so a standby node without a replica wants frequent checkpoints.
+
+## Where the gap went
+
+Before a third run we went through the second's logs and its CPU counters, second by second. Writes were closed for 2.0 s, and clients saw
+up to 7.9 s. There were three things in it.
+
+**Writes stopped too early.** The nodes had sealed within 0.14 s. The next 1.5 s were the standby catching up. The announcement restarts every
+stream, so we waited for one sync point before sealing. But that first point was over a second old: the restart was outside the
+gap, and the backlog that it left was inside. With two nodes the backlog is too small to notice. Now the seal waits for a point that is at most 0.5 s
+old, or for 5 s. It is only a matter of time, so the model is unchanged.
+
+**The rest was the queue for locks, not the handoff.** The new primaries were at 5.5 of 6 cores at first. Ten seconds on, the low-numbered ones
+were at 1 to 3 cores while transfers timed out on them, and a high-numbered one stayed at 5. That is the slope of the steady window again. The
+client's search and the leases played no part: the first lease came 0.1 s after the swap, and generators were busy within a second.
+
+**Our own remedy hurt the other side.** For five seconds the *former* primaries were at 3 to 6 cores, with no load. Every client was
+making its warm connections to them, 300 to a server, while each had to read its log to become the standby. Age reached 5.1 s. The client now
+opens them one by one. With one node pair, one client and 193 connections, their backends took about 1.0 core for 5 s before, and 0.3 for longer after.
+
+We had suspected cold plans. A warm connection has parsed its statements, and PostgreSQL then plans each five times before it keeps a plan. On
+that one pair, at 5,000 a second, the new primary's backends used 4.2 cores in the first second and were back at 2.3 after 6 s. With
+`plan_cache_mode = force_generic_plan` it was 3.6 cores and 4 s. The gaps were 0.5 and 0.4 s. So plans cost some CPU and make no long gap, and we left the load as it was.
+
+We tried to get the queue on one machine. We ran 8 pairs with one shard each on six cores, in memory, at 4,000 a second with a threefold burst of 2 s. These are
+single runs, and the machine's other cores were busy.
+
+| Workers a node | 30 | 120 | 240 |
+|---|---|---|---|
+| Tidemark: level with the schedule after the burst began, within | 5 s | 15 s | 15 s, and 35 transfers failed |
+| Tidemark: committed a second in the first 5 s, from cold | 3,998 | 3,241 | 1,807 |
+| PostgreSQL alone: level within | 5 s | 5 s | 5 s |
+| PostgreSQL alone: from cold | 3,998 | 3,998 | 3,023 |
+
+More workers make it worse. PostgreSQL alone did better, but it had the cores that the standby otherwise takes, and a simpler client. With 12 pairs on a
+busy disk, both collapsed at any number of workers. So we still cannot say how much of the queue is Tidemark's.

@@ -57,7 +57,7 @@ it. That is from reading it, not from a profile.
 
 ## Towards 1,000 machines
 
-We never got them: a start of 500 failed, and so did one of 208. [docs/full-size.md](../docs/full-size.md#many-small-machines) has the
+We never got them: two starts of 500 failed, and so did one of 208. [docs/full-size.md](../docs/full-size.md#many-small-machines) has the
 rehearsal, with up to 192 real pairs. To prepare, we read every path whose work grows with the fleet. None of these changes was
 measured against the code before it.
 
