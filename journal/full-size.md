@@ -110,9 +110,9 @@ stream, so we waited for one sync point before sealing. But that first point was
 gap, and the backlog that it left was inside. With two nodes the backlog is too small to notice. Now the seal waits for a point that is at most 0.5 s
 old, or for 5 s. It is only a matter of time, so the model is unchanged.
 
-**The rest was the queue for locks, not the handoff.** The new primaries were at 5.5 of 6 cores at first. Ten seconds on, the low-numbered ones
-were at 1 to 3 cores while transfers timed out on them, and a high-numbered one stayed at 5. That is the slope of the steady window again. The
-client's search and the leases played no part: the first lease came 0.1 s after the swap, and generators were busy within a second.
+**Most of the rest was the queue for locks, not the handoff.** The new primaries were at 5.5 of 6 cores at first. Ten seconds on, the low-numbered ones
+were at 1 to 3 cores while transfers timed out on them, and a high-numbered one stayed at 5. That is the slope of the steady window again. We see no
+sign of the client's search or of the leases in it: a first lease came 0.1 s after the swap, and generators were busy within a second.
 
 **Our own remedy hurt the other side.** For five seconds the *former* primaries were at 3 to 6 cores, with no load. Every client was
 making its warm connections to them, 300 to a server, while each had to read its log to become the standby. Age reached 5.1 s. The client now
@@ -127,10 +127,37 @@ single runs, and the machine's other cores were busy.
 
 | Workers a node | 30 | 120 | 240 |
 |---|---|---|---|
-| Tidemark: level with the schedule after the burst began, within | 5 s | 15 s | 15 s, and 35 transfers failed |
+| Tidemark: level with the schedule after the burst began, within | 5 s | 10 s | 15 s, and 35 transfers failed |
 | Tidemark: committed a second in the first 5 s, from cold | 3,998 | 3,241 | 1,807 |
 | PostgreSQL alone: level within | 5 s | 5 s | 5 s |
 | PostgreSQL alone: from cold | 3,998 | 3,998 | 3,023 |
 
 More workers make it worse. PostgreSQL alone did better, but it had the cores that the standby otherwise takes, and a simpler client. With 12 pairs on a
 busy disk, both collapsed at any number of workers. So we still cannot say how much of the queue is Tidemark's.
+
+## The third run
+
+With those two changes and 8 workers, writes were closed for 0.56 s instead of 2.0, and no generator saw a gap over 1.6 s. The seal waited 3.4 s for a fresh
+point, and the standby then needed 0.3 s to reach the last commit. In the next 4 s no former primary averaged over 1.5 cores. Three things changed at once, and so did the
+machines, so we cannot share out the credit for the gap.
+
+Age was over 1 s for 6.5 s around the switchover. The announcement's restart of every stream is still there; it has only left the gap.
+
+**We missed the p99 again, by 28 ms,** with healthy clients and a median of 217 ms. It was not CPU: no primary passed 4.8 of 6 cores in those moments. No machine's
+timer was 100 ms late. This time we laid each machine's count of TCP retransmissions beside the age.
+
+| Seconds into the window | 47 | 50 | 225 | 242 | 307 | 355 | 471 | 495 |
+|---|---|---|---|---|---|---|---|---|
+| Highest age, ms | 1,218 | 1,264 | 1,367 | 2,020 | 1,243 | 1,599 | 2,498 | 1,229 |
+| Most retransmissions of one machine in a second | 69 | 47 | 24 | 4 | 53 | 11 | 81 | 133 |
+
+Ten or more in a second happened only 74 times in all, over 120 machines and 604 s, and always on a primary. Most of the other times, age rose to between
+0.6 and 1 s. At 50, 471 and 495 s, generators had their longest gaps on the very nodes that were retransmitting. At 471 s an agent finished the window's only abandoned
+transaction, whose home was that node. So we think that the machines' tunnels lose packets in bursts. TCP then waits 0.2 s, and twice as long
+each time after. A client that waits so between preparing and committing holds back a mark, and so every sync point. We did not
+capture packets, so we cannot tell that from a loss on the stream itself, and the one at 242 s is not explained.
+
+If it is right, the tail belongs to the worst of some 12,000 connections, and "push instead of wait" above is the remedy. It is not built.
+
+**A mistake of ours** cost the record of the later faults: the generators' files were too large for the last copy, and we released the machines in the same
+batch of commands, before reading its answer. The rehearsal's files had been small. Print each verdict as it comes.
