@@ -59,21 +59,42 @@ BEGIN
     RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'index', conindid::regclass,
                                       'names', tidemark.chosen_names(classes, objects, '{}'))
             FROM pg_constraint, tidemark.key_family(key)
-            WHERE oid = key AND (cardinality(objects) > 1 OR EXISTS (SELECT FROM tidemark.rivals_of(conindid))));
+            WHERE oid = key AND (EXISTS (SELECT FROM pg_class WHERE oid IN (conrelid, confrelid) AND relkind = 'p')
+                                 OR EXISTS (SELECT FROM tidemark.rivals_of(conindid))));
+END $$;
+
+-- If a partitioned table's key refers to a partition, detaching that one makes PostgreSQL lose the key on the first table's
+-- partitions. A dump would bring those back, and every later statement would then meet other constraints than on the primary.
+CREATE FUNCTION tidemark.drop_surplus_keys(key oid, names jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    surplus oid;
+    statement text;
+BEGIN
+    FOR surplus IN
+        SELECT objects[position] FROM tidemark.key_family(key), tidemark.nameable(classes, objects)
+        WHERE place NOT IN (SELECT n->>0 FROM jsonb_array_elements(names) n) ORDER BY position DESC
+    LOOP
+        DELETE FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = surplus AND deptype IN ('P', 'S', 'i');
+        UPDATE pg_constraint SET conparentid = 0, coninhcount = 0, conislocal = true WHERE oid = surplus
+        RETURNING format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) INTO statement;
+        EXECUTE statement;
+    END LOOP;
 END $$;
 
 CREATE FUNCTION tidemark.run_dumped_key(sql text, owner name, choices jsonb) RETURNS void
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     hidden jsonb = tidemark.hide_rivals(jsonb_build_array(choices->'index'));
+    key oid;
 BEGIN
     PERFORM tidemark.run_dumped(sql, owner);
     PERFORM tidemark.reveal_rivals(hidden);
+    SELECT oid INTO key FROM pg_constraint WHERE conrelid = (choices->>'table')::regclass AND conname = choices->>'name';
+    PERFORM tidemark.drop_surplus_keys(key, choices->'names');
     BEGIN
-        PERFORM tidemark.adopt_names(classes, objects, choices->'names') FROM pg_constraint k, tidemark.key_family(k.oid)
-        WHERE conrelid = (choices->>'table')::regclass AND conname = choices->>'name';
+        PERFORM tidemark.adopt_names(classes, objects, choices->'names') FROM tidemark.key_family(key);
     EXCEPTION WHEN SQLSTATE 'TM002' THEN
-        -- Older releases of PostgreSQL left such rows out, or made them twice. The key itself is right.
+        -- Older releases of PostgreSQL made some of these rows twice. The key itself is right.
         RAISE LOG 'the rows of foreign key % for its partitions are not those of the primary', choices->>'name';
     END;
 END $$;
@@ -81,5 +102,5 @@ END $$;
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
-REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.run_dumped_key,
-    tidemark.hold_schema FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
+    tidemark.run_dumped_key, tidemark.hold_schema FROM PUBLIC;

@@ -1,7 +1,9 @@
 package seed
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,23 +14,36 @@ import (
 // keepForeignKeys adds what pg_dump leaves to chance, and later statements depend on. Of two equal unique indexes, a key
 // rests on one, and a drop of that one takes the key with it. And a key has a row for each partition at either end, whose
 // names depend on the order in which those came and went.
+//
+// A new key on a partitioned table also takes in an equal one on a partition. So such keys move to the front, outermost first.
 func keepForeignKeys(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
 	keys := map[string]*wire.CopyStep{}
-	for _, step := range steps {
+	first := len(steps)
+	for i, step := range steps {
 		if step.Kind == "FK CONSTRAINT" {
-			keys[step.Name] = step
+			keys[step.Name], first = step, min(first, i)
 		}
 	}
 	var name, choices string
+	var depth int // of a partitioned table, from 1; else 0
+	depths := map[*wire.CopyStep]int{}
 	rows, _ := q.Query(ctx, `
-		SELECT translate(format('%s.%s %s', nspname, relname, conname), E'\r\n', '  '), coalesce(tidemark.key_choices(k.oid)::text, '')
-		FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+		WITH RECURSIVE parents (oid, depth) AS (
+		    SELECT oid, 1 FROM pg_class WHERE relkind = 'p' AND NOT relispartition
+		    UNION ALL
+		    SELECT c.oid, depth + 1 FROM parents p JOIN pg_inherits ON inhparent = p.oid JOIN pg_class c ON c.oid = inhrelid WHERE relkind = 'p')
+		SELECT translate(format('%s.%s %s', nspname, relname, conname), E'\r\n', '  '), coalesce(tidemark.key_choices(k.oid)::text, ''), coalesce(depth, 0)
+		FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN parents p ON p.oid = conrelid
 		WHERE contype = 'f' AND conparentid = 0`)
-	_, err := pgx.ForEachRow(rows, []any{&name, &choices}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&name, &choices, &depth}, func() error {
 		if step := keys[name]; step != nil {
-			step.KeyChoices = choices
+			step.KeyChoices, depths[step] = choices, depth
 		}
 		return nil
+	})
+	// pg_dump has put all that any key needs before the first.
+	slices.SortStableFunc(steps[first:], func(a, b *wire.CopyStep) int {
+		return cmp.Compare(cmp.Or(depths[a], len(steps)), cmp.Or(depths[b], len(steps)))
 	})
 	return err
 }

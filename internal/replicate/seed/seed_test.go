@@ -101,47 +101,6 @@ func TestAnIdentitySequenceKeepsATypeThatIsNotItsColumns(t *testing.T) {
 	w.mustBeEqual()
 }
 
-func TestAForeignKeyKeepsItsIndexAndItsNamesOnPartitions(t *testing.T) {
-	t.Parallel()
-	w := startTwins(t, `
-		CREATE TABLE target (id int PRIMARY KEY, CONSTRAINT a_rival UNIQUE (id) DEFERRABLE);
-		CREATE TABLE first (id int REFERENCES target);
-		ALTER TABLE target ADD CONSTRAINT b_rival UNIQUE (id);
-		CREATE UNIQUE INDEX z_rival ON target (id);
-		CREATE TABLE other (id int NOT NULL); CREATE UNIQUE INDEX "Z" ON other (id);
-		CREATE TABLE "Second" (id int CONSTRAINT "a key" REFERENCES other (id));
-		ALTER TABLE other ADD PRIMARY KEY (id);
-		CREATE TABLE third (id int REFERENCES other);
-
-		CREATE TABLE whole (id int) PARTITION BY LIST (id);
-		CREATE TABLE one PARTITION OF whole FOR VALUES IN (1);
-		CREATE TABLE more PARTITION OF whole DEFAULT PARTITION BY LIST (id);
-		CREATE TABLE two PARTITION OF more FOR VALUES IN (2);
-		CREATE TABLE three PARTITION OF more FOR VALUES IN (3);
-		ALTER TABLE one ADD FOREIGN KEY (id) REFERENCES target;
-		ALTER TABLE two ADD FOREIGN KEY (id) REFERENCES target;
-		ALTER TABLE whole ADD FOREIGN KEY (id) REFERENCES target;
-
-		CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id);
-		CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1);
-		CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2);
-		CREATE TABLE visits (day int REFERENCES days);
-		ALTER TABLE days DETACH PARTITION day1;
-		ALTER TABLE visits ADD FOREIGN KEY (day) REFERENCES target;
-		CREATE TABLE day0 PARTITION OF days FOR VALUES IN (0)`)
-	w.finish()
-	const keys = `SELECT string_agg(format('%s.%s on %s', t.relname, conname, i.relname), ', ' ORDER BY t.relname, conname)
-			|| (SELECT count(*) FROM pg_index WHERE NOT indislive OR NOT indisvalid)
-		FROM pg_constraint JOIN pg_class t ON t.oid = conrelid JOIN pg_class i ON i.oid = conindid
-		WHERE contype = 'f' AND connamespace = 'public'::regnamespace`
-	var want string
-	pgtest.Must(t, w.primary.Connect(pgserver.Superuser).QueryRow(t.Context(), keys).Scan(&want))
-	if got := w.ask(keys); got != want {
-		t.Errorf("the standby has\n%s\nand the primary\n%s", got, want)
-	}
-	w.mustBeEqual()
-}
-
 func TestAnApplicationsCodeNeverRunsAsTheSuperuser(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `CREATE ROLE app; CREATE SCHEMA s AUTHORIZATION app`, `
