@@ -14,7 +14,8 @@ CREATE FUNCTION tidemark.taken_indexes(classes oid[], objects oid[]) RETURNS jso
 DECLARE
     taken oid[] = ARRAY(
         SELECT index FROM unnest(classes, objects) o (class, object), LATERAL (
-            SELECT conindid FROM pg_constraint WHERE class = 'pg_constraint'::regclass AND oid = object AND contype = 'f'
+            -- A partition's key follows its parent's. Hiding an index of a parent would also keep it from a new partition.
+            SELECT conindid FROM pg_constraint WHERE class = 'pg_constraint'::regclass AND oid = object AND contype = 'f' AND conparentid = 0
             UNION ALL
             SELECT indexrelid FROM pg_inherits JOIN pg_index ON indexrelid = inhrelid WHERE class = 'pg_class'::regclass AND inhparent = object
             UNION ALL

@@ -44,3 +44,10 @@ func TestAnIndexThatWasHiddenGetsTheRowsThatFollow(t *testing.T) {
 	w.exec(w.applier, "CREATE EXTENSION amcheck", "SELECT bt_index_check('s.older', true), bt_index_check('s.newer', true)", "DROP EXTENSION amcheck")
 	w.compare()
 }
+
+func TestAPartitionOfATableThatRefersToItselfGetsBothOfTwoEqualIndexes(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree) PARTITION BY LIST (id)", "ALTER TABLE tree ADD UNIQUE (id)",
+		"CREATE TABLE one (id int NOT NULL, up int)")
+	w.replicates("ALTER TABLE tree ATTACH PARTITION one FOR VALUES IN (1)", "CREATE TABLE two PARTITION OF tree FOR VALUES IN (2)")
+}

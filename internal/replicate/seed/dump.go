@@ -78,6 +78,9 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 	if err == nil {
 		err = keepForeignKeys(ctx, q, steps)
 	}
+	if err == nil {
+		steps, err = keepIndexOrder(ctx, q, steps)
+	}
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
 		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))

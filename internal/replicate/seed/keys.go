@@ -47,3 +47,41 @@ func keepForeignKeys(ctx context.Context, q database.Querier, steps []*wire.Copy
 	})
 	return err
 }
+
+// keepIndexOrder joins the steps for equal indexes into one, in the primary's order. Wherever either would do, as when a
+// partition is attached, PostgreSQL goes by that order.
+func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
+	places := map[string]int{}
+	for i, step := range steps {
+		if step.Kind == "INDEX" || step.Kind == "CONSTRAINT" {
+			places[step.Kind+" "+step.Name] = i
+		}
+	}
+	var names []string
+	rows, _ := q.Query(ctx, `
+		SELECT array_agg(translate(CASE WHEN conname IS NULL THEN format('INDEX %s.%s', nspname, i.relname)
+		                           ELSE format('CONSTRAINT %s.%s %s', nspname, t.relname, conname) END, E'\r\n', '  ') ORDER BY indexrelid)
+		FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid JOIN pg_namespace n ON n.oid = t.relnamespace
+		LEFT JOIN pg_constraint ON conindid = indexrelid AND contype IN ('p', 'u', 'x')
+		GROUP BY indrelid, ARRAY(SELECT unnest(indkey[:indnkeyatts - 1]) ORDER BY 1), indpred IS NULL, indexprs IS NULL
+		HAVING count(*) > 1`)
+	_, err := pgx.ForEachRow(rows, []any{&names}, func() error {
+		first, sql := len(steps), ""
+		var lead *wire.CopyStep // the earliest, so that whatever needs one of them still comes later
+		for _, name := range names {
+			if i, dumped := places[name]; dumped {
+				if i < first {
+					first, lead = i, steps[i]
+				}
+				sql += steps[i].Sql + "\n"
+				steps[i] = nil
+				delete(places, name)
+			}
+		}
+		if lead != nil {
+			lead.Sql, steps[first] = sql, lead
+		}
+		return nil
+	})
+	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool { return s == nil }), err
+}

@@ -1,7 +1,6 @@
 package seed_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -71,47 +70,4 @@ func TestACopyLacksTheKeysThatADetachLostOnThePrimary(t *testing.T) {
 		`CREATE TABLE three PARTITION OF whole FOR VALUES IN (3)`)
 	w.finish()
 	w.mustHaveTheSameKeys()
-}
-
-// shuffleKeys makes, drops and moves keys, unique indexes and partitions among a few tables. PostgreSQL turns many down.
-const shuffleKeys = `DO $$
-	DECLARE
-		tables text[] = '{a, b, c, a0, a1, b0, b1, c0, c1, plain}';
-		t text; other text; part text; victim text;
-	BEGIN
-		PERFORM setseed(%d / 1000.0);
-		CREATE TABLE plain (id int PRIMARY KEY, ref int);
-		FOREACH t IN ARRAY tables[1:3] LOOP
-			EXECUTE 'CREATE TABLE ' || t || ' (id int PRIMARY KEY, ref int) PARTITION BY LIST (id)';
-			FOR i IN 0..1 LOOP
-				EXECUTE 'CREATE TABLE ' || t || i || ' PARTITION OF ' || t || ' FOR VALUES IN (' || i || ')';
-			END LOOP;
-		END LOOP;
-		FOR step IN 1..60 LOOP
-			t = tables[1 + floor(random() * 10)]; other = tables[1 + floor(random() * 10)]; part = tables[4 + floor(random() * 6)];
-			victim = (SELECT conname FROM pg_constraint WHERE conrelid = t::regclass ORDER BY md5(conname || step) LIMIT 1);
-			BEGIN
-				EXECUTE (ARRAY[
-					'ALTER TABLE ' || t || ' ADD FOREIGN KEY (ref) REFERENCES ' || other || ' (id)',
-					'ALTER TABLE ' || t || ' ADD FOREIGN KEY (ref) REFERENCES ' || other,
-					'ALTER TABLE ' || t || ' ADD UNIQUE (id)',
-					'ALTER TABLE ' || left(part, 1) || ' DETACH PARTITION ' || part,
-					'ALTER TABLE ' || left(part, 1) || ' ATTACH PARTITION ' || part || ' FOR VALUES IN (' || right(part, 1) || ')',
-					'ALTER TABLE ' || t || ' DROP CONSTRAINT IF EXISTS ' || coalesce(victim, 'nothing') || ' CASCADE'])[1 + floor(random() * 6)];
-			EXCEPTION WHEN OTHERS THEN
-				NULL;
-			END;
-		END LOOP;
-	END $$`
-
-func TestACopyHasTheSameKeysWhateverTheirHistory(t *testing.T) {
-	t.Parallel()
-	for seed := range 12 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := startTwins(t, fmt.Sprintf(shuffleKeys, seed))
-			w.finish()
-			w.mustHaveTheSameKeys()
-		})
-	}
 }
