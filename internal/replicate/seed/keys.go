@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -58,14 +59,16 @@ func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyS
 		}
 	}
 	var names []string
+	var table string
 	rows, _ := q.Query(ctx, `
 		SELECT array_agg(translate(CASE WHEN conname IS NULL THEN format('INDEX %s.%s', nspname, i.relname)
-		                           ELSE format('CONSTRAINT %s.%s %s', nspname, t.relname, conname) END, E'\r\n', '  ') ORDER BY indexrelid)
+		                           ELSE format('CONSTRAINT %s.%s %s', nspname, t.relname, conname) END, E'\r\n', '  ') ORDER BY indexrelid),
+		       min(format('%I.%I', nspname, t.relname))
 		FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid JOIN pg_namespace n ON n.oid = t.relnamespace
 		LEFT JOIN pg_constraint ON conindid = indexrelid AND contype IN ('p', 'u', 'x')
 		GROUP BY indrelid, ARRAY(SELECT unnest(indkey[:indnkeyatts - 1]) ORDER BY 1), indpred IS NULL, indexprs IS NULL
 		HAVING count(*) > 1`)
-	_, err := pgx.ForEachRow(rows, []any{&names}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&names, &table}, func() error {
 		first, sql := len(steps), ""
 		var lead *wire.CopyStep // the earliest, so that whatever needs one of them still comes later
 		for _, name := range names {
@@ -79,6 +82,9 @@ func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyS
 			}
 		}
 		if lead != nil {
+			if lead.Kind == "CONSTRAINT" && !strings.HasPrefix(sql, "ALTER") {
+				sql = "LOCK ONLY " + table + ";\n" + sql // two steps that each raised their lock would deadlock
+			}
 			lead.Sql, steps[first] = sql, lead
 		}
 		return nil

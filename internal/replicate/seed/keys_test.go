@@ -32,6 +32,7 @@ func TestAForeignKeyKeepsItsIndexAndItsNamesOnPartitions(t *testing.T) {
 		CREATE TABLE other (id int NOT NULL); CREATE UNIQUE INDEX "Z" ON other (id);
 		CREATE TABLE "Second" (id int CONSTRAINT "a key" REFERENCES other (id));
 		ALTER TABLE other ADD PRIMARY KEY (id);
+		COMMENT ON INDEX "Z" IS 'it follows its index';
 		CREATE TABLE third (id int REFERENCES other);
 
 		CREATE TABLE whole (id int) PARTITION BY LIST (id);
