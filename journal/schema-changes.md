@@ -199,6 +199,23 @@ counted too. Writing the first direct test of it turned up two more bugs, both o
 Thousands of random migrations had passed over all three, because we compared twins with `pg_dump` and their rows, and neither shows these
 things. The comparison now lists each key's index and runs `amcheck` on every B-tree.
 
-A review found a fourth, by hand. The applier kept a lock on each index that it wrote until its batch ended, where the primary had taken none. A new
+The stricter comparison failed in the next full `migrations-any-fault`, and this time the fault began in PostgreSQL 15.20. If a partitioned table's key
+refers to a partition, detaching that partition deletes the key from the first table's own partitions. A copy made them again, so a later drop
+would have stopped the standby. We could have let the comparison and the count ignore such rows. But a standby that enforces a key which its primary
+does not is a different database, so the copy drops them too.
+
+The random migrations spread over hundreds of tables, and these things meet rarely there. So we wrote a narrow test: ten tables, and only keys,
+unique constraints, attaches and detaches. In its first minutes it found three more, each of which stopped the standby or lost a key:
+
+| Found in | Cause | Now |
+|---|---|---|
+| 6 of 40 copies | A dump makes a partition's own key first, and the parent's equal key then takes it in | Parents' keys go first |
+| 2 of 60 replays | Hiding now worked, and a hidden index of a parent was not given to a new partition | A partition's key follows its parent's, so nothing is hidden for it |
+| A replay after a copy | `ATTACH` pairs indexes in order of creation, and gave the partition's primary key to the parent's `UNIQUE` | A copy makes equal indexes in the primary's order |
+
+The last is the fix that we should have made first: it removes the cause, where hiding only steers round it. Hiding stays, because `REINDEX CONCURRENTLY`
+changes that order on the primary alone. After these, 150 copies, 260 replays and 300 schemas that were copied and then changed again all agreed.
+
+A review found one more bug, by hand. The applier kept a lock on each index that it wrote until its batch ended, where the primary had taken none. A new
 column on 200 partitions with 31 indexes each overflowed a small lock table at every attempt. It now lets them go, as the executor does, and
 gives new files to at most 16 tables a batch.
