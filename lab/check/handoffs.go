@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/lab/oracle"
@@ -15,6 +16,10 @@ func handoffScenarios() []Scenario {
 		Name: "switchover", Summary: "the primary role goes back and forth under load, and no acknowledged write is lost",
 		Full: Extent{Faults: 20}, Short: Extent{Faults: 2},
 		Play: repeat(switchover),
+	}, {
+		Name: "lagging-switchover", Summary: "a switchover to a standby that lacks the last commits when writes stop",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 1},
+		Play: repeat(laggingSwitchover),
 	}, {
 		Name: "failover", Summary: "the primary's region is killed, the standby takes over at the reported point, and the region rejoins",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
@@ -58,6 +63,24 @@ func (r *Run) Handoff(ctx context.Context, command string) (oracle.Handoff, erro
 		return handoff, fmt.Errorf("%s to %s reported that %s is the primary", command, to, told.Primary)
 	}
 	return handoff, nil
+}
+
+// laggingSwitchover lets one node of the standby apply only in fits. A healthy standby often has the last commits before
+// anyone has heard that writes stopped, so a switchover that did not wait for them would lose nothing.
+func laggingSwitchover(ctx context.Context, r *Run) error {
+	server := r.pickLeader(r.Standby())
+	r.Fault("lagging-switchover", server.Name)
+	holding, release := context.WithCancel(ctx)
+	var holder sync.WaitGroup
+	defer holder.Wait()
+	defer release()
+	holder.Go(func() {
+		// It ends at the first error, such as the promotion's ending of its session.
+		for holding.Err() == nil && holdApply(ctx, server, 600*time.Millisecond) == nil {
+		}
+	})
+	_, err := r.Handoff(ctx, "switchover")
+	return err
 }
 
 // Rejoin brings the side that lost a failover back as the standby.

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/process"
+	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -162,7 +163,12 @@ func fastHome(ctx context.Context, r *Run) error {
 func heldApply(ctx context.Context, r *Run) error {
 	server := r.pickLeader(r.Standby())
 	r.Fault("held-apply", server.Name)
-	return trial.Exec(ctx, server.AdminConninfo, "SET tidemark.internal = on", "BEGIN", "LOCK tidemark.history IN SHARE MODE", "SELECT pg_sleep(1.5)")
+	return holdApply(ctx, server, 1500*time.Millisecond)
+}
+
+func holdApply(ctx context.Context, server rig.Server, d time.Duration) error {
+	return trial.Exec(ctx, server.AdminConninfo, "SET tidemark.internal = on", "BEGIN", "LOCK tidemark.history IN SHARE MODE",
+		fmt.Sprintf("SELECT pg_sleep(%g)", d.Seconds()))
 }
 
 // livePrimary replaces a primary that is well. If it is cut off, only its lease stops it.
