@@ -63,6 +63,9 @@ newer base may appear, and the hold would keep that one and not the one in use.
 
 The archive's bytes follow the data, whose ledger only grows. etcd's files never outgrew their first allocation.
 
+Again at 4e7cfae, with `--size small`, on two crowded cores: 1,680,347 transfers and 46,265 sync points, and no size broke the rule. Tidemark's
+tables peaked at 148, 133 and 136 MiB, the spool at 2.4, 5.8 and 6.2, and etcd at 48.1 throughout.
+
 ## Not solved
 
 - A node with no replica that loses its disk takes its unarchived seconds with it. For the same reason the archive can refill a node
