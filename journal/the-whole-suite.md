@@ -61,5 +61,9 @@ We hoped to find waste, and found little.
 - **The labs are real work.** In `kills` the two cores were 79% busy: 43% PostgreSQL, 19% Tidemark, 13% the lab. No function had 4%.
   So a second lab at a time would gain nothing, and less work would mean fewer checks.
 
-24 scenarios took 90 s each on average. From that, the whole suite takes between two and three hours on two cores. We did not run it
-to its end there.
+24 scenarios took 90 s each on average. From that, the whole suite takes between two and three hours on two cores. A later run from a clean
+clone, at cf2b6c9, bore that out: 49 packages passed and none failed in 2 h 16 min, `lab/check` among them. We stopped it with seven to go.
+
+On the replicator of 4e7cfae we then ran the tests of `lab`, `test`, `model`, the extension, and five packages that had changed, each part on two cores.
+All passed, but for one test that needs Go's modules, which its machine lacked; it passed where they were. On machines of two cores that did nothing
+else, a short scenario took 37 s on average, so a crowded host accounts for much of those hours.
