@@ -67,3 +67,10 @@ clone, at cf2b6c9, bore that out: 49 packages passed and none failed in 2 h 16 m
 On the replicator of 4e7cfae we then ran the tests of `lab`, `test`, `model`, the extension, and five packages that had changed, each part on two cores.
 All passed, but for one test that needs Go's modules, which its machine lacked; it passed where they were. On machines of two cores that did nothing
 else, a short scenario took 37 s on average, so a crowded host accounts for much of those hours.
+
+## A wait that never ended
+
+From a clean clone as root, at e6d8511, `make demo` and 55 of 56 packages passed. The short `slot-without-wal` hung for 16 minutes. The agent had made its slot
+anew, and a quarter of a second later the lab's stand-in copied it to the replica. The replica started without it, and the stand-in waited for ever for its
+feedback. We think that the slot's file still said to discard it at a restart, but did not reproduce that. The stand-in now sees that the slot is missing, and
+copies it again. Only the short `slot-without-wal` and `leader-moves` have been run since, once each.

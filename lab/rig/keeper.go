@@ -174,7 +174,15 @@ func (l *Lab) copySlot(ctx context.Context, leader *pgx.Conn, replica topology.P
 	if err := errors.Join(err, l.startServer(restarting, replica), l.describe(ctx)); err != nil {
 		return err
 	}
+	var held slot
 	err = until(ctx, "the feedback of "+replica.Name+" shows", func() error {
+		// The file of a slot that is still being created says to discard it at a restart. Its feedback would never show.
+		if err := l.connected(ctx, replica, func(conn *pgx.Conn) (err error) {
+			held, err = readSlot(ctx, conn)
+			return err
+		}); err != nil || !held.exists {
+			return err
+		}
 		var shows bool
 		err := leader.QueryRow(ctx, "SELECT active AND catalog_xmin IS NOT NULL FROM pg_replication_slots WHERE slot_name = $1",
 			physicalSlot(replica)).Scan(&shows)
@@ -187,6 +195,9 @@ func (l *Lab) copySlot(ctx context.Context, leader *pgx.Conn, replica topology.P
 	})
 	if err != nil { // a copy that was unprotected for a moment cannot be trusted
 		return errors.Join(err, l.exec(restarting, replica, "SELECT pg_drop_replication_slot($1)", logicalSlot))
+	}
+	if !held.exists {
+		return fmt.Errorf("%s started without its copy of the slot", replica.Name)
 	}
 	return nil
 }
