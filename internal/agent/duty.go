@@ -42,15 +42,8 @@ type duty struct {
 
 // serve runs one duty. life is the agent's own context.
 func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
-	if slices.Contains(role.Retired, a.server.Node) {
-		a.log.Info(`this node is retired; its agent can be stopped once "tidemark retire" has returned`)
-		if a.server.Cluster == role.Standby {
-			return a.archiveLastPoints(ctx, role)
-		}
-		<-ctx.Done()
-		return nil
-	}
-	if !slices.Contains(role.Nodes, a.server.Node) {
+	retired := slices.Contains(role.Retired, a.server.Node)
+	if !retired && !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
 		<-ctx.Done()
 		return nil
@@ -60,6 +53,10 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 		d.config = fresh
 	} else {
 		a.log.Warn("could not read the configuration again, so the old one stays in use", "error", err)
+	}
+	if retired {
+		a.log.Info(`this node is retired; its agent can be stopped once "tidemark retire" has succeeded`)
+		return d.archiveLastPoints(ctx)
 	}
 	conn, err := database.Connect(ctx, a.server, "agent")
 	if err != nil {
@@ -98,18 +95,6 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 		return waitUntil(ctx, conn, `SELECT false`) // fails when the server goes
 	})
 	return group.Wait()
-}
-
-// archiveLastPoints runs on a retired node, without which the sync points that covered it could not be restored.
-func (a *Agent) archiveLastPoints(ctx context.Context, role fleet.Role) error {
-	leader, err := a.store.Leader(ctx, a.server.Cluster, a.server.Node)
-	if err != nil {
-		return err
-	} else if leader.Server == a.server.Name {
-		return a.archiver.Run(ctx, role)
-	}
-	<-ctx.Done()
-	return nil
 }
 
 // awaitPromotion keeps a replica fit to lead until it does.

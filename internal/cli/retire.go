@@ -19,7 +19,7 @@ func retireCommand(o *options) *cobra.Command {
 		Short: "Take a node that holds no shard, and its twin, out of the deployment",
 		Long: `Seal the node, wait until a sync point covers its last commit, and publish later sync points without it. The other
 nodes go on taking writes. Both of its servers stay read-only, and no row is deleted. Its name cannot be used again.
-If this is interrupted, run it again.`,
+It succeeds only once the archive has the node's last sync point. If it fails or is interrupted, run it again.`,
 		Example: "  tidemark retire --node n7 --dry-run\n  tidemark retire --node n7",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -57,6 +57,9 @@ type Role struct {
 	AddedAfter map[NodeName]int64 `json:"added_after,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
+	// Keepers has, for each of those that sync points have covered, the cluster that was the standby when it left. That
+	// cluster's servers hold its last history, whatever handoffs have come since.
+	Keepers map[NodeName]ClusterName `json:"keepers,omitempty"`
 	// Grid is fixed for a reign, because both sides must agree on it.
 	Grid Grid `json:"grid_ns"`
 	// Lease is the longest lease that any server may be granted, and so what a successor must wait out.
@@ -81,8 +84,16 @@ func (r Role) Add(nodes ...NodeName) Role {
 	return r
 }
 
-// Retire gives the record with a member moved to Retired.
+// Retire gives the record with a member that the ledger's head covers moved to Retired.
 func (r Role) Retire(node NodeName) Role {
+	keepers := map[NodeName]ClusterName{node: r.Standby}
+	maps.Copy(keepers, r.Keepers)
+	r.Keepers = keepers
+	return r.Abandon(node)
+}
+
+// Abandon is Retire for a member that no sync point has covered, and that therefore owes the archive nothing.
+func (r Role) Abandon(node NodeName) Role {
 	is := func(n NodeName) bool { return n == node }
 	r.Nodes, r.Added = slices.DeleteFunc(slices.Clone(r.Nodes), is), slices.DeleteFunc(slices.Clone(r.Added), is)
 	r.Retired, r.AddedAfter = append(slices.Clone(r.Retired), node), maps.Clone(r.AddedAfter)

@@ -16,12 +16,16 @@ type Overview struct {
 	Head fleet.Marker
 	// Leaders has the admitted leader of each node, by cluster and node.
 	Leaders map[[2]string]fleet.ServerName
+	// LastPoints are those of the retired nodes, as far as they have been noted.
+	LastPoints map[fleet.NodeName]fleet.Marker
 }
 
 // Overview reads it all in one request.
 func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 	leaders := s.prefix + "leaders/"
-	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix())})
+	reply, err := s.txn(ctx, nil, []clientv3.Op{
+		clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix()), s.readLastPoints(),
+	})
 	if err != nil {
 		return o, err
 	}
@@ -40,7 +44,8 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 		cluster, node, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), leaders), "/")
 		o.Leaders[[2]string{cluster, node}] = leader.Server
 	}
-	return o, nil
+	o.LastPoints, err = s.decodeLastPoints(reply.Responses[3])
+	return o, err
 }
 
 // Leader is the server that was last admitted for a node, if any was.

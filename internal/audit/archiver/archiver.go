@@ -36,8 +36,9 @@ const (
 // Behind is the code for an archive that keeps history from being pruned.
 const Behind problem.Code = "archive_behind"
 
-// Ledger is the markers that etcd still has.
+// Ledger is the markers that etcd still has, and the role record that says whom new ones cover.
 type Ledger interface {
+	Role(ctx context.Context) (fleet.Role, error)
 	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
 }
 

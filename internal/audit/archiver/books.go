@@ -104,8 +104,14 @@ func (a *Archiver) storeLastMarkers(ctx context.Context, conn *pgx.Conn, role fl
 		sealed = min(sealed, role.Base.U)
 	}
 	markers, err := a.ledger.Markers(ctx, stored+1, archive.MaxSegmentMarkers)
-	if err != nil {
+	if markers = slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U > sealed }); err != nil || len(markers) == 0 {
 		return err
 	}
-	return history.SaveMarkers(ctx, conn, slices.DeleteFunc(markers, func(m fleet.Marker) bool { return m.U > sealed }))
+	// A sync point without a retired node may have the U of a batch that it sealed, and this agent may not have heard yet.
+	if role.SideOf(a.server.Cluster) == fleet.Standby {
+		if now, err := a.ledger.Role(ctx); err != nil || slices.Contains(now.Retired, a.server.Node) {
+			return err // StoreMarkersThrough knows where to stop
+		}
+	}
+	return history.SaveMarkers(ctx, conn, markers)
 }

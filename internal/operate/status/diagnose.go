@@ -58,6 +58,7 @@ func Diagnose(s *Survey) *Report {
 	}
 	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
 	d.findWarnings()
+	d.checkRetired()
 	r.Verdict, r.Summary = d.conclude()
 	return r
 }

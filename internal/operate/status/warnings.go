@@ -109,6 +109,32 @@ func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStat
 	}
 }
 
+// checkRetired holds the archived sync point back for each retired node that is still listed, until it has archived its last.
+func (d *diagnosis) checkRetired() {
+	for _, node := range slices.Sorted(maps.Keys(d.Role.Keepers)) {
+		servers := d.Config.Cluster(d.Role.Keepers[node]).Node(node).Servers
+		if len(servers) == 0 || d.Config.Archive.URL == "" {
+			continue
+		}
+		var through uint64
+		for _, server := range servers {
+			for _, chore := range d.Agents[server.Name].Status.GetChores() {
+				if chore.Name == wire.ChoreArchive {
+					through = max(through, chore.Point)
+				}
+			}
+		}
+		last, noted := d.LastPoints[node]
+		if !noted || through < last.Number {
+			d.report.Archived = min(d.report.Archived, through)
+		}
+		if through < last.Number {
+			d.warn("archive_behind", string(node), "no agent of a retired node says that its last sync point is archived",
+				`Keep its agents running until "tidemark retire" has succeeded. Then take it out of the configuration.`)
+		}
+	}
+}
+
 // checkShards may see a shard twice in the instant of its move, since the nodes are not asked in one snapshot.
 func (d *diagnosis) checkShards() {
 	owners := map[string][]string{}

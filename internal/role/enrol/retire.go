@@ -1,9 +1,9 @@
 package enrol
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -11,10 +11,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/audit/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
@@ -26,7 +26,8 @@ import (
 //  1. The primary's node is sealed, at a moment when it holds no shard.
 //  2. A sync point passes its last commit. So that commit is on the standby, and no other node still needs its decisions.
 //  3. The role record drops it, unless the epoch has ended, which would have lifted the seal.
-//  4. Once a sync point is published without it, its last points are archived and its slots are dropped.
+//  4. Once a sync point is published without it, its slots are dropped.
+//  5. Its standby's agent archives its last points. That needs nothing of this command, which only waits to see it.
 //
 // Both servers stay fenced. If it stops half way, it can be run again.
 type Retirement struct {
@@ -53,14 +54,15 @@ func (r Retirement) Check(ctx context.Context) (tables []string, err error) {
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// Run gives a sync point that no longer covers the node. leftovers says what could not be archived or dropped.
+// Run gives a sync point that no longer covers the node, once the archive has the last that does. leftovers says what
+// could not be tidied up on its servers.
 func (r Retirement) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
 	role, err := r.role(ctx)
 	if err != nil {
 		return head, nil, err
 	}
 	if !slices.Contains(role.Retired, r.Node) {
-		if err := r.drop(ctx, role); err != nil {
+		if role, err = r.drop(ctx, role); err != nil {
 			return head, nil, err
 		}
 	}
@@ -71,7 +73,17 @@ func (r Retirement) Run(ctx context.Context) (head fleet.Marker, leftovers, err 
 	if head, err = r.awaitPoint(ctx, head.U+1); err != nil {
 		return head, nil, err
 	}
-	return head, errors.Join(r.closeBooks(ctx, role.Standby), r.dropSlot(ctx, role.Primary), r.dropSlot(ctx, role.Standby)), nil
+	leftovers = errors.Join(r.dropSlot(ctx, role.Primary), r.dropSlot(ctx, role.Standby))
+	keeper, covered := role.Keepers[r.Node]
+	if !covered {
+		return head, leftovers, nil
+	}
+	points, err := r.Store.LastPoints(ctx, role)
+	if err != nil {
+		return head, leftovers, err
+	}
+	leftovers = errors.Join(leftovers, r.storeLastMarkers(ctx, keeper, points[r.Node]))
+	return head, leftovers, r.awaitArchive(ctx, keeper, points[r.Node])
 }
 
 func (r Retirement) role(ctx context.Context) (fleet.Role, error) {
@@ -126,18 +138,18 @@ func (r Retirement) checkNoShards(ctx context.Context, q database.Querier) error
 		WithHint("Move them to other nodes first. Nothing was changed.")
 }
 
-func (r Retirement) drop(ctx context.Context, role fleet.Role) error {
+func (r Retirement) drop(ctx context.Context, role fleet.Role) (fleet.Role, error) {
 	clock, err := r.seal(ctx, role)
 	if err != nil {
-		return err
+		return role, err
 	}
 	if _, err := r.awaitPoint(ctx, clock); err != nil {
-		return err
+		return role, err
 	}
 	if role, err = r.Store.SwapRole(ctx, role.Retire(r.Node)); err == nil && !slices.Contains(role.Retired, r.Node) {
 		err = r.superseded("the role record changed")
 	}
-	return err
+	return role, err
 }
 
 // seal gives a timestamp at or above all that the node will ever commit in this epoch.
@@ -192,49 +204,39 @@ func (r Retirement) awaitPoint(ctx context.Context, u fleet.Timestamp) (head fle
 // archivePatience is far more than the retired node's agent needs for one segment.
 const archivePatience = time.Minute
 
-// closeBooks gives the standby the last markers that cover it, which its session did not live to store, and waits until
-// its agent has archived them.
-func (r Retirement) closeBooks(ctx context.Context, standby fleet.ClusterName) error {
-	conn, _, err := r.connect(ctx, standby)
+// storeLastMarkers lets the standby be read at its last sync points, even if its agent is away.
+func (r Retirement) storeLastMarkers(ctx context.Context, keeper fleet.ClusterName, last fleet.Marker) error {
+	conn, _, err := r.connect(ctx, keeper)
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	var last uint64
-	var lastU fleet.Timestamp
-	var nodes int
-	if err := conn.QueryRow(ctx, `SELECT number, u, nodes FROM tidemark.markers JOIN tidemark.batches USING (u) ORDER BY number DESC LIMIT 1`).
-		Scan(&last, &lastU, &nodes); errors.Is(err, pgx.ErrNoRows) {
-		return nil // no sync point ever covered it
-	} else if err != nil {
-		return err
+	return archiver.StoreMarkersThrough(ctx, r.Config, r.Store, conn, last)
+}
+
+// awaitArchive waits until a base snapshot and segments lead to the node's last sync point.
+func (r Retirement) awaitArchive(ctx context.Context, keeper fleet.ClusterName, last fleet.Marker) error {
+	if r.Config.Archive.URL == "" {
+		return nil
 	}
-	missed, err := r.Store.Markers(ctx, last+1, archive.MaxSegmentMarkers)
-	if err != nil {
-		return err
-	}
-	// The count alone would not show the end, if another node has been added meanwhile.
-	rows, _ := conn.Query(ctx, `SELECT u FROM tidemark.batches WHERE u > $1`, int64(lastU))
-	sealed, err := pgx.CollectRows(rows, pgx.RowTo[fleet.Timestamp])
-	if err != nil {
-		return err
-	}
-	missed = missed[:max(0, slices.IndexFunc(missed, func(m fleet.Marker) bool { return m.Nodes != nodes || !slices.Contains(sealed, m.U) }))]
-	if err := history.SaveMarkers(ctx, conn, missed); err != nil || r.Config.Archive.URL == "" {
-		return err
-	}
-	last += uint64(len(missed))
 	kept, err := archive.Open(r.Config)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
+	var lacking error
 	if err := reign.Await(ctx, func() (bool, error) {
 		catalog, err := kept.Catalog(ctx, r.Node)
-		return err == nil && catalog.Span().To.Number >= last, err
+		if err != nil {
+			return false, err
+		}
+		_, lacking = catalog.RouteTo(last.Number)
+		return lacking == nil, nil
 	}); err != nil {
-		return fmt.Errorf("could not see the node's sync point %d in the archive, so keep its standby's agent running: %w", last, err)
+		return problem.New(archive.NotYet, "could not see sync point %d in the archive, which is the last of the retired node %q", last.Number, r.Node).
+			WithDetail("%v", cmp.Or(lacking, err)).
+			WithHint("Keep its agents running, and run this again. Only its servers in %s have what the archive lacks.", keeper)
 	}
 	return nil
 }

@@ -222,7 +222,7 @@ func swap(s situation, m *store.Move) {
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
 	for _, node := range s.Role.Uncovered(r.Base, s.Head.Under) {
-		*r = r.Retire(node)
+		*r = r.Abandon(node)
 	}
 }
 

@@ -57,6 +57,10 @@ func (c *Coordinator) Run(ctx context.Context) error {
 
 // publish runs a barrier for as long as the authority holds.
 func (c *Coordinator) publish(ctx context.Context, authority store.Authority) error {
+	// Once the head moves on, nothing shows which sync point was the last to cover a node that has just been retired.
+	if _, err := c.store.LastPoints(ctx, authority.Role); err != nil {
+		return err
+	}
 	head, err := c.store.HeadUnder(ctx, authority)
 	if err == nil {
 		ctx, cancel := context.WithCancel(ctx)

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+)
+
+// archiveLastPoints is the one duty of a retired node. Without it, the sync points that covered the node could not be
+// restored. The node takes no part in later handoffs, so its servers keep the sides that they had when it left.
+func (d duty) archiveLastPoints(ctx context.Context) error {
+	keeper, covered := d.role.Keepers[d.server.Node]
+	if !covered {
+		<-ctx.Done()
+		return nil
+	}
+	conn, err := database.Connect(ctx, d.server, "agent")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	// No leader is admitted any more. None needs to be: any server can archive only what was published.
+	if err := waitUntil(ctx, conn, `SELECT NOT pg_is_in_recovery()`); err != nil {
+		return err
+	}
+	if err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server); err != nil {
+		return err
+	}
+	if d.server.Cluster == keeper {
+		if err := d.closeBooks(ctx, conn); err != nil {
+			return err
+		}
+	}
+	d.standing.set(nil)
+	// The twin archives too, since it may still owe the reign before its last promotion.
+	then := d.role
+	if then.Standby != keeper {
+		then.Primary, then.Standby = then.Standby, then.Primary
+	}
+	return d.archiver.Run(ctx, then)
+}
+
+// closeBooks leaves the standby exactly at its last sync point. That commits a schema change which was waiting for its
+// marker. It also undoes the batches beyond, which could pass for later sync points that have the same U.
+func (d duty) closeBooks(ctx context.Context, conn *pgx.Conn) error {
+	points, err := d.store.LastPoints(ctx, d.role)
+	if err != nil {
+		return err
+	}
+	last := points[d.server.Node]
+	if state, err := database.ReadState(ctx, conn); err != nil || state.Side != fleet.Standby {
+		return err // an old disk, from when it was the primary
+	}
+	term, err := history.TakeTerm(ctx, conn)
+	if err != nil {
+		return err
+	}
+	batch, found, err := history.Settle(ctx, conn, term, last.U)
+	if err != nil {
+		return err
+	} else if !found || batch.U != last.U {
+		d.log.Warn("this server does not hold the retired node's last sync point, so it cannot archive that", "point", last.Number)
+		return nil
+	}
+	return archiver.StoreMarkersThrough(ctx, d.config, d.store, conn, last)
+}
