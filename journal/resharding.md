@@ -15,7 +15,7 @@ the shard's name. That is right for the table and wrong for the shard. The oracl
 - A client can prepare a leg whose home has just retired, and die. Nobody could be asked, and sync points would stop for good. The
   role record keeps retired names, and the resolver rolls such a leg back. `add-and-retire` leaves one behind on purpose.
 - The node's session ends with the change of the record, before it has stored the last markers that cover it. Without those in the
-  archive, those points cannot be restored. The command stores them, and waits for the archive.
+  archive, those points cannot be restored. The command waits for them. [The last section](#a-retired-nodes-last-sync-points) has the rest.
 - `verify` would have added up the wrong nodes for an earlier point, and reported damage. It now refuses.
 
 **A failover while a node joins** goes back to a point that does not cover it. That node could never open, and the rejoin and every
@@ -33,6 +33,39 @@ another added with no sync point between, the two numbers agreed, and the failov
 | **Note revisions** | Chosen. etcd's head says under which role record it was published, and the record says after which one each node came. |
 
 Retiring a node that *is* covered would lose its data, so a test tries every order of up to seven additions, retirements and sync points.
-`retire` used the same count to find the last markers of its node, and then stored none. It now also asks which points the node sealed.
+`retire` used the same count to find the last markers of its node, and then stored none. It then also asked which points the node sealed.
 
-One gap stays. If the failover comes before `retire` has returned, the retired node's last sync points may never reach the archive.
+## A retired node's last sync points
+
+We had noted one gap: a failover before `retire` has returned. Reading the code for it showed four. The tests are in
+`internal/audit/restore/retire_test.go`.
+
+| What came between | What went wrong | How we know |
+|---|---|---|
+| A failover, or a switchover | The agent archived only while its cluster was the standby. It stopped for good. A second `retire` would ask the other server, which has none of that history. | With the archive held back, the node reached 546 and the restore of 635 failed. After a switchover, 569 and 617. |
+| Nothing at all | The node may have sealed a batch that was never published. If the first sync point *without* it had the same U, it archived that too. Three nodes then did not add up to a marker of two, and a sound archive was called damaged. | With an interval of 1 s, at the first try. |
+| The session's end, just after a schema change | That batch is prepared until its marker comes. Nobody was left to commit it. Dropping the last shard is such a change. | By reading. The test now makes that state. |
+| An agent that is away for 2,000 sync points | etcd has trimmed the markers that it lacks. | By reading. The test trims them. |
+
+None gave a wrong restore. All came from guessing two facts: which server has the history, and which sync point is the last.
+
+| Option | Verdict |
+|---|---|
+| Keep the node a member until the archive has caught up | Every new sync point covers it again, so there is always a last one. Stopping them would let the archive delay sync points. |
+| Make a handoff wait for it | The archive must not delay a failover. |
+| Find the last point from the markers' counts | A node that is added or retired at the same time hides the step. We had been wrong that way once. |
+| Let a restore try which nodes add up | It mends only the second row, and `retire` still could not say what it waits for. |
+| Put the last point in the role record | The head moves faster than a round trip, as above. |
+| **Note both** | Chosen. The change of the record names the cluster. The last point is a key of its own, written once. |
+
+Whoever first needs that key copies the head into it. That is exact because a coordinator is one of them, before it publishes
+anything under the new record. It costs one read of etcd at the start of a round, and only once a node has been retired.
+
+The rest is the usual way to recover. The agent takes a term and settles at the last point, which commits what is prepared and
+undoes what lies beyond. It takes the markers from wherever the ledger still is, and archives as a standby, whatever its cluster has become.
+The command only watches. It used to warn, end with 0 and say "Stop its agents". Now it fails until it sees a route to the last point.
+
+**A plain failover** was the next suspect, and was sound. `TestAFailoverLeavesNoSyncPointOutOfTheArchive` hangs the archive, and kills an
+agent before it can store its last markers. It passed before this change too: a promoted node fetches the markers up to the base.
+
+What stays: until they are archived, those points are on one node's disks. [The limits](../docs/limits.md#data) say what that means.
