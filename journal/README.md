@@ -19,6 +19,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [One way to recover](one-way-to-recover.md)
 - [Bounded memory](bounded-memory.md)
 - [Replicating schema changes](schema-changes.md)
+- [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
 - [The first copy](first-copy.md)
 - [A slot that skips commits](copied-slots.md)

@@ -213,7 +213,7 @@ unique constraints, attaches and detaches. In its first minutes it found three m
 | 2 of 60 replays | Hiding now worked, and a hidden index of a parent was not given to a new partition | A partition's key follows its parent's, so nothing is hidden for it |
 | A replay after a copy | `ATTACH` pairs indexes in order of creation, and gave the partition's primary key to the parent's `UNIQUE` | A copy makes equal indexes in the primary's order |
 
-The last is the fix that we should have made first: it removes the cause, where hiding only steers round it. Hiding stays, because `REINDEX CONCURRENTLY`
+The last is the fix that we should have made first: it removes the cause, where hiding only steers round it. Hiding stayed [for a while](index-order.md), because `REINDEX CONCURRENTLY`
 changes that order on the primary alone. After these, 150 copies, 260 replays and 300 schemas that were copied and then changed again all agreed.
 
 A review found one more bug, by hand. The applier kept a lock on each index that it wrote until its batch ended, where the primary had taken none. A new

@@ -1,22 +1,21 @@
+-- Orders that PostgreSQL goes by, and that can differ on the two sides. The primary logs its own wherever one mattered, and the
+-- standby adopts it before the statement.
 
--- A foreign key, or a partitioned index, takes the first existing index that suits it, in order of OID. That order differs
--- between the sides. So the primary names the indexes that were taken, and the standby hides their rivals meanwhile.
-
--- Other indexes of the same table on the same columns.
-CREATE FUNCTION tidemark.rivals_of(index oid) RETURNS SETOF oid LANGUAGE sql STABLE AS $$
-    SELECT b.indexrelid FROM pg_index a JOIN pg_index b USING (indrelid)
-    WHERE a.indexrelid = index AND b.indexrelid <> index AND b.indislive
-      AND a.indkey::int2[] @> b.indkey::int2[] AND a.indkey::int2[] <@ b.indkey::int2[]
+-- A partitioned index takes the first index of a partition that suits it, in order of OID, which REINDEX CONCURRENTLY changes.
+-- This is all that it compares. The direction of sorting is not among it.
+CREATE FUNCTION tidemark.index_shape(index pg_index) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT ROW(index.indisunique, index.indnullsnotdistinct, index.indkey, index.indcollation,
+               ARRAY(SELECT opcfamily FROM unnest(index.indclass) WITH ORDINALITY c (class, n) JOIN pg_opclass ON oid = class ORDER BY n),
+               pg_get_expr(index.indexprs, index.indrelid), pg_get_expr(index.indpred, index.indrelid))::text
 $$;
 
--- Given what a statement created and altered. NULL if there was never a choice.
-CREATE FUNCTION tidemark.taken_indexes(classes oid[], objects oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+-- Given what a statement created, and then what it altered: each group of equal indexes of which it took one. NULL if none.
+CREATE FUNCTION tidemark.index_order(classes oid[], objects oid[], created int) RETURNS jsonb LANGUAGE plpgsql STABLE
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
+    made oid[] = ARRAY(SELECT object FROM unnest(classes[:created], objects[:created]) o (class, object) WHERE class = 'pg_class'::regclass);
     taken oid[] = ARRAY(
         SELECT index FROM unnest(classes, objects) o (class, object), LATERAL (
-            -- A partition's key follows its parent's. Hiding an index of a parent would also keep it from a new partition.
-            SELECT conindid FROM pg_constraint WHERE class = 'pg_constraint'::regclass AND oid = object AND contype = 'f' AND conparentid = 0
-            UNION ALL
             SELECT indexrelid FROM pg_inherits JOIN pg_index ON indexrelid = inhrelid WHERE class = 'pg_class'::regclass AND inhparent = object
             UNION ALL
             SELECT indexrelid FROM pg_index JOIN pg_inherits ON inhrelid = indexrelid WHERE class = 'pg_inherits'::regclass AND indrelid = object
@@ -27,39 +26,82 @@ BEGIN
         RAISE 'cannot replicate an index that takes in the invalid index %', invalid USING ERRCODE = 'feature_not_supported',
             DETAIL = 'An invalid index does not exist on the standby.', HINT = 'Drop or rebuild it first.';
     END IF;
-    IF EXISTS (SELECT FROM unnest(taken) t, tidemark.rivals_of(t)) THEN
-        RETURN to_jsonb(taken::regclass[]);
-    END IF;
-    RETURN NULL;
+    RETURN (SELECT jsonb_agg(equals) FROM (
+        SELECT array_agg(indexrelid::regclass ORDER BY indexrelid) AS equals
+        FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
+        WHERE indrelid = ANY (ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (taken)))
+          AND relkind = 'i' AND indisvalid AND NOT indisexclusion AND indexrelid <> ALL (made)
+        GROUP BY indrelid, tidemark.index_shape(i) HAVING count(*) > 1 AND bool_or(indexrelid = ANY (taken))) groups);
 END $$;
 
--- Gives each hidden index with its table's file. Only this transaction ever sees them hidden.
---
--- A session remembers each table's live indexes until the table's own row changes. So both functions write that row too.
-CREATE FUNCTION tidemark.hide_rivals(taken jsonb) RETURNS jsonb LANGUAGE sql AS $$
-    WITH wanted AS (SELECT to_regclass(name)::oid AS index FROM jsonb_array_elements_text(taken) name),
-    hidden AS (
-        UPDATE pg_index SET indislive = false
-        WHERE indexrelid IN (SELECT tidemark.rivals_of(index) FROM wanted EXCEPT SELECT index FROM wanted)
-        RETURNING indexrelid, indrelid, pg_relation_filenode(indrelid) AS file),
-    touched AS (UPDATE pg_class SET relhasindex = true WHERE oid IN (SELECT indrelid FROM hidden))
-    SELECT coalesce(jsonb_object_agg(indexrelid, file), '{}') FROM hidden
-$$;
-
-CREATE FUNCTION tidemark.reveal_rivals(hidden jsonb) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    rival record;
+-- LIKE copies its sources' unique constraints in order of OID, and numbers the names of those with the same columns. The standby
+-- adds the other indexes afterwards, and a partitioned index cannot change its place.
+CREATE FUNCTION tidemark.copied_index_order(copy oid, sources oid[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    FOR rival IN
-        UPDATE pg_index SET indislive = true FROM jsonb_each_text(hidden) h (index, file) WHERE indexrelid = h.index::oid
-        RETURNING indexrelid::regclass AS index, indrelid, pg_relation_filenode(indrelid) <> file::oid AS missed_rewrite
+    IF (SELECT relkind FROM pg_class WHERE oid = copy) = 'p' AND EXISTS (
+        SELECT FROM pg_index i LEFT JOIN pg_constraint ON conrelid = copy AND conindid = indexrelid AND contype <> 'f' WHERE indrelid = copy
+        GROUP BY tidemark.index_shape(i) HAVING min(indexrelid) FILTER (WHERE contype IS NULL) < max(indexrelid) FILTER (WHERE contype IS NOT NULL))
+    THEN
+        RAISE 'cannot replicate a LIKE that gives a partitioned table a unique index and then an equal constraint' USING ERRCODE = 'feature_not_supported',
+            DETAIL = 'The standby would pair them differently with the indexes of partitions.', HINT = 'Drop the index first. The constraint does its work.';
+    END IF;
+    RETURN (SELECT jsonb_agg(equals) FROM (
+        SELECT array_agg(indexrelid::regclass ORDER BY indexrelid) AS equals
+        FROM pg_constraint JOIN pg_index ON indexrelid = conindid JOIN pg_class c ON c.oid = indexrelid
+        WHERE conrelid = ANY (sources) AND contype IN ('p', 'u') AND relkind = 'i' AND indisvalid
+        GROUP BY conrelid, indkey::text HAVING count(*) > 1) groups);
+END $$;
+
+CREATE FUNCTION tidemark.renew_index(index regclass) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_renew_index';
+
+CREATE FUNCTION tidemark.adopt_index_order(groups jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    equals oid[];
+BEGIN
+    FOR equals IN
+        SELECT ARRAY(SELECT indexrelid FROM jsonb_array_elements_text(names) WITH ORDINALITY e (name, n)
+                     JOIN pg_index ON indexrelid = to_regclass(name) ORDER BY n)
+        FROM jsonb_array_elements(groups) names
     LOOP
-        UPDATE pg_class SET relhasindex = true WHERE oid = rival.indrelid;
-        IF rival.missed_rewrite THEN
-            EXECUTE format('REINDEX INDEX %s', rival.index);
+        IF equals <> ARRAY(SELECT unnest(equals) ORDER BY 1) THEN
+            PERFORM tidemark.renew_index(index) FROM unnest(equals) index;
         END IF;
     END LOOP;
-    RETURN NULL;
+END $$;
+
+-- A change of type makes a column's indexes and constraints again, in the order in which their rows happen to lie in pg_depend.
+-- That decides the order of equal partitioned indexes, and whether a name that is made up for a partition is one that a later
+-- constraint needs. Given what such a statement created: the order, as (index) or (table, constraint). NULL for a single one.
+CREATE FUNCTION tidemark.rebuild_order(classes oid[], objects oid[]) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_agg(identity ORDER BY n) FROM unnest(classes, objects) WITH ORDINALITY o (class, object, n), LATERAL (
+        SELECT jsonb_build_array(oid::regclass) FROM pg_class WHERE class = tableoid AND oid = object AND relkind IN ('i', 'I') AND NOT relispartition
+        UNION ALL
+        SELECT jsonb_build_array(conrelid::regclass, conname) FROM pg_constraint WHERE class = tableoid AND oid = object AND conrelid <> 0 AND conparentid = 0
+    ) made (identity)
+    HAVING count(*) > 1
+$$;
+
+CREATE FUNCTION tidemark.adopt_rebuild_order(identities jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    dependency pg_depend;
+    previous tid = '(0,0)';
+    stored tid;
+BEGIN
+    FOR dependency IN
+        SELECT d.* FROM jsonb_array_elements(identities) WITH ORDINALITY e (identity, n), LATERAL (
+            SELECT tableoid, oid FROM pg_class WHERE oid = to_regclass(identity->>0) AND identity->>1 IS NULL
+            UNION ALL
+            SELECT tableoid, oid FROM pg_constraint WHERE conrelid = to_regclass(identity->>0) AND conname = (identity->>1)::name
+        ) o (class, object) JOIN pg_depend d ON classid = class AND objid = object
+        WHERE refclassid = 'pg_class'::regclass AND refobjsubid > 0 ORDER BY n
+    LOOP
+        LOOP -- Each try uses up a free place, so one of them lands behind the previous row.
+            DELETE FROM pg_depend d WHERE classid = dependency.classid AND objid = dependency.objid AND d = dependency;
+            INSERT INTO pg_depend SELECT dependency.* RETURNING ctid INTO stored;
+            EXIT WHEN stored > previous;
+        END LOOP;
+        previous = stored;
+    END LOOP;
 END $$;
 
 -- A former primary may hold what a concurrent statement left half done: an invalid index, which can still refuse rows, or a
@@ -84,5 +126,5 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION tidemark.rivals_of, tidemark.taken_indexes, tidemark.hide_rivals, tidemark.reveal_rivals,
-    tidemark.finish_interrupted_changes FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.index_shape, tidemark.index_order, tidemark.copied_index_order, tidemark.renew_index, tidemark.adopt_index_order,
+    tidemark.rebuild_order, tidemark.adopt_rebuild_order, tidemark.finish_interrupted_changes FROM PUBLIC;

@@ -56,11 +56,11 @@ $$;
 -- What PostgreSQL chose for a foreign key, and a dump does not say. NULL if it had no choice.
 CREATE FUNCTION tidemark.key_choices(key oid) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'index', conindid::regclass,
-                                      'names', tidemark.chosen_names(classes, objects, '{}'))
+    RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'names', tidemark.chosen_names(classes, objects, '{}'))
             FROM pg_constraint, tidemark.key_family(key)
             WHERE oid = key AND (EXISTS (SELECT FROM pg_class WHERE oid IN (conrelid, confrelid) AND relkind = 'p')
-                                 OR EXISTS (SELECT FROM tidemark.rivals_of(conindid))));
+                                 OR EXISTS (SELECT FROM pg_index WHERE indrelid = confrelid AND indisunique AND indexrelid <> conindid
+                                            AND indkey::int2[] @> confkey)));
 END $$;
 
 -- If a partitioned table's key refers to a partition, detaching that one makes PostgreSQL lose the key on the first table's
@@ -84,11 +84,9 @@ END $$;
 CREATE FUNCTION tidemark.run_dumped_key(sql text, owner name, choices jsonb) RETURNS void
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    hidden jsonb = tidemark.hide_rivals(jsonb_build_array(choices->'index'));
     key oid;
 BEGIN
     PERFORM tidemark.run_dumped(sql, owner);
-    PERFORM tidemark.reveal_rivals(hidden);
     SELECT oid INTO key FROM pg_constraint WHERE conrelid = (choices->>'table')::regclass AND conname = choices->>'name';
     PERFORM tidemark.drop_surplus_keys(key, choices->'names');
     BEGIN
@@ -96,6 +94,7 @@ BEGIN
     EXCEPTION WHEN SQLSTATE 'TM002' THEN
         -- Older releases of PostgreSQL made some of these rows twice. The key itself is right.
         RAISE LOG 'the rows of foreign key % for its partitions are not those of the primary', choices->>'name';
+        PERFORM tidemark.adopt_key_indexes(classes, objects, choices->'names') FROM tidemark.key_family(key);
     END;
 END $$;
 

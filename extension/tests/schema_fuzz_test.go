@@ -15,7 +15,7 @@ func FuzzApplySchemaChange(f *testing.F) {
 		`{"sql":"CREATE TABLE t (i int UNIQUE)",` + environment + `,"names":[["index on s.t (i)","k"]],"dropped":["1"],` +
 			`"defined":[{"id":"5","kind":"table","schema":"s","name":"t","columns":[{"id":1,"name":"i","type":"integer"}]}]}`,
 		`{"sql":"SELECT 1",` + environment + `}`, `{"sql":"COMMIT",` + environment + `}`, `{"sql":";",` + environment + `}`,
-		`{"sql":"CREATE TABLE t ()",` + environment + `,"bound":"DEFAULT; SELECT 1","then":[3],"taken_indexes":{},"names":[[]]}`,
+		`{"sql":"CREATE TABLE t ()",` + environment + `,"bound":"DEFAULT; SELECT 1","then":[3],"index_order":{},"names":[[]]}`,
 		`{"sql":"CREATE TABLE t ()",` + environment + `,"bound":"DEFAULT"}`,
 		`{"sql":"CREATE TABLE t ()",` + environment + `,"defined":[[]],"dropped_constraints":"0"}`,
 	} {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -45,7 +47,31 @@ const shuffleKeys = `DO $$
 
 // The Generator spreads over too many tables for these to meet often. A copy makes them in another order than the primary did.
 func TestForeignKeysAmongPartitionsBeforeAndAfterACopy(t *testing.T) {
+	shuffleAroundACopy(start(t), func() {})
+}
+
+// A key then rests on an index that is no longer the first, and the two sides have equal indexes in different orders.
+func TestForeignKeysAmongPartitionsWhoseIndexesWereRebuilt(t *testing.T) {
 	f := start(t)
+	shuffleAroundACopy(f, func() {
+		for _, leader := range f.Leaders(f.primary) {
+			conn, err := pgx.Connect(t.Context(), leader.Conninfo)
+			pgtest.Must(t, err)
+			rows, _ := conn.Query(t.Context(), `SELECT min(indexrelid)::regclass::text FROM pg_index JOIN pg_class c ON c.oid = indrelid
+				WHERE relkind = 'r' AND relname ~ '^([abc][01]|plain)$' GROUP BY indrelid HAVING count(*) > 1`)
+			oldest, err := pgx.CollectRows(rows, pgx.RowTo[string])
+			pgtest.Must(t, err)
+			for _, index := range oldest {
+				_, err := conn.Exec(t.Context(), "REINDEX INDEX CONCURRENTLY "+index)
+				pgtest.Must(t, err)
+			}
+			pgtest.Must(t, conn.Close(t.Context()))
+		}
+	})
+}
+
+func shuffleAroundACopy(f *fleet, afterEachRound func()) {
+	t := f.t
 	inEachSchema := func(round int, sql string) {
 		for i := range 60 {
 			pgtest.Must(t, trial.Exec(t.Context(), f.Leaders(f.primary)[i%2].Conninfo, fmt.Sprintf(
@@ -53,6 +79,7 @@ func TestForeignKeysAmongPartitionsBeforeAndAfterACopy(t *testing.T) {
 		}
 		f.catchUp()
 		f.expect(f.describe(f.primary), f.standby)
+		afterEachRound()
 	}
 	inEachSchema(0, keyedTables+";"+shuffleKeys)
 	f.tidemark("recopy", "--node", "n0", "--yes")

@@ -262,28 +262,51 @@ record_text(TmStatement *statement)
 	return json;
 }
 
-static void
-put_taken_indexes(StringInfo json, TmStatement *statement)
-{
-	List	   *objects = list_concat_copy(statement->created, statement->altered);
-	TmArgument	args[] = {tm_address_array(objects, true), tm_address_array(objects, false)};
-	Datum		taken = tm_query("SELECT tidemark.taken_indexes($1, $2)::text", true, lengthof(args), args);
-
-	if (taken != 0)
-		appendStringInfo(json, ",\"taken_indexes\":%s", TextDatumGetCString(taken));
-}
-
 static bool
-may_cascade(Node *tree)
+has_subcommand(Node *tree, AlterTableType type)
 {
 	ListCell   *cell;
 
 	if (IsA(tree, AlterTableStmt))
 		foreach(cell, ((AlterTableStmt *) tree)->cmds)
-			if (lfirst_node(AlterTableCmd, cell)->subtype == AT_DropConstraint ||
-				lfirst_node(AlterTableCmd, cell)->subtype == AT_DropColumn)
+			if (lfirst_node(AlterTableCmd, cell)->subtype == type)
 				return true;
-	return IsA(tree, DropStmt);
+	return false;
+}
+
+/* Adds the JSON that a query gives for these objects, unless it is NULL. */
+static void
+put_order(StringInfo json, const char *name, const char *sql, List *created, List *altered)
+{
+	List	   *objects = list_concat_copy(created, altered);
+	TmArgument	args[] = {
+		tm_address_array(objects, true),
+		tm_address_array(objects, false),
+		{INT4OID, Int32GetDatum(list_length(created))},
+	};
+	Datum		order = tm_query(sql, true, lengthof(args), args);
+
+	if (order != 0)
+		appendStringInfo(json, ",\"%s\":%s", name, TextDatumGetCString(order));
+}
+
+/* The tables whose indexes it copies. */
+static List *
+like_sources(Node *tree)
+{
+	List	   *sources = NIL;
+	ListCell   *cell;
+
+	if (IsA(tree, CreateStmt))
+		foreach(cell, ((CreateStmt *) tree)->tableElts)
+			if (IsA(lfirst(cell), TableLikeClause) && (((TableLikeClause *) lfirst(cell))->options & CREATE_TABLE_LIKE_INDEXES))
+			{
+				ObjectAddress *source = palloc(sizeof(ObjectAddress));
+
+				ObjectAddressSet(*source, RelationRelationId, RangeVarGetRelid(((TableLikeClause *) lfirst(cell))->relation, NoLock, true));
+				sources = lappend(sources, source);
+			}
+	return sources;
 }
 
 /* Fills in what the standby must run in this statement's place. */
@@ -322,9 +345,13 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		if (comment != NULL)
 			statement->records = lappend(statement->records, record_derived(comment, GetUserId()));
 	}
-	if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
-		put_taken_indexes(json, statement);
-	if (may_cascade(tree))
+	if (like_sources(tree) != NIL)
+		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL, like_sources(tree));
+	else if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
+		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
+	if (has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
+		put_order(json, "rebuild_order", "SELECT tidemark.rebuild_order($1, $2)::text", statement->created, NIL);
+	if (IsA(tree, DropStmt) || has_subcommand(tree, AT_DropConstraint) || has_subcommand(tree, AT_DropColumn))
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
 	{

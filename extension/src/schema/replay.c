@@ -252,21 +252,22 @@ name_statement(void *sql)
 }
 
 static void
+adopt_order(JsonbContainer *record, const char *name, const char *sql)
+{
+	if (elements(record, name) != NIL)
+		tm_query(sql, false, 1, &(TmArgument) {JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, name)))});
+}
+
+static void
 replay(JsonbContainer *record)
 {
 	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
-	TmArgument	indexes = {JSONBOID};
 	List	   *created;
 
 	error_context_stack = &context;
-	if (member(record, "taken_indexes") != NULL)
-	{
-		indexes.value = PointerGetDatum(JsonbValueToJsonb(member(record, "taken_indexes")));
-		indexes.value = tm_query("SELECT tidemark.hide_rivals($1)", false, 1, &indexes);
-	}
+	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
+	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
 	created = elements(record, "names") != NIL ? run_with_second_try(record) : run_as_role(record, false);
-	if (indexes.value != 0)
-		tm_query("SELECT tidemark.reveal_rivals($1)", false, 1, &indexes);
 	if (elements(record, "names") != NIL)
 	{
 		TmArgument	args[] = {

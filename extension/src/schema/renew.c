@@ -1,0 +1,65 @@
+/*
+ * renew.c
+ *		Gives an index a new OID, and so the last place among its table's.
+ *
+ * This is what REINDEX CONCURRENTLY leaves behind, but in one transaction,
+ * which a batch needs.  Constraints, keys and comments move to the new index.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/dependency.h"
+#include "catalog/index.h"
+#include "commands/defrem.h"
+#include "fmgr.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+
+PG_FUNCTION_INFO_V1(tidemark_renew_index);
+
+static char *
+spare_name(Oid index, const char *label)
+{
+	return ChooseRelationName(get_rel_name(index), NULL, label, get_rel_namespace(index), false);
+}
+
+/* Deferrable constraints are not checked, as in any delta. */
+static void
+build(Relation rel, Oid oid, bool is_checked)
+{
+	Relation	index = index_open(oid, AccessExclusiveLock);
+	IndexInfo  *info = BuildIndexInfo(index);
+
+	info->ii_Unique &= is_checked;
+	index_build(rel, index, info, false, true);
+	index_close(index, NoLock);
+	index_set_state_flags(oid, INDEX_CREATE_SET_READY);
+	CommandCounterIncrement();
+}
+
+Datum
+tidemark_renew_index(PG_FUNCTION_ARGS)
+{
+	Oid			old = PG_GETARG_OID(0);
+	Relation	rel = table_open(IndexGetRelation(old, false), AccessExclusiveLock);
+	Relation	index = index_open(old, AccessExclusiveLock);
+	bool		is_checked = index->rd_index->indimmediate;
+	Oid			new;
+
+	if (index->rd_rel->relkind != RELKIND_INDEX || !index->rd_index->indisvalid)
+		elog(ERROR, "cannot renew index \"%s\"", RelationGetRelationName(index));
+	index_close(index, NoLock);
+
+	new = index_concurrently_create_copy(rel, old, get_rel_tablespace(old), spare_name(old, "new"));
+	CommandCounterIncrement();
+	build(rel, new, is_checked);
+	table_close(rel, NoLock);
+
+	index_concurrently_swap(new, old, spare_name(old, "old"));
+	CommandCounterIncrement();
+	performDeletion(&(ObjectAddress) {RelationRelationId, old, 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
+	CommandCounterIncrement();
+	PG_RETURN_VOID();
+}
