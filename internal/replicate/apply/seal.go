@@ -99,10 +99,14 @@ func (b *batch) summarise() history.Batch {
 	return row
 }
 
-// Divergence names a table whose rows on the standby are not the primary's. It is in the chain of the problem.Error.
+// Divergence names a table whose rows on the standby are not the primary's, or none if a replayed schema change came out
+// differently. It is in the chain of the problem.Error.
 type Divergence struct{ Shard, Table string }
 
 func (d *Divergence) Error() string {
+	if d.Table == "" {
+		return "the schema differs from the primary's"
+	}
 	return "table " + d.Table + " of shard " + d.Shard + " differs from the primary"
 }
 
@@ -112,8 +116,12 @@ func (b *batch) diverged(id change.TableID, detail string) error {
 }
 
 func (b *batch) stopAt(d *Divergence, detail string) error {
+	remedy := `"tidemark verify --deep", then "tidemark repair"`
+	if d.Table == "" {
+		remedy = `"tidemark recopy" for this node`
+	}
 	return problem.New(problem.Diverged, "cannot seal %v: %w", b.end.U, d).WithDetail("%s", detail).
-		WithHint(`No sync point is published until this is mended. Run "tidemark verify --deep", then "tidemark repair".`)
+		WithHint("No sync point is published until this is mended. Run %s.", remedy)
 }
 
 // explain turns the extension's errors into ours.
