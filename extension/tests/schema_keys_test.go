@@ -1,10 +1,6 @@
 package extension_test
 
-import (
-	"testing"
-
-	"github.com/tidemark-db/tidemark/internal/database"
-)
+import "testing"
 
 // withRivals gives twins whose two equal indexes were made in opposite orders, as after a copy.
 func withRivals(t *testing.T) *schemaTwins {
@@ -27,11 +23,7 @@ func TestADropThatWouldTakeAnotherKeyWithItIsNoticed(t *testing.T) {
 	w := withRivals(t)
 	w.replicates("CREATE TABLE source (id int REFERENCES target (id))")
 	w.exec(w.applier, "ALTER TABLE s.source DROP CONSTRAINT source_id_fkey, ADD FOREIGN KEY (id) REFERENCES s.target (id)")
-	w.exec(w.app, "ALTER TABLE target DROP CONSTRAINT newer CASCADE")
-	w.read()
-	if err := w.prepare(); database.ServerError(err).Code != database.RowDiverged {
-		t.Fatalf("got %v", err)
-	}
+	w.diverges("ALTER TABLE target DROP CONSTRAINT newer CASCADE")
 }
 
 func TestAnIndexThatWasHiddenGetsTheRowsThatFollow(t *testing.T) {

@@ -3,7 +3,6 @@ package extension_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 
@@ -98,11 +97,7 @@ func TestSchemaDropThatWouldReachFurtherIsCaught(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates("CREATE TABLE t (i int); CREATE UNIQUE INDEX a ON t (i); CREATE UNIQUE INDEX b ON t (i); CREATE TABLE u (i int REFERENCES t (i))")
 	w.exec(w.applier, "ALTER INDEX s.a RENAME TO c; ALTER INDEX s.b RENAME TO a; ALTER INDEX s.c RENAME TO b")
-	w.exec(w.app, "DROP INDEX b")
-	w.read()
-	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "TM002") {
-		t.Fatalf("the standby gave %v", err)
-	}
+	w.diverges("DROP INDEX b")
 }
 
 // A copy creates indexes in another order than the primary did.

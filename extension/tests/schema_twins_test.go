@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -179,6 +180,16 @@ func (w *schemaTwins) replicates(statements ...string) int64 {
 	d := w.ship()
 	w.compare()
 	return d
+}
+
+// diverges runs a statement as the application, and checks that the standby stops at it.
+func (w *schemaTwins) diverges(sql string) {
+	w.t.Helper()
+	w.exec(w.app, sql)
+	w.read()
+	if err := w.prepare(); database.ServerError(err).Code != database.RowDiverged {
+		w.t.Fatalf("%s: the standby gave %v", sql, err)
+	}
 }
 
 // logs runs a statement, and checks how many schema changes and rows it put into the log.
