@@ -43,11 +43,19 @@ func Retry(ctx context.Context, log *slog.Logger, what string, work func(context
 		if time.Since(start) > healthyAfter {
 			pause = firstPause
 		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(pause):
+		if err := Pause(ctx, pause); err != nil {
+			return err
 		}
+	}
+}
+
+// Pause waits between two rounds of some work, unless ctx ends first.
+func Pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(d):
+		return nil
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // lag is how a member that has just started stands to the logs that its peers had then.
@@ -90,7 +92,7 @@ func (m *process) overcome(ctx context.Context, running service, l lag, cut map[
 				delete(cut, name)
 			}
 		}
-		if err := pause(ctx); err != nil {
+		if err := supervise.Pause(ctx, pulseEvery); err != nil {
 			return err
 		}
 	}

@@ -134,7 +134,7 @@ func (p *peers) judge(ctx context.Context, own uint64, end position, waitForAll 
 		if round%10 == 2 {
 			p.log.Warn("waiting for the other members to confirm that this disk is not an old one", "answered", len(heard), "of", len(p.conns))
 		}
-		if err := pause(ctx); err != nil {
+		if err := supervise.Pause(ctx, pulseEvery); err != nil {
 			return undecided, nil, err
 		}
 	}
@@ -159,7 +159,7 @@ func (p *peers) readmit(ctx context.Context) ([]string, error) {
 		if round%20 == 0 {
 			p.log.Warn("could not be added to etcd again yet; that needs a quorum of the other members", "error", errors.Join(failures...))
 		}
-		if err := pause(ctx); err != nil {
+		if err := supervise.Pause(ctx, pulseEvery); err != nil {
 			return nil, err
 		}
 	}
@@ -174,7 +174,7 @@ func (p *peers) keepBeating(ctx context.Context, disk *pulses) error {
 	var durable atomic.Uint64
 	for _, conn := range p.conns {
 		callers.Go(func() {
-			for pause(ctx) == nil {
+			for supervise.Pause(ctx, pulseEvery) == nil {
 				_, _ = p.pulse(ctx, conn, durable.Load()) // the next one says more
 			}
 		})
@@ -187,13 +187,4 @@ func (p *peers) keepBeating(ctx context.Context, disk *pulses) error {
 		durable.Store(count)
 		return nil
 	})
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(pulseEvery):
-		return nil
-	}
 }

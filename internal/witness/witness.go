@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -193,7 +194,7 @@ func (m *process) catchUp(ctx context.Context, etcd *etcdserver.EtcdServer) erro
 		_, err := etcd.PromoteMember(call, uint64(etcd.MemberID()))
 		cancel()
 		m.log.Info("asked for a vote", "error", err)
-		if err := pause(ctx); err != nil {
+		if err := supervise.Pause(ctx, pulseEvery); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (s *Service) scanSlowly(ctx context.Context, settings config.Verify, newAud
 		// A new copy forgets the scans, so they are read again each time.
 		a := newAudit()
 		err := a.connected(ctx, func(conn *pgx.Conn) error { return s.load(ctx, conn, a.role.Reign) })
-		if err := sleep(ctx, min(settleFor, settings.Every)); err != nil {
+		if err := supervise.Pause(ctx, min(settleFor, settings.Every)); err != nil {
 			return err
 		}
 		if err != nil || settings.Disabled || time.Since(s.Scans().Finished) < settings.Every {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func (a *audit) persist(ctx context.Context, step func() error) error {
 		if err == nil || problem.Has(err, problem.Corrupt) || problem.Has(err, problem.NoSuchPoint) || !time.Now().Before(giveUp) {
 			return err
 		}
-		if sleep(ctx, pause) != nil {
+		if supervise.Pause(ctx, pause) != nil {
 			return err
 		}
 	}

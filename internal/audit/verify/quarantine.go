@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (s *Service) Suspect(shard, table string) {
 // etcd that failed, or that a predecessor did not live to make. It does nothing while the node is well.
 func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 	q := s.quarantine
-	for first, pause := true, time.Duration(0); sleep(ctx, pause) == nil; first = false {
+	for first, pause := true, time.Duration(0); supervise.Pause(ctx, pause) == nil; first = false {
 		q.mu.Lock()
 		suspects := maps.Clone(q.suspects)
 		clear(q.suspects)

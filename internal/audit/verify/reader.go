@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 const (
@@ -75,7 +76,7 @@ func (m *meter) spend(ctx context.Context, bytes int) error {
 		m.due = earliest
 	}
 	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
-	return sleep(ctx, time.Until(m.due))
+	return supervise.Pause(ctx, time.Until(m.due))
 }
 
 // gauge counts the bytes of a delta that have been read.
@@ -92,15 +93,6 @@ func measured(delta *change.Flow) *gauge {
 		delta.Rest = io.TeeReader(delta.Rest, g)
 	}
 	return g
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
 }
 
 // reader is a snapshot in which some tables can be read exactly. A rewrite would hide rows from an older snapshot, so

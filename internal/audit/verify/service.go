@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -197,7 +198,7 @@ func (a *audit) awaitMends(ctx context.Context) error {
 				return problem.New(problem.Unreachable, "could not see the mend of node %q through in %v", a.Server.Node, mendPatience).
 					WithHint(`It is stored, and takes effect when replication can go on. "tidemark status" says what that waits for.`)
 			}
-			if err := sleep(ctx, 50*time.Millisecond); err != nil {
+			if err := supervise.Pause(ctx, 50*time.Millisecond); err != nil {
 				return err
 			}
 		}

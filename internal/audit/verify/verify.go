@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -210,7 +211,7 @@ func (f Fleet) call(ctx context.Context, role fleet.Role, node fleet.NodeName, r
 		if problem.From(err) == nil {
 			err = problem.New(problem.Unreachable, "could not get an answer from its agent: %w", err).WithHint(`"tidemark status" shows which agents are up.`)
 		}
-		if !problem.Has(err, problem.Unreachable) || time.Now().After(giveUp) || sleep(ctx, 200*time.Millisecond) != nil {
+		if !problem.Has(err, problem.Unreachable) || time.Now().After(giveUp) || supervise.Pause(ctx, 200*time.Millisecond) != nil {
 			return fmt.Errorf("standby node %q: %w", node, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 const (
@@ -73,7 +74,7 @@ func (h *Hold) add(nodes []fleet.NodeName) (added []fleet.NodeName) {
 		h.holders.Go(func() {
 			for h.ctx.Err() == nil {
 				h.note(node, h.keep(node))
-				_ = pause(h.ctx, holdLookEvery)
+				_ = supervise.Pause(h.ctx, holdLookEvery)
 			}
 		})
 	}
@@ -111,7 +112,7 @@ func (h *Hold) keep(node fleet.NodeName) error {
 			err := database.HoldSchema(h.ctx, tx)
 			h.note(node, err)
 			for giveWay := false; err == nil && !giveWay; {
-				if err = pause(h.ctx, holdLookEvery); err == nil {
+				if err = supervise.Pause(h.ctx, holdLookEvery); err == nil {
 					giveWay, err = isInTheWay(h.ctx, tx)
 				}
 			}
@@ -149,13 +150,4 @@ func isReplaying(ctx context.Context, q database.Querier) (replaying bool, err e
 		    OR EXISTS (SELECT FROM tidemark.history WHERE table_id = 0 AND u > (SELECT max(u) FROM tidemark.batches) - $1)`,
 		maxAge.Microseconds()).Scan(&replaying)
 	return replaying, err
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
 }

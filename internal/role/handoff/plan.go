@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -125,7 +126,7 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 			}
 			return plan, refuse(plan, unfit)
 		}
-		if err := pause(ctx, lookEvery); err != nil {
+		if err := supervise.Pause(ctx, lookEvery); err != nil {
 			return plan, err
 		}
 	}
@@ -153,7 +154,7 @@ func (p Planner) CatchUp(ctx context.Context, plan Plan, hold *Hold, limit, pati
 		if added := hold.add(plan.Replaying); len(added) > 0 {
 			holding(added)
 		}
-		if err := pause(ctx, lookEvery); err != nil {
+		if err := supervise.Pause(ctx, lookEvery); err != nil {
 			return plan, err
 		}
 	}
