@@ -37,7 +37,7 @@ Names are now matched below their root, since two partitioned indexes on the sam
 - That the order matters only where there are partitions. 4 of 160 failed on a partitioned table that had none yet.
 - That `LIKE` was safe, since its indexes are logged one by one. Its constraints are not, and 1 of those 160 swapped two names. One form is now refused.
 
-With the final test, 8 of 32 seeds fail on the code before, and RESULT. `go test ./extension/tests -run TestEqualIndexesAtRandom -index-seeds N`
+With the final test, 8 of 32 seeds fail on the code before, and none of 256 on the code after. `go test ./extension/tests -run TestEqualIndexesAtRandom -index-seeds N`
 plays more. A seed does not repeat exactly, since it matters what vacuum can remove.
 
 Records in an archive of an earlier build are still replayed, but without the hiding. A key among two equal indexes can then rest on the other one.
