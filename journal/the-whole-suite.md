@@ -72,5 +72,10 @@ else, a short scenario took 37 s on average, so a crowded host accounts for much
 
 From a clean clone as root, at e6d8511, `make demo` and 55 of 56 packages passed. The short `slot-without-wal` hung for 16 minutes. The agent had made its slot
 anew, and a quarter of a second later the lab's stand-in copied it to the replica. The replica started without it, and the stand-in waited for ever for its
-feedback. We think that the slot's file still said to discard it at a restart, but did not reproduce that. The stand-in now sees that the slot is missing, and
-copies it again. Only the short `slot-without-wal` and `leader-moves` have been run since, once each.
+feedback. The stand-in now sees that the slot is missing, and copies it again.
+
+Someone else then reviewed that. The file of a slot that is still being made says to discard it, and a server that starts with it does so without a word: we
+put one file from during the making and one from after it under a server, and only the second gave a slot. The stand-in pins the slot, and reads its file
+some queries later. If the agent drops the slot in between, as it must when its WAL is missing, the stand-in gets the first kind. The logs fit that, though
+they cannot prove it. In them the replicator had promoted its node and was at work, and what waited was the lab. The review added one thing: the wait for the
+feedback now ends after a minute whatever the cause, and the copy is then dropped and made again.

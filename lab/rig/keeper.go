@@ -174,9 +174,12 @@ func (l *Lab) copySlot(ctx context.Context, leader *pgx.Conn, replica topology.P
 	if err := errors.Join(err, l.startServer(restarting, replica), l.describe(ctx)); err != nil {
 		return err
 	}
+	// Whatever else may keep the feedback away, the copy is then dropped and made again.
+	ctx, giveUp := context.WithTimeout(ctx, tendPatience)
+	defer giveUp()
 	var held slot
 	err = until(ctx, "the feedback of "+replica.Name+" shows", func() error {
-		// The file of a slot that is still being created says to discard it at a restart. Its feedback would never show.
+		// The agent may have been making the slot anew while its file was read. That file says to discard it at a restart.
 		if err := l.connected(ctx, replica, func(conn *pgx.Conn) (err error) {
 			held, err = readSlot(ctx, conn)
 			return err
