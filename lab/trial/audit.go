@@ -2,6 +2,7 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -66,10 +67,16 @@ func (t *Trial) WatchLandings(ctx context.Context, node string, wanted func(orac
 				break
 			}
 			// A node is excused while it has lost its batches to a copy, or holds a schema change prepared until publication.
+			// That is asked first. One statement could have a snapshot from before the commit, and find nothing prepared after it.
 			var applied int64
-			err = conn.QueryRow(ctx, `SELECT max(u) FROM tidemark.batches HAVING NOT pg_is_in_recovery()
-				AND (SELECT side = 'standby' AND reign <= $1 FROM tidemark.node)
-				AND NOT EXISTS (SELECT FROM pg_prepared_xacts)`, point.Epoch).Scan(&applied)
+			if err = conn.QueryRow(ctx, `SELECT WHERE NOT EXISTS (SELECT FROM pg_prepared_xacts)`).Scan(); err == nil {
+				err = conn.QueryRow(ctx, `SELECT max(u) FROM tidemark.batches HAVING NOT pg_is_in_recovery()
+					AND (SELECT side = 'standby' AND reign <= $1 FROM tidemark.node)`, point.Epoch).Scan(&applied)
+			}
+			if errors.Is(err, pgx.ErrNoRows) && leader().Name == server.Name {
+				err = nil
+				continue
+			}
 			if leader().Name != server.Name {
 				break
 			}
