@@ -55,15 +55,18 @@ func (r *Run) awaitHoldup(ctx context.Context, node, code string) error {
 	return nil
 }
 
+func (r *Run) timesSaid(agent rig.Server, words string) int {
+	return strings.Count(r.Lab.LogTail("agent:"+agent.Name, 1<<24), words)
+}
+
 // awaitComplaint does harm, and waits until an agent's log has something new of it.
 func (r *Run) awaitComplaint(ctx context.Context, agent rig.Server, complaint string, harm func() error) error {
-	count := func() int { return strings.Count(r.Lab.LogTail("agent:"+agent.Name, 1<<24), complaint) }
-	before := count()
+	before := r.timesSaid(agent, complaint)
 	if err := harm(); err != nil {
 		return err
 	}
 	return trial.Until(ctx, trial.Patience, func(context.Context) error {
-		if count() == before {
+		if r.timesSaid(agent, complaint) == before {
 			return fmt.Errorf("the agent of %s has not said %q", agent.Name, complaint)
 		}
 		return nil
@@ -130,14 +133,34 @@ func corruptSpool(ctx context.Context, r *Run) error {
 		}
 		return err
 	}
-	return r.awaitComplaint(ctx, victim, "it is damaged", func() error {
-		return r.holdApplier(ctx, victim, 2, func() (err error) {
+	// A session that cannot open a connection to its paused server ends, and takes its spool along unread. Only then is the
+	// damage done again.
+	const damaged, disconnected = "it is damaged", "could not connect to server"
+	for attempt, before := 1, r.timesSaid(victim, damaged); ; attempt++ {
+		disconnects := r.timesSaid(victim, disconnected)
+		if err := r.holdApplier(ctx, victim, 2, func() (err error) {
 			for _, path := range r.spoolFiles(node) {
 				err = errors.Join(err, spoil(path))
 			}
 			return err
-		})
-	})
+		}); err != nil {
+			return err
+		}
+		if err := trial.Until(ctx, trial.Patience, func(context.Context) error {
+			if r.timesSaid(victim, damaged) > before || attempt < 4 && r.timesSaid(victim, disconnected) > disconnects {
+				return nil
+			}
+			return fmt.Errorf("the agent of %s has not said %q", victim.Name, damaged)
+		}); err != nil {
+			return err
+		}
+		if r.timesSaid(victim, damaged) > before {
+			return nil
+		}
+		if err := r.heal(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 func corruptFrames(ctx context.Context, r *Run) error {
