@@ -46,7 +46,7 @@ func (t *Trial) ProbeEveryServer(ctx context.Context) {
 	}
 }
 
-// session probes on one connection, for as long as the only errors are the fence's.
+// session probes on one connection, for as long as the only errors are the fence's or a replica's.
 func (p *prober) session(ctx context.Context, server rig.Server) error {
 	conn, err := pgx.Connect(ctx, server.Conninfo)
 	if err != nil {
@@ -66,7 +66,7 @@ func (p *prober) session(ctx context.Context, server rig.Server) error {
 		if err == nil && probe.Epoch > epoch {
 			p.epoch.CompareAndSwap(epoch, probe.Epoch)
 		}
-		if fenced(err) {
+		if fenced(err) || recovering(err) {
 			_, err = conn.Exec(ctx, "ROLLBACK")
 		}
 		if err != nil {
@@ -79,6 +79,12 @@ func (p *prober) session(ctx context.Context, server rig.Server) error {
 func fenced(err error) bool {
 	refusal, answered := errors.AsType[*pgconn.PgError](err)
 	return answered && refusal.Code == "25006"
+}
+
+// recovering is a replica's answer to BEGIN READ WRITE. A prober that stays connected tries it as soon as it is promoted.
+func recovering(err error) bool {
+	refusal, answered := errors.AsType[*pgconn.PgError](err)
+	return answered && refusal.Code == "0A000"
 }
 
 // pickAccounts gives one of the server's shards, and the end of its accounts. A probe uses the last two.
