@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/lab/migrate"
+	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -27,6 +29,10 @@ const (
 	sessionsPerNode = 3
 	// leastSteps is how many statements must be tried in a round, however short its faults are.
 	leastSteps = 300
+	// restAmidFaults leaves the cores for the other faults, where migrations are only one of many.
+	restAmidFaults = 80 * time.Millisecond
+	// rewriteWeight is how many times longer the rest is after a shard's tables have been rewritten.
+	rewriteWeight = 10
 )
 
 func migrationScenarios() []Scenario {
@@ -45,8 +51,8 @@ func migrationScenarios() []Scenario {
 
 // milestone is a sync point at which the migrated schemas were quiet, with what each node of the primary held.
 type milestone struct {
-	number, d int64
-	nodes     []migrate.Memory
+	point oracle.Sighting
+	nodes map[string]migrate.Memory
 }
 
 // harmWhileMigrating injects up to three of the faults, one on top of another, and lets the lab recover.
@@ -64,67 +70,121 @@ func (r *Run) harmWhileMigrating(ctx context.Context, faults []Fault) error {
 	})
 }
 
-// playMigrations plays rounds of migrations and faults. After each it compares the twins' dumps and rows, and reads the
-// standby at the end of this round and of an earlier one.
+// playMigrations plays rounds of migrations and faults, and judges each.
 func playMigrations(faults []Fault) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
-		var milestones []milestone
 		for r.More() {
-			err := r.harmWhileMigrating(ctx, faults)
-			if err != nil {
+			if err := r.harmWhileMigrating(ctx, faults); err != nil {
 				return err
 			}
-			latest, err := r.compareTwins(ctx)
-			if err != nil {
+			if err := r.judgeMigrations(ctx, r.Random); err != nil {
 				return err
-			}
-			milestones = slices.DeleteFunc(append(milestones, latest), func(m milestone) bool { return m.number <= r.Reign().Point })
-			for _, m := range []milestone{latest, milestones[r.Random.IntN(len(milestones))]} {
-				if err := r.readMilestone(ctx, m); err != nil {
-					return err
-				}
 			}
 		}
 		return r.noBackendCrashed()
 	}
 }
 
-// whileMigrating runs random statements on every node of the primary, and migrates the tables under load, until work is done.
-func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
-	var done atomic.Bool
-	var steps, succeeded atomic.Int64
-	var sessions errgroup.Group
-	for _, server := range r.Lab.Leaders(r.Primary()) {
+// judgeMigrations compares the twins' dumps and rows. It then reads the standby there, and where they were compared at
+// some earlier time. The lab must be well, and nothing may be migrating.
+func (r *Run) judgeMigrations(ctx context.Context, random *rand.Rand) error {
+	latest, err := r.compareTwins(ctx)
+	if err != nil {
+		return err
+	}
+	r.milestones = append(slices.DeleteFunc(r.milestones, func(m milestone) bool { return !r.sampler.readable(m.point) }), latest)
+	var readers errgroup.Group
+	for _, m := range []milestone{latest, r.milestones[random.IntN(len(r.milestones))]} {
+		r.readMilestone(ctx, m, &readers)
+	}
+	return readers.Wait()
+}
+
+// migrators are sessions that run random statements, and migrate the tables under load.
+type migrators struct {
+	run    *Run
+	random *rand.Rand
+	rest   time.Duration   // after each step
+	on     map[string]bool // the servers that have some
+
+	sessions         errgroup.Group
+	done             atomic.Bool
+	steps, succeeded atomic.Int64
+}
+
+// joinPrimary starts them on each leader of the primary that has none yet.
+func (m *migrators) joinPrimary(ctx context.Context) {
+	for _, server := range m.run.Lab.Leaders(m.run.Primary()) {
+		if m.on[server.Name] {
+			continue
+		}
+		m.on[server.Name] = true
 		for session := range sessionsPerNode + 1 {
-			seed := r.Random.Uint64()
+			seed := m.random.Uint64()
 			generator := migrate.NewGenerator(migrationPrefix, seed)
 			generator.Trace = func(_ string, err error) {
-				if steps.Add(1); err == nil {
-					succeeded.Add(1)
+				if m.steps.Add(1); err == nil {
+					m.succeeded.Add(1)
 				}
 			}
-			step := generator.Step
+			step := resting(generator.Step, m.rest)
 			if session == sessionsPerNode {
-				step = r.migrateShard(rand.New(rand.NewPCG(seed, 0)))
+				step = resting(m.run.migrateShard(rand.New(rand.NewPCG(seed, 0))), rewriteWeight*m.rest)
 			}
-			sessions.Go(func() error {
-				return migrate.Persist(ctx, server.Conninfo, step, func() bool { return !done.Load() })
+			m.sessions.Go(func() error {
+				return migrate.Persist(ctx, server.Conninfo, step, func() bool { return !m.done.Load() })
 			})
 		}
 	}
+}
+
+func resting(step func(context.Context, *pgx.Conn) error, rest time.Duration) func(context.Context, *pgx.Conn) error {
+	return func(ctx context.Context, conn *pgx.Conn) error {
+		return errors.Join(step(ctx, conn), trial.Sleep(ctx, rest))
+	}
+}
+
+// during starts the sessions, and ends them when the work is done and they have run enough statements.
+func (m *migrators) during(ctx context.Context, work func() error) error {
+	m.on = map[string]bool{}
+	m.joinPrimary(ctx)
 	err := work()
 	if err == nil {
 		err = trial.Until(ctx, trial.Patience, func(context.Context) error {
-			if steps.Load() < leastSteps || succeeded.Load() < leastSteps/2 {
+			if m.steps.Load() < leastSteps || m.succeeded.Load() < leastSteps/2 {
 				return errors.New("the primary runs too few statements")
 			}
 			return nil
 		})
 	}
-	done.Store(true)
-	err = errors.Join(sessions.Wait(), err)
-	r.Logf("%d of %d random statements succeeded", succeeded.Load(), steps.Load())
+	m.done.Store(true)
+	err = errors.Join(m.sessions.Wait(), err)
+	m.run.count("random_statements", m.succeeded.Load())
+	m.run.Logf("%d of %d random statements succeeded", m.succeeded.Load(), m.steps.Load())
 	return err
+}
+
+// whileMigrating migrates on the servers that lead the primary now, until work is done.
+func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
+	return (&migrators{run: r, random: r.Random}).during(ctx, work)
+}
+
+// whileMigratingEverywhere also migrates on each server that comes to lead the primary meanwhile. The sessions on its
+// predecessor go on trying.
+func (r *Run) whileMigratingEverywhere(ctx context.Context, seed uint64, work func() error) error {
+	m := &migrators{run: r, random: rand.New(rand.NewPCG(seed, 0)), rest: restAmidFaults}
+	return m.during(ctx, func() error {
+		working, stop := context.WithCancel(ctx)
+		var follower sync.WaitGroup
+		defer follower.Wait()
+		defer stop()
+		follower.Go(func() {
+			for more := true; more; m.joinPrimary(ctx) {
+				more = trial.Sleep(working, lookPause) == nil
+			}
+		})
+		return work()
+	})
 }
 
 // migrateShard gives a step that migrates the tables under load, in ways that leave the oracle's columns alone.
@@ -166,46 +226,58 @@ func (r *Run) compareTwins(ctx context.Context) (milestone, error) {
 	if err != nil {
 		return milestone{}, err
 	}
-	m := milestone{number: point.Number, d: point.D, nodes: make([]migrate.Memory, r.Layout.Nodes)}
-	for node := range m.nodes {
-		var sides [2][]string
-		for side, cluster := range []string{r.Primary(), r.Standby()} {
-			server := r.Lab.Leaders(cluster)[node]
-			err := asSuperuser(ctx, server, func(conn *pgx.Conn) (err error) {
-				if side == 0 {
-					m.nodes[node], err = migrate.Remember(ctx, conn, migrationPrefix)
-				} else {
-					// A read at the point waits until this node has committed the last of its schema changes.
-					_, err = conn.Exec(ctx, "SELECT FROM tidemark.tables_at($1)", m.d)
-				}
-				if err == nil {
-					sides[side], err = migrate.Describe(ctx, conn, migrationPrefix)
-				}
-				return err
+	pairs := [2][]rig.Server{r.Lab.Leaders(r.Primary()), r.Lab.Leaders(r.Standby())}
+	memories, lines := make([]migrate.Memory, len(pairs[0])), make([][2][]string, len(pairs[0]))
+	var readers errgroup.Group
+	for side, servers := range pairs {
+		for node, server := range servers {
+			readers.Go(func() error {
+				return asSuperuser(ctx, server, func(conn *pgx.Conn) (err error) {
+					if side == 0 {
+						memories[node], err = migrate.Remember(ctx, conn, migrationPrefix)
+					} else {
+						// A read at the point waits until this node has committed the last of its schema changes.
+						_, err = conn.Exec(ctx, "SELECT FROM tidemark.tables_at($1)", point.D)
+					}
+					if err == nil {
+						lines[node][side], err = migrate.Describe(ctx, conn, migrationPrefix)
+					}
+					if err != nil {
+						return fmt.Errorf("could not read %s: %w", server.Name, err)
+					}
+					return nil
+				})
 			})
-			if err != nil {
-				return m, fmt.Errorf("could not read %s: %w", server.Name, err)
-			}
-		}
-		if difference := migrate.Difference(sides[0], sides[1]); difference != "" {
-			return m, fmt.Errorf("node %d differs from its twin at sync point %d: %s", node, m.number, difference)
 		}
 	}
+	m := milestone{point, map[string]migrate.Memory{}}
+	if err := readers.Wait(); err != nil {
+		return m, err
+	}
+	for node, server := range pairs[0] {
+		if difference := migrate.Difference(lines[node][0], lines[node][1]); difference != "" {
+			return m, fmt.Errorf("%s differs from its twin at sync point %d: %s", server.Name, point.Number, difference)
+		}
+		m.nodes[server.Node] = memories[node]
+	}
+	r.count("twins_compared", int64(len(m.nodes)))
 	return m, nil
 }
 
-func (r *Run) readMilestone(ctx context.Context, m milestone) error {
-	for node, memory := range m.nodes {
-		err := asSuperuser(ctx, r.Lab.Leaders(r.Standby())[node], func(conn *pgx.Conn) error {
-			answers, err := memory.Check(ctx, conn, m.d)
-			r.Logf("node %d at sync point %d: %d tables read by name, %d of them by row type", node, m.number, len(memory), answers)
-			return err
-		})
-		if err != nil {
-			return err
+// readMilestone starts a read of each node that was a member then and still is.
+func (r *Run) readMilestone(ctx context.Context, m milestone, readers *errgroup.Group) {
+	for _, server := range r.Lab.Leaders(r.Standby()) {
+		if memory, member := m.nodes[server.Node]; member {
+			readers.Go(func() error {
+				return asSuperuser(ctx, server, func(conn *pgx.Conn) error {
+					answers, err := memory.Check(ctx, conn, m.point.D)
+					r.count("past_tables_read", int64(len(memory)))
+					r.Logf("%s at sync point %d: %d tables read by name, %d of them by row type", server.Name, m.point.Number, len(memory), answers)
+					return err
+				})
+			})
 		}
 	}
-	return nil
 }
 
 var backendCrash = regexp.MustCompile(`.*terminated by signal (6|7|11):.*\n.*`)

@@ -2,9 +2,13 @@ package check
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -14,6 +18,8 @@ const (
 	// lookPause is how often the servers are asked how they are, and lookPatience how long one may take to answer.
 	lookPause    = 250 * time.Millisecond
 	lookPatience = 2 * time.Second
+	// migrationSpell is how long random migrations run, and then how long they rest.
+	migrationSpell = 15 * time.Second
 )
 
 // Outside is the scenario for a deployment on other machines, which Options.Topology names. Somebody else does the harm,
@@ -34,9 +40,38 @@ func Outside(interval time.Duration) Scenario {
 				watchers.Go(func() { r.watchServer(watching, server) })
 			}
 			r.Logf("ready for faults")
-			return r.operate(ctx, interval)
+			return r.amidSpellsOfMigrations(ctx, func() error { return r.operate(ctx, interval) })
 		},
 	}
+}
+
+// amidSpellsOfMigrations migrates for half of the time that work takes. The twins are compared only after it, since until
+// then any read may meet a fault.
+func (r *Run) amidSpellsOfMigrations(ctx context.Context, work func() error) error {
+	random := rand.New(rand.NewPCG(r.options.Seed, 1))
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	var spells errgroup.Group
+	spells.Go(func() (err error) {
+		for err == nil && working.Err() == nil {
+			err = r.whileMigratingEverywhere(ctx, random.Uint64(), func() error {
+				_ = trial.Sleep(working, migrationSpell) // the end of the work cuts it short
+				return nil
+			})
+			_ = trial.Sleep(working, migrationSpell)
+		}
+		return err
+	})
+	err := work()
+	stop()
+	if err = errors.Join(err, spells.Wait()); err != nil {
+		return err
+	}
+	// One more spell, in a lab that is well, finishes any detach that a fault has interrupted.
+	if err := r.whileMigratingEverywhere(ctx, random.Uint64(), func() error { return r.heal(ctx) }); err != nil {
+		return err
+	}
+	return r.judgeMigrations(ctx, random)
 }
 
 // operate makes every third handoff that is due a failover, from a primary that may be well.
@@ -146,8 +181,6 @@ func (r *Run) watchServer(ctx context.Context, server rig.Server) {
 }
 
 func (r *Run) saw(note, what string) {
-	r.mu.Lock()
-	r.notes[note]++
-	r.mu.Unlock()
+	r.count(note, 1)
 	r.Logf("%s", what)
 }

@@ -3,46 +3,77 @@ package check
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 func randomScenarios() []Scenario {
 	return []Scenario{{
-		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once",
+		Name: "random", Summary: "every kind of fault, drawn from the seed, up to three at once, amid random migrations",
 		Full: Extent{For: 2 * time.Minute}, Short: Extent{Faults: 8},
 		Setup: func(s *Setup) { s.Layout.Nodes, s.Layout.Shards, s.Lab.Reserve, s.Audit = 3, 60, 2, true },
-		Play:  Draw(slices.Concat(Faults(), leaderFaults(), diskFaults(), reshardFaults(), strainFaults())),
+		Play:  drawAmidMigrations(slices.Concat(Faults(), leaderFaults(), diskFaults(), reshardFaults(), strainFaults())),
 	}}
 }
 
-// Draw gives a scenario that plays rounds of one to three faults, and waits for the lab to recover after each.
-//
-// Half of a round's later faults come just after a restart, before the lab has recovered, because recovery is the code
-// that runs least.
+// Draw gives a scenario that plays rounds of faults.
 func Draw(faults []Fault) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
+		for r.More() {
+			if err := r.playRound(ctx, faults); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// drawAmidMigrations is Draw with random migrations during the first round and every third. The rounds in between meet the
+// schemas that those have left, and a standby with no schema change pending, behind which an early sync point could hide.
+func drawAmidMigrations(faults []Fault) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) (err error) {
+		// With a source of their own, the migrations do not change which faults a seed gives.
+		random := rand.New(rand.NewPCG(r.options.Seed, 1))
+		play := func() error { return r.playRound(ctx, faults) }
+		for round, more := 0, r.More(); more; round++ {
+			migrating := round%3 == 0
+			if migrating {
+				err = r.whileMigratingEverywhere(ctx, random.Uint64(), play)
+			} else {
+				err = play()
+			}
+			if more = r.More(); err == nil && (migrating || !more) {
+				err = r.judgeMigrations(ctx, random)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return r.noBackendCrashed()
+	}
+}
+
+// playRound injects one to three faults, and waits for the lab to recover.
+//
+// Half of the later faults come just after a restart, before the lab has recovered, because recovery is the code that
+// runs least.
+func (r *Run) playRound(ctx context.Context, faults []Fault) error {
 	var urn []Fault
 	for _, fault := range faults {
 		for range fault.Weight {
 			urn = append(urn, fault)
 		}
 	}
-	return func(ctx context.Context, r *Run) error {
-		for r.More() {
-			if err := r.Linger(ctx, 200*time.Millisecond, 1500*time.Millisecond); err != nil {
-				return err
-			}
-			for i := range 1 + r.Random.IntN(3) {
-				if err := r.inject(ctx, urn[r.Random.IntN(len(urn))], i > 0); err != nil {
-					return err
-				}
-			}
-			if err := r.Recover(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
+	if err := r.Linger(ctx, 200*time.Millisecond, 1500*time.Millisecond); err != nil {
+		return err
 	}
+	for i := range 1 + r.Random.IntN(3) {
+		if err := r.inject(ctx, urn[r.Random.IntN(len(urn))], i > 0); err != nil {
+			return err
+		}
+	}
+	return r.Recover(ctx)
 }
 
 func (r *Run) inject(ctx context.Context, fault Fault, harmed bool) error {

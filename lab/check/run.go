@@ -62,6 +62,8 @@ type Run struct {
 	atEnd   []func() // what a scenario needs to outlast its Play
 	brief   bool     // it is the short form
 
+	milestones []milestone // that the standby can still be read at
+
 	mu         sync.Mutex
 	faults     map[string]int
 	recoveries []time.Duration
@@ -98,12 +100,14 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	if r.Trial, err = start(ctx, setup.Lab, setup.Layout); err != nil {
 		return report, err
 	}
-	defer func() {
-		err = errors.Join(err, r.Close())
+	shutDown := sync.OnceValue(func() error {
+		err := r.Close()
 		for _, end := range r.atEnd {
 			end()
 		}
-	}()
+		return err
+	})
+	defer func() { err = errors.Join(err, shutDown()) }()
 	r.sampler = &sampler{trial: r.Trial}
 	r.Follow(ctx, topology.Clusters()...)
 	peakMemory := trial.WatchAgentMemory(r.Lab)
@@ -135,6 +139,7 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 		err := r.Tidemark(ctx, r.Standby(), &status, "status")
 		r.Logf("%v\nstatus: %v (%v)", failure, status, err)
 	}
+	_ = shutDown() // even an idle lab takes cores from the judge; a failure is reported on return
 	return report, r.judge(&report, &window, failure, unverified)
 }
 
@@ -279,6 +284,13 @@ func (r *Run) Note(name string, value int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.notes[name] = value
+}
+
+// count adds to a note.
+func (r *Run) count(name string, more int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.notes[name] += more
 }
 
 func (r *Run) noted() map[string]int64 {

@@ -27,9 +27,13 @@ type tableSum struct {
 func (t *tableSum) add(values ...string) {
 	var image []byte
 	for i, value := range values {
-		image = append(binary.AppendUvarint(binary.AppendUvarint(image, uint64(i+1)), uint64(len(value))), value...)
+		image = appendValue(image, i+1, value)
 	}
 	t.addImage(image)
+}
+
+func appendValue(image []byte, column int, value string) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(image, uint64(column)), uint64(len(value))), value...)
 }
 
 func (t *tableSum) addImage(image []byte) {
@@ -83,6 +87,26 @@ func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	return digests
 }
 
+// tablesOf gives the digest of each of a node's tables that has rows, by schema.
+func (s *Snapshot) tablesOf(node string, layout payments.Layout) map[string]map[string]digest {
+	schemas := map[string]map[string]digest{}
+	for _, shard := range s.Shards {
+		if shard.Node == node {
+			schemas[shard.Name] = shard.tables(layout)
+		}
+	}
+	for _, table := range s.Others {
+		if table.Node != node || table.Rows == 0 {
+			continue
+		}
+		if schemas[table.Schema] == nil {
+			schemas[table.Schema] = map[string]digest{}
+		}
+		schemas[table.Schema][table.Name] = table.Digest
+	}
+	return schemas
+}
+
 // checksum is what a sync point with exactly these rows must carry.
 func (s *Snapshot) checksum(layout payments.Layout) string {
 	nodes := map[string]digest{}
@@ -91,12 +115,9 @@ func (s *Snapshot) checksum(layout payments.Layout) string {
 	for _, node := range s.Nodes {
 		group.Go(func() {
 			schemas := map[string]digest{}
-			for _, shard := range s.Shards {
-				if shard.Node != node {
-					continue
-				}
-				if tables := shard.tables(layout); len(tables) > 0 {
-					schemas[shard.Name] = rollUp("schema", tables)
+			for schema, tables := range s.tablesOf(node, layout) {
+				if len(tables) > 0 {
+					schemas[schema] = rollUp("schema", tables)
 				}
 			}
 			mu.Lock()
@@ -112,6 +133,9 @@ func (s *Snapshot) checksum(layout payments.Layout) string {
 // judgeChecksum ties the published checksum to rows that the other rules have tied to the clients' record.
 func judgeChecksum(v *Verdict, s *Snapshot, layout payments.Layout, published Point) {
 	v.Tried["checksums"]++
+	if len(s.Others) > 0 {
+		v.Tried["checksums_of_migrated_tables"]++
+	}
 	if want := s.checksum(layout); published.Checksum != want {
 		v.Add(WrongChecksum, "%s has rows with the checksum %s, but %q was published", s.Name, want, published.Checksum)
 	}

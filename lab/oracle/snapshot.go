@@ -2,7 +2,6 @@ package oracle
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -26,8 +25,9 @@ type Snapshot struct {
 	U       int64
 	Existed int64 // a time by which this state is known to have existed, or 0
 	Shards  []Shard
-	// Nodes names the sync point's nodes, if Shards is all that they held. Its checksum is then worked out again.
-	Nodes []string
+	// Nodes names the sync point's nodes, if Shards and Others are all that they held. Its checksum is then worked out again.
+	Nodes  []string
+	Others []OtherTable
 }
 
 // Shard is the rows of one schema. It owns the accounts from First up to, but without, End.
@@ -70,30 +70,36 @@ func ReadAt(ctx context.Context, standby Cluster, layout payments.Layout, at Sig
 	})
 }
 
-// ReadWhole is ReadAt for a deployment whose tables have never been altered. It also finds out whether the payments
-// data is all that the sync point holds.
+// ReadWhole is ReadAt, and also reads whatever else the sync point holds.
 func ReadWhole(ctx context.Context, standby Cluster, layout payments.Layout, at Sighting) (*Snapshot, error) {
 	s, err := ReadAt(ctx, standby, layout, at)
 	if err != nil {
 		return nil, err
 	}
-	var nodes, tables int
-	for _, conninfo := range standby {
-		conn, err := pgx.Connect(ctx, conninfo)
-		if err != nil {
-			return nil, err
-		}
-		var here int
-		err = conn.QueryRow(ctx, "SELECT nodes, (SELECT count(*) FROM tidemark.tables_at($1)) FROM tidemark.sync_points WHERE d = $1", at.D).Scan(&nodes, &here)
-		if err = errors.Join(err, conn.Close(ctx)); err != nil {
-			return nil, err
-		}
-		tables += here
+	var mu sync.Mutex
+	var nodes int
+	group, ctx := errgroup.WithContext(ctx)
+	for node, conninfo := range standby {
+		group.Go(func() error {
+			conn, err := pgx.Connect(ctx, conninfo)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			others, err := s.readOthers(ctx, conn, node, at.D)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			s.Others = append(s.Others, others...)
+			return conn.QueryRow(ctx, "SELECT nodes FROM tidemark.sync_points WHERE d = $1", at.D).Scan(&nodes)
+		})
 	}
-	if nodes == len(standby) && tables == 3*len(s.Shards) {
+	if err = group.Wait(); nodes == len(standby) {
 		s.Nodes = slices.Sorted(maps.Keys(standby))
 	}
-	return s, nil
+	return s, err
 }
 
 // ReadTables reads a cluster's tables as they are. Nothing may be writing, and they must equal the snapshot at u.
