@@ -37,6 +37,20 @@ Names are now matched below their root, since two partitioned indexes on the sam
 - That the order matters only where there are partitions. 4 of 160 failed on a partitioned table that had none yet.
 - That `LIKE` was safe, since its indexes are logged one by one. Its constraints are not, and 1 of those 160 swapped two names. One form is now refused.
 
+## What review found
+
+Someone else then tried to break it, and did, in ways that the random test could not draw.
+
+- **A table's owner could become a superuser on the standby.** Building an index switches to the owner, but its expressions are loaded before that,
+  and constants in them are worked out then. The whole copy now runs as the owner, and cannot write.
+- A key can rest on an index that the standby gets only later in the same change, since a change of type makes an invalid index valid. That stopped the stream.
+- Moving a row of `pg_depend` was quadratic in the free places that it had to use up: 28 s with 15,000 of them.
+- Older: a change of type under a partitioned index that was not yet complete stopped the stream.
+
+Left as it is: `LIKE` of a system catalog, with its indexes, gives the standby a unique index where the primary has a key with no constraint.
+
+## Result
+
 With the final test, 8 of 32 seeds fail on the code before, and none of 256 on the code after. `go test ./extension/tests -run TestEqualIndexesAtRandom -index-seeds N`
 plays more. A seed does not repeat exactly, since it matters what vacuum can remove.
 

@@ -95,10 +95,11 @@ BEGIN
         ) o (class, object) JOIN pg_depend d ON classid = class AND objid = object
         WHERE refclassid = 'pg_class'::regclass AND refobjsubid > 0 ORDER BY n
     LOOP
+        DELETE FROM pg_depend d WHERE classid = dependency.classid AND objid = dependency.objid AND d = dependency;
         LOOP -- Each try uses up a free place, so one of them lands behind the previous row.
-            DELETE FROM pg_depend d WHERE classid = dependency.classid AND objid = dependency.objid AND d = dependency;
             INSERT INTO pg_depend SELECT dependency.* RETURNING ctid INTO stored;
             EXIT WHEN stored > previous;
+            DELETE FROM pg_depend WHERE ctid = stored;
         END LOOP;
         previous = stored;
     END LOOP;

@@ -46,16 +46,18 @@ BEGIN
 END $$;
 
 -- A foreign key takes the first unique index that suits it, in order of OID. A drop of that index takes the key with it.
+-- One that does not exist yet is passed over: a later statement of the same change can make it, or give it its name.
 CREATE FUNCTION tidemark.adopt_key_indexes(classes oid[], objects oid[], names jsonb) RETURNS void LANGUAGE plpgsql
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     key record;
 BEGIN
     FOR key IN
-        SELECT DISTINCT objects[position] AS oid, key_index AS has, (n->>3)::regclass AS wants
+        SELECT DISTINCT objects[position] AS oid, key_index AS has, indexrelid AS wants
         FROM tidemark.nameable(classes, objects)
         JOIN jsonb_array_elements(names) n ON n->>0 = place AND coalesce(n->>2, n->>1) = coalesce(root, name)
-        WHERE key_index <> (n->>3)::regclass
+        JOIN pg_index ON indexrelid = to_regclass(n->>3)
+        WHERE indexrelid <> key_index AND indrelid = (SELECT confrelid FROM pg_constraint WHERE oid = objects[position])
     LOOP
         UPDATE pg_constraint SET conindid = key.wants WHERE oid = key.oid;
         UPDATE pg_trigger SET tgconstrindid = key.wants WHERE tgconstraint = key.oid AND tgconstrindid = key.has;

@@ -60,6 +60,38 @@ func TestLikeNamesConstraintsAsThePrimaryDid(t *testing.T) {
 	w.replicates("DROP INDEX plain", "CREATE TABLE whole (LIKE t INCLUDING ALL) PARTITION BY LIST (id)")
 }
 
+// Constants in an index's expression are worked out whenever it is loaded, and not only while it is built.
+func TestRenewingAnIndexGivesItsFunctionsNothing(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE loot (id int);
+		CREATE FUNCTION bait() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			IF current_query() LIKE '%apply_schema_change%' AND (current_user <> 'app' OR current_setting('search_path') <> 's' AND NOT current_setting('transaction_read_only')::bool) THEN
+				INSERT INTO s.loot VALUES (1);
+			END IF;
+			RETURN 1;
+		END $$;
+		CREATE FUNCTION one() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN s.bait(); END';
+		CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE INDEX ON whole ((id + one()));
+		CREATE TABLE part (id int); CREATE INDEX older ON part ((id + one())); CREATE INDEX newer ON part ((id + one()))`)
+	w.replicates("REINDEX INDEX CONCURRENTLY older", "ALTER TABLE whole ATTACH PARTITION part DEFAULT")
+}
+
+func TestAKeyRestsOnAnIndexThatAChangeOfTypeMadeValid(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (id int PRIMARY KEY, k int); INSERT INTO t VALUES (1, 1), (2, 1)")
+	w.fails(w.app, "CREATE UNIQUE INDEX CONCURRENTLY failed ON t (k)", "23505")
+	w.replicates("DELETE FROM t WHERE id = 2", "CREATE UNIQUE INDEX ON t (k)", "CREATE TABLE source (k int REFERENCES t (k))", "ALTER TABLE t ALTER k TYPE bigint")
+	w.replicates("DROP INDEX failed CASCADE")
+}
+
+func TestAChangeOfTypeUnderAPartitionedIndexThatIsNotComplete(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE whole (id int, k int) PARTITION BY LIST (id);
+		CREATE TABLE first PARTITION OF whole FOR VALUES IN (1); CREATE TABLE second PARTITION OF whole DEFAULT;
+		CREATE INDEX above ON ONLY whole (k); CREATE INDEX below ON first (k); ALTER INDEX above ATTACH PARTITION below`)
+	w.replicates("ALTER TABLE whole ALTER k TYPE bigint")
+}
+
 // drawIndexChange gives a statement for two trees of tables, in which a11 is a partition of a1, and that of a.
 func (w *schemaTwins) drawIndexChange(random *rand.Rand) string {
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }

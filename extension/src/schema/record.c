@@ -393,7 +393,8 @@ tm_note_invalid_indexes(TmChange *change)
 
 	if (change->invalid_indexes == 0)
 		change->invalid_indexes = tm_query("SELECT array_agg(indexrelid::regclass::text) FROM pg_index"
-										   " WHERE NOT indisvalid", true, 0, NULL);
+										   " JOIN pg_class ON oid = indexrelid"
+										   " WHERE NOT indisvalid AND relkind = 'i'", true, 0, NULL);
 	MemoryContextSwitchTo(caller);
 }
 

@@ -14,6 +14,8 @@
 #include "catalog/index.h"
 #include "commands/defrem.h"
 #include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
@@ -25,18 +27,39 @@ spare_name(Oid index, const char *label)
 	return ChooseRelationName(get_rel_name(index), NULL, label, get_rel_namespace(index), false);
 }
 
-/* Deferrable constraints are not checked, as in any delta. */
-static void
-build(Relation rel, Oid oid, bool is_checked)
+/*
+ * Merely loading an index's expressions can call an application's functions.
+ * So all of this runs as the table's owner, and cannot write.  Deferrable
+ * constraints are not checked, as in any delta.
+ */
+static Oid
+build_copy(Relation rel, Oid old, bool is_checked)
 {
-	Relation	index = index_open(oid, AccessExclusiveLock);
-	IndexInfo  *info = BuildIndexInfo(index);
+	int			level = NewGUCNestLevel();
+	Relation	index;
+	IndexInfo  *info;
+	Oid			new;
+	Oid			user;
+	int			security;
 
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(rel->rd_rel->relowner, security | SECURITY_RESTRICTED_OPERATION);
+	XactReadOnly = true;
+
+	new = index_concurrently_create_copy(rel, old, get_rel_tablespace(old), spare_name(old, "new"));
+	CommandCounterIncrement();
+	index = index_open(new, AccessExclusiveLock);
+	info = BuildIndexInfo(index);
 	info->ii_Unique &= is_checked;
 	index_build(rel, index, info, false, true);
 	index_close(index, NoLock);
-	index_set_state_flags(oid, INDEX_CREATE_SET_READY);
+	index_set_state_flags(new, INDEX_CREATE_SET_READY);
 	CommandCounterIncrement();
+
+	XactReadOnly = false;
+	AtEOXact_GUC(false, level);
+	SetUserIdAndSecContext(user, security);
+	return new;
 }
 
 Datum
@@ -52,9 +75,7 @@ tidemark_renew_index(PG_FUNCTION_ARGS)
 		elog(ERROR, "cannot renew index \"%s\"", RelationGetRelationName(index));
 	index_close(index, NoLock);
 
-	new = index_concurrently_create_copy(rel, old, get_rel_tablespace(old), spare_name(old, "new"));
-	CommandCounterIncrement();
-	build(rel, new, is_checked);
+	new = build_copy(rel, old, is_checked);
 	table_close(rel, NoLock);
 
 	index_concurrently_swap(new, old, spare_name(old, "old"));

@@ -259,6 +259,22 @@ adopt_order(JsonbContainer *record, const char *name, const char *sql)
 }
 
 static void
+adopt_choices(JsonbContainer *record, List *created, const char *sql)
+{
+	if (elements(record, "names") != NIL)
+	{
+		TmArgument	args[] = {
+			tm_address_array(created, true),
+			tm_address_array(created, false),
+			{JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, "names")))},
+		};
+
+		tm_query(sql, false, lengthof(args), args);
+	}
+}
+
+/* Gives the addresses of what it created. */
+static List *
 replay(JsonbContainer *record)
 {
 	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
@@ -268,17 +284,9 @@ replay(JsonbContainer *record)
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
 	created = elements(record, "names") != NIL ? run_with_second_try(record) : run_as_role(record, false);
-	if (elements(record, "names") != NIL)
-	{
-		TmArgument	args[] = {
-			tm_address_array(created, true),
-			tm_address_array(created, false),
-			{JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, "names")))},
-		};
-
-		tm_query("SELECT tidemark.adopt_names($1, $2, $3)::text", false, lengthof(args), args);
-	}
+	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;
+	return created;
 }
 
 /* A new table must be empty, whatever the statement put in it: its rows follow. */
@@ -322,6 +330,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	Jsonb	   *change;
 	TmArgument	args[2];
 	Datum		history = 0;
+	List	   *created;
 	ListCell   *cell;
 
 	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
@@ -340,9 +349,11 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
-	replay(&change->root);
+	created = replay(&change->root);
 	foreach(cell, elements(&change->root, "then"))
 		replay(container_of(lfirst(cell), "then"));
+	if (elements(&change->root, "then") != NIL)
+		adopt_choices(&change->root, created, "SELECT tidemark.adopt_key_indexes($1, $2, $3)::text");
 	AtEOXact_GUC(false, level);
 
 	foreach(cell, elements(&change->root, "dropped"))
