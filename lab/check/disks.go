@@ -145,7 +145,8 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 		if err != nil {
 			return err
 		}
-		return copying(placeOf(victim), func(ctx context.Context, r *Run) error {
+		lostSchemaChange := map[string]bool{} // which costs that node a copy too
+		return copyingAlso(placeOf(victim), lostSchemaChange, func(ctx context.Context, r *Run) error {
 			if err := lose(); err != nil {
 				return err
 			}
@@ -162,7 +163,15 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 				return err
 			}
 			return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-				return r.Tidemark(ctx, r.Primary(), new(any), "rejoin", "--yes", "--discard-unreported")
+				report, err := r.rejoinWithReport(ctx, "--discard-unreported")
+				for _, line := range report.lines {
+					for _, change := range line.Changes {
+						if change.Op == "schema" {
+							lostSchemaChange[victim.Cluster+"-"+line.Node] = true
+						}
+					}
+				}
+				return err
 			})
 		})(ctx, r)
 	}

@@ -161,6 +161,7 @@ type rejoined struct {
 }
 
 type lostTransaction struct {
+	Node      string
 	Timestamp int64 `json:"timestamp,string"`
 	Changes   []struct {
 		Op, Table, SQL string

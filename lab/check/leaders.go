@@ -111,6 +111,11 @@ const nothing = ""
 
 // copying does harm, lets the lab recover, and fails if any node but the one at this place was copied again.
 func copying(place string, harm func(context.Context, *Run) error) func(context.Context, *Run) error {
+	return copyingAlso(place, nil, harm)
+}
+
+// copyingAlso also allows a copy at each place that the harm adds to others.
+func copyingAlso(place string, others map[string]bool, harm func(context.Context, *Run) error) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		before, err := r.copies(ctx)
 		if err != nil {
@@ -134,7 +139,7 @@ func copying(place string, harm func(context.Context, *Run) error) func(context.
 		for _, node := range slices.Sorted(maps.Keys(after)) {
 			if after[node] == before[node] {
 				continue
-			} else if node != place {
+			} else if node != place && !others[node] {
 				return fmt.Errorf("%s was copied again", node)
 			}
 			r.Logf("%s was copied again", node)

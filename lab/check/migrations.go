@@ -31,6 +31,8 @@ const (
 	leastSteps = 300
 	// restAmidFaults leaves the cores for the other faults, where migrations are only one of many.
 	restAmidFaults = 80 * time.Millisecond
+	// migrationSpell is how long they go on there. A copy of a large node is not promised to end while migrations never do.
+	migrationSpell = 20 * time.Second
 	// rewriteWeight is how many times longer the rest is after a shard's tables have been rewritten.
 	rewriteWeight = 10
 )
@@ -105,6 +107,7 @@ type migrators struct {
 	run    *Run
 	random *rand.Rand
 	rest   time.Duration   // after each step
+	until  time.Time       // the end of the spell, if there is one
 	on     map[string]bool // the servers that have some
 
 	sessions         errgroup.Group
@@ -127,9 +130,9 @@ func (m *migrators) joinPrimary(ctx context.Context) {
 					m.succeeded.Add(1)
 				}
 			}
-			step := resting(generator.Step, m.rest)
+			step := m.paced(generator.Step, m.rest)
 			if session == sessionsPerNode {
-				step = resting(m.run.migrateShard(rand.New(rand.NewPCG(seed, 0))), rewriteWeight*m.rest)
+				step = m.paced(m.run.migrateShard(rand.New(rand.NewPCG(seed, 0))), rewriteWeight*m.rest)
 			}
 			m.sessions.Go(func() error {
 				return migrate.Persist(ctx, server.Conninfo, step, func() bool { return !m.done.Load() })
@@ -138,8 +141,16 @@ func (m *migrators) joinPrimary(ctx context.Context) {
 	}
 }
 
-func resting(step func(context.Context, *pgx.Conn) error, rest time.Duration) func(context.Context, *pgx.Conn) error {
+func (m *migrators) enough() bool {
+	return m.steps.Load() >= leastSteps && m.succeeded.Load() >= leastSteps/2
+}
+
+// paced rests after a step, and leaves it out once the spell is over. The session stays, to finish interrupted detaches.
+func (m *migrators) paced(step func(context.Context, *pgx.Conn) error, rest time.Duration) func(context.Context, *pgx.Conn) error {
 	return func(ctx context.Context, conn *pgx.Conn) error {
+		if !m.until.IsZero() && time.Now().After(m.until) && m.enough() {
+			return trial.Sleep(ctx, lookPause)
+		}
 		return errors.Join(step(ctx, conn), trial.Sleep(ctx, rest))
 	}
 }
@@ -151,7 +162,7 @@ func (m *migrators) during(ctx context.Context, work func() error) error {
 	err := work()
 	if err == nil {
 		err = trial.Until(ctx, trial.Patience, func(context.Context) error {
-			if m.steps.Load() < leastSteps || m.succeeded.Load() < leastSteps/2 {
+			if !m.enough() {
 				return errors.New("the primary runs too few statements")
 			}
 			return nil
@@ -170,9 +181,9 @@ func (r *Run) whileMigrating(ctx context.Context, work func() error) error {
 }
 
 // whileMigratingEverywhere also migrates on each server that comes to lead the primary meanwhile. The sessions on its
-// predecessor go on trying.
+// predecessor go on trying. It migrates for one spell at most.
 func (r *Run) whileMigratingEverywhere(ctx context.Context, seed uint64, work func() error) error {
-	m := &migrators{run: r, random: rand.New(rand.NewPCG(seed, 0)), rest: restAmidFaults}
+	m := &migrators{run: r, random: rand.New(rand.NewPCG(seed, 0)), rest: restAmidFaults, until: time.Now().Add(migrationSpell)}
 	return m.during(ctx, func() error {
 		working, stop := context.WithCancel(ctx)
 		var follower sync.WaitGroup

@@ -18,8 +18,6 @@ const (
 	// lookPause is how often the servers are asked how they are, and lookPatience how long one may take to answer.
 	lookPause    = 250 * time.Millisecond
 	lookPatience = 2 * time.Second
-	// migrationSpell is how long random migrations run, and then how long they rest.
-	migrationSpell = 15 * time.Second
 )
 
 // Outside is the scenario for a deployment on other machines, which Options.Topology names. Somebody else does the harm,
