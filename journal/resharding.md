@@ -44,7 +44,7 @@ We had noted one gap: a failover before `retire` has returned. Reading the code 
 |---|---|---|
 | A failover, or a switchover | The agent archived only while its cluster was the standby. It stopped for good. A second `retire` would ask the other server, which has none of that history. | With the archive held back, the node reached 546 and the restore of 635 failed. After a switchover, 569 and 617. |
 | Nothing at all | The node may have sealed a batch that was never published. If the first sync point *without* it had the same U, it archived that too. Three nodes then did not add up to a marker of two, and a sound archive was called damaged. | With an interval of 1 s, at the first try. |
-| The session's end, just after a schema change | That batch is prepared until its marker comes. Nobody was left to commit it. Dropping the last shard is such a change. | By reading. The test now makes that state. |
+| The session's end, just after a schema change | That batch is prepared until its marker comes. Nobody was left to commit it. Dropping the last shard is such a change. | By reading. The test makes that state. With the settling taken out of the fix, the node reached 461 of 462. |
 | An agent that is away for 2,000 sync points | etcd has trimmed the markers that it lacks. | By reading. The test trims them. |
 
 None gave a wrong restore. All came from guessing two facts: which server has the history, and which sync point is the last.
