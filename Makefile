@@ -8,7 +8,7 @@ export PG_CONFIG
 
 .PHONY: deb build extension programs test lint demo generate clean deps-build deps-test
 
-build: extension programs
+build: extension programs bin/wallclock.so
 
 programs:
 	go build -ldflags '-X main.version=$(VERSION) -X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
@@ -18,6 +18,9 @@ extension: deps-build
 	$(MAKE) -s -C extension COPT=-Werror
 	@mkdir -p bin/extension
 	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--1.0.sql bin/extension/
+
+bin/wallclock.so: lab/wallclock/wallclock.c | extension
+	$(CC) -O2 -Wall -Werror -shared -fPIC -o $@ $< -ldl
 
 demo: build
 	bin/tidemark-lab demo
@@ -43,7 +46,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server libfaketime openssl patroni pgbouncer prometheus python3 python3-etcd python3-psycopg spin
+	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer prometheus python3 python3-etcd python3-psycopg spin
 
 clean:
 	$(MAKE) -s -C extension clean

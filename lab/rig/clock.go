@@ -2,10 +2,12 @@ package rig
 
 import (
 	"context"
-	"fmt"
 	"os"
-	"path/filepath"
+	"sync/atomic"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/topology"
@@ -13,12 +15,9 @@ import (
 
 // SetClock puts the wall clock of the targets' servers at an offset from the machine's. Their monotonic clocks stay true.
 //
-// A server gets libfaketime only when it is first given an offset, and is restarted for that, unless the lab was
+// A server gets the library of lab/wallclock only when it is first given an offset, and is restarted for that, unless the lab was
 // started with FakeClocks. Every later call is a step under the running server.
 func (l *Lab) SetClock(ctx context.Context, offset time.Duration, targets ...string) error {
-	if _, err := libfaketime(); err != nil {
-		return err
-	}
 	return l.act(ctx, only(topology.Server, targets), func(servers []topology.Process) error {
 		return inParallel(ctx, servers, func(ctx context.Context, server topology.Process) error {
 			_, untouched := os.Stat(l.clockFile(server))
@@ -47,31 +46,40 @@ func only(kind topology.Kind, targets []string) []string {
 
 func (l *Lab) clockFile(server topology.Process) string { return l.dataDir(server) + ".clock" }
 
+// clockLibrary is a copy, because the servers' user may not be able to reach the programs' folder.
+func (l *Lab) clockLibrary(server topology.Process) string { return l.clockFile(server) + ".so" }
+
+// writeClock changes the offset in place and in one store, since a running server has the file mapped.
 func (l *Lab) writeClock(server topology.Process, offset time.Duration) error {
-	return l.postgres.WriteFile(l.clockFile(server), fmt.Appendf(nil, "%+.6f\n", offset.Seconds()))
-}
-
-func (l *Lab) clockEnvironment(server topology.Process) ([]string, error) {
+	const size = 8
 	if _, err := os.Stat(l.clockFile(server)); err != nil {
-		return nil, nil
-	}
-	library, err := libfaketime()
-	return []string{
-		"LD_PRELOAD=" + library,
-		"FAKETIME_TIMESTAMP_FILE=" + l.clockFile(server),
-		"FAKETIME_NO_CACHE=1", // or each backend would see a step at a different moment
-		"FAKETIME_DONT_FAKE_MONOTONIC=1",
-		"FAKETIME_DISABLE_SHM=1",
-		"NO_FAKE_STAT=1",
-	}, err
-}
-
-func libfaketime() (string, error) {
-	for _, pattern := range []string{"/usr/lib*/*/faketime", "/usr/lib*/faketime", "/usr/local/lib/faketime"} {
-		if found, _ := filepath.Glob(pattern + "/libfaketime.so.1"); len(found) > 0 {
-			return found[0], nil
+		library, err := os.ReadFile(l.program("wallclock.so"))
+		if err != nil {
+			return problem.New(problem.Refused, "cannot change a server's clock: %v", err).WithHint(`Run "make build".`)
+		}
+		if err := l.postgres.WriteFile(l.clockLibrary(server), library); err != nil {
+			return err
+		}
+		if err := l.postgres.WriteFile(l.clockFile(server), make([]byte, size)); err != nil {
+			return err
 		}
 	}
-	return "", problem.New(problem.Refused, "cannot change a server's clock without libfaketime").
-		WithHint("Install it: apt-get install libfaketime.")
+	file, err := os.OpenFile(l.clockFile(server), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	atomic.StoreInt64((*int64)(unsafe.Pointer(&mapped[0])), int64(offset))
+	return unix.Munmap(mapped)
+}
+
+func (l *Lab) clockEnvironment(server topology.Process) []string {
+	if _, err := os.Stat(l.clockFile(server)); err != nil {
+		return nil
+	}
+	return []string{"LD_PRELOAD=" + l.clockLibrary(server), "TIDEMARK_LAB_CLOCK=" + l.clockFile(server)}
 }

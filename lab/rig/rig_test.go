@@ -187,6 +187,21 @@ func TestAClockStepsUnderARunningServer(t *testing.T) {
 	}
 }
 
+// PostgreSQL reads the clock in the handler of its timeouts. With libfaketime, one in 300 of these crashed the server.
+func TestAWrongClockCanBeReadInASignalHandler(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, rig.Options{Mode: rig.Plain, Nodes: 1})
+	must(t, lab.SetClock(t.Context(), -time.Hour, "east"))
+	conn := connect(t, lab.Leaders("east")[0].Conninfo)
+	for range 2000 {
+		_, err := conn.Exec(t.Context(), `SET LOCAL statement_timeout = 2;
+			DO $$ BEGIN LOOP EXECUTE 'SELECT count(*) FROM generate_series(1, 2), repeat(''x'', 9000) x GROUP BY x'; END LOOP; END $$`)
+		if err == nil || !strings.Contains(err.Error(), "statement timeout") {
+			t.Fatalf("the statement should time out, and gave %v", err)
+		}
+	}
+}
+
 func TestDisksAndSlotsCanBeLost(t *testing.T) {
 	t.Parallel()
 	lab := labtest.Start(t, rig.Options{Mode: rig.ExtensionOnly, Nodes: 1})

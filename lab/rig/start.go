@@ -58,13 +58,9 @@ func (l *Lab) boot(ctx context.Context, server topology.Process, upstream *topol
 	if err := l.configure(server, upstream); err != nil {
 		return err
 	}
-	env, err := l.clockEnvironment(server)
-	if err != nil {
-		return err
-	}
 	spec := process.Spec{
 		Name: server.ID(), Args: []string{filepath.Join(l.postgres.BinDir, "postgres"), "-D", l.dataDir(server)},
-		Env: env, Dir: "/", Log: l.LogPath(server.ID()), User: l.postgres.User(),
+		Env: l.clockEnvironment(server), Dir: "/", Log: l.LogPath(server.ID()), User: l.postgres.User(),
 	}
 	var postmaster process.Identity
 	began := time.Now()

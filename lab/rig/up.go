@@ -22,7 +22,7 @@ import (
 // Options describe a lab.
 type Options struct {
 	Dir string
-	// BinDir holds tidemark, tidemark-lab and extension/. The default is the folder of the running program.
+	// BinDir holds tidemark, tidemark-lab, wallclock.so and extension/. The default is the folder of the running program.
 	BinDir string
 	// EastDir, if set, holds the data of east's servers, so that they can have a disk to themselves. The caller removes it.
 	EastDir string
@@ -45,7 +45,7 @@ type Options struct {
 	Settings []string
 	// Tune, if set, adjusts each configuration file before it is written.
 	Tune func(*config.Config)
-	// FakeClocks starts every server so that SetClock needs no restart. It slows each reading of the clock.
+	// FakeClocks starts every server so that SetClock needs no restart.
 	FakeClocks bool
 
 	// Tethered ends the lab when the calling process ends, however that happens.
