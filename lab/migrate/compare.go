@@ -20,11 +20,17 @@ func texts(ctx context.Context, conn *pgx.Conn, sql string, args ...any) ([]stri
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
-// foreignKeys has what a dump leaves out: the index that each rests on, and its names on partitions.
-const foreignKeys = `
+// notDumped has what a dump leaves out: the index that each foreign key rests on, and its names on partitions. It also has the
+// columns that lack a parent's NOT NULL.
+const notDumped = `
 	SELECT format('%I.%I has the key %I on %I', nspname, t.relname, k.conname, i.relname)
 	FROM pg_constraint k JOIN pg_class t ON t.oid = k.conrelid JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_class i ON i.oid = k.conindid
 	WHERE k.contype = 'f' AND t.relpersistence <> 't' AND nspname <> ALL ($1)
+	UNION
+	SELECT format('%I.%I may have NULL in %I', nspname, relname, a.attname)
+	FROM pg_inherits JOIN pg_class t ON t.oid = inhrelid JOIN pg_namespace n ON n.oid = relnamespace
+	JOIN pg_attribute p ON p.attrelid = inhparent JOIN pg_attribute a ON a.attrelid = inhrelid AND a.attname = p.attname
+	WHERE p.attnotnull AND NOT a.attnotnull AND relkind = 'r' AND relpersistence <> 't' AND nspname <> ALL ($1)
 	ORDER BY 1`
 
 // Describe gives a database as lines to compare: its "pg_dump --schema-only", and every row of the tables in the schemas with
@@ -37,11 +43,11 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 	if err := checkIndexes(ctx, conn); err != nil {
 		return nil, err
 	}
-	keys, err := texts(ctx, conn, foreignKeys, append([]string{"tidemark"}, excluded...))
+	unsaid, err := texts(ctx, conn, notDumped, append([]string{"tidemark"}, excluded...))
 	if err != nil {
 		return nil, err
 	}
-	lines = append(lines, keys...)
+	lines = append(lines, unsaid...)
 	tables, err := texts(ctx, conn, "SELECT "+relationName+ownRelations+"WHERE relkind = 'r' AND relpersistence = 'p' AND nspname <> ALL ($2) ORDER BY 1",
 		prefix, append([]string{"pg_catalog", "information_schema", "tidemark"}, excluded...))
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+const storageNames = `WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'x' THEN 'EXTENDED'`
+
 // reorderedChildren finds each inheritance child whose columns are not in the order that INHERITS gives, which happens
 // when its parent gains a column. For each it writes an empty table, a mould, with the child's columns in their real order.
 // An inherited column must have the same storage and generation in the mould as in the parent.
@@ -20,7 +22,7 @@ const reorderedChildren = `
 		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod))
 		           || coalesce(' COLLATE ' || nullif(a.attcollation, 0)::regcollation, '')
 		           || coalesce(' GENERATED ALWAYS AS (' || p.generation || ') STORED', '') AS definition,
-		       CASE p.attstorage WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'x' THEN 'EXTENDED' END AS storage,
+		       CASE p.attstorage ` + storageNames + ` END AS storage,
 		       row_number() OVER (PARTITION BY c.oid ORDER BY p.inhseqno, p.attnum, a.attnum)
 		           <> row_number() OVER (PARTITION BY c.oid ORDER BY a.attnum) AS moved
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -39,12 +41,7 @@ const reorderedChildren = `
 // keepColumnOrder mends a known flaw of pg_dump, which would change what "SELECT *" and a bare INSERT mean on the standby.
 // A table takes its order from its first parent, so the mould is made that for a moment.
 func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
-	tables := map[string]*wire.CopyStep{}
-	for _, step := range steps {
-		if step.Kind == "TABLE" {
-			tables[step.Name] = step
-		}
-	}
+	tables := tableSteps(steps)
 	var name, child, mould, create string
 	rows, _ := q.Query(ctx, reorderedChildren)
 	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create}, func() error {
@@ -58,6 +55,40 @@ func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.Copy
 		return nil
 	})
 	return err
+}
+
+// keepDepartures mends another flaw of pg_dump. A child may drop a NOT NULL that it inherited, or go back to the default
+// storage or compression. The dump says nothing of that, so the child would be like its parent again, and refuse its own rows.
+func keepDepartures(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := tableSteps(steps)
+	var name, sql string
+	rows, _ := q.Query(ctx, `
+		SELECT DISTINCT nspname || '.' || relname, format('ALTER TABLE ONLY %I.%I ALTER %I %s;', nspname, relname, a.attname, action)
+		FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN pg_attribute p ON p.attrelid = inhparent AND p.attnum > 0 AND NOT p.attisdropped
+		JOIN pg_attribute a ON a.attrelid = inhrelid AND a.attname = p.attname,
+		LATERAL (VALUES
+			(p.attnotnull AND NOT a.attnotnull, 'DROP NOT NULL'),
+			(p.attstorage <> a.attstorage, 'SET STORAGE ' || CASE a.attstorage `+storageNames+` END),
+			(p.attcompression <> '' AND a.attcompression = '', 'SET COMPRESSION default')) v (departs, action)
+		WHERE relkind = 'r' AND NOT relispartition AND departs ORDER BY 1, 2`)
+	_, err := pgx.ForEachRow(rows, []any{&name, &sql}, func() error {
+		if step := tables[name]; step != nil {
+			step.Sql += "\n" + sql
+		}
+		return nil
+	})
+	return err
+}
+
+func tableSteps(steps []*wire.CopyStep) map[string]*wire.CopyStep {
+	tables := map[string]*wire.CopyStep{}
+	for _, step := range steps {
+		if step.Kind == "TABLE" {
+			tables[step.Name] = step
+		}
+	}
+	return tables
 }
 
 // clauseAt is where a clause first stands in a statement outside any quotation, or -1.

@@ -73,6 +73,9 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		err = keepColumnOrder(ctx, q, steps)
 	}
 	if err == nil {
+		err = keepDepartures(ctx, q, steps)
+	}
+	if err == nil {
 		err = keepIdentityTypes(ctx, q, steps)
 	}
 	if err == nil {
