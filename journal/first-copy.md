@@ -74,3 +74,15 @@ peaked at 98 and 85 MiB. Each piece costs a round trip and a new connection on t
 
 `tidemark-lab check --scenario copy --seed 2` made 12 copies under 1,000 transfers a second, with 18 kills and 13 leader moves in
 the middle of them. The oracle read 53 sync points, the first of each new copy among them, and found no violation.
+
+## A child that is not like its parent
+
+A full `migrations-any-fault` failed in a rejoin: the copy refused a table's own rows, at every attempt. The table inherited a column that was `NOT NULL` in
+its parent, had dropped that, and held NULLs. `pg_dump` says nothing of it, so the new table took the parent's again. A restore from such a base snapshot would
+have failed too. Without NULLs the twins would merely have differed, and we could not have seen it, since we compared them with `pg_dump`.
+
+The copy now adds what a child has given up: `NOT NULL`, storage and compression. The comparison lists such columns from the catalog.
+
+We then drew 300 small families of tables at random, and copied them. All agreed, but only after we had left one thing out: a child of two parents that
+disagree on a column's default or storage. Every seed had failed on that, with PostgreSQL's own error, as a restore of the dump does. To mend it we would have to write
+each `CREATE TABLE` ourselves and join the parents afterwards. It is a clear error with a remedy, so it is in [the limits](../docs/limits.md) instead.
