@@ -58,6 +58,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## Testing
 
 - [An oracle that can be trusted](oracle.md)
+- [Migrations amid the random faults](migrations-amid-faults.md)
 - [Judging machines that really fail](real-faults.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)
