@@ -93,7 +93,18 @@ func fillSpool(ctx context.Context, r *Run) error {
 	if err := r.holdApplier(ctx, victim, 5, func() error { return nil }); err != nil {
 		return err
 	}
-	_, err := r.AwaitFresh(ctx)
+	if !r.migrating.Load() {
+		_, err := r.AwaitFresh(ctx)
+		return err
+	}
+	// A sync point's cut can lie behind a rewrite of a later one that is larger than the room. It then waits, and status must say why.
+	now, err := trial.Ask[int64](ctx, r.Lab.Leaders(r.Primary())[0].Conninfo, "SELECT tidemark.clock()")
+	if err != nil {
+		return err
+	}
+	_, err = r.awaitStatus(ctx, "a fresh sync point, or spool_disk for "+victim.Node, func(s fleetStatus) bool {
+		return r.Points.Newest().U >= now || slices.ContainsFunc(s.HoldingBack, func(h holdup) bool { return h.Node == victim.Node && h.Code == "spool_disk" })
+	})
 	return err
 }
 

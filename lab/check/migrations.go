@@ -158,6 +158,8 @@ func (m *migrators) paced(step func(context.Context, *pgx.Conn) error, rest time
 // during starts the sessions, and ends them when the work is done and they have run enough statements.
 func (m *migrators) during(ctx context.Context, work func() error) error {
 	m.on = map[string]bool{}
+	m.run.migrating.Store(true)
+	defer m.run.migrating.Store(false)
 	m.joinPrimary(ctx)
 	err := work()
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -62,6 +63,7 @@ type Run struct {
 	atEnd   []func() // what a scenario needs to outlast its Play
 	brief   bool     // it is the short form
 
+	migrating  atomic.Bool
 	milestones []milestone // that the standby can still be read at
 
 	mu         sync.Mutex
