@@ -219,3 +219,14 @@ changes that order on the primary alone. After these, 150 copies, 260 replays an
 A review found one more bug, by hand. The applier kept a lock on each index that it wrote until its batch ended, where the primary had taken none. A new
 column on 200 partitions with 31 indexes each overflowed a small lock table at every attempt. It now lets them go, as the executor does, and
 gives new files to at most 16 tables a batch.
+
+## A detach that can never end
+
+Another full `migrations-any-fault` stopped at a `DETACH PARTITION ... CONCURRENTLY`. We first blamed the copy before it, but the primary's log had the same
+error. It is PostgreSQL's bug from above again: it deletes a partitioned table's key from that table's partitions. If one of those had the key before it was
+attached, the deletion fails. The first half of the detach had committed by then and was in our log, so the primary was left half detached for good, and the standby
+stuck at the whole statement.
+
+Refusing every such detach would have been simplest, but most of them work. So the primary now raises that error before the first half commits, and only where the second
+would fail. A copy does not keep the dependency that decides it, so after a handoff it can be the standby alone that has it. The standby therefore removes it before
+it replays a detach. A key that gets into that state between the two halves would still stop the stream.

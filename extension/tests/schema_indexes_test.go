@@ -109,7 +109,7 @@ func (w *schemaTwins) drawIndexChange(random *rand.Rand) string {
 		remake += " PARTITION BY LIST (id); CREATE TABLE IF NOT EXISTS " + part + "1 (LIKE " + table + " INCLUDING ALL)"
 	}
 	return pick(attach, attach, reindex, reindex, pick(remake, "VACUUM pg_depend"),
-		"ALTER TABLE "+parent+" DETACH PARTITION "+part,
+		"ALTER TABLE "+parent+" DETACH PARTITION "+part+pick("", " CONCURRENTLY"),
 		"ALTER TABLE "+table+" ADD "+pick("UNIQUE", "PRIMARY KEY")+pick(" (id, k)", " (id, k)", " (k, id)", " (id, k) DEFERRABLE"),
 		"CREATE "+pick("", "UNIQUE")+" INDEX ON "+table+" (id, k "+pick("", "DESC")+")"+pick("", "", " WHERE k > 0"),
 		"ALTER TABLE "+table+" ADD FOREIGN KEY (id, k) REFERENCES "+pick("a", "a0", "b", "b11")+" (id, k)",
@@ -135,6 +135,7 @@ func TestEqualIndexesAtRandom(t *testing.T) {
 				if strings.HasPrefix(sql, "VACUUM") {
 					w.exec(w.admin, sql)
 				} else if _, err := w.app.Exec(t.Context(), sql); err != nil {
+					w.expect(w.app, "SELECT count(*) FROM pg_inherits WHERE inhdetachpending", "0")
 					continue
 				}
 				played.WriteString(sql + ";\n")

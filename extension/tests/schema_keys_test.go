@@ -43,3 +43,26 @@ func TestAPartitionOfATableThatRefersToItselfGetsBothOfTwoEqualIndexes(t *testin
 		"CREATE TABLE one (id int NOT NULL, up int)")
 	w.replicates("ALTER TABLE tree ATTACH PARTITION one FOR VALUES IN (1)", "CREATE TABLE two PARTITION OF tree FOR VALUES IN (2)")
 }
+
+// keyToAPartition is one whose triggers PostgreSQL ties more firmly once "one" has been detached and attached again.
+const (
+	keyToAPartition = `CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE day PARTITION OF days FOR VALUES IN (1);
+		CREATE TABLE whole (id int REFERENCES day) PARTITION BY LIST (id); CREATE TABLE one PARTITION OF whole FOR VALUES IN (1)`
+	attachAgain = `ALTER TABLE s.whole DETACH PARTITION s.one; ALTER TABLE s.whole ATTACH PARTITION s.one FOR VALUES IN (1)`
+)
+
+func TestAConcurrentDetachThatCouldNeverEndDoesNotBegin(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(keyToAPartition, attachAgain)
+	w.fails(w.app, "ALTER TABLE days DETACH PARTITION day CONCURRENTLY", "2BP01")
+	w.expect(w.app, "SELECT count(*) FROM pg_inherits WHERE inhdetachpending", "0")
+	w.replicates("ALTER TABLE whole DROP CONSTRAINT whole_id_fkey", "ALTER TABLE days DETACH PARTITION day CONCURRENTLY")
+}
+
+// The primary is then as it would be after a copy and a handoff.
+func TestADetachSucceedsOnAStandbyWhoseTriggersAreTiedMoreFirmly(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(keyToAPartition)
+	w.exec(w.applier, attachAgain)
+	w.replicates("ALTER TABLE days DETACH PARTITION day")
+}

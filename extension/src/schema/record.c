@@ -355,12 +355,16 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
 	{
+		Oid			partition = RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, false);
+
+		(void) helper_text("SELECT tidemark.check_concurrent_detach($1)::text", partition);
+
 		/* A concurrent detach leaves a constraint that a plain one does not. */
 		if (OidIsValid(constraint))
 			statement->records = lappend(statement->records, record_derived(
 				helper_text("SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', conrelid::regclass, conname,"
 							" pg_get_constraintdef(oid)) FROM pg_constraint WHERE oid = $1", constraint),
-				role_for(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, false))));
+				role_for(partition)));
 	}
 	else if (statement->created != NIL)
 	{

@@ -11,6 +11,7 @@
 #include "access/parallel.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
@@ -142,6 +143,9 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	raw->stmt = tree;
 	if (!tm_is_schema_change(tree))
 		malformed("sql");
+	if (tm_partition_command(tree) != NULL && tm_partition_command(tree)->bound == NULL)
+		tm_query("SELECT tidemark.prepare_detach($1)::text", false, 1,
+				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
 	PushActiveSnapshot(GetTransactionSnapshot());
 	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
 	tm_run_replayed(statement, plan, sql);
