@@ -27,12 +27,14 @@ In its first four seeds, **a bug of the replicator's**: a foreign key on one ind
 handoff. `ALTER ... TYPE` remakes indexes in the order in which their rows lie in `pg_depend`, and a vacuum on one side changes that.
 [The fix](index-order.md) has its own entry.
 
-Then three mistakes of the check's own, each of which needed a schema change to show:
+Then four mistakes of the check's own, each of which needed a schema change to show:
 
 - **An early sync point that was none,** twice. One statement asked how far a node had applied and whether it held anything prepared. Its snapshot was from
   before `COMMIT PREPARED`, and the list of prepared transactions from after. The archive showed a schema change in both batches.
 - **A spoiled spool that nobody complained of.** The agent had wanted a new connection to its paused server, given up, and dropped the spool unread.
 - **A copy too many.** After a primary's disk is lost, the failover can also cost other nodes a schema change, and so a copy.
+- **A backlog that had to pass through 256 KiB of disk.** We guessed that one frame was too large. The kept spool showed two of 130 KB, one table's rewrite, with the
+  next sync point's cut behind them. A spool's limit gives way in that case, and a disk cannot.
 
 ## The wrong clock was not safe
 
