@@ -64,7 +64,8 @@ newer base may appear, and the hold would keep that one and not the one in use.
 The archive's bytes follow the data, whose ledger only grows. etcd's files never outgrew their first allocation.
 
 Again at 4e7cfae, with `--size small`, on two crowded cores: 1,680,347 transfers and 46,265 sync points, and no size broke the rule. Tidemark's
-tables peaked at 148, 133 and 136 MiB, the spool at 2.4, 5.8 and 6.2, and etcd at 48.1 throughout.
+tables peaked at 148, 133 and 136 MiB, the spool at 2.4, 5.8 and 6.2, and etcd at 48.1 throughout. At a4d7a40, in the same way: 1,802,789 transfers;
+153, 140 and 143 MiB of tables; 1.3, 7.1 and 7.1 of spool; and etcd at 48.1.
 
 ## Not solved
 
