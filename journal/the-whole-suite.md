@@ -79,3 +79,6 @@ put one file from during the making and one from after it under a server, and on
 some queries later. If the agent drops the slot in between, as it must when its WAL is missing, the stand-in gets the first kind. The logs fit that, though
 they cannot prove it. In them the replicator had promoted its node and was at work, and what waited was the lab. The review added one thing: the wait for the
 feedback now ends after a minute whatever the cause, and the copy is then dropped and made again.
+
+At 73023cf, `make demo` and all of `make test` then passed in one go on two cores, as an ordinary user, in 2 h 43 min. The other 30 cores were full of labs.
+`lab/check` took 100 minutes of that.
