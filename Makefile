@@ -1,4 +1,5 @@
 # make demo    shows the whole story on this machine
+# make check   runs the tests that need no lab, in about a minute
 # make test    runs the linters and every test
 # make deb     gives the Debian packages, in dist/
 # make build   gives bin/tidemark, bin/tidemark-lab and the extension
@@ -6,7 +7,7 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs test lint demo generate clean deps-build deps-test
+.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test
 
 build: extension programs bin/wallclock.so
 
@@ -27,6 +28,10 @@ demo: build
 
 deb: build
 	packaging/debian/build dist
+
+# A test that needs a whole lab skips itself under -short. Those on one or two servers run.
+check: deps-test build
+	go test -short -count=1 -timeout $$((10 + 60 / $$(nproc)))m ./...
 
 # Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
 # time limit includes that wait.

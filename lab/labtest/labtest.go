@@ -76,9 +76,12 @@ func Dir(t testing.TB) string {
 
 // TakeTurn waits until the machine has room for another lab, and keeps that room until the test is over. The limit
 // holds across test processes. Turns are named after cores, so runs that are pinned apart do not wait for each other.
-// Start calls it.
+// Start calls it. Under "go test -short", which is what "make check" runs, the test is skipped instead.
 func TakeTurn(t testing.TB) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("this test needs a whole lab")
+	}
 	var allowed unix.CPUSet
 	pgtest.Must(t, unix.SchedGetaffinity(0, &allowed))
 	var cores []int
