@@ -107,7 +107,7 @@ func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 		NotBefore: now.Add(-backdate), NotAfter: now.Add(lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	template.URIs = append(template.URIs, Identity{a.deployment, role, name, to.Node}.uri())
+	template.URIs = append(template.URIs, Identity{a.deployment, role, name, to.Cluster, to.Node}.uri())
 	if !role.IsPerson() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}

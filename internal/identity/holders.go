@@ -83,6 +83,7 @@ func readHolder(path string) (h Holder, err error) {
 type Applicant struct {
 	Role    Role
 	Name    string
+	Cluster fleet.ClusterName
 	Node    fleet.NodeName
 	Address string
 }
@@ -91,15 +92,15 @@ type Applicant struct {
 func Processes(cfg *config.Config) []Applicant {
 	var all []Applicant
 	for _, member := range cfg.Etcd {
-		all = append(all, Applicant{Etcd, member.Name, "", member.Client})
+		all = append(all, Applicant{Etcd, member.Name, "", "", member.Client})
 	}
 	for _, cluster := range cfg.Clusters {
 		for _, coordinator := range cluster.Coordinators {
-			all = append(all, Applicant{Coordinator, coordinator.Name, "", coordinator.Address})
+			all = append(all, Applicant{Coordinator, coordinator.Name, cluster.Name, "", coordinator.Address})
 		}
 		for _, node := range cluster.Nodes {
 			for _, server := range node.Servers {
-				all = append(all, Applicant{Agent, string(server.Name), node.Name, server.Address})
+				all = append(all, Applicant{Agent, string(server.Name), cluster.Name, node.Name, server.Address})
 			}
 		}
 	}
@@ -121,7 +122,7 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 	wanted := append(Processes(cfg), Applicant{Role: Operator, Name: string(Operator)}, Applicant{Role: Viewer, Name: string(Viewer)})
 	for _, holder := range holders {
 		if !slices.ContainsFunc(wanted, func(p Applicant) bool { return p.Name == holder.Name }) {
-			wanted = append(wanted, Applicant{Role: holder.Role, Name: holder.Name, Node: holder.Node})
+			wanted = append(wanted, Applicant{Role: holder.Role, Name: holder.Name, Cluster: holder.Cluster, Node: holder.Node})
 		}
 	}
 	var written []Identity
@@ -132,7 +133,7 @@ func Provide(cfg *config.Config, lifetime time.Duration, renew bool) ([]Identity
 		if err := a.Issue(p, lifetime); err != nil {
 			return written, err
 		}
-		written = append(written, Identity{cfg.Deployment, p.Role, p.Name, p.Node})
+		written = append(written, Identity{cfg.Deployment, p.Role, p.Name, p.Cluster, p.Node})
 	}
 	return written, nil
 }

@@ -1,8 +1,8 @@
 // Package identity says who is at each end of a connection, and issues the certificates that prove it.
 //
-// A certificate names a deployment, a role and a name in one URI, such as tidemark://payments/operator/alice. An
-// agent's ends with its node. Peers are checked against that and never against an address, because they are often
-// reached through proxies and address translation.
+// A certificate names a deployment, a role and a name in one URI, such as tidemark://payments/operator/alice. A
+// coordinator's goes on with its cluster, and an agent's with its cluster and its node. Peers are checked against that
+// and never against an address, because they are often reached through proxies and address translation.
 //
 // A folder of credentials holds:
 //
@@ -53,6 +53,8 @@ type Identity struct {
 	Deployment string `json:"deployment"`
 	Role       Role   `json:"role"`
 	Name       string `json:"name"`
+	// Cluster is the one that an agent or a coordinator belongs to.
+	Cluster fleet.ClusterName `json:"cluster,omitempty"`
 	// Node is the one that an agent serves.
 	Node fleet.NodeName `json:"node,omitempty"`
 }
@@ -60,7 +62,7 @@ type Identity struct {
 func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
 
 func (i Identity) uri() *url.URL {
-	return &url.URL{Scheme: uriScheme, Host: i.Deployment, Path: path.Join("/", string(i.Role), i.Name, string(i.Node))}
+	return &url.URL{Scheme: uriScheme, Host: i.Deployment, Path: path.Join("/", string(i.Role), i.Name, string(i.Cluster), string(i.Node))}
 }
 
 // Of reads the identity in a certificate. It does not check who signed it.
@@ -68,9 +70,10 @@ func Of(certificate *x509.Certificate) (Identity, error) {
 	if len(certificate.URIs) == 1 && certificate.URIs[0].Scheme == uriScheme {
 		uri := certificate.URIs[0]
 		role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
-		name, node, _ := strings.Cut(name, "/")
+		name, place, _ := strings.Cut(name, "/")
+		cluster, node, _ := strings.Cut(place, "/")
 		if name != "" && slices.Contains([]Role{Agent, Coordinator, Etcd, Operator, Viewer}, Role(role)) {
-			return Identity{uri.Host, Role(role), name, fleet.NodeName(node)}, nil
+			return Identity{uri.Host, Role(role), name, fleet.ClusterName(cluster), fleet.NodeName(node)}, nil
 		}
 	}
 	return Identity{}, problem.New(problem.Forbidden, "cannot find a Tidemark role in the certificate of %q", certificate.Subject.CommonName).

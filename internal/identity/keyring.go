@@ -178,7 +178,7 @@ func (k *Keyring) ClientTLS(role Role, name string) *tls.Config {
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			who, err := k.Verify(state.PeerCertificates)
-			if want := (Identity{who.Deployment, role, name, who.Node}); err == nil && who != want {
+			if want := (Identity{who.Deployment, role, name, who.Cluster, who.Node}); err == nil && who != want {
 				return problem.New(problem.WrongPeer, "cannot accept %v in place of %v", who, want).
 					WithHint("Correct its address in the configuration.")
 			}

@@ -32,7 +32,7 @@ type audience string
 const (
 	everyone  audience = "anyone in the deployment"
 	operators audience = "operators"
-	agents    audience = "agents"
+	agents    audience = "the agents of this cluster"
 	twins     audience = "the agents of this node"
 )
 
@@ -57,7 +57,8 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 			return err
 		}
 		switch a, isAgent := audienceOf(method), caller.Role == identity.Agent; {
-		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent, a == twins && isAgent && caller.Node == t.who.Node:
+		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent && caller.Cluster == t.who.Cluster,
+			a == twins && isAgent && caller.Node == t.who.Node:
 		default:
 			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).WithDetail("It is for %s.", a).
 				WithHint("A person needs an operator's certificate, with --as. For a process, check the addresses in its configuration.")

@@ -108,7 +108,7 @@ func (s *site) authority() *identity.Authority {
 func TestEachRoleReachesOnlyItsServices(t *testing.T) {
 	s := newSite(t)
 	for name, want := range map[string]string{
-		"viewer": "Status", "operator": "Status Audit Other", "west-a": "Status Feed Gossip", "west-b": "Status Gossip",
+		"viewer": "Status", "operator": "Status Audit Other", "east-a": "Status Feed Gossip", "west-a": "Status Feed", "west-b": "Status",
 	} {
 		for _, service := range []string{"Status", "Feed", "Gossip", "Audit", "Other"} {
 			err := s.call(s.as(s.cfg, name), service)

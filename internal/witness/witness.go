@@ -65,10 +65,12 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, repl
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
 	}
+	serving := new(atomic.Pointer[etcdserver.EtcdServer])
 	if !cfg.TLS.Disabled {
-		options = append(options, guard{t, log}.options()...)
+		options = append(options, guard{cfg, t, serving, log}.options()...)
 	}
 	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
+	m.serving = serving
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.run(groupCtx, group) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -85,6 +87,7 @@ type process struct {
 	others   *peers
 	options  []grpc.ServerOption
 	replace  bool
+	serving  *atomic.Pointer[etcdserver.EtcdServer] // for the guard, which reads the role record
 }
 
 func (m *process) run(ctx context.Context, group *errgroup.Group) error {
@@ -132,6 +135,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 		return err
 	}
 
+	m.serving.Store(etcd.Server)
 	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
 	wire.RegisterWitnessServer(clients, running)
 	lobby.Stop()

@@ -29,7 +29,7 @@ import (
 
 func newConfig(t *testing.T) *config.Config {
 	cfg := &config.Config{Deployment: "d", StateDir: t.TempDir(), TLS: config.TLS{Dir: t.TempDir()}, Clusters: []config.Cluster{{
-		Name: "east", Coordinators: []config.Coordinator{{Name: "coordinator"}}, Nodes: []config.Node{{Servers: []config.Server{{Name: "agent"}}}},
+		Name: "east", Coordinators: []config.Coordinator{{Name: "coordinator"}}, Nodes: []config.Node{{Name: "n0", Servers: []config.Server{{Name: "agent"}}}},
 	}}}
 	for _, site := range []string{"east", "west", "north"} {
 		client, peer := fmt.Sprint("127.0.0.1:", pgtest.FreePort(t)), fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))

@@ -12,14 +12,13 @@ import (
 // Wards are the servers that an agent backs up: those of the next node, in a ring. With the cluster's coordinators,
 // which back up every server, each has a few watchers however large the cluster is.
 func Wards(cfg *config.Config, self config.Server) []config.Server {
-	nodes := cfg.Cluster(self.Cluster).Nodes
-	i := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == self.Node })
-	return slices.DeleteFunc(slices.Clone(nodes[(i+1)%len(nodes)].Servers), func(s config.Server) bool { return s.Name == self.Name })
+	return slices.DeleteFunc(slices.Clone(cfg.Cluster(self.Cluster).NodeAfter(self.Node).Servers), func(s config.Server) bool { return s.Name == self.Name })
 }
 
 // BackUp renews the lease of any ward whose own agent has missed a renewal, until ctx ends. While the agents are well it
-// asks nothing of etcd. env.Server is not used.
+// asks nothing of etcd. env.Server is the agent's own server, or zero for a coordinator.
 func BackUp(ctx context.Context, env Env, wards []config.Server) error {
+	own := env.Server.Node
 	tenures := make([]Tenure, len(wards))
 	defer func() {
 		for i := range tenures {
@@ -34,7 +33,10 @@ func BackUp(ctx context.Context, env Env, wards []config.Server) error {
 			for i, ward := range wards {
 				if tenures[i].Follow(role); ward.Cluster == role.Primary {
 					env.Server = ward
-					tenures[i].start(ctx, env, role, (*keeper).standBy)
+					tenures[i].start(ctx, env, role, func(k *keeper, ctx context.Context) {
+						k.neighbour = own != "" && own != ward.Node
+						k.standBy(ctx)
+					})
 				}
 			}
 		}
