@@ -17,14 +17,15 @@ type Step string
 
 // The steps. internal/role/handoff has the table of moves between them.
 const (
-	Unbegun   Step = ""
-	Announced Step = "announced" // the primary still takes writes
-	Sealing   Step = "sealing"   // its nodes refuse new writes and finish the rest
-	Closed    Step = "closed"    // the epoch gets no more leases and no more sync points
-	Swapped   Step = "swapped"   // the new primary's nodes are opening
-	Done      Step = "done"
-	Aborting  Step = "aborting" // the old primary's nodes are opening again
-	Aborted   Step = "aborted"
+	Unbegun    Step = ""
+	Announced  Step = "announced"   // the primary still takes writes
+	Sealing    Step = "sealing"     // its nodes refuse new writes and finish the rest
+	CatchingUp Step = "catching_up" // the epoch gets no more leases, and the standby applies what it has received
+	Closed     Step = "closed"      // the epoch gets no more leases and no more sync points
+	Swapped    Step = "swapped"     // the new primary's nodes are opening
+	Done       Step = "done"
+	Aborting   Step = "aborting" // the old primary's nodes are opening again
+	Aborted    Step = "aborted"
 )
 
 // Handoff is the durable record of one attempt to end an epoch. It stays in etcd as the audit trail.
@@ -33,8 +34,12 @@ type Handoff struct {
 	Kind  HandoffKind `json:"kind"`
 	From  ClusterName `json:"from"`
 	To    ClusterName `json:"to"`
-	// Deadline is how long a switchover may take.
+	// Deadline is how long a switchover may take, or how long the standby may catch up in a failover.
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
+	// AcceptLoss is an operator's consent to a failover that promotes a point below the secured watermark.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
+	Secured Timestamp `json:"secured,omitempty"`
 	// Point is the sync point from which the new reign started.
 	Point Marker `json:"point,omitzero"`
 	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.

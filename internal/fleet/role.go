@@ -49,6 +49,9 @@ type Role struct {
 	Base Marker `json:"base"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
+	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby
+	// still applies what it has received, and publishes sync points.
+	CatchingUp bool `json:"catching_up,omitempty"`
 	// Nodes are the members, sorted. Every marker covers exactly these.
 	Nodes []NodeName `json:"nodes"`
 	// Added are the members that came after the first ones, in that order.
@@ -112,6 +115,9 @@ func (r Role) Uncovered(head Marker, under int64) []NodeName {
 	}
 	return r.Added[first:]
 }
+
+// Publishes reports whether sync points may be published under this record.
+func (r Role) Publishes() bool { return r.Phase != Revoked || r.CatchingUp }
 
 // SideOf is the side that a cluster is on.
 func (r Role) SideOf(cluster ClusterName) Side {

@@ -57,6 +57,7 @@ type Standing struct {
 	Role    fleet.Role
 	Handoff fleet.Handoff
 	Head    Tip
+	Secured Secured
 }
 
 // Move is one step of a handoff. Both records carry the revisions that they must still have.
@@ -92,7 +93,7 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 }
 
 func (s *Store) standingAfter(ctx context.Context, epoch fleet.Epoch, when []clientv3.Cmp, writes []clientv3.Op) (now Standing, err error) {
-	reads := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.handoffKey(epoch)), clientv3.OpGet(s.headKey())}
+	reads := []clientv3.Op{clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.handoffKey(epoch)), clientv3.OpGet(s.headKey()), clientv3.OpGet(s.securedKey())}
 	reply, err := s.txn(ctx, when, append(writes, reads...), reads...)
 	if err != nil {
 		return now, err
@@ -104,7 +105,10 @@ func (s *Store) standingAfter(ctx context.Context, epoch fleet.Epoch, when []cli
 	if now.Handoff.Revision, err = decodeReply(reply, first+1, &now.Handoff); err != nil {
 		return now, err
 	}
-	now.Head.Revision, err = decodeReply(reply, first+2, &now.Head)
+	if now.Head.Revision, err = decodeReply(reply, first+2, &now.Head); err != nil {
+		return now, err
+	}
+	now.Secured, err = decodeSecured(reply, first+3, now.Role, now.Head.Marker)
 	return now, err
 }
 
@@ -112,7 +116,7 @@ func (s *Store) standingAfter(ctx context.Context, epoch fleet.Epoch, when []cli
 // through Raft.
 func (s *Store) FinalHead(ctx context.Context, revoked fleet.Role) (fleet.Marker, error) {
 	now, err := s.standingAfter(ctx, revoked.Epoch, nil, []clientv3.Op{clientv3.OpPut(s.prefix+"sync", "")})
-	if err == nil && (now.Role.Epoch != revoked.Epoch || now.Role.Phase != fleet.Revoked) {
+	if err == nil && (now.Role.Epoch != revoked.Epoch || now.Role.Publishes()) {
 		err = problem.New(problem.Superseded, "cannot read the last sync point of epoch %d: the role record has moved on", revoked.Epoch)
 	}
 	return now.Head.Marker, err

@@ -57,7 +57,7 @@ func (s *Store) headIs(number uint64) clientv3.Cmp {
 
 // Append publishes a marker. This is the commit point of a sync point. It is safe to repeat.
 func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
-	if a.Role.Phase == fleet.Revoked {
+	if !a.Role.Publishes() {
 		return lapsed(a) // nodes are already undoing what lies beyond the head
 	}
 	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Number-1)),

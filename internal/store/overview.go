@@ -14,6 +14,8 @@ import (
 type Overview struct {
 	Role fleet.Role // zero before "tidemark init"
 	Head fleet.Marker
+	// Secured is the secured watermark. It is never below the head's U.
+	Secured fleet.Timestamp
 	// Leaders has the admitted leader of each node, by cluster and node.
 	Leaders map[[2]string]fleet.ServerName
 	// LastPoints are those of the retired nodes, as far as they have been noted.
@@ -25,6 +27,7 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 	leaders := s.prefix + "leaders/"
 	reply, err := s.txn(ctx, nil, []clientv3.Op{
 		clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix()), s.readLastPoints(),
+		clientv3.OpGet(s.securedKey()),
 	})
 	if err != nil {
 		return o, err
@@ -35,6 +38,11 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 	if _, err = decodeReply(reply, 1, &o.Head); err != nil {
 		return o, err
 	}
+	secured, err := decodeSecured(reply, 4, o.Role, o.Head)
+	if err != nil {
+		return o, err
+	}
+	o.Secured = secured.Through
 	o.Leaders = map[[2]string]fleet.ServerName{}
 	for _, kv := range reply.Responses[2].GetResponseRange().GetKvs() {
 		var leader Leader

@@ -25,6 +25,8 @@ const (
 	Opened Milestone = "opened"
 	// Following: the old primary's node has become the standby of the reign that began with this epoch.
 	Following Milestone = "following"
+	// Holding: the standby's node has seen a failover's first fence, and says how far it can catch up.
+	Holding Milestone = "holding"
 )
 
 // Report says that a node has reached a milestone or, if it has an Obstacle, why it has not.
@@ -32,6 +34,11 @@ type Report struct {
 	Server fleet.ServerName `json:"server"`
 	// Clock, with Sealed, is at or above every commit of the node.
 	Clock fleet.Timestamp `json:"clock,omitempty"`
+	// Earliest and Reach, with Holding, are the lowest and the highest timestamp up to which the node could apply.
+	Earliest fleet.Timestamp `json:"earliest,omitempty"`
+	Reach    fleet.Timestamp `json:"reach,omitempty"`
+	// Stuck, with Holding, says why the node has been unable to apply for some seconds.
+	Stuck string `json:"stuck,omitempty"`
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
 	Recopy   string    `json:"recopy,omitempty"`
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
@@ -64,7 +71,7 @@ func (s *Store) reportPrefix(epoch fleet.Epoch, m Milestone) string {
 	return s.epochPrefix(epoch) + string(m) + "/"
 }
 
-// Report stores a node's report of Opened or Following. An obstacle never replaces a success, so a late one is harmless.
+// Report stores a node's report of Opened, Following or Holding. An obstacle never replaces a success, so a late one is harmless.
 func (s *Store) Report(ctx context.Context, epoch fleet.Epoch, m Milestone, node fleet.NodeName, r Report) error {
 	key := s.reportPrefix(epoch, m) + string(node)
 	if r.Obstacle != nil {

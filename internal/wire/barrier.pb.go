@@ -21,6 +21,111 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Secured is barrier.Secured.
+type Secured struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Reign         uint64                 `protobuf:"varint,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	Earliest      int64                  `protobuf:"varint,3,opt,name=earliest,proto3" json:"earliest,omitempty"`
+	Through       int64                  `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Secured) Reset() {
+	*x = Secured{}
+	mi := &file_internal_wire_barrier_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Secured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Secured) ProtoMessage() {}
+
+func (x *Secured) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_barrier_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Secured.ProtoReflect.Descriptor instead.
+func (*Secured) Descriptor() ([]byte, []int) {
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Secured) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Secured) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *Secured) GetEarliest() int64 {
+	if x != nil {
+		return x.Earliest
+	}
+	return 0
+}
+
+func (x *Secured) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type SecureReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecureReply) Reset() {
+	*x = SecureReply{}
+	mi := &file_internal_wire_barrier_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecureReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecureReply) ProtoMessage() {}
+
+func (x *SecureReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_barrier_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecureReply.ProtoReflect.Descriptor instead.
+func (*SecureReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{1}
+}
+
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -40,7 +145,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_barrier_proto_msgTypes[0]
+	mi := &file_internal_wire_barrier_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +157,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_barrier_proto_msgTypes[0]
+	mi := &file_internal_wire_barrier_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +170,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetNode() string {
@@ -134,7 +239,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_wire_barrier_proto_msgTypes[1]
+	mi := &file_internal_wire_barrier_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +251,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_barrier_proto_msgTypes[1]
+	mi := &file_internal_wire_barrier_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +264,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Seal) GetU() int64 {
@@ -189,7 +294,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_wire_barrier_proto_msgTypes[2]
+	mi := &file_internal_wire_barrier_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +306,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_barrier_proto_msgTypes[2]
+	mi := &file_internal_wire_barrier_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +319,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Directive) GetGather() bool {
@@ -255,7 +360,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_internal_wire_barrier_proto_msgTypes[3]
+	mi := &file_internal_wire_barrier_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +372,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_barrier_proto_msgTypes[3]
+	mi := &file_internal_wire_barrier_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +385,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_barrier_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Marker) GetNumber() uint64 {
@@ -343,7 +448,13 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\"\xe4\x01\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\"i\n" +
+	"\aSecured\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
+	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
+	"\vSecureReply\"\xe4\x01\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x16\n" +
@@ -368,9 +479,10 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12\x14\n" +
 	"\x05nodes\x18\x06 \x01(\rR\x05nodes\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\fR\bchecksum\x12\x1a\n" +
-	"\bprevious\x18\b \x01(\fR\bprevious2D\n" +
+	"\bprevious\x18\b \x01(\fR\bprevious2\x80\x01\n" +
 	"\aBarrier\x129\n" +
-	"\x06Attend\x12\x13.tidemark.v1.Report\x1a\x16.tidemark.v1.Directive(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x06Attend\x12\x13.tidemark.v1.Report\x1a\x16.tidemark.v1.Directive(\x010\x01\x12:\n" +
+	"\x06Secure\x12\x14.tidemark.v1.Secured\x1a\x18.tidemark.v1.SecureReply(\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_barrier_proto_rawDescOnce sync.Once
@@ -384,20 +496,24 @@ func file_internal_wire_barrier_proto_rawDescGZIP() []byte {
 	return file_internal_wire_barrier_proto_rawDescData
 }
 
-var file_internal_wire_barrier_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_barrier_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_barrier_proto_goTypes = []any{
-	(*Report)(nil),    // 0: tidemark.v1.Report
-	(*Seal)(nil),      // 1: tidemark.v1.Seal
-	(*Directive)(nil), // 2: tidemark.v1.Directive
-	(*Marker)(nil),    // 3: tidemark.v1.Marker
+	(*Secured)(nil),     // 0: tidemark.v1.Secured
+	(*SecureReply)(nil), // 1: tidemark.v1.SecureReply
+	(*Report)(nil),      // 2: tidemark.v1.Report
+	(*Seal)(nil),        // 3: tidemark.v1.Seal
+	(*Directive)(nil),   // 4: tidemark.v1.Directive
+	(*Marker)(nil),      // 5: tidemark.v1.Marker
 }
 var file_internal_wire_barrier_proto_depIdxs = []int32{
-	1, // 0: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
-	3, // 1: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
-	0, // 2: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
-	2, // 3: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	3, // 0: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
+	5, // 1: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
+	2, // 2: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
+	0, // 3: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
+	4, // 4: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
+	1, // 5: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -414,7 +530,7 @@ func file_internal_wire_barrier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_barrier_proto_rawDesc), len(file_internal_wire_barrier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Barrier_Attend_FullMethodName = "/tidemark.v1.Barrier/Attend"
+	Barrier_Secure_FullMethodName = "/tidemark.v1.Barrier/Secure"
 )
 
 // BarrierClient is the client API for Barrier service.
@@ -30,6 +31,8 @@ const (
 type BarrierClient interface {
 	// Attend lasts as long as the agent's session. Its first report names the node, and the first directive welcomes it.
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Directive], error)
+	// Secure carries how far a node holds its changes durably. It needs no session, so it goes on while the node's server is down.
+	Secure(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Secured, SecureReply], error)
 }
 
 type barrierClient struct {
@@ -53,6 +56,19 @@ func (c *barrierClient) Attend(ctx context.Context, opts ...grpc.CallOption) (gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Barrier_AttendClient = grpc.BidiStreamingClient[Report, Directive]
 
+func (c *barrierClient) Secure(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Secured, SecureReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Barrier_ServiceDesc.Streams[1], Barrier_Secure_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Secured, SecureReply]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Barrier_SecureClient = grpc.ClientStreamingClient[Secured, SecureReply]
+
 // BarrierServer is the server API for Barrier service.
 // All implementations must embed UnimplementedBarrierServer
 // for forward compatibility.
@@ -61,6 +77,8 @@ type Barrier_AttendClient = grpc.BidiStreamingClient[Report, Directive]
 type BarrierServer interface {
 	// Attend lasts as long as the agent's session. Its first report names the node, and the first directive welcomes it.
 	Attend(grpc.BidiStreamingServer[Report, Directive]) error
+	// Secure carries how far a node holds its changes durably. It needs no session, so it goes on while the node's server is down.
+	Secure(grpc.ClientStreamingServer[Secured, SecureReply]) error
 	mustEmbedUnimplementedBarrierServer()
 }
 
@@ -73,6 +91,9 @@ type UnimplementedBarrierServer struct{}
 
 func (UnimplementedBarrierServer) Attend(grpc.BidiStreamingServer[Report, Directive]) error {
 	return status.Error(codes.Unimplemented, "method Attend not implemented")
+}
+func (UnimplementedBarrierServer) Secure(grpc.ClientStreamingServer[Secured, SecureReply]) error {
+	return status.Error(codes.Unimplemented, "method Secure not implemented")
 }
 func (UnimplementedBarrierServer) mustEmbedUnimplementedBarrierServer() {}
 func (UnimplementedBarrierServer) testEmbeddedByValue()                 {}
@@ -102,6 +123,13 @@ func _Barrier_Attend_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Barrier_AttendServer = grpc.BidiStreamingServer[Report, Directive]
 
+func _Barrier_Secure_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BarrierServer).Secure(&grpc.GenericServerStream[Secured, SecureReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Barrier_SecureServer = grpc.ClientStreamingServer[Secured, SecureReply]
+
 // Barrier_ServiceDesc is the grpc.ServiceDesc for Barrier service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -114,6 +142,11 @@ var Barrier_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Attend",
 			Handler:       _Barrier_Attend_Handler,
 			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Secure",
+			Handler:       _Barrier_Secure_Handler,
 			ClientStreams: true,
 		},
 	},

@@ -531,8 +531,7 @@ func (x *Frame) GetSchemaChanges() uint32 {
 type Cut struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// For each table that changed since the previous cut: 8 bytes of id, and the 16-byte tag of the sum of all changes to
-	// it since the stream opened.
+	// For each table that changed since the previous cut: 8 bytes of id, and the checksum.Tag of those changes.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The sequences that have moved, sampled after the cut's commits.
 	Sequences map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`

@@ -722,10 +722,16 @@ type Applying struct {
 	BusiestShard string  `protobuf:"bytes,11,opt,name=busiest_shard,json=busiestShard,proto3" json:"busiest_shard,omitempty"`
 	BusiestShare float32 `protobuf:"fixed32,12,opt,name=busiest_share,json=busiestShare,proto3" json:"busiest_share,omitempty"`
 	// The changes applied to each schema since the agent started.
-	Changes       map[string]int64 `protobuf:"bytes,13,rep,name=changes,proto3" json:"changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Sessions      int64            `protobuf:"varint,14,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Batches       int64            `protobuf:"varint,15,opt,name=batches,proto3" json:"batches,omitempty"`
-	ApplyMs       int64            `protobuf:"varint,16,opt,name=apply_ms,json=applyMs,proto3" json:"apply_ms,omitempty"`
+	Changes  map[string]int64 `protobuf:"bytes,13,rep,name=changes,proto3" json:"changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sessions int64            `protobuf:"varint,14,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Batches  int64            `protobuf:"varint,15,opt,name=batches,proto3" json:"batches,omitempty"`
+	ApplyMs  int64            `protobuf:"varint,16,opt,name=apply_ms,json=applyMs,proto3" json:"apply_ms,omitempty"`
+	// How far the node holds its changes durably, on two servers if it has replicas. Only the leader's agent knows.
+	Secured int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
+	// The newest cut on this server's disk.
+	Spooled int64 `protobuf:"varint,31,opt,name=spooled,proto3" json:"spooled,omitempty"`
+	// About how long it would take to apply all of the spool.
+	CatchUpMs     int64 `protobuf:"varint,32,opt,name=catch_up_ms,json=catchUpMs,proto3" json:"catch_up_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +874,27 @@ func (x *Applying) GetBatches() int64 {
 func (x *Applying) GetApplyMs() int64 {
 	if x != nil {
 		return x.ApplyMs
+	}
+	return 0
+}
+
+func (x *Applying) GetSecured() int64 {
+	if x != nil {
+		return x.Secured
+	}
+	return 0
+}
+
+func (x *Applying) GetSpooled() int64 {
+	if x != nil {
+		return x.Spooled
+	}
+	return 0
+}
+
+func (x *Applying) GetCatchUpMs() int64 {
+	if x != nil {
+		return x.CatchUpMs
 	}
 	return 0
 }
@@ -1024,7 +1051,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\ashipped\x18\x02 \x01(\x03R\ashipped\x12#\n" +
 	"\rdecoded_bytes\x18\x03 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\"\xde\x04\n" +
+	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\"\xb2\x05\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1044,7 +1071,10 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\achanges\x18\r \x03(\v2\".tidemark.v1.Applying.ChangesEntryR\achanges\x12\x1a\n" +
 	"\bsessions\x18\x0e \x01(\x03R\bsessions\x12\x18\n" +
 	"\abatches\x18\x0f \x01(\x03R\abatches\x12\x19\n" +
-	"\bapply_ms\x18\x10 \x01(\x03R\aapplyMs\x1a:\n" +
+	"\bapply_ms\x18\x10 \x01(\x03R\aapplyMs\x12\x18\n" +
+	"\asecured\x18\x1e \x01(\x03R\asecured\x12\x18\n" +
+	"\aspooled\x18\x1f \x01(\x03R\aspooled\x12\x1e\n" +
+	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x88\x01\n" +

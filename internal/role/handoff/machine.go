@@ -32,6 +32,8 @@ type Request struct {
 	Kind     fleet.HandoffKind
 	Deadline time.Duration
 	Damaged  []string // the tables that the operator of a failover accepts as they are
+	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
+	AcceptLoss bool
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
