@@ -51,7 +51,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer prometheus python3 python3-etcd python3-psycopg spin
+	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 prometheus python3 python3-etcd python3-psycopg spin
 
 clean:
 	$(MAKE) -s -C extension clean

@@ -56,7 +56,7 @@ $$;
 
 -- A statement that makes the empty table that CREATE TABLE AS made.
 CREATE FUNCTION tidemark.create_table_sql(relid oid) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT format('CREATE TABLE %s (%s) USING %I', c.oid::regclass,
+    SELECT format('CREATE %sTABLE %s (%s) USING %I', CASE WHEN c.relpersistence = 'u' THEN 'UNLOGGED ' END, c.oid::regclass,
                (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)) ||
                            CASE WHEN attcollation <> typcollation THEN ' COLLATE ' || attcollation::regcollation ELSE '' END,
                            ', ' ORDER BY attnum)

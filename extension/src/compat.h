@@ -18,12 +18,14 @@
 #if PG_VERSION_NUM >= 160000
 
 #include "catalog/pg_namespace_d.h"
+#include "catalog/pg_tablespace_d.h"
 #include "nodes/queryjumble.h"
 #include "utils/guc_hooks.h"
 #include "varatt.h"
 
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
+#define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
 #define tm_permissions(plan)	((plan)->permInfos)
@@ -39,6 +41,7 @@
 
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
+#define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
 #define tm_permissions(plan)	((plan)->rtable)

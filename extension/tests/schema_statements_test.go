@@ -106,7 +106,6 @@ func TestSchemaRefusals(t *testing.T) {
 		"CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN DELETE FROM t; RETURN NULL; END$$",
 		"CREATE TRIGGER meddle BEFORE TRUNCATE ON t EXECUTE FUNCTION meddle()")
 	for _, sql := range []string{
-		"CREATE UNLOGGED TABLE u ()", "ALTER TABLE t SET UNLOGGED", "CREATE UNLOGGED SEQUENCE u", "SELECT 1 INTO UNLOGGED u",
 		"SELECT lo_create(0)", "SELECT lo_from_bytea(0, 'x')",
 		"DROP TABLE tmp, t", "GRANT SELECT ON t, scratch.x TO PUBLIC", "CREATE TABLE u (LIKE tmp)",
 		"CREATE TABLE u (e scratch.e)", "CREATE VIEW u AS TABLE scratch.x", "ALTER TABLE t ADD FOREIGN KEY (i) REFERENCES scratch.x",

@@ -26,8 +26,10 @@ type Install struct {
 	BinDir string
 	// Settings are the lines of postgresql.conf that load the extension and let it decode.
 	Settings []string
-	shareDir string
-	owner    *syscall.Credential
+	// ExtensionDir is the private folder. Servers look in it for any extension, before their own.
+	ExtensionDir string
+	shareDir     string
+	owner        *syscall.Credential
 }
 
 // Find locates PostgreSQL's programs. The result has no extension.
@@ -62,6 +64,7 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	if err := os.CopyFS(scripts, os.DirFS(extensionDir)); err != nil && !os.IsExist(err) {
 		return nil, fmt.Errorf("cannot copy the extension (run \"make build\"): %w", err)
 	}
+	in.ExtensionDir = scripts
 	in.Settings = []string{
 		"shared_preload_libraries = 'tidemark'",
 		setting("dynamic_library_path", scripts+":$libdir"),

@@ -104,6 +104,9 @@ tm_purge_dead_rows(Node *tree)
 	Oid			relid = target_of(tree);
 	ListCell   *cell;
 
+	/* ATTACH PARTITION builds the parent's indexes on a table that is not yet one of its family. */
+	if (tm_partition_command(tree) != NULL)
+		relid = RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true);
 	if (!OidIsValid(relid))
 		return;
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
@@ -294,6 +297,9 @@ tm_adapt_statement(Node *tree, const char *bound)
 			break;
 		case T_DropRoleStmt:
 			return drop_roles((DropRoleStmt *) tree);
+		case T_DropUserMappingStmt:
+			((DropUserMappingStmt *) tree)->missing_ok = true;
+			break;
 		case T_GrantStmt:
 			if (((GrantStmt *) tree)->objtype == OBJECT_DATABASE)
 				((GrantStmt *) tree)->objects = list_make1(makeString(database));

@@ -70,10 +70,24 @@ is_borrowing(void)
 	return is_replaying() || (tm_internal && InSecurityRestrictedOperation());
 }
 
-static bool
-is_captured(void)
+bool
+tm_is_captured(void)
 {
 	return !tm_internal && !tm_in_helper && tm_is_primary();
+}
+
+/* The innermost statement that is being captured, or NULL. */
+TmStatement *
+tm_statement_in_progress(void)
+{
+	return change != NULL && !tm_in_helper ? statement : NULL;
+}
+
+/* Is it a query that fills a new table?  The standby does not run those. */
+static bool
+runs_a_query(TmStatement *outer)
+{
+	return IsA(outer->tree, CreateTableAsStmt) || IsA(outer->tree, ExplainStmt);
 }
 
 static void
@@ -163,10 +177,12 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
 	{
-		if (is_borrowing() || is_captured())
+		if (is_borrowing() || tm_is_captured())
 			refuse_large_object();
 		return;
 	}
+	if (access == OAT_FUNCTION_EXECUTE && object == F_PG_IMPORT_SYSTEM_COLLATIONS && !creating_extension && tm_is_captured())
+		tm_refuse_collation_import();
 	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
 		return;
 
@@ -191,6 +207,13 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		note(&statement->altered, class, object, column);
 	if (access == OAT_POST_ALTER || access == OAT_DROP)
 		note_scope(class, object);
+	if ((access == OAT_POST_ALTER || access == OAT_DROP) && statement->half_detached != NIL)
+	{
+		MemoryContext caller = MemoryContextSwitchTo(change->memory);
+
+		tm_note_half_detached(statement, class, object, column, access == OAT_DROP);
+		MemoryContextSwitchTo(caller);
+	}
 	if (access == OAT_DROP)
 		tm_images_before_drop(change, class, object, column);
 	else if (access == OAT_TRUNCATE)
@@ -201,8 +224,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 
 /*
  * A trigger that writes to a table in the middle of its change would log rows
- * of the new shape ahead of the change.  An extension's script runs again on
- * the standby, and would write twice.
+ * of the new shape ahead of the change.  On the standby, an extension's script
+ * may write only to tables without an identity, whose rows are then discarded.
  */
 static void
 check_write(Oid relid)
@@ -214,19 +237,26 @@ check_write(Oid relid)
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot write to \"%s\" from code that Tidemark runs for another role", get_rel_name(relid))));
-	if (change == NULL)
+	if (change == NULL && !(is_replaying() && creating_extension))
 		return;
+
+	/* The standby evaluates nothing for the rows of a table that was logged as emptied. */
+	if (change != NULL && change->emptied == NIL && !creating_extension && !runs_a_query(statement) &&
+		get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
+		tm_note_nested(statement, psprintf("writes to \"%s\"", get_rel_name(relid)));
 	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
 	{
 		Oid			table = lfirst_oid(cell);
 
 		if (tm_table_id(table) == 0)
 			continue;
+		if (change == NULL)
+			ereport(ERROR,
+					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+					 errmsg("an extension's script writes to \"%s\" here, which it did not on the primary", get_rel_name(table))));
 		if (creating_extension)
-			tm_refuse(psprintf("an extension script that writes to the existing table \"%s\"", get_rel_name(table)),
-					  "The script runs on the standby too, so the rows would be written twice.",
-					  "Drop the extension and create the new version, or keep it in an excluded schema.");
-		if (list_member_oid(change->touched, table) || list_member_oid(change->emptied, table))
+			tm_images_before_script_write(change, table);
+		else if (list_member_oid(change->touched, table) || list_member_oid(change->emptied, table))
 			tm_refuse(psprintf("a write to \"%s\" from inside a statement that changes it", get_rel_name(table)),
 					  "A trigger or function wrote to the table while it was being altered or truncated.",
 					  "Disable the trigger for this statement, and write in a separate one.");
@@ -253,8 +283,12 @@ check_permissions(List *range_table, bool complain)
 				check_write(entry->relid);
 		}
 #if PG_VERSION_NUM >= 160000
+	if (!creating_extension)
+		tm_check_catalog_writes(permissions);
 	return next_check == NULL || next_check(range_table, permissions, complain);
 #else
+	if (!creating_extension)
+		tm_check_catalog_writes(range_table);
 	return next_check == NULL || next_check(range_table, complain);
 #endif
 }
@@ -358,6 +392,10 @@ follow(Utility *utility)
 		tm_images_before(change, statement->tree);
 		if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
 			tm_note_invalid_indexes(change);
+		if (IsA(tree, AlterTableStmt) || IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, AlterExtensionStmt))
+			statement->half_detached = tm_half_detached_tables();
+		if (IsA(tree, AlterExtensionStmt))
+			statement->former_version = tm_extension_version(tm_scripted_extension(tree));
 	}
 	MemoryContextSwitchTo(caller);
 
@@ -406,9 +444,10 @@ capture(Utility *utility, void (*follower) (Utility *))
 {
 	TmChange   *outer_change = change;
 	TmStatement *outer = statement;
-	bool		joins = outer != NULL && !outer_change->logged &&
-		!IsA(outer->tree, CreateTableAsStmt) && !IsA(outer->tree, ExplainStmt);
+	bool		joins = outer != NULL && !outer_change->logged && !runs_a_query(outer);
 
+	if (joins)
+		tm_note_nested(outer, psprintf("runs %s", CreateCommandName(utility->plan->utilityStmt)));
 	if (!joins)
 	{
 		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark schema change",
@@ -446,6 +485,16 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 
 	if (!tm_internal)
 		tm_check_other_database(tree);
+	if (context != PROCESS_UTILITY_SUBCOMMAND && tm_treatment_of(tree) == TM_REFUSE && tm_is_captured())
+		tm_refuse(CreateCommandName(tree), "This release of Tidemark does not know that kind of statement.",
+				  "Upgrade Tidemark. Or run it on this server and on its twin, after SET tidemark.internal = on.");
+	if (is_replaying() && !tm_in_helper && tm_is_schema_change(tree))
+	{
+		utility.plan = copyObject(plan);
+		tm_adapt_tablespaces(utility.plan->utilityStmt);
+		if (creating_extension)
+			tm_adapt_script_statement(utility.plan->utilityStmt);
+	}
 
 	/* A read-only transaction is about to refuse it, and should not wait first. */
 	if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
@@ -455,14 +504,17 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	{
 		/* The standby runs the whole script as one statement. */
 		if (change != NULL)
+		{
+			tm_check_script_statement(tree);
 			tm_images_before(change, tree);
+		}
 		run(&utility);
 	}
 	else if (is_replaying() && tree != statement->tree)
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 				 errmsg("cannot run %s while replaying a schema change", CreateCommandName(tree))));
-	else if (!is_replaying() && is_captured())
+	else if (!is_replaying() && tm_is_captured())
 		capture(&utility, maintains ? follow_maintenance : follow);
 	else
 		run(&utility);
@@ -505,5 +557,6 @@ tm_schema_init(void)
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
 	tm_subscription_init();
+	tm_nested_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

@@ -295,6 +295,10 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 #endif
 		else if (command->subtype == AT_SetLogged || command->subtype == AT_SetUnLogged)
 			touch_all(change, getOwnedSequences(relid));
+
+		/* An unlogged table has no identity, and no rows on the standby. */
+		if (command->subtype == AT_SetUnLogged)
+			empty_table(change, relid);
 	}
 	if (!adds_column && !alters_rows)
 		return;
@@ -421,6 +425,27 @@ tm_images_before_truncate(TmChange *change, Oid relid)
 	if (CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) ||
 		pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK)
 		empty_table(change, relid);
+}
+
+/*
+ * An extension's script runs on the standby too, so what it writes must not
+ * also arrive as row changes.  Its table is therefore logged as emptied and
+ * loses its identity, which hides its rows from the output plugin.  When the
+ * script has ended the table counts as new: the standby discards what the script
+ * put there, and all of the primary's rows follow.
+ */
+void
+tm_images_before_script_write(TmChange *change, Oid relid)
+{
+	int64		id = tm_table_id(relid);
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+
+	Assert(id != 0);
+	empty_table(change, relid);
+	change->newest_subxact = GetCurrentSubTransactionId();
+	change->retired = lappend(change->retired, psprintf("\"" INT64_FORMAT "\"", id));
+	tm_forget(id, 0);
+	MemoryContextSwitchTo(caller);
 }
 
 /*

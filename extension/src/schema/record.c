@@ -15,6 +15,7 @@
 #include "catalog/pg_class.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_type.h"
+#include "catalog/pg_user_mapping.h"
 #include "commands/tablespace.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
@@ -139,8 +140,11 @@ record_derived(const char *sql, Oid role)
 static StringInfo
 record_index(Oid index, Oid role)
 {
-	return record_in_tablespace(helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", index),
-								role, get_rel_tablespace(index));
+	char	   *sql = helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", index);
+	StringInfo	json = record_in_tablespace(sql, role, get_rel_tablespace(index));
+
+	put_member(json, "builds_index", "true");
+	return json;
 }
 
 /* The owner's rights suffice, unless the owner may not create in the schema. */
@@ -202,18 +206,14 @@ with_version(TmStatement *statement)
 {
 	Node	   *tree = statement->tree;
 	bool		creates = IsA(tree, CreateExtensionStmt);
-	TmArgument	name = {TEXTOID};
 
-	if (!creates && !IsA(tree, AlterExtensionStmt))
+	if (tm_scripted_extension(tree) == NULL)
 		return statement->sql;
 	if (has_option(creates ? ((CreateExtensionStmt *) tree)->options : ((AlterExtensionStmt *) tree)->options,
 				   "new_version"))
 		return statement->sql;
-	name.value = CStringGetTextDatum(creates ? ((CreateExtensionStmt *) tree)->extname :
-									 ((AlterExtensionStmt *) tree)->extname);
 	return psprintf("%s\n%s %s", statement->sql, creates ? "VERSION" : "TO",
-					TextDatumGetCString(tm_query("SELECT quote_literal(extversion) FROM pg_extension"
-												 " WHERE extname = $1", true, 1, &name)));
+					quote_literal_cstr(tm_extension_version(tm_scripted_extension(tree))));
 }
 
 /* A bound can be any expression, and is evaluated once.  NULL if it is plain. */
@@ -259,6 +259,12 @@ record_text(TmStatement *statement)
 														" FROM pg_authid WHERE oid = $1", role)));
 	}
 	put_member(json, "bound", computed_bound(statement->tree));
+	if (tm_scripted_extension(statement->tree) != NULL)
+	{
+		put_member(json, "extension", tm_scripted_extension(statement->tree));
+		put_member(json, "former_version", statement->former_version);
+		put_member(json, "default_search_path", GetConfigOptionResetString("search_path"));
+	}
 	return json;
 }
 
@@ -309,6 +315,42 @@ like_sources(Node *tree)
 	return sources;
 }
 
+static List *
+record_imported_tables(TmStatement *statement)
+{
+	List	   *records = NIL;
+	ListCell   *cell;
+
+	foreach(cell, statement->created)
+	{
+		ObjectAddress *address = lfirst(cell);
+
+		if (address->classId == RelationRelationId && get_rel_relkind(address->objectId) == RELKIND_FOREIGN_TABLE)
+			records = lappend(records, record_derived(helper_text("SELECT tidemark.foreign_table_sql($1)", address->objectId), GetUserId()));
+	}
+	return records;
+}
+
+/*
+ * The mapping is made anew, because ALTER USER MAPPING fails where an option is
+ * not as it expects: a restore lacks the password, and an operator may have
+ * given the standby its own.
+ */
+static List *
+record_user_mapping(TmStatement *statement)
+{
+	Oid			mapping = first_of_class(list_concat_copy(statement->created, statement->altered), UserMappingRelationId);
+	StringInfo	drop;
+	StringInfo	create;
+
+	if (!OidIsValid(mapping))
+		return NIL;
+	drop = record_derived(helper_text("SELECT 'DROP USER MAPPING IF EXISTS ' || tidemark.user_mapping_name($1)", mapping), GetUserId());
+	create = record_derived(helper_text("SELECT tidemark.user_mapping_sql($1, false)", mapping), GetUserId());
+	put_member(create, "secret_sql", helper_text("SELECT tidemark.user_mapping_sql($1, true)", mapping));
+	return list_make2(drop, create);
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -326,16 +368,25 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 															 GetUserId(), get_rel_tablespace(relid)));
 		return;
 	}
+	if (IsA(tree, ImportForeignSchemaStmt))
+	{
+		statement->records = record_imported_tables(statement);
+		return;
+	}
+	if (IsA(tree, CreateUserMappingStmt) || IsA(tree, AlterUserMappingStmt))
+	{
+		statement->records = record_user_mapping(statement);
+		return;
+	}
 	if (IsA(tree, ExplainStmt))
 		tm_refuse("EXPLAIN ANALYZE of CREATE MATERIALIZED VIEW", "The standby would need the statement alone.",
 				  "Explain the query, and create the view in a separate statement.");
-	if (IsA(tree, CreateTableAsStmt))
-		ereport(NOTICE,
-				(errmsg("the contents of materialized view \"%s\" are not replicated", get_rel_name(relid)),
-				 errhint("Refresh it after a switchover or a failover.")));
 
 	json = record_text(statement);
 	statement->records = list_make1(json);
+	foreach(cell, statement->also_dropped)
+		statement->records = lappend(statement->records,
+									 record_derived(psprintf("DROP TABLE IF EXISTS %s", (char *) lfirst(cell)), BOOTSTRAP_SUPERUSERID));
 	foreach(cell, tm_take_copied_indexes(statement))
 	{
 		char	   *comment = helper_text("SELECT 'COMMENT ON INDEX ' || $1::regclass || ' IS '"
@@ -351,7 +402,9 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
 	if (has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
 		put_order(json, "rebuild_order", "SELECT tidemark.rebuild_order($1, $2)::text", statement->created, NIL);
-	if (IsA(tree, DropStmt) || has_subcommand(tree, AT_DropConstraint) || has_subcommand(tree, AT_DropColumn))
+	/* A partition that is half detached here has other constraints on the standby, so the counts would differ. */
+	if ((IsA(tree, DropStmt) || has_subcommand(tree, AT_DropConstraint) || has_subcommand(tree, AT_DropColumn)) &&
+		statement->half_detached == NIL)
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))
 	{
@@ -454,11 +507,15 @@ tm_record_clustering(TmChange *change, ClusterStmt *cluster)
 static void
 put_emptied(StringInfo json, TmChange *change)
 {
+	List	   *ids = list_copy(change->retired);
 	ListCell   *cell;
 
 	appendStringInfoString(json, ",\"emptied\":[");
 	foreach(cell, change->emptied)
-		appendStringInfo(json, "%s\"" INT64_FORMAT "\"", foreach_current_index(cell) > 0 ? "," : "", tm_table_id(lfirst_oid(cell)));
+		if (tm_table_id(lfirst_oid(cell)) != 0)
+			ids = lappend(ids, psprintf("\"" INT64_FORMAT "\"", tm_table_id(lfirst_oid(cell))));
+	foreach(cell, ids)
+		appendStringInfo(json, "%s%s", foreach_current_index(cell) > 0 ? "," : "", (char *) lfirst(cell));
 	appendStringInfoChar(json, ']');
 }
 
@@ -471,6 +528,8 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 	ListCell   *cell;
 
 	initStringInfo(&dropped);
+	foreach(cell, change->retired)
+		appendStringInfo(&dropped, "%s%s", dropped.len > 0 ? "," : "", (char *) lfirst(cell));
 	appendStringInfoString(json, ",\"defined\":[");
 	foreach(cell, list_concat_unique_oid(list_copy(change->touched), change->emptied))
 	{
@@ -482,7 +541,7 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 			Jsonb	   *definition;
 
 			if (id == 0)
-				*filled = lappend_oid(*filled, relid);
+				*filled = list_append_unique_oid(*filled, relid);
 			tm_track(relid);
 			definition = tm_definition(relid);
 			if (defined++ > 0)

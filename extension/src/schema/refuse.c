@@ -7,6 +7,7 @@
  */
 #include "postgres.h"
 
+#include "catalog/catalog.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_attrdef.h"
@@ -15,6 +16,7 @@
 #include "catalog/pg_inherits.h"
 #include "commands/extension.h"
 #include "commands/trigger.h"
+#include "miscadmin.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 
@@ -56,9 +58,13 @@ void
 tm_check_before(TmStatement *statement)
 {
 	Node	   *tree = statement->tree;
+	ListCell   *cell;
 
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
+	if (allowSystemTableMods)
+		foreach(cell, tm_target_relations(tree))
+			tm_check_system_relation(RangeVarGetRelid(lfirst(cell), NoLock, true));
 	if (IsA(tree, AlterEventTrigStmt) &&
 		(((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ALWAYS ||
 		 ((AlterEventTrigStmt *) tree)->tgenabled == TRIGGER_FIRES_ON_REPLICA))
@@ -85,12 +91,18 @@ check_dependencies(ObjectAddress *address)
 		ObjectAddress needed = {link->refclassid, link->refobjid, 0};
 
 		/* Tidemark's own objects are local, but every server has them. */
-		if (tm_object_scope(link->refclassid, link->refobjid) == TM_LOCAL &&
+		if (!tm_is_built_in(link->refclassid, link->refobjid) && tm_object_scope(link->refclassid, link->refobjid) == TM_LOCAL &&
 			getExtensionOfObject(link->refclassid, link->refobjid) != get_extension_oid("tidemark", false))
 			tm_refuse(psprintf("an object that depends on %s", getObjectDescription(&needed, false)),
 					  "Temporary objects and excluded schemas do not exist on the standby.",
 					  "Create both in replicated schemas, or both in excluded ones.");
 	}
+}
+
+static bool
+standby_lacks(RangeVar *name)
+{
+	return tm_name_scope(name) == TM_LOCAL && !tm_is_built_in(RelationRelationId, RangeVarGetRelid(name, NoLock, true));
 }
 
 /* CREATE TABLE can draw on a table without depending on it, or the reverse. */
@@ -103,7 +115,7 @@ check_sources(CreateStmt *create, int scope)
 		refuse_mixture();
 	foreach(cell, create->tableElts)
 		if (scope == TM_REPLICATED && IsA(lfirst(cell), TableLikeClause) &&
-			tm_name_scope(((TableLikeClause *) lfirst(cell))->relation) == TM_LOCAL)
+			standby_lacks(((TableLikeClause *) lfirst(cell))->relation))
 			refuse_mixture();
 }
 
@@ -111,7 +123,7 @@ static bool
 borrows_local_type(TypeName *type)
 {
 	return type != NULL && type->pct_type &&
-		tm_name_scope(makeRangeVarFromNameList(list_truncate(list_copy(type->names), list_length(type->names) - 1))) == TM_LOCAL;
+		standby_lacks(makeRangeVarFromNameList(list_truncate(list_copy(type->names), list_length(type->names) - 1)));
 }
 
 /* So can a function, with %TYPE. */
@@ -156,11 +168,13 @@ tm_check_after(TmStatement *statement)
 		Oid			relid = address->objectId;
 
 		check_dependencies(address);
-		if (address->classId == RelationRelationId && tm_object_scope(RelationRelationId, relid) == TM_REPLICATED &&
-			get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED && get_rel_relkind(relid) != RELKIND_INDEX &&
-			(list_member_ptr(statement->created, address) || tm_table_id(relid) != 0))
-			tm_refuse(psprintf("unlogged relation \"%s\"", get_rel_name(relid)),
-					  "Its contents never reach the log, so a switchover would lose them.",
-					  "Leave out UNLOGGED, or use a temporary table or an excluded schema.");
+		if (address->classId != RelationRelationId)
+			continue;
+		if (allowSystemTableMods && IsCatalogNamespace(get_rel_namespace(relid)))
+			tm_check_system_relation(relid);
+		if (tm_scripted_extension(statement->tree) != NULL && list_member_ptr(statement->created, address))
+			tm_check_script_relation(relid);
 	}
+	tm_check_half_detached(statement);
+	tm_check_nested(statement);
 }

@@ -113,6 +113,8 @@ take_settings(JsonbContainer *record)
 	{
 		if (token == WJB_KEY)
 			name = string_of(&value, "settings");
+		else if (token == WJB_VALUE && strcmp(name, "default_tablespace") == 0 && !tm_can_use_tablespace(string_of(&value, name)))
+			set_locally(name, "", PGC_USERSET);
 		else if (token == WJB_VALUE)
 			set_locally(name, string_of(&value, name), PGC_USERSET);
 	}
@@ -206,12 +208,22 @@ run_as_role(JsonbContainer *record, bool purge)
 	return created;
 }
 
-/* Could a row that is already deleted have caused this error? */
+/* Could a row that is already deleted have caused this error?  An index's function may raise any that it likes. */
 static bool
 may_come_from_a_row(int code)
 {
-	return ERRCODE_TO_CATEGORY(code) == ERRCODE_DATA_EXCEPTION ||
-		ERRCODE_TO_CATEGORY(code) == ERRCODE_PLPGSQL_ERROR || code == ERRCODE_PROGRAM_LIMIT_EXCEEDED;
+	switch (ERRCODE_TO_CATEGORY(code))
+	{
+		case ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION:
+		case ERRCODE_INSUFFICIENT_RESOURCES:
+		case ERRCODE_OPERATOR_INTERVENTION:
+		case ERRCODE_SYSTEM_ERROR:
+		case ERRCODE_TRANSACTION_ROLLBACK:
+		case ERRCODE_TO_CATEGORY(ERRCODE_TM_DIVERGED):
+			return false;
+		default:
+			return true;
+	}
 }
 
 /* For a statement that builds an index.  See tm_purge_dead_rows. */
@@ -277,6 +289,28 @@ adopt_choices(JsonbContainer *record, List *created, const char *sql)
 	}
 }
 
+/* For a statement that runs an extension's script.  See scripts.c. */
+static List *
+run_script(JsonbContainer *record)
+{
+	char	   *own_path;
+	List	   *volatile created = NIL;
+
+	if (member(record, "former_version") != NULL)
+		tm_adopt_extension_version(optional_string(record, "extension"), optional_string(record, "former_version"));
+	own_path = tm_swap_default_search_path(string_of(member(record, "default_search_path"), "default_search_path"));
+	PG_TRY();
+	{
+		created = run_as_role(record, false);
+	}
+	PG_FINALLY();
+	{
+		tm_swap_default_search_path(own_path);
+	}
+	PG_END_TRY();
+	return created;
+}
+
 /* Gives the addresses of what it created. */
 static List *
 replay(JsonbContainer *record)
@@ -287,7 +321,12 @@ replay(JsonbContainer *record)
 	error_context_stack = &context;
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
-	created = elements(record, "names") != NIL ? run_with_second_try(record) : run_as_role(record, false);
+	if (member(record, "extension") != NULL)
+		created = run_script(record);
+	else if (elements(record, "names") != NIL || member(record, "builds_index") != NULL)
+		created = run_with_second_try(record);
+	else
+		created = run_as_role(record, false);
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;
 	return created;
@@ -351,6 +390,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (!PG_ARGISNULL(1))
 		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
 
+	/* First, because an extension's script may write only to tables that have lost their identity. */
+	foreach(cell, elements(&change->root, "dropped"))
+		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
+
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	created = replay(&change->root);
@@ -360,8 +403,6 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 		adopt_choices(&change->root, created, "SELECT tidemark.adopt_key_indexes($1, $2, $3)::text");
 	AtEOXact_GUC(false, level);
 
-	foreach(cell, elements(&change->root, "dropped"))
-		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
 	foreach(cell, elements(&change->root, "defined"))
 		bind_definition(lfirst(cell), u);
 	if (history != 0)

@@ -3,13 +3,19 @@
  *		Capturing schema changes on the primary, and replaying them.
  *
  * capture.c	the hooks, which follow each statement
- * scope.c		which statements and objects are replicated
+ * known.c		the list of statements, and what becomes of each
+ * scope.c		which objects are replicated
  * refuse.c		those that the standby could not repeat exactly
  * subscription.c	and one that comes without a statement
+ * catalogs.c	and writes to the system catalogs
+ * detaching.c	statements that meet a partition which is half detached
+ * nested.c		functions that change something in the middle of a statement
+ * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
+ * tablespaces.c	where it puts relations there
  * labels.c		lets a batch use an enum label that it added
  * former.c		reads a table at a sync point without its row type
  * query.c		calls the helpers that are written in SQL
@@ -20,6 +26,7 @@
 #define TIDEMARK_SCHEMA_H
 
 #include "catalog/objectaddress.h"
+#include "fmgr.h"
 #include "lib/stringinfo.h"
 #include "nodes/plannodes.h"
 #include "storage/lockdefs.h"
@@ -31,6 +38,14 @@
 /* Where an object lives.  These are bits: a statement can name several. */
 #define TM_REPLICATED	0x01
 #define TM_LOCAL		0x02	/* temporary, excluded, or Tidemark's own */
+
+/* What the primary does with a kind of utility statement. */
+typedef enum TmTreatment
+{
+	TM_CAPTURE,					/* logs it, unless it turns out to concern only local objects */
+	TM_PASS,					/* just runs it */
+	TM_REFUSE
+} TmTreatment;
 
 /* One utility statement in progress. */
 typedef struct TmStatement
@@ -44,6 +59,12 @@ typedef struct TmStatement
 	List	   *created;		/* ObjectAddress */
 	List	   *altered;		/* ObjectAddress */
 	int			dropped_constraints;	/* replicated ones */
+	FmgrInfo   *event_trigger;	/* the one that it has fired and that is running */
+	char	   *nested_deed;	/* the first change that one of its expressions made */
+	char	   *former_version; /* of the extension that it updates */
+	List	   *half_detached;	/* tables, when it began */
+	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
+	List	   *also_dropped;	/* names of those that it dropped */
 	List	   *records;		/* what the standby must run, as JSON */
 } TmStatement;
 
@@ -57,6 +78,7 @@ typedef struct TmChange
 	List	   *statements;		/* in the order in which they took effect */
 	List	   *touched;		/* relations whose definition may have changed */
 	List	   *emptied;		/* tables whose rows were logged as deleted */
+	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
@@ -65,11 +87,18 @@ typedef struct TmChange
 } TmChange;
 
 /* capture.c */
+extern bool tm_is_captured(void);
+extern TmStatement *tm_statement_in_progress(void);
 extern void tm_lock_schema_changes(void);
 extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql);
 
-/* scope.c */
+/* known.c */
+extern TmTreatment tm_treatment_of(Node *tree);
 extern bool tm_is_schema_change(Node *tree);
+
+/* scope.c */
+extern List *tm_target_relations(Node *tree);
+extern bool tm_is_built_in(Oid class, Oid object);
 extern PartitionCmd *tm_partition_command(Node *tree);
 extern bool tm_is_concurrent(Node *tree);
 extern bool tm_names_only_local_relations(Node *tree);
@@ -88,7 +117,36 @@ pg_noreturn extern void tm_refuse(const char *what, const char *detail, const ch
 /* subscription.c */
 extern void tm_subscription_init(void);
 
+/* catalogs.c */
+extern void tm_check_catalog_writes(List *accesses);
+extern void tm_check_system_relation(Oid relid);
+extern void tm_refuse_collation_import(void);
+
+/* detaching.c */
+extern List *tm_half_detached_tables(void);
+extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);
+extern void tm_check_half_detached(TmStatement *statement);
+
+/* nested.c */
+extern void tm_note_nested(TmStatement *statement, const char *deed);
+extern void tm_check_nested(TmStatement *statement);
+extern void tm_nested_init(void);
+
+/* scripts.c */
+extern const char *tm_scripted_extension(Node *tree);
+extern void tm_adapt_script_statement(Node *tree);
+extern void tm_check_script_statement(Node *tree);
+extern void tm_check_script_relation(Oid relid);
+extern char *tm_extension_version(const char *name);
+extern void tm_adopt_extension_version(const char *name, const char *version);
+extern char *tm_swap_default_search_path(const char *path);
+
+/* tablespaces.c */
+extern bool tm_can_use_tablespace(const char *name);
+extern void tm_adapt_tablespaces(Node *tree);
+
 /* images.c */
+extern void tm_images_before_script_write(TmChange *change, Oid relid);
 extern void tm_touch(TmChange *change, Oid relid);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);

@@ -1,6 +1,6 @@
 /*
  * scope.c
- *		Which statements and objects are replicated.
+ *		Which objects are replicated.
  *
  * An object is local if it is temporary, lies in an excluded schema, or
  * belongs to one that does.  The standby need not have it.
@@ -11,6 +11,7 @@
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/table.h"
+#include "access/transam.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
 #include "catalog/index.h"
@@ -34,45 +35,6 @@
 
 #include "rows/rows.h"
 #include "schema/schema.h"
-
-/* Does it change something that the standby may have a copy of? */
-bool
-tm_is_schema_change(Node *tree)
-{
-	switch (nodeTag(tree))
-	{
-		case T_TruncateStmt:
-			return true;
-
-			/* These only lead to other statements. */
-		case T_ExecuteStmt:
-		case T_PrepareStmt:
-
-			/* These concern one server. */
-		case T_AlterDatabaseRefreshCollStmt:
-		case T_AlterDatabaseStmt:
-		case T_AlterPublicationStmt:
-		case T_AlterSubscriptionStmt:
-		case T_AlterSystemStmt:
-		case T_AlterTableSpaceOptionsStmt:
-		case T_AlterUserMappingStmt:
-		case T_ClusterStmt:
-		case T_CreatePublicationStmt:
-		case T_CreateSubscriptionStmt:
-		case T_CreateTableSpaceStmt:
-		case T_CreateUserMappingStmt:
-		case T_CreatedbStmt:
-		case T_DropSubscriptionStmt:
-		case T_DropTableSpaceStmt:
-		case T_DropUserMappingStmt:
-		case T_DropdbStmt:
-		case T_RefreshMatViewStmt:
-		case T_ReindexStmt:
-			return false;
-		default:
-			return GetCommandLogLevel(tree) == LOGSTMT_DDL;
-	}
-}
 
 static AlterTableCmd *
 first_command(Node *tree)
@@ -157,6 +119,13 @@ relation_scope(Oid relid)
 	return scope;
 }
 
+/* Did initdb make it?  Every server has those, even the ones in information_schema, which is local. */
+bool
+tm_is_built_in(Oid class, Oid object)
+{
+	return OidIsValid(object) && object < FirstNormalObjectId && class != NamespaceRelationId;
+}
+
 /* 0 for an object that is in no schema, or is not visible. */
 int
 tm_object_scope(Oid class, Oid object)
@@ -190,6 +159,11 @@ tm_object_scope(Oid class, Oid object)
 		table_close(catalog, AccessShareLock);
 		return namespace_scope(namespace);
 	}
+
+	/* A wrapper, a language or an access method is in no schema, but the extension that made it is. */
+	owner = getExtensionOfObject(class, object);
+	if (OidIsValid(owner) && tm_object_scope(ExtensionRelationId, owner) == TM_LOCAL)
+		return TM_LOCAL;
 	owner = tm_owner_of(class, object, &class);
 	return OidIsValid(owner) ? tm_object_scope(class, owner) : 0;
 }
@@ -254,8 +228,8 @@ addresses_scope(ObjectType type, List *objects)
 }
 
 /* The existing relations that a statement works on, as RangeVars. */
-static List *
-target_relations(Node *tree)
+List *
+tm_target_relations(Node *tree)
 {
 	List	   *names = NIL;
 	ListCell   *cell;
@@ -323,7 +297,7 @@ relations_scope(Node *tree)
 		return TM_LOCAL;
 	if (created != NULL && created->schemaname != NULL)
 		return namespace_scope(LookupNamespaceNoError(created->schemaname)) & TM_LOCAL;
-	foreach(cell, target_relations(tree))
+	foreach(cell, tm_target_relations(tree))
 		scope |= tm_name_scope(lfirst(cell));
 	return scope;
 }
@@ -334,7 +308,7 @@ tm_names_only_local_relations(Node *tree)
 {
 	int			scope = relations_scope(tree);
 
-	return scope == TM_LOCAL || (scope == 0 && target_relations(tree) != NIL);
+	return scope == TM_LOCAL || (scope == 0 && tm_target_relations(tree) != NIL);
 }
 
 static int
@@ -397,7 +371,6 @@ tm_statement_scope(Node *tree)
 				database_scope(((AlterRoleSetStmt *) tree)->database) : TM_REPLICATED;
 		case T_TruncateStmt:
 			return 0;			/* only its rows are logged */
-		case T_AlterTableMoveAllStmt:
 		case T_DropOwnedStmt:
 		case T_ReassignOwnedStmt:
 			return TM_REPLICATED;

@@ -1,0 +1,121 @@
+/*
+ * scripts.c
+ *		CREATE EXTENSION and ALTER EXTENSION ... UPDATE, whose scripts run on both sides.
+ *
+ * The standby runs the whole script as one statement.  A script is arbitrary
+ * code, so three things need care: the rows that it writes, the temporary tables
+ * that it uses, and what it reads from its session.
+ */
+#include "postgres.h"
+
+#include "catalog/namespace.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_type.h"
+#include "commands/extension.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+
+#include "rows/rows.h"
+#include "schema/schema.h"
+
+/* The name of the extension whose script this statement runs, or NULL. */
+const char *
+tm_scripted_extension(Node *tree)
+{
+	if (IsA(tree, CreateExtensionStmt))
+		return ((CreateExtensionStmt *) tree)->extname;
+	return IsA(tree, AlterExtensionStmt) ? ((AlterExtensionStmt *) tree)->extname : NULL;
+}
+
+static RangeVar *
+created_relation(Node *tree)
+{
+	if (IsA(tree, CreateStmt))
+		return ((CreateStmt *) tree)->relation;
+	if (IsA(tree, CreateTableAsStmt))
+		return ((CreateTableAsStmt *) tree)->into->rel;
+	if (IsA(tree, CreateSeqStmt))
+		return ((CreateSeqStmt *) tree)->sequence;
+	return IsA(tree, ViewStmt) ? ((ViewStmt *) tree)->view : NULL;
+}
+
+/*
+ * On the standby a script runs in a transaction that is prepared, and PostgreSQL
+ * cannot prepare one that has touched a temporary object.  So the script's
+ * temporary tables are ordinary ones there, in the extension's schema.  The
+ * primary has made sure that the script drops them again.
+ */
+void
+tm_adapt_script_statement(Node *tree)
+{
+	RangeVar   *relation = created_relation(tree);
+
+	if (relation != NULL && relation->relpersistence == RELPERSISTENCE_TEMP)
+		relation->relpersistence = RELPERSISTENCE_PERMANENT;
+	if (IsA(tree, CreateStmt))
+		((CreateStmt *) tree)->oncommit = ONCOMMIT_NOOP;
+	if (IsA(tree, CreateTableAsStmt))
+		((CreateTableAsStmt *) tree)->into->onCommit = ONCOMMIT_NOOP;
+}
+
+static void
+refuse_temporary_object(const char *what)
+{
+	tm_refuse(what, "The script runs on the standby too, in a transaction that cannot hold temporary objects.",
+			  "Keep the extension in an excluded schema, and install it on both sides.");
+}
+
+/* On the primary: refuses what tm_adapt_script_statement could not make up for. */
+void
+tm_check_script_statement(Node *tree)
+{
+	const char *schema = created_relation(tree) ? created_relation(tree)->schemaname : NULL;
+
+	if (IsA(tree, CreateFunctionStmt) && list_length(((CreateFunctionStmt *) tree)->funcname) == 2)
+		schema = strVal(linitial(((CreateFunctionStmt *) tree)->funcname));
+	if (schema != NULL && strcmp(schema, "pg_temp") == 0)
+		refuse_temporary_object("an extension script that names the schema pg_temp");
+}
+
+/* For each relation that a script has created, and not dropped again. */
+void
+tm_check_script_relation(Oid relid)
+{
+	if (get_rel_persistence(relid) == RELPERSISTENCE_TEMP)
+		refuse_temporary_object(psprintf("an extension script that leaves the temporary relation \"%s\" behind", get_rel_name(relid)));
+}
+
+/* The installed version of an extension, or NULL. */
+char *
+tm_extension_version(const char *name)
+{
+	Datum		version = tm_query("SELECT max(extversion) FROM pg_extension WHERE extname = $1", true, 1,
+								   &(TmArgument) {TEXTOID, CStringGetTextDatum(name)});
+
+	return version ? TextDatumGetCString(version) : NULL;
+}
+
+/* On the standby: makes an update start from the version that it started from on the primary, and so run the same scripts. */
+void
+tm_adopt_extension_version(const char *name, const char *version)
+{
+	TmArgument	args[] = {{TEXTOID, CStringGetTextDatum(name)}, {TEXTOID, CStringGetTextDatum(version)}};
+
+	tm_query("WITH u AS (UPDATE pg_extension SET extversion = $2 WHERE extname = $1 AND extversion <> $2) SELECT NULL::text",
+			 false, lengthof(args), args);
+}
+
+/*
+ * Sets the search path that the session returns to at RESET, and gives the one
+ * from before.  PostGIS's scripts read it from pg_settings, add a schema to it, and
+ * store the result with ALTER DATABASE.  A rollback does not undo this.
+ */
+char *
+tm_swap_default_search_path(const char *path)
+{
+	char	   *before = pstrdup(GetConfigOptionResetString("search_path"));
+
+	SetConfigOption("search_path", path, PGC_USERSET, PGC_S_CLIENT);
+	return before;
+}
