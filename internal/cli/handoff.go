@@ -56,6 +56,9 @@ It needs a quorum of etcd, and nothing from the primary's region. It revokes the
 run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
 cannot be called off. It is safe to repeat.
 
+It first watches the leases in etcd. If the primary is alive, as when only the link is cut, it is refused unless you pass
+--accept-loss. A dry run says whether that is needed.
+
 It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage.`,
 		Example: "  tidemark failover --to west",
 	})
@@ -70,6 +73,8 @@ type handoffResult struct {
 	Kind      fleet.HandoffKind `json:"kind"`
 	Timeline  []fleet.Entry     `json:"timeline,omitempty"`
 	DryRun    bool              `json:"dry_run,omitempty"`
+	// Losses are the reasons for which a failover needs --accept-loss.
+	Losses []string `json:"losses,omitempty"`
 }
 
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
@@ -79,7 +84,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
 	var acceptDamage bool
 	var holdFor time.Duration
+	var wish handoff.Wish
 	if kind == fleet.Failover {
+		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
@@ -105,7 +112,8 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if kind == fleet.Switchover {
 			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
 		} else {
-			plan, err = planner.Failover(cmd.Context(), fleet.ClusterName(*to))
+			wish.To = fleet.ClusterName(*to)
+			plan, err = planner.Failover(cmd.Context(), wish)
 		}
 		if err != nil {
 			return err
@@ -123,9 +131,21 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
-			return o.print(now, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+			now.Losses = plan.Losses
+			return o.print(now, func(w io.Writer) {
+				for _, loss := range plan.Losses {
+					fmt.Fprintf(w, "Needs --accept-loss: %s\n", loss)
+				}
+				fmt.Fprintln(w, "Nothing was changed.")
+			})
 		}
-		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name}
+		if err := plan.RequireConsent(wish); err != nil {
+			return err
+		}
+		for _, loss := range plan.Losses {
+			fmt.Fprintf(o.commentary(), "Accepted: %s\n", loss)
+		}
+		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse}
 		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
 		defer hold.Close()
 		if !plan.Begun {
@@ -188,6 +208,10 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		}
 	default:
 		fmt.Fprintf(w, "Failover from %s to %s, ending epoch %d.\n", role.Primary, role.Standby, role.Epoch)
+		if !plan.Pulse.Alive() {
+			fmt.Fprintf(w, "%s is lost: none of its nodes renews its lease. If it is only cut off, it acknowledges writes for up to %v after its "+
+				"last renewal, and those are lost too.\n", role.Primary, role.Lease)
+		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago). Later ones will be lost.\n",
 			plan.Head.Number, plan.Head.U.Time().Format(milliseconds), max(time.Since(plan.Head.U.Time()), 0).Round(time.Millisecond))
 	}

@@ -24,7 +24,8 @@ func statusCommand(o *options) *cobra.Command {
 		Use:   "status",
 		Short: "Say who is primary, how fresh the standby is, and what holds it back",
 		Long: `Ask etcd, every agent and every coordinator, and open with a verdict. It waits 1.5 seconds for whatever is
-down. It exits with 0 whenever it has a verdict on the deployment, good or bad, unless --check is given.`,
+down. If the primary does not answer, it watches the leases in etcd, which tell a lost primary from a cut link.
+It exits with 0 whenever it has a verdict on the deployment, good or bad, unless --check is given.`,
 		Example: `  tidemark status
   tidemark status --watch
   tidemark status --json | jq .holding_back`,

@@ -18,6 +18,8 @@ type Overview struct {
 	Secured fleet.Timestamp
 	// Leaders has the admitted leader of each node, by cluster and node.
 	Leaders map[[2]string]fleet.ServerName
+	// Elected has the clusters whose elected coordinator is in touch with etcd.
+	Elected map[fleet.ClusterName]bool
 	// LastPoints are those of the retired nodes, as far as they have been noted.
 	LastPoints map[fleet.NodeName]fleet.Marker
 }
@@ -28,6 +30,7 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 	reply, err := s.txn(ctx, nil, []clientv3.Op{
 		clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix()), s.readLastPoints(),
 		clientv3.OpGet(s.securedKey()),
+		clientv3.OpGet(s.coordinatorKey(""), clientv3.WithPrefix(), clientv3.WithKeysOnly()),
 	})
 	if err != nil {
 		return o, err
@@ -51,6 +54,10 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 		}
 		cluster, node, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), leaders), "/")
 		o.Leaders[[2]string{cluster, node}] = leader.Server
+	}
+	o.Elected = map[fleet.ClusterName]bool{}
+	for _, kv := range reply.Responses[5].GetResponseRange().GetKvs() {
+		o.Elected[fleet.ClusterName(strings.TrimPrefix(string(kv.Key), s.coordinatorKey("")))] = true
 	}
 	o.LastPoints, err = s.decodeLastPoints(reply.Responses[3])
 	return o, err

@@ -159,7 +159,7 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 					return err
 				}
 			}
-			if _, err := r.Handoff(ctx, "failover"); err != nil {
+			if _, err := r.Handoff(ctx, "failover", "--accept-loss"); err != nil {
 				return err
 			}
 			return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {

@@ -256,7 +256,7 @@ func hardRejoins(ctx context.Context, r *Run) error {
 		if err := harm(); err != nil {
 			return err
 		}
-		result, err := r.handOver(ctx, "failover")
+		result, err := r.handOver(ctx, "failover", "--accept-loss")
 		if err = errors.Join(err, r.Mend(ctx)); err != nil {
 			return err
 		}

@@ -41,14 +41,14 @@ func handoffFaults() []Fault {
 
 // Handoff runs "switchover" or "failover" from the standby's site until it succeeds, and tells the oracle what it reported.
 // A refusal is allowed, because a handoff may be delayed; one that is refused for good is not.
-func (r *Run) Handoff(ctx context.Context, command string) (oracle.Handoff, error) {
+func (r *Run) Handoff(ctx context.Context, command string, flags ...string) (oracle.Handoff, error) {
 	handoff, to := oracle.Handoff{Planned: command == "switchover", Started: trial.Now()}, r.Standby()
 	var told struct {
 		Primary      string
 		Epoch, Point int64
 	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		err := r.Tidemark(ctx, to, &told, command, "--yes", "--to", to)
+		err := r.Tidemark(ctx, to, &told, append([]string{command, "--yes", "--to", to}, flags...)...)
 		if err != nil {
 			r.Logf("%v", err)
 		}

@@ -65,8 +65,10 @@ func (r *Run) interrupt(ctx context.Context, in interruption) error {
 			return err
 		}
 		args = []string{"switchover", "--yes", "--deadline", "6s"}
+	case "failover":
+		args = append(args, "--accept-loss") // the primary is alive
 	case "rejoin":
-		if _, err := r.handOver(ctx, "failover"); err != nil {
+		if _, err := r.handOver(ctx, "failover", "--accept-loss"); err != nil {
 			return err
 		}
 		args, delay = []string{"rejoin", "--yes"}, time.Second // its stages follow each other within that time

@@ -105,7 +105,8 @@ func (r *Run) operate(ctx context.Context, interval time.Duration) error {
 
 func (r *Run) failOver(ctx context.Context, kind string) error {
 	r.Fault(kind, "from "+r.Primary())
-	failover, err := r.Handoff(ctx, "failover")
+	// Even a primary that looked lost may be back by now: somebody else harms and mends these machines.
+	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
 	}

@@ -181,7 +181,7 @@ func livePrimary(ctx context.Context, r *Run) error {
 			return err
 		}
 	}
-	failover, err := r.Handoff(ctx, "failover")
+	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
 	}

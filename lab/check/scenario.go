@@ -62,6 +62,7 @@ func Scenarios() []Scenario {
 		copyScenarios(),
 		handoffScenarios(),
 		roleScenarios(),
+		disasterScenarios(),
 		leaseScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),

@@ -56,9 +56,9 @@ type handed struct {
 }
 
 // handOver is Handoff for a lab that must not need a second try. It gives the whole sync point.
-func (r *Run) handOver(ctx context.Context, command string) (result handed, err error) {
+func (r *Run) handOver(ctx context.Context, command string, flags ...string) (result handed, err error) {
 	started, to := trial.Now(), r.Standby()
-	if err := r.Tidemark(ctx, to, &result, command, "--yes", "--to", to); err != nil {
+	if err := r.Tidemark(ctx, to, &result, append([]string{command, "--yes", "--to", to}, flags...)...); err != nil {
 		return result, err
 	}
 	r.AddHandoff(oracle.Handoff{

@@ -133,7 +133,11 @@ func (f *fleet) expectNothingTakenBack() {
 
 func (f *fleet) handOff(command string) {
 	f.t.Helper()
-	f.tidemark(command, "--yes", "--to", f.standby)
+	args := []string{command, "--yes", "--to", f.standby}
+	if command == "failover" {
+		args = append(args, "--accept-loss") // most of these leave a primary that is alive
+	}
+	f.tidemark(args...)
 	f.primary, f.standby = f.standby, f.primary
 }
 

@@ -3,6 +3,31 @@
 groups:
   - name: tidemark
     rules:
+      # A lost primary cannot be scraped, so the standby's coordinators speak for it. They go by its leases in etcd.
+      - alert: TidemarkPrimaryLost
+        expr: max by (deployment) (tidemark_verdict{verdict="primary lost"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing takes writes: the primary has stopped renewing its leases. Decide whether to fail over"
+          runbook: region-loss.md
+
+      - alert: TidemarkLinkCut
+        expr: max by (deployment) (tidemark_verdict{verdict="link cut"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The primary is alive and takes writes, but the standby does not hear it. Do not fail over
+          runbook: link-cut.md
+
+      - alert: TidemarkPrimaryUnknown
+        expr: max by (deployment) (tidemark_primary_state{state="unknown"}) unless max by (deployment) (tidemark_primary_state{state!="unknown"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The standby reaches no quorum of etcd, so it cannot tell whether the primary takes writes
+          runbook: region-loss.md
+
       - alert: TidemarkPrimaryRefusesWrites
         expr: tidemark_server_primary == 1 and tidemark_server_writable == 0
         for: 15s
@@ -18,9 +43,12 @@ groups:
           summary: "{{ $labels.shard }} on node {{ $labels.node }} differs from the primary"
           runbook: diverged.md
 
-      # This one has no label that changes, so a cause that keeps moving cannot keep it from firing.
+      # This one has no label that changes, so a cause that keeps moving cannot keep it from firing. It gives way only to
+      # an alert that is firing, and that names the cause.
       - alert: TidemarkSyncPointsStalled
-        expr: min by (deployment) (tidemark_sync_point_age_seconds) > 30
+        expr: >-
+          min by (deployment) (tidemark_sync_point_age_seconds) > 30
+          unless on (deployment) ALERTS{alertname=~"TidemarkPrimaryLost|TidemarkLinkCut", alertstate="firing"}
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -28,7 +56,7 @@ groups:
           runbook: stalled-sync-points.md
 
       - alert: TidemarkHeldBack
-        expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!="copying"})
+        expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!~"copying|primary_lost"})
         for: 15s
         labels: {severity: warning}
         annotations:

@@ -37,6 +37,32 @@ tests:
           - exp_labels: {severity: critical, deployment: d}
             exp_annotations: {summary: A failover now would lose 1m 30s of commits, runbook: stalled-sync-points.md}
 
+  - name: a lost primary and a cut link each lead to their own runbook, and not to that of a stall
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_verdict{deployment="dead",verdict="primary lost"}', values: 1x8}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="dead"}', values: 0+15x8}
+      - {series: 'tidemark_verdict{deployment="cut",verdict="link cut"}', values: 1x8}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="cut"}', values: 0+15x8}
+      - {series: 'tidemark_primary_state{deployment="alone",state="unknown"}', values: 1x8}
+    alert_rule_test:
+      - alertname: TidemarkPrimaryLost
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: dead}
+            exp_annotations: {summary: "Nothing takes writes: the primary has stopped renewing its leases. Decide whether to fail over", runbook: region-loss.md}
+      - alertname: TidemarkLinkCut
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: cut}
+            exp_annotations: {summary: "The primary is alive and takes writes, but the standby does not hear it. Do not fail over", runbook: link-cut.md}
+      - alertname: TidemarkPrimaryUnknown
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: alone}
+            exp_annotations: {summary: "The standby reaches no quorum of etcd, so it cannot tell whether the primary takes writes", runbook: region-loss.md}
+      - {alertname: TidemarkSyncPointsStalled, eval_time: 2m, exp_alerts: []}
+
   - name: every other rule fires for its own cause
     interval: 15s
     input_series:

@@ -96,7 +96,7 @@ func TestOnlyAnOperatorCanHandOver(t *testing.T) {
 		t.Fatalf("an attack worked: %+v", r)
 	}
 
-	d.tidemark("--as", "alice", "failover", "--yes")
+	d.tidemark("--as", "alice", "failover", "--yes", "--accept-loss")
 	if record := d.tidemark("--as", "viewer", "handoffs"); !strings.Contains(record, "failover from east to west, begun by alice") {
 		t.Errorf("the record is:\n%s", record)
 	}

@@ -103,7 +103,7 @@ func TestPythonCommitsAcrossNodesThroughPgBouncer(t *testing.T) {
 	const update = "UPDATE shard_0000.accounts SET holder = 'pooled' WHERE id = 0"
 	old, next := d.connect(pooled("east-n0-a")+simple), d.connect(pooled("west-n0-a")+simple)
 	d.exec(old, "BEGIN; SET LOCAL tidemark.epoch = 1; "+update+"; COMMIT")
-	d.tidemark("failover", "--yes")
+	d.tidemark("failover", "--yes", "--accept-loss")
 	if _, err := old.Exec(ctx, update); database.ServerError(err).Code != fenced {
 		t.Errorf("the old primary gave %v", err)
 	}

@@ -40,6 +40,7 @@ func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator confi
 
 func (s scrape) deployment(r *status.Report) {
 	s.gauge("tidemark_verdict", `Always 1. The label is the verdict of "tidemark status".`, 1, "verdict", string(r.Verdict))
+	s.gauge("tidemark_primary_state", "Always 1. The label says whether the primary renews its leases: alive, lost or unknown.", 1, "state", string(r.PrimaryState))
 	s.gauge("tidemark_etcd_members", "The members of etcd in the configuration.", float64(r.EtcdMembers))
 	s.gauge("tidemark_etcd_members_up", "Those that answer and are in touch with a quorum.", float64(r.EtcdAnswering))
 	s.gauge("tidemark_epoch", "The present epoch. The label is the primary cluster.", float64(r.Epoch), "primary", string(r.Primary))

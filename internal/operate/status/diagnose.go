@@ -36,6 +36,7 @@ func Diagnose(s *Survey) *Report {
 		AgeMillis: Age(s.Head, s.At).Milliseconds(), Point: s.Head.Number, Marker: s.Head, Hearsay: s.EtcdErr != nil,
 		HoldingBack: []Holdup{}, Warnings: []Warning{}, Nodes: []Node{}, EtcdMembers: len(s.Etcd), At: s.At.UTC(),
 	}
+	r.PrimaryState = s.primaryState()
 	d := &diagnosis{Survey: s, report: r}
 	for _, member := range s.Etcd {
 		if member.Err == nil {
@@ -54,7 +55,11 @@ func Diagnose(s *Survey) *Report {
 	}
 	d.findHoldups()
 	for _, p := range d.pairs {
-		r.Nodes = append(r.Nodes, p.describe(r))
+		node := p.describe(r)
+		if s.Pulse != nil && !s.showsFreshLease() {
+			node.Renewing = new(s.Pulse.Renewing[p.name])
+		}
+		r.Nodes = append(r.Nodes, node)
 	}
 	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
 	d.findWarnings()
@@ -109,6 +114,10 @@ func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() 
 // findHoldups looks for one cause that is common to all nodes first, because it makes every node look stuck.
 func (d *diagnosis) findHoldups() {
 	r := d.report
+	if h, found := d.regionHoldup(); found {
+		r.HoldingBack = append(r.HoldingBack, h)
+		return
+	}
 	common, found := d.commonHoldup()
 	if found {
 		r.HoldingBack = append(r.HoldingBack, common)
@@ -127,6 +136,11 @@ func (d *diagnosis) findHoldups() {
 	}
 	if len(r.HoldingBack) == 0 && d.isLate() && len(d.pairs) > 0 {
 		r.HoldingBack = append(r.HoldingBack, d.leastPrompt())
+	}
+	if d.linkIsCut() {
+		for i := range r.HoldingBack {
+			r.HoldingBack[i].Hint += " " + d.doNotFailOver()
+		}
 	}
 	// What is certain comes first.
 	slices.SortStableFunc(r.HoldingBack, func(a, b Holdup) int { return cmp.Compare(a.vagueness(), b.vagueness()) })
@@ -156,7 +170,7 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 			return publish("etcd", string(p.Code), p.Error(), p.Hint)
 		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
-			"Bring a majority of etcd's members back in touch. Writes stop when the leases run out.")
+			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out.")
 	case d.Role.Epoch == 0 || !d.isLate():
 		return Holdup{}, false
 	case d.Role.Phase == fleet.Revoked:
@@ -207,6 +221,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Unknown, "neither etcd nor any process that knows the role record answers"
 	case d.Role.Epoch == 0:
 		return Uninitialised, `run "tidemark init"`
+	case first.Code == codePrimaryLost:
+		return Lost, fmt.Sprintf("%s has stopped renewing its leases, and nothing takes writes", d.Role.Primary)
 	case first.Code == string(problem.Diverged):
 		return Diverged, first.Who() + " differs from the primary"
 	case slices.ContainsFunc(r.Warnings, func(w Warning) bool { return w.Code == string(problem.Diverged) }):
@@ -219,6 +235,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return NoStandby, fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby)
 	case len(r.HoldingBack) > 0 && !slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Code != codeCopying && h.Code != "starting" }):
 		return Copying, "waiting for the copy of " + d.culprits()
+	case d.linkIsCut():
+		return LinkCut, fmt.Sprintf("%s is alive and takes writes, but %s does not hear it", d.Role.Primary, d.Role.Standby)
 	case d.isLate() && d.At.Sub(d.Head.Time) > LateAfter(d.Role):
 		return Stalled, "sync points are held back by " + d.culprits()
 	case d.isLate():
@@ -251,6 +269,8 @@ func (h Holdup) Who() string {
 		return fmt.Sprintf("%s on node %s", some(h.Shards, 3), h.Node)
 	case h.Node != "":
 		return "node " + string(h.Node)
+	case h.Region != "":
+		return "region " + string(h.Region)
 	case h.Server == "etcd":
 		return h.Server
 	case h.Server != "":

@@ -201,7 +201,7 @@ func (p pair) upstream() Holdup {
 		if f := a.GetFailure(); f != nil && f.Code == "" {
 			cause += ": " + Reason(fmt.Errorf("%s", f.Fact))
 		}
-		return p.holdup(p.standby, StageLink, "link_down", cause, "Check the link between the regions.")
+		return p.holdup(p.standby, StageLink, codeLinkDown, cause, "Check the link between the regions.")
 	case p.primary.behind(shipping.GetShipped()) > lag/2:
 		return p.holdup(p.primary, StageShip, "ship_behind", size(db.GetUndecodedWalBytes())+" of WAL is waiting to be decoded and sent",
 			"A backlog clears by itself. If it grows, check the primary server's CPU and the link's bandwidth.")

@@ -54,14 +54,29 @@ func (r *Report) printFacts(w io.Writer) {
 	if r.Hearsay {
 		fmt.Fprint(w, ", as last heard without etcd")
 	}
-	shards, writable := 0, 0
+	shards := 0
 	for _, node := range r.Nodes {
-		if shards += len(node.Shards); node.Writable != nil && *node.Writable {
+		shards += len(node.Shards)
+	}
+	fmt.Fprintf(w, "\n%s %s, %s, %d of %d etcd members up, coordinator %s\n",
+		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), r.writableNodes(), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
+}
+
+// writableNodes never counts a node as closed only because it could not be asked.
+func (r *Report) writableNodes() string {
+	writable, unknown := 0, 0
+	for _, node := range r.Nodes {
+		switch known := cmp.Or(node.Writable, node.Renewing); {
+		case known == nil:
+			unknown++
+		case *known:
 			writable++
 		}
 	}
-	fmt.Fprintf(w, "\n%s %s, %d of %d nodes writable, %d of %d etcd members up, coordinator %s\n",
-		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), writable, len(r.Nodes), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
+	if unknown > 0 {
+		return fmt.Sprintf("%d of %d nodes writable and %d not heard from", writable, len(r.Nodes), unknown)
+	}
+	return fmt.Sprintf("%d of %d nodes writable", writable, len(r.Nodes))
 }
 
 // printHoldups tells a cause that many nodes share once.
@@ -107,6 +122,9 @@ func (r *Report) printNodes(w io.Writer, limit int) {
 	fmt.Fprintln(table, "NODE\tSHARDS\tLEASE\tSTANDBY\tLAG\tWAL HELD\tSPOOL")
 	for _, n := range nodes[:min(limit, len(nodes))] {
 		lease, wal, activity := "unknown", "unknown", n.Activity
+		if n.Renewing != nil {
+			lease = map[bool]string{true: "renewed", false: "lapsed"}[*n.Renewing]
+		}
 		if n.Writable != nil {
 			if lease, wal = "fenced", size(n.RetainedWALBytes); *n.Writable {
 				lease = span(millis(n.LeaseMillis))

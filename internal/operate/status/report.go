@@ -14,11 +14,13 @@ type Verdict string
 const (
 	Unknown       Verdict = "unknown"         // nothing that knows the role record answered
 	Uninitialised Verdict = "not initialised" // "tidemark init" has not been run
+	Lost          Verdict = "primary lost"    // no server of the primary answers, and none renews its lease
 	Diverged      Verdict = "diverged"        // the standby's rows are not the primary's
 	HandingOver   Verdict = "handing over"    // a switchover or a failover is under way
 	Fenced        Verdict = "fenced"          // a node of the primary refuses writes
 	NoStandby     Verdict = "no standby"      // the old primary has not rejoined after a failover
 	Copying       Verdict = "copying"         // a node is making its copy
+	LinkCut       Verdict = "link cut"        // the primary is alive, and the standby does not hear it
 	Stalled       Verdict = "stalled"         // no sync point has been published lately
 	Lagging       Verdict = "lagging"         // sync points are published, but they are old
 	Degraded      Verdict = "degraded"        // sync points are fresh, but something needs attention
@@ -47,6 +49,8 @@ type Report struct {
 	Standby    fleet.ClusterName `json:"standby"`
 	Epoch      fleet.Epoch       `json:"epoch"`
 	Phase      fleet.Phase       `json:"phase"`
+	// PrimaryState is what decides whether to fail over.
+	PrimaryState PrimaryState `json:"primary_state"`
 	// AgeMillis is how far the newest sync point's U lies in the past: the work that a failover would now lose. It is 0
 	// while Point is.
 	AgeMillis int64        `json:"age_ms"`
@@ -72,6 +76,8 @@ type Report struct {
 type Holdup struct {
 	Node   fleet.NodeName `json:"node"`
 	Server string         `json:"server"` // the process to look at
+	// Region is set if a whole region is lost or out of reach.
+	Region fleet.ClusterName `json:"region,omitempty"`
 	// Shards are those at fault if Pinpointed, and otherwise all of the node's.
 	Shards     []string `json:"shards"`
 	Pinpointed bool     `json:"pinpointed"`
@@ -98,6 +104,8 @@ type Node struct {
 	// Writable is null if the primary's leader did not answer.
 	Writable    *bool `json:"writable"`
 	LeaseMillis int64 `json:"lease_ms"`
+	// Renewing says whether etcd showed its lease being renewed. That is looked for only if no server shows a fresh lease.
+	Renewing *bool `json:"renewing,omitempty"`
 	// LagMillis is how old a sync point would be if it waited for this node alone.
 	LagMillis        int64  `json:"lag_ms"`
 	Activity         string `json:"activity"` // of the standby's agent

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -169,5 +170,43 @@ func TestASurveyOutlastsItsPatienceOnlyWhileAnswersCome(t *testing.T) {
 				t.Errorf("with answers until %v it waited %v", lastAnswer, took)
 			}
 		})
+	}
+}
+
+func TestALostPrimaryIsToldFromACutLink(t *testing.T) {
+	silence := func(s *Survey, cluster string) {
+		for name := range s.Agents {
+			if strings.HasPrefix(string(name), cluster) {
+				s.Agents[name] = Answer{At: now, Err: context.DeadlineExceeded}
+			}
+		}
+	}
+	renewing := &lease.Pulse{Renewing: map[fleet.NodeName]bool{}}
+	for _, node := range dense(0).Role.Nodes {
+		renewing.Renewing[node] = true
+	}
+	for name, c := range map[string]struct {
+		spoil   func(*Survey)
+		state   PrimaryState
+		verdict Verdict
+		says    []string
+	}{
+		"a cut link, seen from the standby": {func(s *Survey) { silence(s, "east"); s.Pulse = renewing },
+			PrimaryAlive, LinkCut, []string{"60 of 60 nodes writable", "Do not fail over"}},
+		"a dead primary": {func(s *Survey) { silence(s, "east"); s.Pulse = &lease.Pulse{Watched: 3 * time.Second} },
+			PrimaryLost, Lost, []string{"0 of 60 nodes writable", "tidemark failover --to west"}},
+		"a dead standby": {func(s *Survey) { silence(s, "west"); s.Coordinators["c"] = Answer{Err: context.DeadlineExceeded} },
+			PrimaryAlive, Stalled, []string{"Bring west back", "Do not fail over"}},
+		"a standby that is cut off from etcd too": {func(s *Survey) { silence(s, "east"); s.EtcdErr = context.DeadlineExceeded },
+			PrimaryUnknown, Stalled, []string{"60 not heard from", "Ask again from another site"}},
+	} {
+		s := dense(stall)
+		c.spoil(s)
+		var screen bytes.Buffer
+		r := Diagnose(s)
+		r.Print(&screen, false)
+		if r.PrimaryState != c.state || r.Verdict != c.verdict || slices.ContainsFunc(c.says, func(words string) bool { return !strings.Contains(screen.String(), words) }) {
+			t.Errorf("%s: the primary is %s, and the report is\n%s", name, r.PrimaryState, &screen)
+		}
 	}
 }

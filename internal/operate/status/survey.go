@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -59,14 +60,20 @@ type Survey struct {
 	At      time.Time
 	EtcdErr error
 
+	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
+	Pulse *lease.Pulse
+
 	Etcd         []store.MemberHealth
 	Agents       map[fleet.ServerName]Answer
 	Coordinators map[string]Answer
 }
 
 // Take surveys a deployment. It returns as soon as all have answered, or else after patience, unless answers are still
-// coming in then.
+// coming in then. If no server of the primary answers with a fresh lease, it also watches the leases in etcd. That takes
+// up to half a lease in the first seconds after the primary is lost.
 func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var answers atomic.Int64
@@ -104,10 +111,22 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		all.Wait()
 		close(heard)
 	}()
-	s.readEtcd(ctx, from.Store, heard)
+	var watcher sync.WaitGroup
+	var watched fleet.Epoch
+	s.readEtcd(ctx, from.Store, heard, func(role fleet.Role) {
+		watched = role.Reign
+		watcher.Go(func() { s.watchLeases(watching, from.Store, role, patience) })
+	})
 	<-heard
 	if s.EtcdErr != nil {
 		s.recall()
+	}
+	if s.showsFreshLease() {
+		stopWatching()
+	}
+	watcher.Wait()
+	if watched != s.Role.Reign {
+		s.Pulse = nil // it is that of the primary before a handoff
 	}
 	return s
 }
@@ -131,8 +150,9 @@ func awaitSilence(ctx context.Context, patience time.Duration, answers func() in
 	}
 }
 
-// readEtcd reads again while it waits for a silent process, so that the age shows whether that process matters.
-func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan struct{}) {
+// readEtcd reads again while it waits for a silent process, so that the age shows whether that process matters. It
+// calls first with the first role record that it reads.
+func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan struct{}, first func(fleet.Role)) {
 	for {
 		overview, err := from.Overview(ctx)
 		if err != nil {
@@ -140,6 +160,9 @@ func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan s
 				s.At, s.EtcdErr = time.Now(), err
 			}
 			return
+		}
+		if s.At.IsZero() {
+			first(overview.Role)
 		}
 		s.Overview, s.At = overview, time.Now()
 		select {

@@ -57,6 +57,9 @@ func (d *diagnosis) findWarnings() {
 		}
 	}
 	for _, cluster := range d.Config.Clusters {
+		if holdups := d.report.HoldingBack; len(holdups) > 0 && holdups[0].Region == cluster.Name && d.silent(cluster.Name) {
+			continue // the holdup says so for all of its processes
+		}
 		for _, c := range cluster.Coordinators {
 			d.checkProcess("a coordinator", c.Name, d.Coordinators[c.Name])
 		}

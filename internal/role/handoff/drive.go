@@ -24,6 +24,7 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 		return v, err
 	}
 	for ticks := time.Tick(tick); ; {
+		m.confirmSilence(ctx, s, v.Role)
 		d := m.Step(time.Now(), v)
 		progress(v, d.WaitingFor)
 		if v.Handoff.Over() {
@@ -54,6 +55,19 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 		case <-ticks:
 		}
 	}
+}
+
+// confirmSilence lets the time in which the command watched for renewals count towards the wait for the last lease. A lease
+// runs from before its renewal, so if none was renewed after some instant, all have ended one lease later. It asks once, when
+// the epoch is revoked and the answer can no longer change. Without an answer the wait starts at the revocation.
+func (m *Machine) confirmSilence(ctx context.Context, s *store.Store, role fleet.Role) {
+	if m.Pulse.QuietSince.IsZero() || role.Epoch != m.Epoch || role.Phase != fleet.Revoked {
+		return
+	}
+	if renewals, err := s.Renewals(ctx, role, true); err == nil && renewals.Newest().Revision == m.Pulse.Last.Revision {
+		m.quietSince = m.Pulse.QuietSince
+	}
+	m.Pulse.QuietSince = time.Time{}
 }
 
 // hear keeps the later of each record.

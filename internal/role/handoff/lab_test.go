@@ -77,7 +77,7 @@ func TestCommandsAskFirstAndAreSafeToRepeat(t *testing.T) {
 	o.ask("east", 0, insert)
 	o.awaitPoint("east")
 	for _, command := range []string{"switchover", "failover"} {
-		o.expectError("without a yes", command)
+		o.expectError("without a yes", strings.Replace(command, "failover", "failover --accept-loss", 1))
 		o.expect("east", 1, command+" --dry-run")
 		o.expect("east", 1, command+" --yes --to east")
 	}
@@ -98,8 +98,9 @@ func TestCommandsAskFirstAndAreSafeToRepeat(t *testing.T) {
 	// East's leader moves once as the standby, and again as the primary that the rejoin will ask for its base.
 	pgtest.Must(t, o.MoveLeader(t.Context(), "east-n0", rig.Move{How: rig.Planned}))
 	o.awaitPoint("west")
-	o.expect("east", 3, "failover --yes")
-	o.expect("east", 3, "failover --yes")
+	o.expectError("--accept-loss", "failover --yes")
+	o.expect("east", 3, "failover --yes --accept-loss")
+	o.expect("east", 3, "failover --yes --accept-loss")
 	o.expectError("rejoin", "switchover --yes --deadline 3s")
 	pgtest.Must(t, o.MoveLeader(t.Context(), "east-n0", rig.Move{How: rig.Killed}))
 	for range 2 {
@@ -109,6 +110,7 @@ func TestCommandsAskFirstAndAreSafeToRepeat(t *testing.T) {
 		}
 	}
 	o.awaitPoint("east")
+	o.expectError("again without --to", "failover --yes --accept-loss")
 	o.expect("west", 4, "switchover --yes")
 	if rows := o.ask("west", 0, "SELECT count(*) FROM public.notes"); rows != 2 {
 		t.Fatalf("%d rows are left", rows)
@@ -157,7 +159,7 @@ func TestASequenceThatWentBackStaysBackAfterAHandoff(t *testing.T) {
 
 	// A failover adds a gap, of at most a sixteenth of what is left.
 	run("west", "SELECT setval('public.ring', 2)")
-	o.expect("east", 3, "failover --yes")
+	o.expect("east", 3, "failover --yes --accept-loss")
 	if id, ring := o.ask("east", 0, "SELECT nextval('public.ids')"), o.ask("east", 0, "SELECT nextval('public.ring')"); id <= -2000000000+5 || id >= 0 || ring != 9 {
 		t.Fatalf("after a failover the sequences gave %d and %d", id, ring)
 	}

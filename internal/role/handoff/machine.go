@@ -42,6 +42,11 @@ type Machine struct {
 	Request Request
 	By      string // who this process is, for the timeline
 
+	// Pulse is what the command saw of the primary's leases before it asked for a failover. It is zero in other processes.
+	Pulse lease.Pulse
+
+	// quietSince is Pulse.QuietSince, once etcd refuses renewals and has shown that it allowed none after that.
+	quietSince time.Time
 	// When this process first saw that the handoff had begun, and that it was closed.
 	sawBegun, sawClosed time.Time
 }
@@ -179,6 +184,9 @@ func overdue(s situation) (bool, string) {
 // silenced: the old primary can acknowledge nothing more. A switchover is closed only when every node has sealed. A
 // failover waits on this process's own clock, because no other process's word about the time can be trusted.
 func silenced(s situation) (bool, string) {
+	if !s.quietSince.IsZero() && s.now.Sub(s.quietSince) >= lease.Outlast(s.Role.Lease) {
+		return true, ""
+	}
 	return s.Handoff.Kind == fleet.Switchover || s.now.Sub(s.sawClosed) >= lease.Outlast(s.Role.Lease), "the last lease to run out"
 }
 

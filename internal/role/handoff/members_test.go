@@ -45,7 +45,7 @@ func TestAFailoverAfterOneNodeLeftAndAnotherCame(t *testing.T) {
 	_, err := o.AddNode(t.Context()) // this one is covered, and must stay
 	pgtest.Must(t, err)
 	o.replaceNode("n1", "n3")
-	o.expect("west", 2, "failover --yes")
+	o.expect("west", 2, "failover --yes --accept-loss")
 	if r := o.role(); !slices.Equal(r.Nodes, []fleet.NodeName{"n0", "n2"}) || !slices.Equal(r.Retired, []fleet.NodeName{"n1", "n3"}) {
 		t.Fatalf("the members are %v, and %v are retired", r.Nodes, r.Retired)
 	}

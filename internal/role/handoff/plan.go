@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -54,6 +55,13 @@ type Plan struct {
 	// Replaying are the standby's nodes that are busy with schema changes, if it is too far behind and otherwise fit. The
 	// switchover must not begin until CatchUp has succeeded.
 	Replaying []fleet.NodeName
+
+	// The rest is known only for a failover.
+
+	// Pulse says whether the primary is alive.
+	Pulse lease.Pulse
+	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
+	Losses []string
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to may be empty.
@@ -296,45 +304,4 @@ func (p Planner) reachCoordinator(ctx context.Context, cluster fleet.ClusterName
 		}
 	}
 	return nil
-}
-
-// Failover plans one, or refuses. It asks only etcd, so it needs nothing from the primary's region.
-func (p Planner) Failover(ctx context.Context, to fleet.ClusterName) (Plan, error) {
-	plan, _, err := p.look(ctx, to)
-	if problem.Has(err, problem.Unreachable) {
-		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).
-			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
-			WithHint("Bring back the witness, or the link to it. Do not force etcd to form a new cluster.")
-	}
-	role := plan.Role
-	if err != nil || plan.Begun || plan.Needless {
-		return plan, err
-	}
-	if plan.Begun = role.Phase == fleet.Revoked; plan.Begun || plan.Head.Epoch >= role.Reign {
-		return plan, nil
-	}
-
-	// The head is from an earlier reign, and the standby holds it only once every node has stepped down.
-	refusal := problem.New(problem.Refused, "cannot fail over to %q: it holds no sync point", role.Standby).WithHint("Bring %q back.", role.Primary)
-	if plan.Head.Number == 0 {
-		return plan, refusal.WithDetail("Its first copy has not finished.")
-	}
-	following, err := p.Store.Reports(ctx, role.Reign, store.Following)
-	if err != nil {
-		return plan, err
-	}
-	unready := following.Missing(role.Nodes)
-	for node, report := range following {
-		if report.Recopy != "" {
-			unready = append(unready, node)
-		}
-	}
-	switch {
-	case len(unready) == 0:
-		return plan, nil
-	case role.Diverged && to == "": // the same command again
-		plan.Epoch, plan.Begun = role.Reign-1, true
-		return plan, nil
-	}
-	return plan, refusal.WithDetail("%s had not become the standby yet.", NameNodes(unready))
 }

@@ -16,7 +16,7 @@ function drawVerdict(verdict, summary) {
 
 function drawRoles({ report, lease_ms, late_ms }) {
   if (!report.epoch) return show("roles", el("p", { class: "faint" }, "No role record is known."));
-  const writable = report.nodes.filter((node) => node.writable);
+  const writable = report.nodes.filter((node) => node.writable ?? node.renewing);
   const shortest = Math.min(lease_ms, ...writable.map((node) => node.lease_ms));
   const outOf = (n, all, rest) => el("span", { class: n < all ? "bad" : "" }, `${n} of ${all} ${rest}`);
   const cluster = (name, side) => el("div", { class: `cluster ${side}` }, el("b", {}, name), el("span", {}, side));
@@ -27,7 +27,7 @@ function drawRoles({ report, lease_ms, late_ms }) {
       cluster(report.standby, "standby")),
     facts([
       ["Epoch", el("b", {}, String(report.epoch)), `, ${report.phase}`, report.hearsay && el("span", { class: "warn" }, ", as last heard")],
-      ["Lease", ...(writable.length ? [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / lease_ms}%` } })), `${span(shortest)} of ${span(lease_ms)}, at least`] : ["none is held"])],
+      ["Lease", ...(report.nodes.some((node) => node.writable === null && node.renewing) ? ["renewed in etcd"] : writable.length ? [el("span", { class: "gauge" }, el("i", { style: { width: `${(100 * shortest) / lease_ms}%` } })), `${span(shortest)} of ${span(lease_ms)}, at least`] : ["none is held"])],
       ["Writable", outOf(writable.length, report.nodes.length, "nodes")],
       ["etcd", outOf(report.etcd_answering, report.etcd_members, "members")],
       ["Sync point", report.point ? number(report.point) : "none yet", report.coordinator && `, by ${report.coordinator}`],

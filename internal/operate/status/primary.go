@@ -1,0 +1,151 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// PrimaryState says whether the primary can still commit. It rests on the leases in etcd, so it is the same from every site.
+type PrimaryState string
+
+// The states.
+const (
+	// PrimaryAlive: at least one node renews its lease, whether or not the caller can reach it.
+	PrimaryAlive PrimaryState = "alive"
+	// PrimaryLost: no node renews its lease, so none commits for longer than a lease.
+	PrimaryLost PrimaryState = "lost"
+	// PrimaryUnknown: etcd has no quorum that the caller can reach.
+	PrimaryUnknown PrimaryState = "unknown"
+)
+
+// The codes of the holdups that concern a whole region.
+const (
+	codePrimaryLost = "primary_lost"
+	codeStandbyLost = "standby_lost"
+	codeLinkDown    = "link_down"
+)
+
+// watchLeases fills in the Pulse, unless ctx ends first. The caller ends it once a server has shown a fresh lease.
+func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.Role, patience time.Duration) {
+	if role.Epoch == 0 || role.Phase == fleet.Revoked {
+		return
+	}
+	pulse, err := lease.Watch(ctx, from, role, 0, func(p lease.Pulse) bool {
+		// The clocks only shorten the watch, and only after one round of renewals has been missed too.
+		longGone := time.Since(p.Last.Ceiling.Time()) > role.Lease
+		return len(p.Renewing) == len(role.Nodes) || p.Watched >= patience && (p.Alive() || longGone)
+	})
+	if err == nil || pulse.Alive() {
+		s.Pulse = &pulse
+	}
+}
+
+// showsFreshLease reports whether a server of the primary has answered with a lease that was renewed a moment ago.
+func (s *Survey) showsFreshLease() bool {
+	for _, server := range s.Config.Cluster(s.Role.Primary).Servers() {
+		db := s.Agents[server.Name].Status.GetDatabase()
+		if db.GetWritable() && millis(db.GetLeaseMs()) > s.Role.Lease-2*s.Role.Lease/lease.RenewalsPerLease {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Survey) primaryState() PrimaryState {
+	switch {
+	case s.EtcdErr != nil || s.Role.Epoch == 0:
+		return PrimaryUnknown
+	case s.Role.Phase == fleet.Revoked:
+		return PrimaryLost // etcd refuses every renewal
+	case s.Pulse != nil && s.Pulse.Alive():
+		return PrimaryAlive
+	case s.Pulse != nil:
+		return PrimaryLost
+	case s.showsFreshLease():
+		return PrimaryAlive
+	}
+	return PrimaryUnknown
+}
+
+// silent reports whether no agent and no coordinator of a cluster has answered.
+func (d *diagnosis) silent(name fleet.ClusterName) bool {
+	cluster := d.Config.Cluster(name)
+	for _, c := range cluster.Coordinators {
+		if d.Coordinators[c.Name].Err == nil {
+			return false
+		}
+	}
+	for _, server := range cluster.Servers() {
+		if d.Agents[server.Name].Err == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// primaryIsLost is false for a primary whose servers answer, and only lack their leases. That one is fenced, and mending its
+// way to etcd loses nothing.
+func (d *diagnosis) primaryIsLost() bool {
+	answers := func(p pair) bool { return p.primary.database() != nil && p.primary.database().Failure == nil }
+	return d.report.PrimaryState == PrimaryLost && d.Role.Phase == fleet.Open && !slices.ContainsFunc(d.pairs, answers)
+}
+
+func (d *diagnosis) doNotFailOver() string {
+	return fmt.Sprintf("Do not fail over: %s still takes writes, and all since the last sync point would be lost.", d.Role.Primary)
+}
+
+// regionHoldup finds that a whole region is lost or out of reach. Blaming each of its nodes would then lead the operator to
+// restart things one by one, when the question is whether to fail over.
+func (d *diagnosis) regionHoldup() (Holdup, bool) {
+	role, alive := d.Role, d.report.PrimaryState == PrimaryAlive && d.isLate() && d.Role.Phase == fleet.Open
+	h := Holdup{Shards: []string{}, Stage: StageLink, Code: codeLinkDown, Hint: "Mend the link between the regions. " + d.doNotFailOver()}
+	switch {
+	case d.primaryIsLost():
+		h.Region, h.Stage, h.Code = role.Primary, StageMark, codePrimaryLost
+		h.Cause = fmt.Sprintf("no node of %s has renewed its lease in etcd for %s, so it takes no more writes", role.Primary, span(d.unrenewedFor()))
+		h.Hint = fmt.Sprintf(`Unless %s can be back at once, run "tidemark failover --to %s". It says what would be lost, and asks first.`, role.Primary, role.Standby)
+		if d.Head.Epoch < role.Reign {
+			h.Hint = fmt.Sprintf(`Bring %s back. %s has not followed it yet; "tidemark failover --to %s --dry-run" says whether it could take over.`,
+				role.Primary, role.Standby, role.Standby)
+		}
+	case !alive || d.awaitsRejoin():
+		return h, false
+	case d.silent(role.Primary):
+		h.Region = role.Primary
+		h.Cause = fmt.Sprintf("nothing in %s answers from here, but it is alive: it renews its leases in etcd", role.Primary)
+	case d.silent(role.Standby) && d.Elected[role.Standby]:
+		h.Region = role.Standby
+		h.Cause = fmt.Sprintf("nothing in %s answers from here, but it is alive: its coordinator is in touch with etcd", role.Standby)
+	case d.silent(role.Standby):
+		h.Region, h.Stage, h.Code = role.Standby, StageApply, codeStandbyLost
+		h.Cause = fmt.Sprintf("nothing in %s answers from here, and its coordinators are not in touch with etcd", role.Standby)
+		h.Hint = fmt.Sprintf("Bring %s back. %s", role.Standby, d.doNotFailOver())
+	default:
+		return h, false
+	}
+	return h, true
+}
+
+// unrenewedFor is the time watched, or longer if the clocks say so.
+func (d *diagnosis) unrenewedFor() time.Duration {
+	if d.Pulse.Last.Ceiling == 0 {
+		return d.Pulse.Watched
+	}
+	return max(d.Pulse.Watched, d.At.Sub(d.Pulse.Last.Ceiling.Time()))
+}
+
+// linkIsCut reports whether the primary is alive, and no node of the standby hears it.
+func (d *diagnosis) linkIsCut() bool {
+	holdups := d.report.HoldingBack
+	if len(holdups) == 0 || d.report.PrimaryState != PrimaryAlive || slices.ContainsFunc(holdups, func(h Holdup) bool { return h.Code != codeLinkDown }) {
+		return false
+	}
+	// A stream that has only just broken is starting again, and has not been silent for long.
+	return holdups[0].Region != "" || len(holdups) == len(d.pairs) && d.At.Sub(d.Head.Time) > LateAfter(d.Role)
+}

@@ -1,0 +1,121 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// inFlight is how long a renewal that was sent just before the primary was lost may take to reach etcd.
+const inFlight = 400 * time.Millisecond
+
+// Wish is what the operator of a failover asked for.
+type Wish struct {
+	// To is the cluster that should be the primary afterwards. It may be empty.
+	To fleet.ClusterName
+	// AcceptLoss consents to the plan's Losses.
+	AcceptLoss bool
+}
+
+// Failover plans one, or refuses. It needs nothing from the primary's region.
+func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
+	plan, _, err := p.look(ctx, wish.To)
+	if problem.Has(err, problem.Unreachable) {
+		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).
+			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
+			WithHint("Bring back the witness, or the link to it. Do not force etcd to form a new cluster.")
+	}
+	if err != nil || plan.Begun || plan.Needless {
+		return plan, err
+	}
+	if plan.Role.Phase == fleet.Revoked {
+		plan.Begun = true
+		return plan, nil
+	}
+	if err := p.requireFollowing(ctx, &plan, wish); err != nil || plan.Begun {
+		return plan, err
+	}
+	if err := p.feelPulse(ctx, &plan); err != nil {
+		return plan, err
+	}
+	return plan, refuseRepeat(plan, wish)
+}
+
+// requireFollowing refuses a standby that holds no sync point. If the head is from an earlier reign, the standby holds it only
+// once every node has stepped down.
+func (p Planner) requireFollowing(ctx context.Context, plan *Plan, wish Wish) error {
+	role := plan.Role
+	if plan.Head.Epoch >= role.Reign {
+		return nil
+	}
+	refusal := problem.New(problem.Refused, "cannot fail over to %q: it holds no sync point", role.Standby).WithHint("Bring %q back.", role.Primary)
+	if plan.Head.Number == 0 {
+		return refusal.WithDetail("Its first copy has not finished.")
+	}
+	following, err := p.Store.Reports(ctx, role.Reign, store.Following)
+	if err != nil {
+		return err
+	}
+	unready := following.Missing(role.Nodes)
+	for node, report := range following {
+		if report.Recopy != "" {
+			unready = append(unready, node)
+		}
+	}
+	switch {
+	case len(unready) == 0:
+		return nil
+	case role.Diverged && wish.To == "": // the same command again
+		plan.Epoch, plan.Begun = role.Reign-1, true
+		return nil
+	}
+	return refusal.WithDetail("%s had not become the standby yet.", NameNodes(unready))
+}
+
+// feelPulse finds out whether the primary is alive. If it is not, the time that this takes counts towards the wait for its
+// last lease.
+func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
+	role := plan.Role
+	if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, lease.Pulse.Alive); err != nil {
+		return err
+	}
+	if plan.Head, err = p.Store.Head(ctx); err != nil || !plan.Pulse.Alive() {
+		return err
+	}
+	plan.Losses = append(plan.Losses, fmt.Sprintf("%s is alive: it renews its leases in etcd, so its clients are still being told that their "+
+		"commits succeeded. All that it has committed and %s has not received would be lost.", role.Primary, role.Standby))
+	return nil
+}
+
+// refuseRepeat keeps a command that is run again, after the old primary has rejoined, from undoing its own work.
+func refuseRepeat(plan Plan, wish Wish) error {
+	role := plan.Role
+	// A fresh sync point also shows that the primary is well, while a replica that was just promoted waits for its first lease.
+	well := time.Since(plan.Head.U.Time()) < maxAge || plan.Head.Epoch < role.Reign && plan.Pulse.Alive()
+	if wish.To != "" || !role.Diverged || !well {
+		return nil
+	}
+	return problem.New(problem.Refused, "cannot fail over again without --to: %q became the primary by a failover, and is well", role.Primary).
+		WithDetail("Nothing was changed.").
+		WithHint(`To go back and lose nothing, run "tidemark switchover --to %s". If you do mean another failover, pass --to %s.`, role.Standby, role.Standby)
+}
+
+// RequireConsent refuses a plan with losses that the operator has not accepted.
+func (plan Plan) RequireConsent(wish Wish) error {
+	if len(plan.Losses) == 0 || wish.AcceptLoss {
+		return nil
+	}
+	refusal := problem.New(problem.Refused, "cannot fail over without --accept-loss: it would lose more than what was in flight").
+		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " "))
+	if plan.Pulse.Alive() {
+		return refusal.WithHint(`If only the link is cut, mend it, and nothing is lost. "tidemark switchover" moves a living primary without loss. ` +
+			"If you must leave it now, pass --accept-loss.")
+	}
+	return refusal.WithHint("If that is the lesser evil, pass --accept-loss.")
+}

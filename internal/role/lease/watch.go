@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+const (
+	// watchEvery paces the readings of a Watch.
+	watchEvery = 100 * time.Millisecond
+	// longestReading is the most that one reading adds to the time watched. While etcd elects a leader, the reading waits and
+	// so does every renewal, so that silence says nothing about the primary.
+	longestReading = 500 * time.Millisecond
+)
+
+// Pulse is what etcd showed of the primary's leases while somebody watched. It tells a lost primary from one that the
+// watcher merely cannot reach, because a primary that can still commit must renew its leases there.
+type Pulse struct {
+	// Watched is for how long.
+	Watched time.Duration
+	// Renewing has the nodes whose lease was renewed in that time.
+	Renewing map[fleet.NodeName]bool
+	// Last is the newest renewal of any node. It had been made by QuietSince, on the watcher's own clock.
+	Last       store.LastRenewal
+	QuietSince time.Time
+}
+
+// Alive reports whether any node renewed its lease.
+func (p Pulse) Alive() bool { return len(p.Renewing) > 0 }
+
+// Watch reads the renewals of role's primary until enough says so, or for half a lease. A living primary renews each lease
+// three times in that span. Renewals in the first part, grace, do not count: they may have been sent before a fault that
+// has only just happened.
+func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Duration, enough func(Pulse) bool) (Pulse, error) {
+	p := Pulse{Renewing: map[fleet.NodeName]bool{}}
+	var before store.Renewals
+	var readAt time.Time
+	for {
+		renewals, err := s.Renewals(ctx, role, false)
+		if err != nil {
+			return p, err
+		}
+		now := time.Now()
+		if before != nil {
+			for node, last := range renewals {
+				if last.Revision > before[node].Revision && p.Watched >= grace {
+					p.Renewing[node] = true
+				}
+			}
+			p.Watched += min(now.Sub(readAt), longestReading)
+		}
+		if newest := renewals.Newest(); before == nil || newest.Revision > p.Last.Revision {
+			p.Last, p.QuietSince = newest, now
+		}
+		before, readAt = renewals, now
+		if p.Watched >= role.Lease/2 || enough(p) {
+			return p, nil
+		}
+		if err := supervise.Pause(ctx, watchEvery); err != nil {
+			return p, err
+		}
+	}
+}

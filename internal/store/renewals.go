@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// LastRenewal is the trace that the newest renewal of one node's lease has left in etcd.
+type LastRenewal struct {
+	// Revision rises with every renewal, so two readings show whether there was one in between. That needs no clock.
+	Revision int64
+	// Ceiling was a little above the node's clock at the time.
+	Ceiling fleet.Timestamp
+}
+
+// Renewals has the last renewal of each node that has had a lease in a reign.
+type Renewals map[fleet.NodeName]LastRenewal
+
+// Newest gives the highest revision and the highest ceiling of any node.
+func (r Renewals) Newest() (newest LastRenewal) {
+	for _, last := range r {
+		newest.Revision = max(newest.Revision, last.Revision)
+		newest.Ceiling = max(newest.Ceiling, last.Ceiling)
+	}
+	return newest
+}
+
+// Renewals reads them for role's primary. A caller may shorten its wait for the last lease on the strength of the answer,
+// so it goes through Raft as a write if exact is set: a paused member of etcd can answer a read with a stale value.
+func (s *Store) Renewals(ctx context.Context, role fleet.Role, exact bool) (Renewals, error) {
+	prefix := s.ceilingKey(role.Reign, role.Primary, "")
+	ops := []clientv3.Op{clientv3.OpGet(prefix, clientv3.WithPrefix())}
+	if exact {
+		ops = append(ops, clientv3.OpPut(s.prefix+"sync", ""))
+	}
+	reply, err := s.txn(ctx, nil, ops)
+	if err != nil {
+		return nil, err
+	}
+	renewals := Renewals{}
+	for _, kv := range reply.Responses[0].GetResponseRange().GetKvs() {
+		last := LastRenewal{Revision: kv.ModRevision}
+		if err := decode(kv.Key, kv.Value, &last.Ceiling); err != nil {
+			return nil, err
+		}
+		renewals[fleet.NodeName(strings.TrimPrefix(string(kv.Key), prefix))] = last
+	}
+	return renewals, nil
+}
