@@ -153,6 +153,9 @@ func (r *Run) play(ctx context.Context, scenario Scenario) error {
 		sampler.Go(func() { r.ProbeEveryServer(sampling) })
 		sampler.Go(func() { r.sampler.watchLandings(sampling) })
 		sampler.Go(func() { r.sampler.readWhole(sampling) })
+		for _, site := range topology.Clusters() {
+			sampler.Go(func() { r.WatchStatus(sampling, site) })
+		}
 	}
 	defer sampler.Wait()
 	defer stop()

@@ -27,6 +27,8 @@ type Sighting struct {
 	Point
 	Nodes int   `json:"nodes"` // how many took part in it
 	Seen  int64 `json:"seen"`
+	// ClockAhead, in milliseconds, is not zero if the sync point says that its U is ahead of true time.
+	ClockAhead int64 `json:"clock_ahead_ms,omitempty"`
 }
 
 // Listing is a run of sync points from one source, in the order in which that gave them.
@@ -49,18 +51,26 @@ type Handoff struct {
 	Point    int64  `json:"point"`    // the number of the sync point that the new primary started from
 	Started  int64  `json:"started"`  // before the first command for it was run
 	Finished int64  `json:"finished"` // after a command reported success
+	// Accepted says that the operator consented to a point below the secured watermark.
+	Accepted bool `json:"accepted,omitempty"`
 }
 
 // History is all that was seen of a run.
 type History struct {
-	Layout       payments.Layout `json:"layout"`
-	FirstPrimary string          `json:"first_primary"`
-	Handoffs     []Handoff       `json:"handoffs"`
-	Listings     []Listing       `json:"listings"`
-	Probes       []Probe         `json:"probes,omitempty"`
-	Stalls       []Stall         `json:"stalls,omitempty"`
-	Landings     []Landing       `json:"landings,omitempty"`
-	Losses       []LossReport    `json:"losses,omitempty"`
+	Layout        payments.Layout `json:"layout"`
+	FirstPrimary  string          `json:"first_primary"`
+	Handoffs      []Handoff       `json:"handoffs"`
+	Listings      []Listing       `json:"listings"`
+	Probes        []Probe         `json:"probes,omitempty"`
+	Stalls        []Stall         `json:"stalls,omitempty"`
+	Landings      []Landing       `json:"landings,omitempty"`
+	Losses        []LossReport    `json:"losses,omitempty"`
+	Sightings     []Sighting      `json:"sightings,omitempty"`
+	Statuses      []Status        `json:"statuses,omitempty"`
+	Outages       []Outage        `json:"outages,omitempty"`
+	Strays        []Stray         `json:"strays,omitempty"`
+	StraysRefused int             `json:"strays_refused,omitempty"`
+	Amnesias      []Amnesia       `json:"amnesias,omitempty"`
 	// ClockLead is the most by which a server's clock was put ahead on purpose, in microseconds.
 	ClockLead int64 `json:"clock_lead"`
 	// Transfers must be every transfer ever sent to the data, but for the probes.
@@ -96,8 +106,9 @@ const (
 	EarlyPoint    Rule = "early-point"  // published before a node had applied it
 
 	// P3: one writable side.
-	StaleWrite Rule = "stale-write"
-	StaleEpoch Rule = "stale-epoch"
+	StaleWrite  Rule = "stale-write"
+	StaleEpoch  Rule = "stale-epoch"
+	StrayCommit Rule = "stray-commit" // a server that is not the primary, or has lost its disk, committed anything at all
 
 	// P4: handoffs.
 	LostWrite       Rule = "lost-write"       // a switchover dropped an acknowledged transfer
@@ -106,6 +117,13 @@ const (
 	UnsafeWrite     Rule = "unsafe-write"     // a transfer was acknowledged that no replica had
 	UnreportedWrite Rule = "unreported-write" // a failover lost an acknowledged transfer, and the report lacks it
 	WrongReport     Rule = "wrong-report"     // the report has what was not lost, or part of a transfer
+
+	// P6: what crossed the link is kept.
+	LostSecured Rule = "lost-secured" // a failover went below the secured watermark without consent
+
+	// What operators and auditors are told.
+	WrongStatus Rule = "wrong-status" // status said what was not so
+	WrongTime   Rule = "wrong-time"   // a timestamp is far from true time, and its sync point does not say so
 )
 
 // Violation is one breach of a promise.
@@ -160,6 +178,9 @@ func Judge(h History) (Verdict, error) {
 	judgeEpochs(&v, h)
 	reigns := judgeHandoffs(&v, h, points)
 	book := newBook(&v, h, reigns)
+	judgeStrays(&v, h, reigns)
+	judgeSecured(&v, h, reigns)
+	judgeStatuses(&v, h, points)
 	book.judgeStalls(h.Stalls)
 	if len(points) > 0 { // without Tidemark, transfers have no timestamps
 		book.judgeOrder(h.Probes)

@@ -97,6 +97,28 @@ func (s *story) probe() *Probe {
 	return &s.Probes[0]
 }
 
+// status adds an answer about the new primary, a minute after the last sync point.
+func (s *story) status(primaryState string) *Status {
+	s.Statuses = []Status{{Asked: 60e6, Answered: 61e6, Primary: "west", PrimaryState: primaryState, Epoch: 2, Phase: "open", Point: 3}}
+	return &s.Statuses[0]
+}
+
+// commitThrough has the new primary commit once a second from long before a status until long after it.
+func (s *story) commitThrough(status *Status) {
+	s.snapshots = s.snapshots[:3]
+	for sent := status.Asked - 10e6; sent < status.Answered+10e6; sent += 1e6 {
+		s.Transfers = append(s.Transfers, payments.Transfer{
+			ID: sent, Debit: 0, Credit: 1, Amount: 1, Sent: sent, Ended: sent + 5, Outcome: payments.Acknowledged, Timestamp: sent + 2,
+			Cluster: "west", Server: "west-n0-a",
+		})
+	}
+}
+
+// secure has status show this secured watermark just before the failover.
+func (s *story) secure(watermark int64) {
+	s.Statuses = []Status{{Asked: 280, Answered: 290, Primary: "east", Epoch: 1, Secured: watermark}}
+}
+
 // report has the rejoin list these transfers.
 func (s *story) report(ids ...int) *LossReport {
 	report := LossReport{Epoch: 2, Count: len(ids)}
@@ -182,6 +204,33 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.fill(0, local, cross)
 			s.fill(1, local, cross, maybe)
 		}, []Rule{UnstableWrite}},
+
+		"the primary is called lost, and is":  {func(s *story) { s.status("lost") }, nil},
+		"a committing primary is called lost": {func(s *story) { s.commitThrough(s.status("lost")) }, []Rule{WrongStatus}},
+		"a committing node is called closed": {func(s *story) {
+			status := s.status("alive")
+			status.Nodes = []NodeStatus{{Name: "n0", Writable: new(bool)}}
+			s.commitThrough(status)
+		}, []Rule{WrongStatus}},
+		"a dead primary is called alive": {func(s *story) {
+			s.Outages = []Outage{{Cluster: "west", From: 1000, Until: s.status("alive").Answered}}
+		}, []Rule{WrongStatus}},
+		"a stall is called healthy": {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
+		"a deposed primary is called healthy": {func(s *story) {
+			s.Statuses = []Status{{Asked: 460, Answered: 470, Verdict: "healthy", Primary: "east", Epoch: 1, Point: 2}}
+		}, []Rule{WrongStatus}},
+
+		"the failover reaches the secured watermark": {func(s *story) { s.secure(200) }, nil},
+		"the failover falls short of it":             {func(s *story) { s.secure(260) }, []Rule{LostSecured}},
+		"it falls short with consent":                {func(s *story) { s.secure(260); s.Handoffs[0].Accepted = true }, nil},
+
+		"a stray write meets the new primary": {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 390, 400}} }, nil},
+		"the standby commits":                 {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 100, 110}} }, []Rule{StrayCommit}},
+		"the deposed side commits":            {func(s *story) { s.Strays = []Stray{{"east", "east-n0-a", 460, 470}} }, []Rule{StrayCommit}},
+		"the primary commits on an empty disk": {func(s *story) {
+			s.Strays = []Stray{{"east", "east-n0-a", 280, 290}}
+			s.Amnesias = []Amnesia{{"east-n0-a", 270, 450}}
+		}, []Rule{StrayCommit}},
 
 		"a point is skipped":       {func(s *story) { s.Listings[0].Points = slices.Delete(s.Listings[0].Points, 1, 2) }, []Rule{LostPoint}},
 		"a table lacks its first":  {func(s *story) { s.Listings[1].Points = s.Listings[1].Points[1:] }, []Rule{LostPoint}},

@@ -36,6 +36,7 @@ func (t *Trial) ProbeEveryServer(ctx context.Context) {
 		for _, server := range t.Lab.Servers() {
 			if !known[server.Name] {
 				known[server.Name] = true
+				servers.Go(func() { t.tryStrayWrites(ctx, server) })
 				servers.Go(func() {
 					for Sleep(ctx, probePause) == nil {
 						_ = p.session(ctx, server) // servers come and go, and each probe's outcome is recorded

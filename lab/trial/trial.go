@@ -43,7 +43,7 @@ type Trial struct {
 	handoffs []oracle.Handoff
 	listings []oracle.Listing
 	lead     time.Duration
-	audit    oracle.History   // only its probes, stalls, landings and losses
+	audit    oracle.History   // what has been observed so far; Judge adds the fields above
 	joined   map[string]int64 // the first sync point at which an added node is read
 	left     []formerNode
 }
@@ -146,6 +146,9 @@ func (t *Trial) AddHandoff(handoff oracle.Handoff) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.handoffs = append(t.handoffs, handoff)
+	for i, amnesia := range t.audit.Amnesias {
+		t.audit.Amnesias[i].Until = min(amnesia.Until, handoff.Finished)
+	}
 }
 
 // SetClock is the lab's, and tells the oracle, which would otherwise take a fast clock's timestamps for late writes.
@@ -180,11 +183,16 @@ func (t *Trial) Standby() string {
 // Judge saves the history, and has the oracle judge it from the saved files. The loads must have stopped.
 func (t *Trial) Judge() (oracle.Verdict, error) {
 	t.mu.Lock()
-	history := oracle.History{Layout: t.Layout, FirstPrimary: topology.East, Handoffs: t.handoffs, Listings: t.listings, ClockLead: t.lead.Microseconds()}
-	history.Probes, history.Stalls, history.Landings, history.Losses = t.audit.Probes, t.audit.Stalls, t.audit.Landings, t.audit.Losses
+	history := t.audit
+	history.Layout = t.Layout
+	history.FirstPrimary = topology.East
+	history.Handoffs = t.handoffs
+	history.Listings = t.listings
+	history.ClockLead = t.lead.Microseconds()
 	t.mu.Unlock()
 	if t.Points != nil {
 		history.Listings = append(t.Points.Listings(), history.Listings...)
+		history.Sightings = t.Points.Sightings()
 	}
 	if err := t.Record.Save(history); err != nil {
 		return oracle.Verdict{}, err
