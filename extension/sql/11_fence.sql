@@ -43,17 +43,6 @@ CREATE TRIGGER publish
     FOR EACH STATEMENT EXECUTE FUNCTION tidemark.publish_node();
 ALTER TABLE tidemark.node ENABLE ALWAYS TRIGGER publish;
 
-CREATE FUNCTION tidemark.require_named_replicas() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF current_setting('synchronous_standby_names') LIKE '%*%' THEN
-        RAISE object_not_in_prerequisite_state USING
-            MESSAGE = 'synchronous_standby_names must not contain "*"',
-            DETAIL = 'It would match Tidemark''s own stream, which keeps no copy of the WAL.',
-            HINT = 'List the node''s replicas by name.';
-    END IF;
-END $$;
-
 CREATE FUNCTION tidemark.enrolled_node() RETURNS tidemark.node
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -75,7 +64,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tide
 DECLARE
     n tidemark.node;
 BEGIN
-    PERFORM tidemark.require_named_replicas(), tidemark.lock_node();
+    PERFORM tidemark.lock_node();
     excluded_schemas := coalesce(excluded_schemas, '{}');
     SELECT * INTO n FROM tidemark.node;
     IF NOT FOUND THEN
@@ -131,7 +120,6 @@ LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp S
 DECLARE
     n tidemark.node := tidemark.enrolled_node();
 BEGIN
-    PERFORM tidemark.require_named_replicas();
     IF n.side <> 'primary' OR epoch < greatest(n.epoch, n.sealed_epoch, n.reign, 1) THEN
         RETURN false;
     END IF;
@@ -172,6 +160,6 @@ END $$;
 REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
-    tidemark.require_named_replicas, tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
+    tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
     tidemark.drain
 FROM PUBLIC;

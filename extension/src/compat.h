@@ -29,6 +29,9 @@
 #define tm_settings(count)		get_guc_variables(count)
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
 #define tm_permissions(plan)	((plan)->permInfos)
+#define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
+#define TM_CHECK_PERMISSIONS_ARGUMENTS	range_table, permissions, report
+#define TM_PUBLISHED_RELID_COLUMN 2
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
@@ -45,6 +48,9 @@
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
 #define tm_permissions(plan)	((plan)->rtable)
+#define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report
+#define TM_CHECK_PERMISSIONS_ARGUMENTS	permissions, report
+#define TM_PUBLISHED_RELID_COLUMN 1
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
 #define tm_index_tuples(target, slot, estate, update, which) \
@@ -96,6 +102,10 @@
 
 #define tm_index_beginscan(rel, index, snapshot, nkeys) index_beginscan(rel, index, snapshot, NULL, nkeys, 0)
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM).str
+#define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count
+#define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count
+#define tm_worker_iter			dlist_iter
+#define tm_foreach_worker(iter)	dlist_foreach(iter, &BackgroundWorkerList)
 
 /* NOT NULL may be NOT VALID. */
 #define tm_has_no_nulls(desc, i) (TupleDescCompactAttr(desc, i)->attnullability == ATTNULLABLE_VALID)
@@ -104,6 +114,10 @@
 
 #define tm_index_beginscan(rel, index, snapshot, nkeys) index_beginscan(rel, index, snapshot, nkeys, 0)
 #define tm_relation_path(file)	relpathperm(file, MAIN_FORKNUM)
+#define TM_EXECUTOR_RUN_PARAMETERS	QueryDesc *query, ScanDirection direction, uint64 count, bool once
+#define TM_EXECUTOR_RUN_ARGUMENTS	query, direction, count, once
+#define tm_worker_iter			slist_iter
+#define tm_foreach_worker(iter)	slist_foreach(iter, &BackgroundWorkerList)
 #define tm_has_no_nulls(desc, i) (TupleDescAttr(desc, i)->attnotnull)
 
 #define pg_noreturn				pg_attribute_noreturn()

@@ -14,10 +14,11 @@ import (
 
 const commitGrant = `SELECT tidemark.grant_lease(tidemark.begin_lease(), %d, %d, 20000)`
 
-// commitPrimary gives a primary with a long lease, a superuser's session and an application's.
-func commitPrimary(t *testing.T) (s *pgtest.Server, admin, app *pgx.Conn) {
+// commitPrimary gives a primary with a long lease, a superuser's session and an application's. Some tests hold a commit
+// up on purpose, so a commit waits as long as a test does, unless the settings say otherwise.
+func commitPrimary(t *testing.T, settings ...string) (s *pgtest.Server, admin, app *pgx.Conn) {
 	t.Parallel()
-	s = pgtest.Start(t)
+	s = pgtest.Start(t, append([]string{"tidemark.stall_timeout = 2min"}, settings...)...)
 	s.Exec(`CREATE ROLE app LOGIN; CREATE TABLE t (a int); CREATE SEQUENCE q; GRANT ALL ON t, q TO app`)
 	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))

@@ -48,6 +48,13 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"idle_in_transaction_session_timeout": "0",
 		"idle_session_timeout":                "0",
 		"jit":                                 "off",
+		// The owner of the database can give these a default for every role.
+		"role":                        "none",
+		"tidemark.epoch":              "0",
+		"standard_conforming_strings": "on",
+		"exit_on_error":               "off",
+		"array_nulls":                 "on",
+		"transform_null_equals":       "off",
 	})
 	return settings, nil
 }

@@ -100,7 +100,7 @@ is_covered(int64 ts)
 
 /*
  * Waits until a reading may leave the server, and says whether it had to wait.
- * A negative timeout is none.
+ * With a negative timeout, it fails once the keeper has stalled.
  */
 bool
 tm_await_ceiling(int64 ts, int timeout_ms)
@@ -112,6 +112,13 @@ tm_await_ceiling(int64 ts, int timeout_ms)
 	deadline = tm_monotonic() + (int64) timeout_ms * 1000;
 	while (!is_covered(ts) && (timeout_ms < 0 || tm_monotonic() < deadline))
 	{
+		tm_stall_watch();
+		if (tm_is_stalled())
+		{
+			if (timeout_ms < 0)
+				tm_stall_refuse();
+			break;
+		}
 		tm_wake(tm_shared->keeper);
 		ConditionVariableTimedSleep(&tm_shared->progress, 100, PG_WAIT_EXTENSION);
 	}

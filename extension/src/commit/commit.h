@@ -7,13 +7,17 @@
  * node.c		the copy of tidemark.node in shared memory
  * lease.c		leases and seals: may this server write now?
  * statement.c	the fence at the start of a statement
+ * nextval.c	the fence after a statement that used a sequence
  * stamp.c		the timestamp, and the fence before and after a commit
  * durable.c	has the synchronous replica got it?
+ * order.c		the delay that orders commits across nodes
  * prepared.c	the participants of a cross-node transaction
  * decision.c	its home
  * receipt.c	a commit's parameters, and the answer to them
  * marker.c		the worker that logs resolved marks
  * keeper.c		the worker that loads the node and renews the ceiling
+ * stall.c		what a commit is told when a worker has failed
+ * own_tables.c	keeps applications and publications away from our tables
  */
 #ifndef TIDEMARK_COMMIT_H
 #define TIDEMARK_COMMIT_H
@@ -25,6 +29,7 @@
 #include "storage/condition_variable.h"
 #include "storage/latch.h"
 #include "storage/lwlock.h"
+#include "storage/proc.h"
 
 #include "tidemark.h"
 
@@ -33,6 +38,7 @@
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
 #define TM_NAME_SIZE		128
+#define TM_ERROR_SIZE		256
 
 typedef enum TmMode
 {
@@ -58,6 +64,21 @@ typedef struct TmToken
 	int64		value;			/* 0 if void */
 	int64		noted_at;		/* on the monotonic clock */
 } TmToken;
+
+typedef enum TmWorkerKind
+{
+	TM_KEEPER,
+	TM_MARKER,
+	TM_WORKER_KINDS
+} TmWorkerKind;
+
+/* How one of our workers is.  Only that worker writes it. */
+typedef struct TmWorker
+{
+	PGPROC	   *volatile proc;	/* NULL unless it runs */
+	pg_atomic_uint64 succeeded_at;	/* on the monotonic clock */
+	char		error[TM_ERROR_SIZE];	/* the last since then, or empty */
+} TmWorker;
 
 /* A backend's commit in flight.  Only that backend writes it. */
 typedef union TmFlight
@@ -95,6 +116,7 @@ typedef struct TmShared
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
+	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 
 	/* These three never change once "database" is set. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
@@ -111,6 +133,7 @@ typedef struct TmShared
 	char		prefix[TM_NAME_SIZE];
 	TmToken		tokens[TM_MAX_TOKENS];
 	int			next_token;
+	TmWorker	workers[TM_WORKER_KINDS];
 } TmShared;
 
 static inline int64
@@ -143,12 +166,18 @@ extern int	tm_stated_epoch;
 extern int	tm_max_clock_skew_ms;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);
-extern void tm_worker_start(void);
+extern void tm_worker_start(TmWorkerKind kind);
 
 static inline TmMode
 tm_mode(void)
 {
 	return (TmMode) pg_atomic_read_u32(&tm_shared->mode);
+}
+
+static inline bool
+tm_node_is_loaded(void)
+{
+	return pg_atomic_read_u32(&tm_shared->database) != InvalidOid;
 }
 
 /* clock.c */
@@ -185,6 +214,7 @@ typedef enum TmVerdict
 	TM_ON_STANDBY,
 	TM_NO_LEASE,
 	TM_SEALED,
+	TM_STALLED,
 	TM_WRONG_EPOCH
 } TmVerdict;
 
@@ -207,17 +237,29 @@ extern void tm_note_write(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
 
+/* nextval.c */
+extern void tm_nextval_init(void);
+extern void tm_nextval_note(bool sets);
+extern void tm_nextval_check(void);
+extern void tm_nextval_forget(void);
+
 /* stamp.c */
 extern void tm_stamp_init(void);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
 extern int64 tm_flights_floor(int64 limit);
+extern PGPROC *tm_flight_below(int64 limit);
 extern bool tm_is_logged(TransactionId xid);
 
 /* durable.c */
+extern void tm_durable_init(void);
 extern bool tm_has_replica(void);
 extern XLogRecPtr tm_replicated_lsn(void);
 extern void tm_cut_off_client(const char *why);
+
+/* order.c */
+extern void tm_order_init(void);
+extern void tm_order_begin(void);
 
 /* prepared.c */
 extern Size tm_prepared_size(void);
@@ -244,6 +286,19 @@ extern void tm_decision_forget(void);
 extern void tm_receipt_init(void);
 extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
 extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
+
+/* stall.c */
+extern int	tm_stall_timeout_ms;
+extern void tm_stall_init(void);
+extern void tm_worker_announce(TmWorkerKind kind);
+extern void tm_worker_succeeded(void);
+extern void tm_stall_watch(void);
+extern bool tm_is_stalled(void);
+pg_noreturn extern void tm_stall_refuse(void);
+
+/* own_tables.c */
+extern void tm_own_tables_init(void);
+extern void tm_own_tables_check_lock(const LockStmt *lock);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);

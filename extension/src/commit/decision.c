@@ -113,29 +113,42 @@ tm_decision_write(int64 ts)
 	MemoryContext context = CurrentMemoryContext;
 	Datum		values[3];
 	bool		nulls[3] = {false, false, false};
-	Relation	table;
+	int			lock_timeout = LockTimeout;
+	Relation	volatile table = NULL;
 
 	if (!tm_decision_pending())
 		return;
+	Assert(ts > 0 && TransactionIdIsValid(GetTopTransactionIdIfAny()));
 	values[0] = CStringGetTextDatum(decision.gid);
 	values[1] = Int64GetDatum(ts);
 	/* As with COMMIT PREPARED, a superuser may speak for anyone. */
 	nulls[2] = superuser();
 	values[2] = CStringGetTextDatum(GetUserNameFromId(GetUserId(), false));
-	table = table_open(decision.table, RowExclusiveLock);
 	PG_TRY();
 	{
+		/* This commit is in flight, so every sync point waits with it. */
+		LockTimeout = tm_stall_timeout_ms;
+		table = table_open(decision.table, RowExclusiveLock);
 		/* The last statement's snapshot is gone, and a table that has TOAST must be written under one. */
 		PushActiveSnapshot(GetTransactionSnapshot());
 		CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
 		PopActiveSnapshot();
+		LockTimeout = lock_timeout;
 	}
 	PG_CATCH();
 	{
-		if (geterrcode() != ERRCODE_UNIQUE_VIOLATION)
+		int			code = geterrcode();
+
+		LockTimeout = lock_timeout;
+		if (code != ERRCODE_UNIQUE_VIOLATION && code != ERRCODE_LOCK_NOT_AVAILABLE)
 			PG_RE_THROW();
 		MemoryContextSwitchTo(context);
 		FlushErrorState();
+		if (code == ERRCODE_LOCK_NOT_AVAILABLE)
+			ereport(ERROR,
+					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+					 errmsg("cannot write: another session holds a lock on tidemark.decisions"),
+					 errhint("Nothing was written. Find that session in pg_locks, and end its transaction.")));
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("transaction \"%s\" has already been decided", decision.gid),

@@ -19,6 +19,8 @@
 
 #include "commit/commit.h"
 
+static emit_log_hook_type next_emit_log;
+
 /* Asks shared memory, as the commit's own wait does: our settings may be stale. */
 bool
 tm_has_replica(void)
@@ -78,4 +80,34 @@ tm_cut_off_client(const char *why)
 	ereport(LOG_SERVER_ONLY,
 			(errmsg("closing the connection instead of acknowledging a commit"),
 			 errdetail_internal("%s", why)));
+}
+
+/*
+ * A server that steps down ends the sessions that have written, because their
+ * locks would hold up the applier, and nothing less can abort a transaction that
+ * is idle.  PostgreSQL would say that an administrator did it, and a client that
+ * was about to commit would have to take the outcome for unknown.  But a session
+ * that still has an xid has not committed, so it is told what any write is told.
+ */
+static void
+explain_termination(ErrorData *error)
+{
+	if (error->elevel == FATAL && error->sqlerrcode == ERRCODE_ADMIN_SHUTDOWN && MyProcPort != NULL && !tm_internal &&
+		TransactionIdIsValid(GetTopTransactionIdIfAny()) &&
+		pg_atomic_read_u32(&tm_shared->database) == MyDatabaseId && tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+	{
+		error->sqlerrcode = ERRCODE_READ_ONLY_SQL_TRANSACTION;
+		error->message = pstrdup("cannot write: this server is fenced");
+		error->detail = pstrdup("The open transaction is rolled back, and its connection is closed.");
+		error->hint = pstrdup("Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is.");
+	}
+	if (next_emit_log)
+		next_emit_log(error);
+}
+
+void
+tm_durable_init(void)
+{
+	next_emit_log = emit_log_hook;
+	emit_log_hook = explain_termination;
 }

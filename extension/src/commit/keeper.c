@@ -23,7 +23,8 @@
 #define RENEW_BELOW_US		(TM_CEILING_LEAD_US * 9 / 10)
 #define RUNNING_XACTS_US	900000
 
-static void
+/* Says whether the ceiling has risen. */
+static bool
 renew_ceiling(void)
 {
 	int64		ceiling = 0;
@@ -40,15 +41,17 @@ renew_ceiling(void)
 		ceiling = DatumGetInt64(SPI_getbinval(SPI_tuptable->vals[0], SPI_tuptable->tupdesc, 1, &isnull));
 		SPI_finish();
 	}
+	else if (tm_is_primary())
+		elog(ERROR, "the table tidemark.clock_ceiling is missing");
 	PopActiveSnapshot();
 	CommitTransactionCommand();
 	pgstat_report_stat(false);
 
-	if (tm_is_durable(XactLastCommitEnd))
-	{
-		tm_raise(&tm_shared->ceiling, ceiling);
-		ConditionVariableBroadcast(&tm_shared->progress);
-	}
+	if (!tm_is_durable(XactLastCommitEnd) || ceiling <= tm_get(&tm_shared->ceiling))
+		return false;
+	tm_raise(&tm_shared->ceiling, ceiling);
+	ConditionVariableBroadcast(&tm_shared->progress);
+	return true;
 }
 
 static void
@@ -62,10 +65,10 @@ tm_keeper_main(Datum arg)
 {
 	int64		running_xacts_at = 0;
 
-	tm_worker_start();
+	tm_worker_start(TM_KEEPER);
 	before_shmem_exit(resign, 0);
 	tm_shared->keeper = MyLatch;
-	if (pg_atomic_read_u32(&tm_shared->database) == InvalidOid)
+	if (!tm_node_is_loaded())
 		tm_node_load();
 
 	for (;;)
@@ -81,8 +84,8 @@ tm_keeper_main(Datum arg)
 		/* So that the clock runs on from here if the wall clock is stepped back. */
 		tm_clock_raise(tm_clock_peek());
 
-		if (tm_is_primary() && tm_get(&tm_shared->ceiling) - tm_clock_peek() < RENEW_BELOW_US)
-			renew_ceiling();
+		if (!tm_is_primary() || tm_get(&tm_shared->ceiling) - tm_clock_peek() >= RENEW_BELOW_US || renew_ceiling())
+			tm_worker_succeeded();
 
 		/*
 		 * A slot's restart_lsn can only move to a record of running

@@ -31,12 +31,16 @@ static struct
 TmVerdict
 tm_fence_verdict(TmNeed need, int stated_epoch)
 {
-	TmMode		mode = tm_mode();
+	TmMode		mode;
 	int64		epoch;
 	int64		sealed_epoch;
 
 	if (need == TM_NEED_NOTHING)
 		return TM_ALLOWED;
+	if (!tm_node_is_loaded())
+		return TM_STALLED;
+	pg_read_barrier();
+	mode = tm_mode();
 	if (mode == TM_STANDBY)
 		return TM_ON_STANDBY;
 
@@ -45,6 +49,9 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	sealed_epoch = tm_get(&tm_shared->sealed_epoch);
 	if (need == TM_NEED_OPEN && sealed_epoch != 0 && sealed_epoch >= epoch)
 		return TM_SEALED;
+	/* Before the lease, which the same cause may have cost. */
+	if (need == TM_NEED_OPEN && tm_is_stalled())
+		return TM_STALLED;
 	if (mode == TM_ARMED && tm_monotonic() >= tm_get(&tm_shared->lease_until))
 	{
 		/* The server may have been released since we read the mode. */
@@ -86,6 +93,9 @@ tm_fence_check(TmNeed need)
 			refuse(psprintf("Epoch " INT64_FORMAT " is sealed for a handoff.", tm_get(&tm_shared->sealed_epoch)),
 				   find_primary);
 			break;
+		case TM_STALLED:
+			tm_stall_refuse();
+			break;
 		case TM_WRONG_EPOCH:
 			refuse(psprintf("The session states epoch %d, but the server is in epoch " INT64_FORMAT ".",
 							tm_stated_epoch, tm_get(&tm_shared->epoch)),
@@ -98,6 +108,7 @@ tm_fence_check(TmNeed need)
 static void
 void_tokens(void)
 {
+	Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 	memset(tm_shared->tokens, 0, sizeof(tm_shared->tokens));
 }
 
@@ -115,6 +126,7 @@ tm_lease_after_commit(bool granted)
 {
 	if (granted && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
 	{
+		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
 		/* Grants from two agents can overtake each other. */
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);

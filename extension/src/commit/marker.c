@@ -37,6 +37,8 @@ log_mark(int64 resolved)
 	uint64		big_endian = pg_hton64(resolved);
 	char		message[1 + sizeof(big_endian)] = {TM_MESSAGE_MARK};
 
+	Assert(resolved > tm_get(&tm_shared->resolved) && resolved > tm_shared->boot_ceiling);
+	Assert(resolved <= tm_get(&tm_shared->ceiling) && resolved <= tm_get(&tm_shared->last));
 	if (prefix == NULL)
 		return;
 	memcpy(message + 1, &big_endian, sizeof(big_endian));
@@ -98,7 +100,7 @@ tm_is_newest_mark(int64 resolved)
 void
 tm_marker_main(Datum arg)
 {
-	tm_worker_start();
+	tm_worker_start(TM_MARKER);
 	tm_shared->marker = MyLatch;
 	tm_shared->marker_left = false;
 	before_shmem_exit(note_leaving, 0);
@@ -117,6 +119,7 @@ tm_marker_main(Datum arg)
 		{
 			int64		sleep_us = try_to_mark();
 
+			tm_worker_succeeded();
 			/* A latch counts in whole milliseconds. */
 			pgstat_report_wait_start(PG_WAIT_EXTENSION);
 			pg_usleep(sleep_us);

@@ -46,9 +46,10 @@ may_be_our_database(void)
 }
 
 /*
- * Is this the replicated database, on a leader?  If so the node is loaded by
- * the time we return: a guess would let writes through, or refuse them on a
- * server that was never enrolled.
+ * Is this the replicated database, on a leader?  If so we wait until the node
+ * is loaded: a guess would let writes through, or refuse them on a server that
+ * was never enrolled.  If the keeper stalls instead, reads go ahead, and the
+ * fence refuses writes.
  */
 bool
 tm_node_here(void)
@@ -58,9 +59,14 @@ tm_node_here(void)
 		if (loading || !IsUnderPostmaster || IsBinaryUpgrade || !OidIsValid(MyDatabaseId) ||
 			RecoveryInProgress() || !may_be_our_database())
 			return false;
-		while (pg_atomic_read_u32(&tm_shared->database) == InvalidOid)
-			ConditionVariableSleep(&tm_shared->progress, PG_WAIT_EXTENSION);
+		while (!tm_node_is_loaded() && !tm_is_stalled())
+		{
+			tm_stall_watch();
+			ConditionVariableTimedSleep(&tm_shared->progress, 100, PG_WAIT_EXTENSION);
+		}
 		ConditionVariableCancelSleep();
+		if (!tm_node_is_loaded())
+			return true;
 	}
 	pg_read_barrier();
 	return pg_atomic_read_u32(&tm_shared->database) == MyDatabaseId;
@@ -70,7 +76,11 @@ void
 tm_node_require(void)
 {
 	if (tm_node_here())
+	{
+		if (!tm_node_is_loaded())
+			tm_stall_refuse();
 		return;
+	}
 	if (RecoveryInProgress())
 		ereport(ERROR,
 				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
@@ -230,14 +240,16 @@ tm_node_load(void)
 	TupleDesc	columns;
 	HeapTuple	row;
 
+	Assert(MyLatch == tm_shared->keeper && !tm_node_is_loaded());
 	loading = true;
 	StartTransactionCommand();
 	PushActiveSnapshot(GetTransactionSnapshot());
+	/* First, so that a prepared transaction whose lock holds us up can be rolled back. */
+	tm_prepared_load();
 	row = read_singleton("clock_ceiling", &columns);
 	if (row != NULL)
 		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, "ceiling"));
 	tm_clock_raise(tm_shared->boot_ceiling);
-	tm_prepared_load();
 	read_node(&node);
 	PopActiveSnapshot();
 	CommitTransactionCommand();
@@ -307,6 +319,7 @@ tm_state(PG_FUNCTION_ARGS)
 	if (leader)
 	{
 		tm_node_require();
+		tm_stall_watch();
 		tm_await_ceiling(tm_get(&s->unbounded_until), FIRST_CEILING_WAIT_MS);
 		LWLockAcquire(s->lock, LW_SHARED);
 		node.mode = tm_mode();

@@ -87,6 +87,7 @@ add_participant(const char *gid, TransactionId xid, int64 floor, bool prepared)
 {
 	Participant *entry = participants->entries;
 
+	Assert(TransactionIdIsValid(xid) && tm_gid_home_length(gid) > 0);
 	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
 	while (entry < participants->entries + participants->used && TransactionIdIsValid(entry->xid))
 		entry++;
@@ -106,6 +107,7 @@ release_mine(bool prepared)
 	if (mine == NULL)
 		return;
 	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	Assert(TransactionIdIsValid(mine->xid) && mine < participants->entries + capacity());
 	mine->prepared = prepared;
 	mine->claimed = false;
 	if (!prepared)
@@ -170,6 +172,7 @@ tm_prepared_before_prepare(int64 floor)
 				 errhint("Name it \"tidemark:<home node>:<anything unique, without @>\", and commit the home with tidemark.decide().")));
 	}
 
+	Assert(mine == NULL && floor > tm_get(&tm_shared->resolved));
 	SET_LOCKTAG_ADVISORY(tag, xid, (uint32) (floor >> 32), (uint32) floor, FLOOR_LOCK_CLASS);
 	tag.locktag_type = LOCKTAG_USERLOCK;
 	(void) LockAcquire(&tag, ShareLock, false, false);
@@ -191,6 +194,7 @@ claim(const char *gid)
 {
 	bool		busy = false;
 
+	Assert(mine == NULL);
 	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
 	for (int i = 0; i < participants->used && mine == NULL; i++)
 	{
@@ -269,6 +273,8 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 				 errmsg("cannot commit \"%s\" at " INT64_FORMAT, statement->gid, ts),
 				 errdetail("It was prepared at " INT64_FORMAT ", and must commit after that.", mine->floor),
 				 errhint("Read tidemark.clock() after each PREPARE, and pass the highest to tidemark.decide().")));
+	/* The floor has kept marks below this timestamp. */
+	Assert(ts == 0 || mine->floor == 0 || ts > tm_get(&tm_shared->resolved));
 	return planned;
 }
 

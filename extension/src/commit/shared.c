@@ -5,7 +5,7 @@
 #include "postgres.h"
 
 #include "miscadmin.h"
-#include "postmaster/bgworker.h"
+#include "postmaster/bgworker_internals.h"
 #include "postmaster/interrupt.h"
 #include "storage/ipc.h"
 #include "storage/shmem.h"
@@ -76,6 +76,9 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_until, 0);
+	pg_atomic_init_u64(&s->keeper_missed_at, 0);
+	for (int i = 0; i < TM_WORKER_KINDS; i++)
+		pg_atomic_init_u64(&s->workers[i].succeeded_at, 0);
 	pg_atomic_init_u32(&s->database, InvalidOid);
 	s->incarnation = tm_random_id();
 	s->lock = &locks[0].lock;
@@ -106,6 +109,26 @@ attach_memory(void)
 	LWLockRelease(AddinShmemInitLock);
 }
 
+/*
+ * PostgreSQL only logs a worker for which it has no slot, and starts without
+ * it.  Nothing could then commit until the next restart, so we add the slots.
+ */
+static void
+make_room_for_workers(void)
+{
+	int			needed = TM_WORKER_KINDS;
+	tm_worker_iter iter;
+
+	tm_foreach_worker(iter)
+		needed++;
+	if (needed <= max_worker_processes)
+		return;
+	ereport(WARNING,
+			(errmsg("raising max_worker_processes from %d to %d, to make room for Tidemark's workers", max_worker_processes, needed),
+			 errhint("Set it to at least that on this server and its replicas.")));
+	SetConfigOption("max_worker_processes", psprintf("%d", needed), PGC_POSTMASTER, PGC_S_OVERRIDE);
+}
+
 /* Workers start when recovery ends, so a promotion starts them as a restart does. */
 static void
 register_worker(const char *name, const char *function)
@@ -125,7 +148,7 @@ register_worker(const char *name, const char *function)
 
 /* Connects a worker, with settings that the database's owner cannot change under it. */
 void
-tm_worker_start(void)
+tm_worker_start(TmWorkerKind kind)
 {
 	static const char *const settings[][2] = {
 		{"tidemark.internal", "on"},
@@ -134,12 +157,16 @@ tm_worker_start(void)
 		{"default_transaction_read_only", "off"},
 		{"default_transaction_isolation", "read committed"},
 		{"lock_timeout", "0"},
+		{"role", "none"},
+		{"jit", "off"},
+		{"max_parallel_workers_per_gather", "0"},
 	};
 
+	tm_worker_announce(kind);
 	pqsignal(SIGHUP, SignalHandlerForConfigReload);
 	pqsignal(SIGTERM, die);
 	BackgroundWorkerUnblockSignals();
-	BackgroundWorkerInitializeConnection(tm_database, NULL, 0);
+	BackgroundWorkerInitializeConnection(tm_database, NULL, BGWORKER_BYPASS_ALLOWCONN);
 	for (int i = 0; i < lengthof(settings); i++)
 		SetConfigOption(settings[i][0], settings[i][1], PGC_SUSET, PGC_S_OVERRIDE);
 }
@@ -167,9 +194,15 @@ tm_commit_init(void)
 	shmem_startup_hook = attach_memory;
 
 	tm_statement_init();
+	tm_nextval_init();
 	tm_stamp_init();
+	tm_durable_init();
+	tm_order_init();
 	tm_decision_init();
 	tm_receipt_init();
+	tm_stall_init();
+	tm_own_tables_init();
+	make_room_for_workers();
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
 }

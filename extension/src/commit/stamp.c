@@ -44,6 +44,7 @@ static struct
 
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
+	bool		unlogged;		/* it tried to write, but has no commit record */
 	int			saved_synchronous_commit;
 
 	bool		stamped;
@@ -64,6 +65,8 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 	TmFlight   *flight = &tm_flights[MyProcNumber];
 	int64		ts;
 
+	Assert(MyProcNumber < MaxBackends);
+	Assert(commit.flight == NULL && pg_atomic_read_u64(&flight->floor) == 0);
 	commit.flight = flight;
 	commit.need = need;
 	flight->xid = xid;
@@ -72,6 +75,9 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 	pg_atomic_write_u64(&flight->floor, tm_get(&tm_shared->last));
 	ts = tm_clock_next();
 	pg_atomic_write_u64(&flight->floor, ts - 1);
+
+	/* The promise of every mark. */
+	Assert(ts > tm_get(&tm_shared->resolved));
 
 	commit.reign = tm_get(&tm_shared->reign);
 	tm_fence_check(need);
@@ -88,6 +94,7 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 static void
 stamp(int64 ts)
 {
+	Assert(commit.flight != NULL && !commit.stamped && ts > 0);
 	commit.stamped = true;
 	commit.saved_origin = replorigin_session_origin;
 	commit.saved_origin_timestamp = replorigin_session_origin_timestamp;
@@ -106,6 +113,7 @@ set_synchronous_commit(int level)
 static void
 make_synchronous(void)
 {
+	Assert(commit.flight != NULL && !commit.synchronous);
 	commit.synchronous = true;
 	commit.had_replica = tm_has_replica();
 	commit.saved_synchronous_commit = synchronous_commit;
@@ -142,6 +150,7 @@ reign_was_lost(void)
 static bool
 confirm(XLogRecPtr end, bool may_wait)
 {
+	Assert(commit.flight != NULL);
 	if (commit.synchronous && end > tm_replicated_lsn())
 	{
 		if (may_wait || !commit.had_replica)
@@ -216,6 +225,7 @@ before_commit(void)
 	TmNeed		need = need_required;
 	int64		ts;
 
+	tm_nextval_check();
 	if ((!has_xid && !writes.fenced) || !tm_node_here())
 		return;
 
@@ -226,16 +236,41 @@ before_commit(void)
 	if (writes.fenced || !(local || writes.own || tm_internal))
 		need = TM_NEED_OPEN;
 
+	/*
+	 * Whoever mends a stalled keeper must be able to commit.  Our own sessions
+	 * write no replicated row on a primary, and this timestamp is not shown.
+	 */
+	if (need == TM_NEED_NOTHING && tm_is_stalled())
+		local = true;
+
 	ts = take_off(xid, need, has_xid && !local);
-	if (!has_xid)
-		return;
-	tm_decision_write(ts);
-	stamp(ts);
-	if (!local)
-		commit.ts = ts;
-	/* PostgreSQL does not wait for a transaction that logged nothing. */
-	if (XactLastRecEnd != InvalidXLogRecPtr && (must_be_durable() || changes_node || durable_required))
+	if (has_xid)
+	{
+		tm_decision_write(ts);
+		stamp(ts);
+		if (!local)
+			commit.ts = ts;
+	}
+	if (need == TM_NEED_OPEN)
+		tm_order_begin();
+
+	/*
+	 * PostgreSQL does not wait for a transaction that has no xid or has logged
+	 * nothing.  But an INSERT ... ON CONFLICT DO NOTHING tells its client that
+	 * the row is there, and a commit whose wait was cancelled is visible without
+	 * being on the replica.  So such a write waits for all that it may have seen.
+	 */
+	commit.unlogged = !has_xid || XactLastRecEnd == InvalidXLogRecPtr;
+	if (commit.unlogged ? writes.fenced && must_be_durable() : must_be_durable() || changes_node || durable_required)
 		make_synchronous();
+}
+
+static bool
+confirm_commit(void)
+{
+	if (commit.unlogged && commit.synchronous)
+		return confirm(GetFlushRecPtr(NULL), true);
+	return confirm(XactLastCommitEnd, false);
 }
 
 static void
@@ -268,7 +303,7 @@ on_transaction_event(XactEvent event, void *arg)
 			before_prepare();
 			return;
 		case XACT_EVENT_COMMIT:
-			tm_node_after_commit(true, commit.flight == NULL || confirm(XactLastCommitEnd, false));
+			tm_node_after_commit(true, commit.flight == NULL || confirm_commit());
 			break;
 		case XACT_EVENT_PREPARE:
 			if (commit.flight != NULL)
@@ -300,6 +335,8 @@ tm_finish_begin(bool committing, int64 ts)
 	TmNeed		need = tm_internal ? TM_NEED_NOTHING : TM_NEED_LEASE;
 	int64		fresh;
 
+	if (committing)
+		tm_node_require();
 	tm_fence_check(need);
 	tm_clock_observe(ts);
 	fresh = take_off(InvalidTransactionId, need, committing && ts == 0);
@@ -348,6 +385,21 @@ tm_flights_floor(int64 limit)
 			limit = floor;
 	}
 	return limit;
+}
+
+/* Some backend whose commit keeps marks below "limit", or NULL. */
+PGPROC *
+tm_flight_below(int64 limit)
+{
+	for (int i = 0; i < MaxBackends; i++)
+	{
+		volatile TmFlight *flight = &tm_flights[i];
+		int64		floor = (int64) pg_atomic_read_u64(&flight->floor);
+
+		if (floor != 0 && floor < limit && !tm_is_logged(flight->xid))
+			return GetPGProcByNumber(i);
+	}
+	return NULL;
 }
 
 PG_FUNCTION_INFO_V1(tm_commits_in_flight);

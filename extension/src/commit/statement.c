@@ -61,6 +61,7 @@ tm_forget_writes(void)
 {
 	memset(&writes, 0, sizeof(writes));
 	forced_read_only = false;
+	tm_nextval_forget();
 }
 
 static bool
@@ -292,6 +293,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	else if (!IsA(node, VariableSetStmt) && applies())
 	{
 		begin_statement();
+		if (IsA(node, LockStmt))
+			tm_own_tables_check_lock((LockStmt *) node);
 		kind = context == PROCESS_UTILITY_SUBCOMMAND && outer == WRITES_TEMPORARY ? outer : kind_of(node);
 		if (kind == WRITES)
 			tm_note_write();
@@ -314,6 +317,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
 	if (finishing)
 		tm_prepared_end_finish();
+	if (IsA(node, CallStmt) || IsA(node, DoStmt))
+		tm_nextval_check();		/* PL/pgSQL evaluates a simple expression without the executor */
 }
 
 static void
@@ -326,7 +331,10 @@ before_function(Oid function)
 		case F_SETVAL_REGCLASS_INT8_BOOL:
 			/* PL/pgSQL can call these in a new transaction without running a statement. */
 			if (applies())
+			{
 				begin_statement();
+				tm_nextval_note(function != F_NEXTVAL);
+			}
 			break;
 		case F_PG_NOTIFY:
 		case F_LO_CREAT:

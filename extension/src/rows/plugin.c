@@ -158,6 +158,18 @@ read_options(LogicalDecodingContext *ctx, Decoder *decoder)
 	}
 }
 
+/*
+ * A "*" in synchronous_standby_names matches this stream too, which keeps no
+ * copy of the WAL.  Each WAL sender works out its own priority from its own
+ * value of the setting, at its start and at each reload, so this one is given a
+ * value that it cannot match.  Whether commits wait is kept in shared memory.
+ */
+static void
+never_count_as_replica(void)
+{
+	SetConfigOption("synchronous_standby_names", "\"any server but this stream\"", PGC_SIGHUP, PGC_S_OVERRIDE);
+}
+
 static void
 on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creating_slot)
 {
@@ -183,6 +195,7 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 		decoder->settings_level = tm_fix_settings();
 	else
 	{
+		never_count_as_replica();
 		tm_watch_for_shutdown();
 		StartTransactionCommand();
 		tm_fix_session_settings();
@@ -281,21 +294,6 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 }
 
 /*
- * Patroni sets synchronous_standby_names to "*" while it has no replica, and
- * that matches this stream too.  We would then wait for ourselves, and keep the
- * real replica out even after the setting names it.
- */
-static void
-stop_counting_as_replica(void)
-{
-	if (MyWalSnd == NULL)
-		return;
-	SpinLockAcquire(&MyWalSnd->mutex);
-	MyWalSnd->sync_standby_priority = 0;
-	SpinLockRelease(&MyWalSnd->mutex);
-}
-
-/*
  * Decoding runs ahead of the synchronous replica, and a promotion would take
  * back what the replica lacks.
  */
@@ -304,7 +302,6 @@ wait_until_durable(LogicalDecodingContext *ctx, XLogRecPtr lsn)
 {
 	while (!tm_is_durable(lsn))
 	{
-		stop_counting_as_replica();
 		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
 						 DURABLE_POLL_MS, PG_WAIT_EXTENSION);
 		ResetLatch(MyLatch);

@@ -1,0 +1,101 @@
+/*
+ * nextval.c
+ *		The fence around nextval() and setval().
+ *
+ * They take effect without a commit, and PostgreSQL has no hook in them.  We
+ * hear only that a statement is about to use one.  The fence may close after
+ * that, and the statement can undo the read-only mode that stands in for it.
+ *
+ * So the fence is checked again after the statement has run.  If it is still
+ * open then, each value was drawn before the seal, and the new primary starts
+ * above it.  Otherwise the statement fails, and its client has no value to use.
+ */
+#include "postgres.h"
+
+#include "catalog/pg_class.h"
+#include "executor/executor.h"
+#include "miscadmin.h"
+#include "storage/lock.h"
+#include "utils/lsyscache.h"
+
+#include "commit/commit.h"
+
+static ExecutorRun_hook_type next_executor_run;
+
+static bool used;				/* by this transaction, outside tidemark.internal */
+static int64 used_in_reign;
+
+/* A statement of this transaction is about to call nextval() or setval(). */
+void
+tm_nextval_note(bool sets)
+{
+	if (tm_internal)
+		return;
+	/* A lost nextval() only leaves a gap.  A setval() must not run at all, whichever sequence it names. */
+	if (sets)
+		tm_fence_check(TM_NEED_OPEN);
+	if (!used)
+		used_in_reign = tm_get(&tm_shared->reign);
+	used = true;
+}
+
+void
+tm_nextval_forget(void)
+{
+	used = false;
+}
+
+/* Both functions lock their sequence until the transaction ends, whatever becomes of a savepoint. */
+static bool
+holds_lasting_sequence(void)
+{
+	LockData   *locks = GetLockStatusData();
+	bool		found = false;
+
+	for (int i = 0; i < locks->nelements && !found; i++)
+	{
+		LockInstanceData *lock = &locks->locks[i];
+
+		found = lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION &&
+			(lock->holdMask & LOCKBIT_ON(RowExclusiveLock)) != 0 &&
+			get_rel_relkind(lock->locktag.locktag_field2) == RELKIND_SEQUENCE &&
+			get_rel_persistence(lock->locktag.locktag_field2) != RELPERSISTENCE_TEMP;
+	}
+	pfree(locks->locks);
+	pfree(locks);
+	return found;
+}
+
+/* After each statement, and before the commit. */
+void
+tm_nextval_check(void)
+{
+	if (!used || tm_internal)
+		return;
+	if (tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED &&
+		(tm_get(&tm_shared->reign) == used_in_reign || used_in_reign == 0 || tm_mode() == TM_UNENROLLED))
+		return;
+	/* A transaction that has written cannot commit either, which spares us the look at every lock. */
+	if (tm_writes().fenced)
+		tm_fence_check(TM_NEED_OPEN);
+	if (holds_lasting_sequence())
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot use a sequence: this server is fenced, or was while the transaction ran"),
+				 errdetail("The primary may give out the same values, and may never learn of a value that was set here."),
+				 errhint("Use no value from this transaction. Retry on the primary; \"tidemark status\" shows which cluster that is.")));
+}
+
+static void
+on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
+{
+	(next_executor_run ? next_executor_run : standard_ExecutorRun) (TM_EXECUTOR_RUN_ARGUMENTS);
+	tm_nextval_check();
+}
+
+void
+tm_nextval_init(void)
+{
+	next_executor_run = ExecutorRun_hook;
+	ExecutorRun_hook = on_executor_run;
+}

@@ -1,0 +1,54 @@
+/*
+ * order.c
+ *		Orders commits on different nodes for clients that carry no timestamps.
+ *
+ * A client commits on one node, hears the reply, and commits on another.  The
+ * second timestamp is the higher only if that node's clock has passed the first
+ * by then.  tidemark.order_delay holds the first reply until it must have, as
+ * Spanner's commit wait does.  The time runs from the moment of the timestamp,
+ * so the flush and the replica's answer count towards it.  The wait comes after
+ * the locks are released, so a hot row keeps its rate.
+ */
+#include "postgres.h"
+
+#include "utils/guc.h"
+#include "utils/resowner.h"
+#include "utils/wait_event.h"
+
+#include "commit/commit.h"
+
+/* The wait cannot be cancelled, because the transaction has committed. */
+#define MAX_DELAY_MS 1000
+
+static int	order_delay_ms;
+static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
+
+/* An application's commit has just taken its timestamp. */
+void
+tm_order_begin(void)
+{
+	reply_at = order_delay_ms > 0 ? tm_monotonic() + (int64) order_delay_ms * 1000 : 0;
+}
+
+static void
+on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
+{
+	if (reply_at == 0 || phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level)
+		return;
+	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	for (int64 now = tm_monotonic(); committed && now < reply_at; now = tm_monotonic())
+		pg_usleep(reply_at - now);
+	pgstat_report_wait_end();
+	reply_at = 0;
+}
+
+void
+tm_order_init(void)
+{
+	DefineCustomIntVariable("tidemark.order_delay",
+							"Holds a commit's reply until this long after its timestamp was taken.",
+							"Later commits on nodes whose clocks are behind by less than this are then ordered after it.",
+							&order_delay_ms, 0, 0, MAX_DELAY_MS,
+							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
+	RegisterResourceReleaseCallback(on_release, NULL);
+}

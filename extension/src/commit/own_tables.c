@@ -1,0 +1,172 @@
+/*
+ * own_tables.c
+ *		Keeps applications and publications away from the extension's tables.
+ *
+ * Commits depend on these tables, so only a superuser may change or lock them.
+ * Grants alone do not see to that: pg_write_all_data has every table, and so
+ * may whoever is named in an ALTER DEFAULT PRIVILEGES.
+ *
+ * A publication FOR ALL TABLES takes in every permanent table, and PostgreSQL
+ * 15 has no way to leave one out.  Ours would then need a replica identity, a
+ * subscriber would need tables of the same names, and it would be sent their
+ * rows.  PostgreSQL decides each of these in a different place, so there are
+ * three exemptions: two here, and tidemark.hide_own_tables() for the decoder.
+ */
+#include "postgres.h"
+
+#include "access/relation.h"
+#include "catalog/namespace.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_publication.h"
+#include "catalog/pg_type.h"
+#include "executor/executor.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "optimizer/paths.h"
+#include "optimizer/restrictinfo.h"
+#include "parser/parse_func.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+
+#include "commit/commit.h"
+
+static ExecutorCheckPerms_hook_type next_check_permissions;
+static set_rel_pathlist_hook_type next_set_pathlist;
+static object_access_hook_type next_object_access;
+
+static bool
+is_own_table(Oid relid)
+{
+	Oid			schema = get_namespace_oid("tidemark", true);
+
+	return OidIsValid(schema) && get_rel_namespace(relid) == schema && OidIsValid(tm_own_table("node"));
+}
+
+static void
+require_superuser(Oid relid)
+{
+	if (!superuser())
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("permission denied for table %s", get_rel_name(relid)),
+				 errdetail("Only a superuser may change or lock Tidemark's tables.")));
+}
+
+/* Before LOCK TABLE.  The weakest lock is the one that any reader takes. */
+void
+tm_own_tables_check_lock(const LockStmt *lock)
+{
+	ListCell   *cell;
+
+	if (lock->mode == AccessShareLock)
+		return;
+	foreach(cell, lock->relations)
+	{
+		Oid			relid = RangeVarGetRelid(lfirst_node(RangeVar, cell), NoLock, true);
+
+		if (OidIsValid(relid) && is_own_table(relid))
+			require_superuser(relid);
+	}
+}
+
+/*
+ * The executor refuses UPDATE and DELETE on a published table that has no
+ * replica identity.  It asks the relation cache what is published, so we leave
+ * the answer "nothing" there.  A full identity would do too, but would write
+ * all of tidemark.history to the WAL a second time as it is pruned.
+ */
+static void
+note_unpublished(Oid relid)
+{
+	Relation	table = relation_open(relid, AccessShareLock);
+
+	if (table->rd_pubdesc == NULL)
+		table->rd_pubdesc = MemoryContextAlloc(CacheMemoryContext, sizeof(PublicationDesc));
+	/* All its other fields say whether some row filter or column list is valid. */
+	memset(table->rd_pubdesc, true, sizeof(PublicationDesc));
+	memset(&table->rd_pubdesc->pubactions, false, sizeof(PublicationActions));
+	relation_close(table, NoLock);
+}
+
+static bool
+on_check_permissions(TM_CHECK_PERMISSIONS_PARAMETERS)
+{
+	ListCell   *cell;
+
+	foreach(cell, permissions)
+	{
+		RTEPermissionInfo *wanted = lfirst(cell);
+
+		if ((wanted->requiredPerms & ~ACL_SELECT) != 0 && is_own_table(wanted->relid))
+		{
+			if (!report && !superuser())
+				return false;
+			require_superuser(wanted->relid);
+			note_unpublished(wanted->relid);
+		}
+	}
+	return next_check_permissions == NULL || next_check_permissions(TM_CHECK_PERMISSIONS_ARGUMENTS);
+}
+
+static void
+on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, void *arg)
+{
+	if (access == OAT_TRUNCATE && is_own_table(object))
+		require_superuser(object);
+	if (next_object_access)
+		next_object_access(access, class, object, sub_id, arg);
+}
+
+PG_FUNCTION_INFO_V1(tm_may_publish);
+Datum
+tm_may_publish(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_BOOL(!is_own_table(PG_GETARG_OID(0)));
+}
+
+static bool
+lists_published_tables(const RangeTblEntry *entry)
+{
+	Node	   *call;
+
+	if (entry->rtekind != RTE_FUNCTION || list_length(entry->functions) != 1)
+		return false;
+	call = linitial_node(RangeTblFunction, entry->functions)->funcexpr;
+	return IsA(call, FuncExpr) && ((FuncExpr *) call)->funcid == F_PG_GET_PUBLICATION_TABLES;
+}
+
+/*
+ * Subscribers and change-capture tools learn what to copy from the view
+ * pg_publication_tables, which scans pg_get_publication_tables().  That scan
+ * gets the condition tidemark.may_publish(relid).
+ */
+static void
+on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index index, RangeTblEntry *entry)
+{
+	if (lists_published_tables(entry) && OidIsValid(tm_own_table("node")))
+	{
+		Oid			argument_type = OIDOID;
+		Oid			filter = LookupFuncName(list_make2(makeString("tidemark"), makeString("may_publish")), 1, &argument_type, false);
+		Var		   *relid = makeVar(index, TM_PUBLISHED_RELID_COLUMN, OIDOID, -1, InvalidOid, 0);
+		FuncExpr   *condition = makeFuncExpr(filter, BOOLOID, list_make1(relid), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+
+		rel->baserestrictinfo = lappend(rel->baserestrictinfo, make_simple_restrictinfo(root, (Expr *) condition));
+	}
+	if (next_set_pathlist)
+		next_set_pathlist(root, rel, index, entry);
+}
+
+void
+tm_own_tables_init(void)
+{
+	next_check_permissions = ExecutorCheckPerms_hook;
+	ExecutorCheckPerms_hook = on_check_permissions;
+	next_set_pathlist = set_rel_pathlist_hook;
+	set_rel_pathlist_hook = on_set_pathlist;
+	next_object_access = object_access_hook;
+	object_access_hook = on_object_access;
+}
