@@ -19,6 +19,8 @@ CREATE FUNCTION tidemark.state(
     OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,
     OUT boot_ceiling bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_state';
+CREATE FUNCTION tidemark.enrolment_required() RETURNS boolean
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_enrolment_required';
 CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_begin_lease';
 

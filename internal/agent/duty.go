@@ -154,6 +154,10 @@ func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
 	} else if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Primary && d.role.Base.Number > 0 {
 		err = d.enrolForRefill(ctx, conn, err)
 	}
+	if problem.Has(err, database.NotEnrolled) { // "tidemark init" would do nothing, since the node is a member
+		err = problem.New(database.NotEnrolled, "cannot use server %q: it has lost its enrolment", d.server.Name).
+			WithHint(`Promote a replica of its node, or run "tidemark failover". See docs/runbooks/lost-enrolment.md.`)
+	}
 	if err != nil {
 		return store.Leader{}, err
 	}

@@ -69,6 +69,7 @@ func Scenarios() []Scenario {
 		leaderScenarios(),
 		patroniScenarios(),
 		diskScenarios(),
+		enrolmentScenarios(),
 		reshardScenarios(),
 		stormScenarios(),
 		restoreScenarios(),

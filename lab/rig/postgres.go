@@ -85,7 +85,7 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
 		return err
 	}
 	// There is no replica yet to wait for. An empty password is none.
-	return l.exec(ctx, server, fmt.Sprintf(`SET synchronous_commit = local; SET client_min_messages = error;
+	return l.exec(ctx, server, fmt.Sprintf(`SET synchronous_commit = local; SET client_min_messages = error; SET tidemark.internal = on;
 		CREATE ROLE %[1]s LOGIN PASSWORD '%[2]s';
 		GRANT CREATE ON DATABASE postgres TO %[1]s;
 		GRANT CREATE ON SCHEMA public TO %[1]s`, AppRole, strings.ReplaceAll(l.Topology.Password, "'", "''")))
@@ -93,7 +93,7 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
 
 // configure writes the lab's settings for a server. postgresql.auto.conf is read later, so ALTER SYSTEM still wins.
 func (l *Lab) configure(server topology.Process, upstream *topology.Process) error {
-	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{""})
+	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{l.includeEnrolled(server), ""})
 	return l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(lines, "\n")))
 }
 

@@ -115,7 +115,10 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 		if err := l.start(ctx, l.local(topology.Agent, topology.Coordinator)); err != nil {
 			return err
 		}
-		return l.awaitService(ctx, o)
+		if err := l.awaitService(ctx, o); err != nil {
+			return err
+		}
+		return l.RequireEnrolment(ctx, "all")
 	})
 }
 

@@ -111,6 +111,7 @@ typedef struct TmShared
 	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
 
 	pg_atomic_uint32 mode;
+	pg_atomic_uint32 enrolment_required;	/* the setting, as the keeper has it */
 	pg_atomic_uint64 reign;
 	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
 	pg_atomic_uint64 epoch;
@@ -118,7 +119,7 @@ typedef struct TmShared
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 
-	/* These three never change once "database" is set. */
+	/* These three change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
 	int64		incarnation;
 	int64		boot_ceiling;
@@ -163,6 +164,7 @@ extern TmShared *tm_shared;
 extern TmFlight *tm_flights;
 extern char *tm_database;
 extern int	tm_stated_epoch;
+extern bool tm_require_enrolment;
 extern int	tm_max_clock_skew_ms;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);
@@ -195,6 +197,7 @@ extern bool tm_node_here(void);
 extern void tm_node_require(void);
 extern bool tm_node_is_named(const char *name, int length);
 extern Oid	tm_own_table(const char *name);
+extern void tm_node_forget_replaced(void);
 extern void tm_node_load(void);
 extern void tm_node_touch(void);
 extern bool tm_node_before_commit(void);
@@ -211,6 +214,7 @@ typedef enum TmNeed
 typedef enum TmVerdict
 {
 	TM_ALLOWED,
+	TM_NOT_ENROLLED,
 	TM_ON_STANDBY,
 	TM_NO_LEASE,
 	TM_SEALED,

@@ -44,6 +44,14 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	if (mode == TM_STANDBY)
 		return TM_ON_STANDBY;
 
+	/*
+	 * Without the setting, a server is free until its first lease, so that
+	 * installing and enrolling stop no writes.  But a restored dump, an empty
+	 * disk and a disk from before the first lease all look just like that.
+	 */
+	if (unlikely(mode != TM_ARMED) && pg_atomic_read_u32(&tm_shared->enrolment_required))
+		return mode == TM_UNENROLLED ? TM_NOT_ENROLLED : TM_NO_LEASE;
+
 	pg_read_barrier();
 	epoch = tm_get(&tm_shared->epoch);
 	sealed_epoch = tm_get(&tm_shared->sealed_epoch);
@@ -79,14 +87,24 @@ tm_fence_check(TmNeed need)
 {
 	const char *find_primary = "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is.";
 
+	/* A clone cannot know that it is one.  But it is never given a lease. */
+	const char *if_clone = "If this server is a clone, as from pg_basebackup, \"tidemark release-clone\" lifts its fence.";
+
 	switch (tm_fence_verdict(need, tm_stated_epoch))
 	{
 		case TM_ALLOWED:
 			break;
+		case TM_NOT_ENROLLED:
+			refuse("It has lost its enrolment, or never had one, and tidemark.require_enrolment is on.",
+				   "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is, and what this server needs. "
+				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\".");
+			break;
 		case TM_ON_STANDBY:
-			refuse("It belongs to the standby cluster.", find_primary);
+			refuse("It belongs to the standby cluster.", psprintf("%s %s", find_primary, if_clone));
 			break;
 		case TM_NO_LEASE:
+			if (tm_get(&tm_shared->lease_until) == 0)
+				refuse("It holds no lease.", psprintf("%s %s", find_primary, if_clone));
 			refuse("It holds no lease.", find_primary);
 			break;
 		case TM_SEALED:
@@ -245,4 +263,12 @@ Datum
 tm_incarnation(PG_FUNCTION_ARGS)
 {
 	PG_RETURN_INT64(tm_shared->incarnation);
+}
+
+/* What the fence goes by.  It follows the setting a moment after a reload. */
+PG_FUNCTION_INFO_V1(tm_enrolment_required);
+Datum
+tm_enrolment_required(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_BOOL(RecoveryInProgress() ? tm_require_enrolment : pg_atomic_read_u32(&tm_shared->enrolment_required) != 0);
 }

@@ -46,6 +46,25 @@ may_be_our_database(void)
 }
 
 /*
+ * For a process in the database that has the configured name.  If another
+ * database is loaded, that one was dropped or renamed, which ended the keeper.
+ * Its successor must load this one, which inherits neither the lease nor the
+ * admission.
+ */
+void
+tm_node_forget_replaced(void)
+{
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	if (tm_node_is_loaded() && pg_atomic_read_u32(&tm_shared->database) != MyDatabaseId)
+	{
+		tm_lease_void();
+		tm_shared->incarnation = tm_random_id();
+		pg_atomic_exchange_u32(&tm_shared->database, InvalidOid);
+	}
+	LWLockRelease(tm_shared->lock);
+}
+
+/*
  * Is this the replicated database, on a leader?  If so we wait until the node
  * is loaded: a guess would let writes through, or refuse them on a server that
  * was never enrolled.  If the keeper stalls instead, reads go ahead, and the
@@ -54,6 +73,10 @@ may_be_our_database(void)
 bool
 tm_node_here(void)
 {
+	if (unlikely(pg_atomic_read_u32(&tm_shared->database) != MyDatabaseId) && tm_node_is_loaded() &&
+		OidIsValid(MyDatabaseId) && MyProcPort != NULL && MyProcPort->database_name != NULL && may_be_our_database())
+		tm_node_forget_replaced();
+
 	if (unlikely(pg_atomic_read_u32(&tm_shared->database) == InvalidOid))
 	{
 		if (loading || !IsUnderPostmaster || IsBinaryUpgrade || !OidIsValid(MyDatabaseId) ||

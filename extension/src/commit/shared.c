@@ -19,6 +19,7 @@ TmFlight   *tm_flights;
 
 char	   *tm_database;
 int			tm_stated_epoch;
+bool		tm_require_enrolment;
 int			tm_max_clock_skew_ms = 10000;
 
 static shmem_request_hook_type next_shmem_request;
@@ -71,6 +72,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
 	pg_atomic_init_u64(&s->resolved, 0);
 	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
+	pg_atomic_init_u32(&s->enrolment_required, tm_require_enrolment);
 	pg_atomic_init_u64(&s->reign, 0);
 	pg_atomic_init_u64(&s->released_reign, 0);
 	pg_atomic_init_u64(&s->epoch, 0);
@@ -178,6 +180,11 @@ tm_commit_init(void)
 							   "The database that is replicated.",
 							   NULL, &tm_database, "postgres",
 							   PGC_POSTMASTER, 0, NULL, NULL, NULL);
+	DefineCustomBoolVariable("tidemark.require_enrolment",
+							 "Refuses writes unless this server is enrolled and holds a lease.",
+							 "Set it outside the data directory, so that it outlives a restore or an empty disk.",
+							 &tm_require_enrolment, false,
+							 PGC_SIGHUP, 0, NULL, NULL, NULL);
 	DefineCustomIntVariable("tidemark.epoch",
 							"The epoch that this session's writes carry.",
 							"They are refused unless it is current. 0 states none.",

@@ -54,6 +54,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 	for _, c := range reached {
 		c.checkExtension()
 		c.checkSettings()
+		c.checkEnrolment(all)
 		c.checkReplicas()
 		c.checkClock(reached)
 		c.checkDisks(all)

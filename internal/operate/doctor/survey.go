@@ -31,28 +31,30 @@ type facts struct {
 type serverFacts struct {
 	err error
 
-	Version      int               `json:"version"`
-	Database     string            `json:"database"`
-	User         string            `json:"user"`
-	Superuser    bool              `json:"superuser"`
-	Replica      bool              `json:"replica"`
-	Encrypted    bool              `json:"encrypted"` // or on this machine
-	Local        bool              `json:"local"`
-	Locale       string            `json:"locale"`
-	Available    bool              `json:"available"`
-	Created      bool              `json:"created"`
-	Settings     map[string]string `json:"settings"`
-	OtherSlots   int               `json:"other_slots"`
-	Bytes        int64             `json:"bytes"`
-	Tables       int               `json:"tables"`
-	Unlogged     []string          `json:"unlogged"`
-	Keyless      []string          `json:"keyless"`
-	Views        []string          `json:"views"`
-	LargeObjects bool              `json:"large_objects"`
-	Prepared     []string          `json:"prepared"`
-	Databases    []string          `json:"databases"`
-	Extensions   []string          `json:"extensions"`
-	Installable  []string          `json:"installable"`
+	Version   int               `json:"version"`
+	Database  string            `json:"database"`
+	User      string            `json:"user"`
+	Superuser bool              `json:"superuser"`
+	Replica   bool              `json:"replica"`
+	Encrypted bool              `json:"encrypted"` // or on this machine
+	Local     bool              `json:"local"`
+	Locale    string            `json:"locale"`
+	Available bool              `json:"available"`
+	Created   bool              `json:"created"`
+	Settings  map[string]string `json:"settings"`
+	// RequiredIn is the file that sets tidemark.require_enrolment, if one does.
+	RequiredIn   string   `json:"required_in"`
+	OtherSlots   int      `json:"other_slots"`
+	Bytes        int64    `json:"bytes"`
+	Tables       int      `json:"tables"`
+	Unlogged     []string `json:"unlogged"`
+	Keyless      []string `json:"keyless"`
+	Views        []string `json:"views"`
+	LargeObjects bool     `json:"large_objects"`
+	Prepared     []string `json:"prepared"`
+	Databases    []string `json:"databases"`
+	Extensions   []string `json:"extensions"`
+	Installable  []string `json:"installable"`
 	// Patroni says that it runs the server. Rewinders are the roles that it could give to pg_rewind.
 	Patroni   bool       `json:"patroni"`
 	Rewinders []rewinder `json:"rewinders"`
@@ -68,6 +70,7 @@ type serverFacts struct {
 type scope struct {
 	Shards   string   `json:"shard_pattern"`
 	Excluded []string `json:"excluded_schemas"`
+	Armed    bool     `json:"armed"`
 }
 
 type rewinder struct {
@@ -95,6 +98,7 @@ SELECT json_build_object(
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
+    'required_in', (SELECT sourcefile FROM pg_settings WHERE name = 'tidemark.require_enrolment'),
     'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name !~ '^tidemark'),
     'bytes', pg_database_size(current_database()),
     'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),
@@ -157,7 +161,7 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	}
 	if f.Superuser && f.identity == nil {
-		if err := conn.QueryRow(ctx, `SELECT row_to_json(s) FROM (SELECT shard_pattern, excluded_schemas FROM tidemark.node) s`).Scan(&f.scope); err != nil {
+		if err := conn.QueryRow(ctx, `SELECT row_to_json(s) FROM (SELECT shard_pattern, excluded_schemas, armed FROM tidemark.node) s`).Scan(&f.scope); err != nil {
 			return err
 		}
 	}

@@ -97,6 +97,11 @@ func (r *Removal) Close() {
 
 // Run carries the removal out. A standby that is gone does not stop it: leftovers says what could not be done there.
 func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
+	// Before anything that starts the leases running out.
+	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return waiveEnrolment(ctx, conn) }); err != nil {
+		return head, nil, err
+	}
+	r.waiveOnReplicas(ctx)
 	emptied := r.Role
 	emptied.Nodes = nil
 	now, err := r.store.SwapRole(ctx, emptied)
@@ -116,6 +121,22 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	}
 	leftovers = each(r.config.Cluster(r.Role.Standby).Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
 	return head, leftovers, r.store.Erase(ctx, now.Revision)
+}
+
+// waiveOnReplicas keeps a replica of the primary from refusing writes once it is promoted. One that is away is left to the
+// operator, who deletes the setting's file in any case.
+func (r *Removal) waiveOnReplicas(ctx context.Context) {
+	_ = each(r.config.Cluster(r.Role.Primary).Servers(), func(_ int, server config.Server) error {
+		conn, err := database.Connect(ctx, server, "remove")
+		if err != nil {
+			return err
+		}
+		defer database.Close(conn)
+		if conn.PgConn().ParameterStatus("in_hot_standby") != "on" {
+			return nil
+		}
+		return waiveEnrolment(ctx, conn)
+	})
 }
 
 func release(ctx context.Context, conn *pgx.Conn) error {

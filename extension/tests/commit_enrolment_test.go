@@ -1,0 +1,70 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestAServerThatHasLostItsEnrolmentRefusesWrites(t *testing.T) {
+	t.Parallel()
+	s := pgtest.New(t)
+	pgtest.Must(t, s.Init())
+	pgtest.Must(t, s.Configure(append(s.Install.Settings, "shared_buffers = 32MB", "fsync = off", "tidemark.database = 'payments'")...))
+	s.Boot()
+	connect := func(options string) (*pgx.Conn, error) {
+		conn, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" dbname=payments "+options)
+		if err == nil {
+			t.Cleanup(func() { conn.Close(t.Context()) })
+		}
+		return conn, err
+	}
+	session := func(options string) *pgx.Conn {
+		conn, err := connect(options)
+		pgtest.Must(t, err)
+		return conn
+	}
+	const own, write = "options='-c tidemark.internal=on'", "CREATE TABLE IF NOT EXISTS t (a int)"
+	const enrol = `CREATE EXTENSION IF NOT EXISTS tidemark; SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`
+	expectFenced := func(after string) {
+		t.Helper()
+		if got := commitAsk(t, session(""), write); got != "25006" {
+			t.Errorf("after %s, a write gave %q", after, got)
+		}
+		if _, err := connect("target_session_attrs=read-write"); err == nil {
+			t.Errorf("after %s, a driver takes the server for a writable one", after)
+		}
+	}
+	open := func() {
+		t.Helper()
+		commitExpect(t, session(own), enrol, "", fmt.Sprintf(commitGrant, 1, 600_000), "t")
+		commitExpect(t, session(""), write, "")
+	}
+
+	s.Exec("CREATE DATABASE payments")
+	commitExpect(t, session(""), write, "") // installing stops nothing
+	open()
+	pgtest.Must(t, s.Configure("tidemark.require_enrolment = on"))
+	s.Exec("SELECT pg_reload_conf()")
+	commitAwait(t, session(own), "tidemark.enrolment_required()")
+	commitExpect(t, session(""), write, "")
+
+	commitExpect(t, session(own), "DROP EXTENSION tidemark CASCADE", "")
+	expectFenced("DROP EXTENSION")
+	commitExpect(t, session(own), enrol, "")
+	expectFenced("enrolling, with no lease")
+	open()
+
+	// A restore begins like this. The lease of the database that was dropped is still running.
+	s.Exec("DROP DATABASE payments (FORCE)")
+	s.Exec("CREATE DATABASE payments")
+	expectFenced("DROP DATABASE")
+	s.Crash()
+	s.Boot()
+	expectFenced("a restart")
+	s.Exec("CREATE TABLE elsewhere (a int)") // other databases are not ours to fence
+	open()
+}
