@@ -23,6 +23,7 @@
 #include "utils/guc_hooks.h"
 #include "varatt.h"
 
+#define tm_free_option(text)	pfree(text)
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
 #define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
@@ -42,6 +43,7 @@
 
 #include "utils/queryjumble.h"
 
+#define tm_free_option(text)	free(text)
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
 #define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)

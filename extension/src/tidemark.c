@@ -8,13 +8,12 @@
 #include "miscadmin.h"
 #include "utils/guc.h"
 
+#include "gate/gate.h"
 #include "tidemark.h"
 
 PG_MODULE_MAGIC;
 
 void		_PG_init(void);
-
-bool		tm_internal = false;
 
 void
 _PG_init(void)
@@ -25,18 +24,13 @@ _PG_init(void)
 				 errmsg("tidemark must be loaded when the server starts"),
 				 errhint("Add tidemark to shared_preload_libraries and restart the server.")));
 
-	DefineCustomBoolVariable("tidemark.internal",
-							 "Marks a session as Tidemark's own.",
-							 "It passes the fence, and its schema changes are not captured.",
-							 &tm_internal, false, PGC_SUSET,
-							 GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
-
 	tm_copy_init();
 
-	/* Hooks installed last run first: the fence must see a statement before its capture does. */
+	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */
 	tm_rows_init();
 	tm_schema_init();
 	tm_commit_init();
+	tm_gate_init();
 
 	MarkGUCPrefixReserved("tidemark");
 }

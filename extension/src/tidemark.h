@@ -3,11 +3,12 @@
  *		What the extension's parts offer each other.
  *
  * commit/	the clock, the fence, resolved marks and cross-node commits
+ * gate/	the one way in which Tidemark runs an application's code
  * rows/	table identities, row images, the output plugin, apply and history
  * schema/	capturing and replaying schema changes
  * copy/	reading pages and running pg_dump's statements, for the first copy
  *
- * schema/ and copy/ use rows/, and all use commit/.  compat.h hides what
+ * schema/ and copy/ use rows/, and all use commit/ and gate/.  compat.h hides what
  * differs between PostgreSQL's versions.
  */
 #ifndef TIDEMARK_H
@@ -22,6 +23,7 @@
 #define ERRCODE_TM_DIVERGED			MAKE_SQLSTATE('T','M','0','0','2')
 #define ERRCODE_TM_STREAM_GAP		MAKE_SQLSTATE('T','M','0','0','3')
 #define ERRCODE_TM_BROKEN_STREAM	MAKE_SQLSTATE('T','M','0','0','4')
+#define ERRCODE_TM_CODE_TIMEOUT		MAKE_SQLSTATE('T','M','0','2','0')
 
 /*
  * A commit record carries our timestamp in its origin timestamp, which counts
@@ -35,7 +37,7 @@
 #define TM_MESSAGE_SCHEMA	'S'
 #define TM_MESSAGE_DELTA	'D'
 
-/* The setting tidemark.internal: this session is Tidemark's own. */
+/* The setting tidemark.internal: this session is Tidemark's own.  It is off inside the gate. */
 extern bool tm_internal;
 
 extern void tm_commit_init(void);

@@ -61,7 +61,7 @@ func TestSchemaReplayGivesNoPrivilege(t *testing.T) {
 			BEGIN EXECUTE attack; EXCEPTION WHEN OTHERS THEN RETURN; END;
 			RAISE 'as % the attack worked: %', current_user, attack USING ERRCODE = 'ZZ000'; END$$;
 		CREATE FUNCTION attack(i int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN
-			IF current_setting('tidemark.internal')::bool THEN
+			IF `+w.onStandby()+` THEN
 				PERFORM s.try(a) FROM unnest('{"`+strings.Join(attacks, `","`)+`"}'::text[]) a;
 				PERFORM set_config('application_name', 'changed', false);
 			END IF;

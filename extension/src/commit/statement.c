@@ -27,6 +27,7 @@
 #include "utils/lsyscache.h"
 
 #include "commit/commit.h"
+#include "gate/gate.h"
 
 #define READ_ONLY_SETTING "default_transaction_read_only"
 
@@ -64,10 +65,11 @@ tm_forget_writes(void)
 	tm_nextval_forget();
 }
 
+/* The gate has stricter rules of its own. */
 static bool
 applies(void)
 {
-	return !IsParallelWorker() && tm_node_here();
+	return !IsParallelWorker() && !tm_in_gate() && tm_node_here();
 }
 
 static bool

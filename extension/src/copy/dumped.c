@@ -7,25 +7,28 @@
  * object's owner may lack the rights to create it again.  So a statement runs
  * in one of two ways.  With no owner given it runs as the caller, and fails
  * before it would call anything but a built-in immutable function.  With an
- * owner it runs as that role, with no way back.
+ * owner it runs as that role.  Either way it runs inside the gate.
  */
 #include "postgres.h"
 
+#include "access/relation.h"
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_proc.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "parser/parse_utilcmd.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
-#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/regproc.h"
+#include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "schema/schema.h"
 #include "tidemark.h"
 
@@ -83,6 +86,31 @@ trust_foreign_keys(Node *tree)
 	}
 }
 
+/*
+ * pg_dump's names are meant for an empty search path, and the functions of an
+ * index for its owner's.  So the names are looked up before the path changes.
+ */
+static void
+run_permitted(PlannedStmt *statement, const char *sql)
+{
+	int			gate = 0;
+
+	if (IsA(statement->utilityStmt, IndexStmt))
+	{
+		IndexStmt  *index = (IndexStmt *) statement->utilityStmt;
+		Relation	table = relation_openrv(index->relation, ShareLock);
+
+		statement->utilityStmt = (Node *) transformIndexStmt(RelationGetRelid(table), index, sql);
+		gate = tm_gate_enter(GetUserId());
+		tm_gate_take_settings(tm_settings_of_role(table->rd_rel->relowner, RelationGetNamespace(table)));
+		relation_close(table, NoLock);
+	}
+	tm_gate_permit(statement->utilityStmt);
+	ProcessUtility(statement, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+	if (gate != 0)
+		tm_gate_leave(gate);
+}
+
 static void
 run_statements(const char *sql)
 {
@@ -99,7 +127,7 @@ run_statements(const char *sql)
 		statement->stmt_location = raw->stmt_location;
 		statement->stmt_len = raw->stmt_len;
 		PushActiveSnapshot(GetTransactionSnapshot());
-		ProcessUtility(statement, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+		run_permitted(statement, sql);
 		PopActiveSnapshot();
 		CommandCounterIncrement();
 	}
@@ -108,16 +136,11 @@ run_statements(const char *sql)
 Datum
 tidemark_run_dumped(PG_FUNCTION_ARGS)
 {
-	int			level = NewGUCNestLevel();
-	Oid			caller;
-	int			context;
+	int			gate;
 
 	if (PG_ARGISNULL(0))
 		PG_RETURN_VOID();
-	GetUserIdAndSecContext(&caller, &context);
-	if (!PG_ARGISNULL(1))
-		SetUserIdAndSecContext(get_role_oid(NameStr(*PG_GETARG_NAME(1)), false),
-							   context | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
+	gate = tm_gate_enter(PG_ARGISNULL(1) ? GetUserId() : get_role_oid(NameStr(*PG_GETARG_NAME(1)), false));
 	guarding = PG_ARGISNULL(1);
 	PG_TRY();
 	{
@@ -128,9 +151,6 @@ tidemark_run_dumped(PG_FUNCTION_ARGS)
 		guarding = false;
 	}
 	PG_END_TRY();
-
-	/* After an error, the abort does both. */
-	AtEOXact_GUC(false, level);
-	SetUserIdAndSecContext(caller, context);
+	tm_gate_leave(gate);
 	PG_RETURN_VOID();
 }

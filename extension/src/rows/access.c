@@ -16,6 +16,7 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 
+#include "gate/gate.h"
 #include "rows/access.h"
 
 /* Fewer pairs than this seldom share a page. */
@@ -128,11 +129,17 @@ plan_access(Relation rel, TmLayout *layout)
 	return access;
 }
 
+/* Loading an index's expressions calls any function in them whose arguments are constant. */
 TmAccess *
 tm_access(Relation rel, TmLayout *layout)
 {
 	if (layout->access == NULL)
+	{
+		int			gate = tm_enter_code_of(rel);
+
 		layout->access = plan_access(rel, layout);
+		tm_gate_leave(gate);
+	}
 	return layout->access;
 }
 

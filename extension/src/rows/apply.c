@@ -28,11 +28,11 @@
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
-#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/access.h"
 #include "rows/files.h"
 #include "rows/history.h"
@@ -57,6 +57,7 @@ typedef struct Applier
 	int			insert_options;
 	bool		unchecked;		/* new rows are not encoded again */
 	bool		emptied;		/* the old rows are gone, and the indexes come last */
+	bool		runs_code;		/* an index calls an application's function */
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
@@ -142,8 +143,14 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 static void
 index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes which)
 {
+	int			gate = 0;
+
 	if (!applier->rel->rd_rel->relhasindex || applier->emptied)
 		return;
+
+	/* Row by row, so that no setting which that code changes is in force when the next row is read and checked. */
+	if (applier->runs_code)
+		gate = tm_enter_code_of(applier->rel);
 	if (applier->target == NULL)
 	{
 		MemoryContextSwitchTo(applier->per_table);
@@ -162,6 +169,8 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 	}
 	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which);
 	ResetPerTupleExprContext(applier->estate);
+	if (gate != 0)
+		tm_gate_leave(gate);
 }
 
 /* False if an earlier pair of this delta has taken the row. */
@@ -371,6 +380,7 @@ prepare(Applier *applier)
 
 	applier->layout = layout;
 	applier->access = tm_access(applier->rel, layout);
+	applier->runs_code = tm_indexes_run_code(applier->rel, layout);
 	applier->snapshot = GetActiveSnapshot();
 	applier->command = GetCurrentCommandId(true);
 	applier->per_row = AllocSetContextCreate(applier->per_table, "tidemark row", ALLOCSET_DEFAULT_SIZES);
@@ -431,19 +441,9 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	int			options = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED ? TABLE_INSERT_SKIP_FSM : 0;
 	Applier		applier = {.rel = rel,.insert_options = options,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
 	ErrorContextCallback context = {error_context_stack, name_table, rel};
-	Oid			user;
-	int			security;
-	int			level;
+	int			gate = tm_gate_enter(rel->rd_rel->relowner);
 
-	/* Index expressions and nested domains run the owner's code, so with the owner's rights. */
-	GetUserIdAndSecContext(&user, &security);
-	SetUserIdAndSecContext(rel->rd_rel->relowner, security | SECURITY_RESTRICTED_OPERATION);
-	level = NewGUCNestLevel();
 	PushActiveSnapshot(GetLatestSnapshot());
-
-	/* Our session passes the fence, and that code must not.  An abort resets this too. */
-	XactReadOnly = true;
-
 	PG_TRY();
 	{
 		error_context_stack = &context;
@@ -458,10 +458,8 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	}
 	PG_END_TRY();
 
-	XactReadOnly = false;
 	PopActiveSnapshot();
-	AtEOXact_GUC(false, level);
-	SetUserIdAndSecContext(user, security);
+	tm_gate_leave(gate);
 	table_close(rel, NoLock);
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(memory);

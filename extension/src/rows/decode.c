@@ -6,10 +6,12 @@
  */
 #include "postgres.h"
 
+#include "access/table.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
 
+#include "gate/gate.h"
 #include "rows/image.h"
 
 static void
@@ -143,6 +145,19 @@ tm_parse_integer(TmBytes text, int64 *result)
 	return true;
 }
 
+/* A domain inside an array, a range or a composite value has its checks run by the input function. */
+static Datum
+parse_in_gate(TmColumn *column, TmBytes text)
+{
+	Relation	rel = table_open(column->checked_in, NoLock);
+	int			gate = tm_enter_code_of(rel);
+	Datum		value = InputFunctionCall(&column->input, tm_server_string(text), column->ioparam, column->typmod);
+
+	tm_gate_leave(gate);
+	table_close(rel, NoLock);
+	return value;
+}
+
 Datum
 tm_parse_value(TmColumn *column, TmBytes text)
 {
@@ -157,5 +172,7 @@ tm_parse_value(TmColumn *column, TmBytes text)
 		(void) pg_verify_mbstr(PG_UTF8, text.data, text.length, false);
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
 	}
+	if (OidIsValid(column->checked_in))
+		return parse_in_gate(column, text);
 	return InputFunctionCall(&column->input, tm_server_string(text), column->ioparam, column->typmod);
 }

@@ -19,6 +19,7 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/files.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
@@ -82,6 +83,7 @@ void
 tm_build_indexes(Relation rel)
 {
 	ReindexParams options = {0};
+	int			gate = tm_enter_code_of(rel);
 	ListCell   *cell;
 
 	CommandCounterIncrement();
@@ -94,6 +96,7 @@ tm_build_indexes(Relation rel)
 		tm_reindex_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence, &options);
 		CommandCounterIncrement();
 	}
+	tm_gate_leave(gate);
 }
 
 static void

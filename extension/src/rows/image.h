@@ -34,6 +34,7 @@ typedef struct TmColumn
 	int16		typlen;
 	bool		byval;
 	bool		not_null;
+	Oid			checked_in;		/* its table, if reading a value runs a domain's check */
 	Oid			ioparam;
 	FmgrInfo	input;
 	FmgrInfo	output;
@@ -47,6 +48,7 @@ typedef struct TmLayout
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
 	bool		needs_settings; /* does any column's text depend on them? */
+	struct TmCode *code;		/* filled in by code.c when first needed */
 	struct TmAccess *access;	/* filled in by access.c when first needed */
 } TmLayout;
 
@@ -88,6 +90,10 @@ tm_row_of(TupleTableSlot *slot)
 extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
 extern TmLayout *tm_require_layout(Relation rel);
 extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
+
+/* code.c */
+extern bool tm_indexes_run_code(Relation rel, TmLayout *layout);
+extern List *tm_types_within(Oid type);
 
 /* encode.c */
 extern void tm_fix_session_settings(void);

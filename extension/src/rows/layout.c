@@ -10,6 +10,7 @@
 #include "access/relation.h"
 #include "access/table.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_type.h"
 #include "utils/hsearch.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
@@ -97,6 +98,7 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 {
 	Oid			function;
 	bool		is_varlena;
+	ListCell   *cell;
 
 	column->index = attribute->attnum - 1;
 	column->typmod = attribute->atttypmod;
@@ -107,6 +109,9 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	fmgr_info_cxt(function, &column->input, memory);
 	getTypeOutputInfo(column->type, &function, &is_varlena);
 	fmgr_info_cxt(function, &column->output, memory);
+	foreach(cell, tm_types_within(column->type))
+		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
+			column->checked_in = attribute->attrelid;
 }
 
 /* The layout has a memory context of its own, below the current one. */

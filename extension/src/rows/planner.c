@@ -17,8 +17,11 @@
  */
 #include "postgres.h"
 
+#include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/transam.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
@@ -34,10 +37,26 @@
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "tidemark.h"
 
 static planner_hook_type next_planner;
+
+/* Nothing locks a function, so one that the query names may have been dropped by now. */
+static bool
+is_at(Oid function)
+{
+	HeapTuple	tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+	bool		is_ours;
+
+	if (tuple == NULL)
+		return false;
+	is_ours = namestrcmp(&((Form_pg_proc) GETSTRUCT(tuple))->proname, "at") == 0 &&
+		((Form_pg_proc) GETSTRUCT(tuple))->pronamespace == GetSysCacheOid1(NAMESPACENAME, Anum_pg_namespace_oid, CStringGetDatum("tidemark"));
+	ReleaseSysCache(tuple);
+	return is_ours;
+}
 
 /* The call, if the entry is tidemark.at() and nothing else. */
 static FuncExpr *
@@ -48,9 +67,7 @@ call_of_at(RangeTblEntry *entry)
 	if (entry->rtekind != RTE_FUNCTION || entry->funcordinality || list_length(entry->functions) != 1)
 		return NULL;
 	call = (FuncExpr *) linitial_node(RangeTblFunction, entry->functions)->funcexpr;
-	if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId || list_length(call->args) != 2 ||
-		strcmp(get_func_name(call->funcid), "at") != 0 ||
-		strcmp(get_namespace_name(get_func_namespace(call->funcid)), "tidemark") != 0)
+	if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId || list_length(call->args) != 2 || !is_at(call->funcid))
 		return NULL;
 
 	/* D will be computed twice. */
@@ -179,7 +196,9 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		pg_class_aclcheck(relid, GetUserId(), ACL_SELECT) != ACLCHECK_OK ||
 		tm_schema_aclcheck(get_rel_namespace(relid), ACL_USAGE) != ACLCHECK_OK)
 		return;
-	rel = relation_open(relid, AccessShareLock);
+	rel = try_relation_open(relid, AccessShareLock);
+	if (rel == NULL)
+		return;
 
 	/* The scan has no policies, and a condition could leak what it is shown. */
 	if (!rel->rd_rel->relrowsecurity && columns_still_match(query, number, RelationGetDescr(rel)))

@@ -5,6 +5,7 @@
  * registry.c	the table tidemark.tables, and which relations belong in it
  * definition.c	an identity as JSON, and binding a local relation to one
  * layout.c		the cache of how each table's columns map to an image
+ * code.c		the application's code that storing a row can call
  * encode.c		rows to images
  * decode.c		deltas to images, and images to rows
  * scan.c		whole tables to deltas
@@ -88,6 +89,12 @@ extern void tm_scan_deltas(Relation rel, Snapshot snapshot, bool remove,
  */
 extern int	tm_fix_settings(void);
 extern void tm_restore_settings(int level);
+
+/*
+ * Enters the gate with the role and the settings that suit the functions in a
+ * table's indexes.  Pass the result to tm_gate_leave.
+ */
+extern int	tm_enter_code_of(Relation rel);
 
 /* If set, this is called before each delta is applied. */
 extern void (*tm_before_delta) (int64 table_id, const char *delta, int length);

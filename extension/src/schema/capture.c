@@ -32,6 +32,7 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 
+#include "gate/gate.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 #include "tidemark.h"
@@ -63,17 +64,10 @@ is_replaying(void)
 	return statement != NULL && change == NULL;
 }
 
-/* Could an application's code be running in a session that passes the fence? */
-static bool
-is_borrowing(void)
-{
-	return is_replaying() || (tm_internal && InSecurityRestrictedOperation());
-}
-
 bool
 tm_is_captured(void)
 {
-	return !tm_internal && !tm_in_helper && tm_is_primary();
+	return !tm_internal && !tm_in_helper && !tm_in_gate() && tm_is_primary();
 }
 
 /* The innermost statement that is being captured, or NULL. */
@@ -177,7 +171,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		(access == OAT_FUNCTION_EXECUTE &&
 		 (object == F_LO_PUT || object == F_LOWRITE || object == F_LO_TRUNCATE || object == F_LO_TRUNCATE64)))
 	{
-		if (is_borrowing() || tm_is_captured())
+		if (tm_in_gate() || tm_is_captured())
 			refuse_large_object();
 		return;
 	}
@@ -232,11 +226,6 @@ check_write(Oid relid)
 {
 	ListCell   *cell;
 
-	if (is_borrowing() && !creating_extension && get_rel_relkind(relid) != RELKIND_MATVIEW &&
-		get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
-		ereport(ERROR,
-				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-				 errmsg("cannot write to \"%s\" from code that Tidemark runs for another role", get_rel_name(relid))));
 	if (change == NULL && !(is_replaying() && creating_extension))
 		return;
 
@@ -273,7 +262,7 @@ check_permissions(List *range_table, bool complain)
 {
 	ListCell   *cell;
 
-	if ((statement != NULL || is_borrowing()) && !tm_in_helper)
+	if (statement != NULL && !tm_in_helper)
 		foreach(cell, range_table)
 		{
 			RangeTblEntry *entry = lfirst(cell);
@@ -483,7 +472,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	Node	   *tree = plan->utilityStmt;
 	bool		maintains = rebuilds_indexes(tree);
 
-	if (!tm_internal)
+	if (!tm_internal && !tm_in_gate())
 		tm_check_other_database(tree);
 	if (context != PROCESS_UTILITY_SUBCOMMAND && tm_treatment_of(tree) == TM_REFUSE && tm_is_captured())
 		tm_refuse(CreateCommandName(tree), "This release of Tidemark does not know that kind of statement.",
@@ -510,10 +499,6 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		}
 		run(&utility);
 	}
-	else if (is_replaying() && tree != statement->tree)
-		ereport(ERROR,
-				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-				 errmsg("cannot run %s while replaying a schema change", CreateCommandName(tree))));
 	else if (!is_replaying() && tm_is_captured())
 		capture(&utility, maintains ? follow_maintenance : follow);
 	else
@@ -525,8 +510,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 
 /*
  * Runs a statement that the primary logged, and notes what it creates and
- * drops.  The session passes the fence, so any function of the application's
- * that the statement calls is kept from writing here.
+ * drops.  The caller has entered the gate.
  */
 void
 tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql)
@@ -535,6 +519,7 @@ tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql)
 		elog(ERROR, "cannot replay a schema change from inside another");
 	replayed->tree = plan->utilityStmt;
 	statement = replayed;
+	tm_gate_permit(plan->utilityStmt);
 	PG_TRY();
 	{
 		ProcessUtility(plan, sql, true, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);

@@ -15,6 +15,7 @@
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 
@@ -34,8 +35,9 @@ tm_query(const char *sql, bool read_only, int nargs, TmArgument *args)
 	bool		was_in_helper = tm_in_helper;
 	Oid			user;
 	int			security;
-	int			level = tm_fix_settings();
+	int			gate = tm_gate_suspend();
 
+	(void) tm_fix_settings();
 	Assert(nargs <= MAX_ARGUMENTS);
 	for (int i = 0; i < nargs; i++)
 	{
@@ -64,8 +66,7 @@ tm_query(const char *sql, bool read_only, int nargs, TmArgument *args)
 	result = SPI_getbinval(SPI_tuptable->vals[0], SPI_tuptable->tupdesc, 1, &isnull);
 	result = isnull ? 0 : SPI_datumTransfer(PointerGetDatum(PG_DETOAST_DATUM(result)), false, -1);
 	SPI_finish();
-	SetUserIdAndSecContext(user, security);
-	tm_restore_settings(level);
+	tm_gate_leave(gate);
 	return result;
 }
 

@@ -14,10 +14,11 @@
 #include "catalog/index.h"
 #include "commands/defrem.h"
 #include "fmgr.h"
-#include "miscadmin.h"
-#include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+
+#include "gate/gate.h"
+#include "rows/rows.h"
 
 PG_FUNCTION_INFO_V1(tidemark_renew_index);
 
@@ -29,22 +30,16 @@ spare_name(Oid index, const char *label)
 
 /*
  * Merely loading an index's expressions can call an application's functions.
- * So all of this runs as the table's owner, and cannot write.  Deferrable
+ * So all of this runs inside the gate.  Deferrable
  * constraints are not checked, as in any delta.
  */
 static Oid
 build_copy(Relation rel, Oid old, bool is_checked)
 {
-	int			level = NewGUCNestLevel();
+	int			gate = tm_enter_code_of(rel);
 	Relation	index;
 	IndexInfo  *info;
 	Oid			new;
-	Oid			user;
-	int			security;
-
-	GetUserIdAndSecContext(&user, &security);
-	SetUserIdAndSecContext(rel->rd_rel->relowner, security | SECURITY_RESTRICTED_OPERATION);
-	XactReadOnly = true;
 
 	new = index_concurrently_create_copy(rel, old, get_rel_tablespace(old), spare_name(old, "new"));
 	CommandCounterIncrement();
@@ -56,9 +51,7 @@ build_copy(Relation rel, Oid old, bool is_checked)
 	index_set_state_flags(new, INDEX_CREATE_SET_READY);
 	CommandCounterIncrement();
 
-	XactReadOnly = false;
-	AtEOXact_GUC(false, level);
-	SetUserIdAndSecContext(user, security);
+	tm_gate_leave(gate);
 	return new;
 }
 

@@ -2,9 +2,7 @@
  * replay.c
  *		Runs a logged schema change on the standby.
  *
- * Each statement runs as the role that ran it on the primary, in a restricted
- * operation: no function that it calls can take the session's role back, and
- * whatever settings such a function changes are undone.
+ * Each statement runs inside the gate, as the role that ran it on the primary.
  */
 #include "postgres.h"
 
@@ -27,6 +25,7 @@
 #include "utils/resowner.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 #include "tidemark.h"
@@ -100,15 +99,21 @@ set_locally(const char *name, const char *value, GucContext context)
 }
 
 static void
+take_session_user(JsonbContainer *record)
+{
+	char	   *session_user = optional_string(record, "session_user");
+
+	set_locally("session_authorization", session_user ? session_user : string_of(member(record, "role"), "role"), PGC_SUSET);
+}
+
+static void
 take_settings(JsonbContainer *record)
 {
 	JsonbIterator *settings = JsonbIteratorInit(container_of(member(record, "settings"), "settings"));
-	char	   *session_user = optional_string(record, "session_user");
 	JsonbIteratorToken token;
 	JsonbValue	value;
 	char	   *name = NULL;
 
-	set_locally("session_authorization", session_user ? session_user : string_of(member(record, "role"), "role"), PGC_SUSET);
 	while ((token = JsonbIteratorNext(&settings, &value, true)) != WJB_DONE)
 	{
 		if (token == WJB_KEY)
@@ -177,13 +182,13 @@ run_as_role(JsonbContainer *record, bool purge)
 	List	   *volatile created = NIL;
 	List	   *parsed;
 	Node	   *tree;
-	Oid			user;
-	int			security;
+	int			gate;
 	ListCell   *cell;
 
+	take_session_user(record);
+	gate = tm_gate_enter(role);
+	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
-	GetUserIdAndSecContext(&user, &security);
-	SetUserIdAndSecContext(role, security | SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION);
 	parsed = raw_parser(sql, RAW_PARSE_DEFAULT);
 	if (list_length(parsed) != 1)
 		malformed("sql");
@@ -202,7 +207,7 @@ run_as_role(JsonbContainer *record, bool purge)
 		set_time(transaction_start, statement_start);
 	}
 	PG_END_TRY();
-	SetUserIdAndSecContext(user, security);
+	tm_gate_leave(gate);
 	AtEOXact_GUC(false, level);
 
 	return created;

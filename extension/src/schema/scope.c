@@ -197,7 +197,9 @@ address_scope(ObjectType type, Node *object)
 
 	if (type == OBJECT_DATABASE)
 		return database_scope(strVal(object));
-	if (type == OBJECT_LARGEOBJECT || type == OBJECT_TABLESPACE || type == OBJECT_PARAMETER_ACL ||
+	if (type == OBJECT_PARAMETER_ACL)
+		return TM_REPLICATED;
+	if (type == OBJECT_LARGEOBJECT || type == OBJECT_TABLESPACE ||
 		type == OBJECT_PUBLICATION || type == OBJECT_SUBSCRIPTION)
 		return TM_LOCAL;
 	if (type == OBJECT_INDEX && IsA(object, List))

@@ -1,0 +1,246 @@
+/*
+ * calls.c
+ *		The time limit on a call, and the net under calls that missed the gate.
+ *
+ * The limit is on each call of a function, and not on the whole stay in the
+ * gate, because an honest index build may take an hour.  A procedural function
+ * is seen by the function manager's hook.  A function in SQL is seen when its
+ * query runs: hooking it would keep PostgreSQL from inlining it, and the standby
+ * would then accept and match other index expressions than the primary did.
+ *
+ * PostgreSQL calls an immutable function whenever it first loads an index
+ * expression or a partition key, as whoever happens to ask.  Nobody can list the
+ * places where that happens.  So in a session that has Tidemark's rights, such a
+ * call enters the gate by itself.
+ */
+#include "postgres.h"
+
+#include "access/htup_details.h"
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "catalog/pg_language.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
+#include "executor/executor.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/guc.h"
+#include "utils/syscache.h"
+#include "utils/timeout.h"
+
+#include "gate/gate.h"
+#include "tidemark.h"
+
+static needs_fmgr_hook_type next_needs_fmgr;
+static fmgr_hook_type next_fmgr;
+static ExecutorRun_hook_type next_executor_run;
+
+static int	timeout_ms = 10000;
+static TimeoutId timer = MAX_TIMEOUTS;
+static volatile sig_atomic_t overdue;
+
+/* The calls in progress inside the gate.  The outermost has the timer, and its changes to settings end with it. */
+static int	calls;
+static int	settings_level;
+
+/* The code of the function that call_function is about to stand in for. */
+static PGFunction real_function;
+
+bool
+tm_in_gated_call(void)
+{
+	return calls > 0;
+}
+
+static void
+cancel_call(void)
+{
+	overdue = true;
+	QueryCancelPending = true;
+	InterruptPending = true;
+	SetLatch(MyLatch);
+}
+
+/* A function that catches the cancellation gets another at once, until it has no handler left. */
+static void
+on_subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
+{
+	if (event == SUBXACT_EVENT_ABORT_SUB && overdue)
+		cancel_call();
+}
+
+static void
+begin_call(void)
+{
+	tm_gate_tighten();
+	if (timer == MAX_TIMEOUTS)
+		timer = RegisterTimeout(USER_TIMEOUT, cancel_call);
+	if (calls++ > 0)
+		return;
+	settings_level = NewGUCNestLevel();
+	if (timeout_ms > 0)
+		enable_timeout_after(timer, timeout_ms);
+}
+
+static void
+end_call(bool failed)
+{
+	const char *context = NULL;
+
+	Assert(calls > 0);
+	if (--calls > 0)
+		return;
+	disable_timeout(timer, false);
+	if (!failed)
+		AtEOXact_GUC(false, settings_level);
+	if (!overdue)
+		return;
+	overdue = false;
+	QueryCancelPending = false;
+	if (failed)
+	{
+		MemoryContextSwitchTo(CurTransactionContext);
+		context = CopyErrorData()->context;
+		FlushErrorState();
+	}
+	ereport(ERROR,
+			(errcode(ERRCODE_TM_CODE_TIMEOUT),
+			 errmsg("one call of an application's function took more than %d ms", timeout_ms),
+			 context ? errdetail_internal("It was in: %s", context) : 0,
+			 errhint("Replace the function on this server, with tidemark.internal on, or raise tidemark.code_timeout.")));
+}
+
+/* The role to run a function as if it is called with Tidemark's rights, or InvalidOid to let it have them. */
+static Oid
+role_in_net(Form_pg_proc function)
+{
+	/* A worker of a parallel index build has our settings, and has not been through the gate. */
+	if (IsParallelWorker() && InSecurityRestrictedOperation() && !superuser())
+		return GetUserId();
+	if (superuser_arg(function->proowner) ||
+		(function->provolatile != PROVOLATILE_IMMUTABLE && function->prorettype != EVENT_TRIGGEROID && !IsParallelWorker()))
+		return InvalidOid;
+	return function->proowner;
+}
+
+static Form_pg_proc
+find_function(Oid oid)
+{
+	HeapTuple	tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(oid));
+
+	return tuple ? (Form_pg_proc) GETSTRUCT(tuple) : NULL;
+}
+
+static bool
+needs_hook(Oid oid)
+{
+	Form_pg_proc function;
+
+	if (next_needs_fmgr && next_needs_fmgr(oid))
+		return true;
+	if (!(tm_in_gate() || tm_has_our_rights()) || !IsTransactionState() || (function = find_function(oid)) == NULL)
+		return false;
+	if (function->prolang == INTERNALlanguageId || function->prolang == ClanguageId)
+		return false;
+	return tm_in_gate() ? function->prolang != SQLlanguageId : OidIsValid(role_in_net(function));
+}
+
+static Datum
+call_function(FunctionCallInfo fcinfo)
+{
+	int			gate = 0;
+	Datum		result;
+
+	fcinfo->flinfo->fn_addr = real_function;
+	if (tm_has_our_rights())
+	{
+		Form_pg_proc function = find_function(fcinfo->flinfo->fn_oid);
+		Oid			role = function ? role_in_net(function) : InvalidOid;
+
+		if (OidIsValid(role))
+			gate = tm_gate_enter(role);
+	}
+	if (!tm_in_gate() || tm_gate_is_open_to_script())
+		return FunctionCallInvoke(fcinfo);
+
+	begin_call();
+	PG_TRY();
+	{
+		result = FunctionCallInvoke(fcinfo);
+	}
+	PG_CATCH();
+	{
+		end_call(true);
+		PG_RE_THROW();
+	}
+	PG_END_TRY();
+	end_call(false);
+	if (gate != 0)
+		tm_gate_leave(gate);
+	return result;
+}
+
+/*
+ * The hook's own start and end do not nest with a function's SET clauses and
+ * SECURITY DEFINER, which are undone before the end is announced.  So the start
+ * only puts call_function in the function's place, for this one call.
+ */
+static void
+on_function(FmgrHookEventType event, FmgrInfo *function, Datum *private)
+{
+	if (next_fmgr)
+		next_fmgr(event, function, private);
+	if (event == FHET_START && (tm_in_gate() || tm_has_our_rights()))
+	{
+		Assert(function->fn_addr != call_function);
+		real_function = function->fn_addr;
+		function->fn_addr = call_function;
+	}
+}
+
+static void
+#if PG_VERSION_NUM >= 180000
+on_executor_run(QueryDesc *query, ScanDirection direction, uint64 count)
+#define RUN_ARGUMENTS query, direction, count
+#else
+on_executor_run(QueryDesc *query, ScanDirection direction, uint64 count, bool once)
+#define RUN_ARGUMENTS query, direction, count, once
+#endif
+{
+	ExecutorRun_hook_type run = next_executor_run ? next_executor_run : standard_ExecutorRun;
+
+	/* Other queries that a permitted statement runs are PostgreSQL's own, and may take long. */
+	if (!tm_in_gate() || tm_gate_is_open_to_script() ||
+		(tm_gate_permitted() != NULL && query->dest->mydest != DestSQLFunction))
+	{
+		run(RUN_ARGUMENTS);
+		return;
+	}
+	begin_call();
+	PG_TRY();
+	{
+		run(RUN_ARGUMENTS);
+	}
+	PG_CATCH();
+	{
+		end_call(true);
+		PG_RE_THROW();
+	}
+	PG_END_TRY();
+	end_call(false);
+}
+
+void
+tm_gate_calls_init(void)
+{
+	DefineCustomIntVariable("tidemark.code_timeout",
+							"How long one call of an application's function may take when Tidemark makes it.",
+							"0 sets no limit.", &timeout_ms, timeout_ms, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
+	RegisterSubXactCallback(on_subtransaction_event, NULL);
+	next_needs_fmgr = needs_fmgr_hook;
+	needs_fmgr_hook = needs_hook;
+	next_fmgr = fmgr_hook;
+	fmgr_hook = on_function;
+	next_executor_run = ExecutorRun_hook;
+	ExecutorRun_hook = on_executor_run;
+}

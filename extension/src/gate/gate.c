@@ -1,0 +1,235 @@
+/*
+ * gate.c
+ *		Entering and leaving the gate.
+ *
+ * Whether we are inside is kept here, and not in a setting, because any role
+ * can put a setting back to the session's default with RESET ALL.  For the same
+ * reason the read-only flag is only a second line of defence behind rules.c.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "commands/extension.h"
+#include "miscadmin.h"
+#include "nodes/parsenodes.h"
+#include "utils/guc.h"
+
+#include "gate/gate.h"
+#include "tidemark.h"
+
+/* Tidemark itself nests four deep.  More comes from code that reads at a sync point. */
+#define MAX_FRAMES 32
+
+#define CONFINED (SECURITY_LOCAL_USERID_CHANGE | SECURITY_RESTRICTED_OPERATION)
+
+typedef struct Frame
+{
+	bool		suspended;		/* it steps outside the gate */
+	int			transaction_level;
+	Node	   *permitted;
+	bool		loosened;		/* see tm_gate_permit */
+
+	/* What to go back to. */
+	Oid			user;
+	int			security;
+	int			settings_level;
+	bool		read_only;
+} Frame;
+
+static Frame frames[MAX_FRAMES];
+static int	depth;
+
+static bool internal_setting;
+bool		tm_internal;
+
+static Frame *
+innermost(void)
+{
+	Assert(depth > 0);
+	return &frames[depth - 1];
+}
+
+bool
+tm_in_gate(void)
+{
+	return depth > 0 && !innermost()->suspended;
+}
+
+/* Would a function that is called now borrow rights that are Tidemark's? */
+bool
+tm_has_our_rights(void)
+{
+	return depth > 0 ? innermost()->suspended : internal_setting;
+}
+
+static void
+set_depth(int new_depth)
+{
+	depth = new_depth;
+	tm_internal = internal_setting && !tm_in_gate();
+}
+
+static Frame *
+push_frame(bool suspended)
+{
+	Frame	   *frame = &frames[depth];
+
+	Assert(IsTransactionState());
+	if (depth == MAX_FRAMES)
+		ereport(ERROR,
+				(errcode(ERRCODE_STATEMENT_TOO_COMPLEX),
+				 errmsg("an application's code and Tidemark call each other too deeply")));
+	*frame = (Frame) {.suspended = suspended,.transaction_level = GetCurrentTransactionNestLevel()};
+	GetUserIdAndSecContext(&frame->user, &frame->security);
+	frame->settings_level = NewGUCNestLevel();
+	frame->read_only = XactReadOnly;
+	set_depth(depth + 1);
+	return frame;
+}
+
+int
+tm_gate_enter(Oid role)
+{
+	Frame	   *frame = push_frame(false);
+
+	Assert(OidIsValid(role));
+	SetUserIdAndSecContext(role, frame->security | CONFINED);
+	XactReadOnly = true;
+	return depth;
+}
+
+int
+tm_gate_suspend(void)
+{
+	if (push_frame(true) != frames)
+		XactReadOnly = frames[0].read_only;
+	return depth;
+}
+
+void
+tm_gate_leave(int handle)
+{
+	Frame	   *frame = innermost();
+
+	Assert(handle == depth);
+	Assert(frame->transaction_level == GetCurrentTransactionNestLevel());
+	AtEOXact_GUC(false, frame->settings_level);
+	SetUserIdAndSecContext(frame->user, frame->security);
+	XactReadOnly = frame->read_only;
+	set_depth(handle - 1);
+}
+
+/* These can store "SET role" for later, which PostgreSQL validates as if it were run now. */
+static bool
+may_store_a_role(Node *tree)
+{
+	return IsA(tree, AlterRoleSetStmt) || IsA(tree, AlterDatabaseSetStmt) ||
+		IsA(tree, CreateFunctionStmt) || IsA(tree, AlterFunctionStmt);
+}
+
+/*
+ * PostgreSQL refuses even to validate "SET role" in a restricted operation.  So
+ * a statement that may store one starts without the restriction, and gets it
+ * back before its first function call.  Its settings are validated before that.
+ */
+void
+tm_gate_permit(Node *tree)
+{
+	Frame	   *frame = innermost();
+	Oid			user;
+	int			security;
+
+	Assert(tm_in_gate() && !tm_in_gated_call());
+	tm_gate_tighten();
+	frame->permitted = tree;
+
+	/* What event triggers did on the primary is in the log, or in the dump. */
+	(void) set_config_option("session_replication_role", "replica", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+	if (may_store_a_role(tree))
+	{
+		GetUserIdAndSecContext(&user, &security);
+		SetUserIdAndSecContext(user, security & ~CONFINED);
+		frame->loosened = true;
+	}
+}
+
+/* Call this before anything that could be an application's code. */
+void
+tm_gate_tighten(void)
+{
+	Oid			user;
+	int			security;
+
+	Assert(tm_in_gate());
+	if (innermost()->loosened)
+	{
+		GetUserIdAndSecContext(&user, &security);
+		SetUserIdAndSecContext(user, security | CONFINED);
+		innermost()->loosened = false;
+	}
+	if (!tm_gate_is_open_to_script())
+		XactReadOnly = true;
+}
+
+Node *
+tm_gate_permitted(void)
+{
+	return innermost()->permitted;
+}
+
+/* An extension's script is the operator's code, and must do here all that it did on the primary. */
+bool
+tm_gate_is_open_to_script(void)
+{
+	return creating_extension && innermost()->permitted != NULL;
+}
+
+/* PostgreSQL has restored the role, the settings and the read-only flag. */
+static void
+leave_aborted_frames(int transaction_level)
+{
+	while (depth > 0 && innermost()->transaction_level >= transaction_level)
+		set_depth(depth - 1);
+}
+
+static void
+on_transaction_event(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_ABORT || event == XACT_EVENT_PARALLEL_ABORT)
+		leave_aborted_frames(0);
+	else if (depth > 0 && (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE))
+		elog(ERROR, "cannot end a transaction inside Tidemark's gate");
+}
+
+static void
+on_subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
+{
+	if (event == SUBXACT_EVENT_ABORT_SUB)
+		leave_aborted_frames(GetCurrentTransactionNestLevel());
+}
+
+static void
+assign_internal(bool value, void *extra)
+{
+	tm_internal = value && !tm_in_gate();
+}
+
+static const char *
+show_internal(void)
+{
+	return tm_internal ? "on" : "off";
+}
+
+void
+tm_gate_init(void)
+{
+	DefineCustomBoolVariable("tidemark.internal",
+							 "Marks a session as Tidemark's own.",
+							 "It passes the fence, and its schema changes are not captured.",
+							 &internal_setting, false, PGC_SUSET,
+							 GUC_DISALLOW_IN_FILE, NULL, assign_internal, show_internal);
+	RegisterXactCallback(on_transaction_event, NULL);
+	RegisterSubXactCallback(on_subtransaction_event, NULL);
+	tm_gate_rules_init();
+	tm_gate_calls_init();
+}

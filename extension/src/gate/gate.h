@@ -1,0 +1,61 @@
+/*
+ * gate.h
+ *		The one way in which Tidemark runs an application's code.
+ *
+ * Tidemark's sessions belong to a superuser and pass the fence.  Storing a row
+ * or repeating a statement can call whatever an application has put into an
+ * index, a check, a default or a domain.  Between tm_gate_enter and
+ * tm_gate_leave such code runs as an ordinary role, with tidemark.internal off.
+ * It can compute and read, for a limited time, and can do nothing else.
+ *
+ * gate.c		entering and leaving
+ * rules.c		what is refused inside
+ * calls.c		the time limit, and the net under calls that missed the gate
+ * settings.c	the settings that an owner's code expects
+ */
+#ifndef TIDEMARK_GATE_H
+#define TIDEMARK_GATE_H
+
+#include "nodes/pg_list.h"
+
+/*
+ * Each of these returns a handle for tm_gate_leave, which also undoes every
+ * change of a setting since.  They nest.  After an error the abort of the
+ * transaction or subtransaction leaves the gate, so no PG_TRY is needed.
+ */
+extern int	tm_gate_enter(Oid role);
+extern void tm_gate_leave(int handle);
+
+/* Steps outside again, to run SQL of Tidemark's own.  It changes no role. */
+extern int	tm_gate_suspend(void);
+
+/*
+ * Lets one utility statement run inside the gate that was entered last, with
+ * its subcommands and, if it has one, its extension's script.  "tree" must be
+ * the very node that ProcessUtility is then given.  The functions that the
+ * statement calls stay confined.
+ */
+extern void tm_gate_permit(Node *tree);
+
+extern bool tm_in_gate(void);
+
+/*
+ * The search path, time zone and custom settings that a new session of this
+ * role would have, as DefElems.  "schema" is searched last, if it is valid.
+ */
+extern List *tm_settings_of_role(Oid role, Oid schema);
+
+/* Puts such settings in force until the gate is left. */
+extern void tm_gate_take_settings(List *settings);
+
+/* The rest is for the files of gate/, and for _PG_init. */
+extern void tm_gate_init(void);
+extern void tm_gate_rules_init(void);
+extern void tm_gate_calls_init(void);
+extern Node *tm_gate_permitted(void);
+extern bool tm_gate_is_open_to_script(void);
+extern bool tm_has_our_rights(void);
+extern bool tm_in_gated_call(void);
+extern void tm_gate_tighten(void);
+
+#endif							/* TIDEMARK_GATE_H */

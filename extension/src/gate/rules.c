@@ -1,0 +1,150 @@
+/*
+ * rules.c
+ *		What is refused inside the gate.
+ *
+ * Code can have an effect in three ways: by a utility statement, by a query
+ * that writes, and by a function that PostgreSQL lets a query call although it
+ * changes something.  There is a hook for each.  None of the rules depends on
+ * the role, since a table's owner may be a superuser.
+ */
+#include "postgres.h"
+
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/objectaccess.h"
+#include "catalog/pg_proc.h"
+#include "executor/executor.h"
+#include "tcop/utility.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+
+#include "gate/gate.h"
+
+static ProcessUtility_hook_type next_process_utility;
+static ExecutorStart_hook_type next_executor_start;
+static object_access_hook_type next_object_access;
+
+/* How the names begin of the built-in functions whose effect outlasts a query. */
+static const char *const effectful_builtins[] = {
+	"brin_", "gin_", "lo_", "lowrite", "pg_advisory_lock", "pg_advisory_unlock", "pg_backup_", "pg_cancel_", "pg_copy_",
+	"pg_create_", "pg_drop_", "pg_export_", "pg_import_", "pg_logical_", "pg_notify", "pg_promote", "pg_reload_",
+	"pg_replication_", "pg_stat_reset", "pg_switch_", "pg_terminate_", "pg_try_advisory_lock", "setval",
+};
+
+/* These can take for ever.  Only inside a function is there a time limit on them. */
+static const char *const unbounded_builtins[] = {"pg_sleep", "query_to_xml", "ts_rewrite", "ts_stat"};
+
+/* The volatile functions of ours that only tell something.  A column's default may call one. */
+static const char *const telling_functions[] = {"clock", "current_epoch", "last_commit_ts"};
+
+static bool
+rules_apply(void)
+{
+	return tm_in_gate() && !tm_gate_is_open_to_script();
+}
+
+static void
+refuse(const char *what)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+			 errmsg("cannot run %s in code that Tidemark runs for an application", what),
+			 errdetail("A function in an index, a check or a default may only compute and read on the standby.")));
+}
+
+/* Settings are undone when the gate is left, and the others only lead to more statements. */
+static bool
+is_harmless(Node *tree)
+{
+	return IsA(tree, VariableSetStmt) || IsA(tree, VariableShowStmt) || IsA(tree, DoStmt) || IsA(tree, CallStmt);
+}
+
+static void
+on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
+				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
+{
+	Node	   *tree = plan->utilityStmt;
+
+	/* A subcommand can only come from a statement that has passed here. */
+	if (tm_in_gate() && (!rules_apply() || tree == tm_gate_permitted() || context == PROCESS_UTILITY_SUBCOMMAND))
+		XactReadOnly = false;
+	else if (tm_in_gate() && !is_harmless(tree))
+		refuse(CreateCommandName(tree));
+	(next_process_utility ? next_process_utility : standard_ProcessUtility)
+		(plan, source, read_only_tree, context, params, environment, dest, completion);
+}
+
+/* PostgreSQL's own validation of a foreign key may lock rows. */
+static void
+on_executor_start(QueryDesc *query, int flags)
+{
+	PlannedStmt *plan = query->plannedstmt;
+
+	if (rules_apply())
+	{
+		if (plan->commandType != CMD_SELECT || plan->hasModifyingCTE)
+			refuse("a query that writes");
+		if (plan->rowMarks != NIL && tm_in_gated_call() && !CommandIsReadOnly(plan))
+			refuse("a query that locks rows");
+		if (!tm_in_gated_call())
+			XactReadOnly = false;
+	}
+	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
+}
+
+static bool
+begins_with_any(const char *name, const char *const *beginnings, int count)
+{
+	for (int i = 0; i < count; i++)
+		if (strncmp(name, beginnings[i], strlen(beginnings[i])) == 0)
+			return true;
+	return false;
+}
+
+static bool
+is_forbidden(Oid function)
+{
+	const char *name;
+	const char *schema;
+
+	if (func_volatile(function) != PROVOLATILE_VOLATILE)
+		return false;
+
+	/* A statement prepares a new column's default even for an empty table, and never calls it. */
+	if (function == F_NEXTVAL)
+		return tm_gate_permitted() == NULL || tm_in_gated_call();
+
+	name = get_func_name(function);
+	if (function < FirstNormalObjectId)
+		return begins_with_any(name, effectful_builtins, lengthof(effectful_builtins)) ||
+			(!tm_in_gated_call() && begins_with_any(name, unbounded_builtins, lengthof(unbounded_builtins)));
+	schema = get_namespace_name(get_func_namespace(function));
+	for (int i = 0; i < lengthof(telling_functions); i++)
+		if (strcmp(name, telling_functions[i]) == 0)
+			return false;
+	return schema != NULL && strcmp(schema, "tidemark") == 0;
+}
+
+static void
+on_object_access(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
+{
+	if (access == OAT_FUNCTION_EXECUTE && rules_apply())
+	{
+		tm_gate_tighten();
+		if (is_forbidden(object))
+			refuse(psprintf("%s()", get_func_name(object)));
+	}
+	if (next_object_access)
+		next_object_access(access, class, object, column, arg);
+}
+
+void
+tm_gate_rules_init(void)
+{
+	next_process_utility = ProcessUtility_hook;
+	ProcessUtility_hook = on_process_utility;
+	next_executor_start = ExecutorStart_hook;
+	ExecutorStart_hook = on_executor_start;
+	next_object_access = object_access_hook;
+	object_access_hook = on_object_access;
+}
