@@ -199,27 +199,19 @@ on_function(FmgrHookEventType event, FmgrInfo *function, Datum *private)
 }
 
 static void
-#if PG_VERSION_NUM >= 180000
-on_executor_run(QueryDesc *query, ScanDirection direction, uint64 count)
-#define RUN_ARGUMENTS query, direction, count
-#else
-on_executor_run(QueryDesc *query, ScanDirection direction, uint64 count, bool once)
-#define RUN_ARGUMENTS query, direction, count, once
-#endif
+on_executor_run(TM_EXECUTOR_RUN_PARAMETERS)
 {
 	ExecutorRun_hook_type run = next_executor_run ? next_executor_run : standard_ExecutorRun;
 
-	/* Other queries that a permitted statement runs are PostgreSQL's own, and may take long. */
-	if (!tm_in_gate() || tm_gate_is_open_to_script() ||
-		(tm_gate_permitted() != NULL && query->dest->mydest != DestSQLFunction))
+	if (!tm_in_gate() || tm_gate_is_open_to_script() || tm_gate_runs_for_statement(query))
 	{
-		run(RUN_ARGUMENTS);
+		run(TM_EXECUTOR_RUN_ARGUMENTS);
 		return;
 	}
 	begin_call();
 	PG_TRY();
 	{
-		run(RUN_ARGUMENTS);
+		run(TM_EXECUTOR_RUN_ARGUMENTS);
 	}
 	PG_CATCH();
 	{

@@ -26,6 +26,7 @@ typedef struct Frame
 {
 	bool		suspended;		/* it steps outside the gate */
 	int			transaction_level;
+	Oid			role;
 	Node	   *permitted;
 	bool		loosened;		/* see tm_gate_permit */
 
@@ -93,6 +94,7 @@ tm_gate_enter(Oid role)
 	Frame	   *frame = push_frame(false);
 
 	Assert(OidIsValid(role));
+	frame->role = role;
 	SetUserIdAndSecContext(role, frame->security | CONFINED);
 	XactReadOnly = true;
 	return depth;
@@ -113,6 +115,9 @@ tm_gate_leave(int handle)
 
 	Assert(handle == depth);
 	Assert(frame->transaction_level == GetCurrentTransactionNestLevel());
+
+	/* Undoing SET SESSION AUTHORIZATION needs the restriction lifted first, and changes the role itself. */
+	SetUserIdAndSecContext(frame->user, frame->security);
 	AtEOXact_GUC(false, frame->settings_level);
 	SetUserIdAndSecContext(frame->user, frame->security);
 	XactReadOnly = frame->read_only;
@@ -125,6 +130,14 @@ may_store_a_role(Node *tree)
 {
 	return IsA(tree, AlterRoleSetStmt) || IsA(tree, AlterDatabaseSetStmt) ||
 		IsA(tree, CreateFunctionStmt) || IsA(tree, AlterFunctionStmt);
+}
+
+/* pg_dump puts these around a grant that was not the owner's.  They are obeyed only for a caller that stayed itself. */
+static bool
+names_a_grantor(Frame *frame, Node *tree)
+{
+	return IsA(tree, VariableSetStmt) && frame->role == frame->user && ((VariableSetStmt *) tree)->name != NULL &&
+		strcmp(((VariableSetStmt *) tree)->name, "session_authorization") == 0;
 }
 
 /*
@@ -145,7 +158,7 @@ tm_gate_permit(Node *tree)
 
 	/* What event triggers did on the primary is in the log, or in the dump. */
 	(void) set_config_option("session_replication_role", "replica", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-	if (may_store_a_role(tree))
+	if (may_store_a_role(tree) || names_a_grantor(frame, tree))
 	{
 		GetUserIdAndSecContext(&user, &security);
 		SetUserIdAndSecContext(user, security & ~CONFINED);

@@ -18,6 +18,8 @@
 
 #include "nodes/pg_list.h"
 
+struct QueryDesc;
+
 /*
  * Each of these returns a handle for tm_gate_leave, which also undoes every
  * change of a setting since.  They nest.  After an error the abort of the
@@ -54,6 +56,7 @@ extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);
 extern Node *tm_gate_permitted(void);
 extern bool tm_gate_is_open_to_script(void);
+extern bool tm_gate_runs_for_statement(struct QueryDesc *query);
 extern bool tm_has_our_rights(void);
 extern bool tm_in_gated_call(void);
 extern void tm_gate_tighten(void);

@@ -31,9 +31,6 @@ static const char *const effectful_builtins[] = {
 	"pg_replication_", "pg_stat_reset", "pg_switch_", "pg_terminate_", "pg_try_advisory_lock", "setval",
 };
 
-/* These can take for ever.  Only inside a function is there a time limit on them. */
-static const char *const unbounded_builtins[] = {"pg_sleep", "query_to_xml", "ts_rewrite", "ts_stat"};
-
 /* The volatile functions of ours that only tell something.  A column's default may call one. */
 static const char *const telling_functions[] = {"clock", "current_epoch", "last_commit_ts"};
 
@@ -74,7 +71,17 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 }
 
-/* PostgreSQL's own validation of a foreign key may lock rows. */
+/* Does the permitted statement itself run this query, to validate a foreign key or to fill a materialized view? */
+bool
+tm_gate_runs_for_statement(QueryDesc *query)
+{
+	if (tm_gate_permitted() == NULL || tm_in_gated_call())
+		return false;
+	if (query->dest->mydest == DestSPI)
+		return strncmp(query->sourceText, "SELECT fk.", 10) == 0 || strncmp(query->sourceText, "SELECT 1 FROM ", 14) == 0;
+	return query->dest->mydest == DestIntoRel || query->dest->mydest == DestTransientRel;
+}
+
 static void
 on_executor_start(QueryDesc *query, int flags)
 {
@@ -84,10 +91,10 @@ on_executor_start(QueryDesc *query, int flags)
 	{
 		if (plan->commandType != CMD_SELECT || plan->hasModifyingCTE)
 			refuse("a query that writes");
-		if (plan->rowMarks != NIL && tm_in_gated_call() && !CommandIsReadOnly(plan))
-			refuse("a query that locks rows");
-		if (!tm_in_gated_call())
+		if (tm_gate_runs_for_statement(query))
 			XactReadOnly = false;
+		else if (!CommandIsReadOnly(plan))
+			refuse("a query that locks rows");
 	}
 	(next_executor_start ? next_executor_start : standard_ExecutorStart) (query, flags);
 }
@@ -116,8 +123,7 @@ is_forbidden(Oid function)
 
 	name = get_func_name(function);
 	if (function < FirstNormalObjectId)
-		return begins_with_any(name, effectful_builtins, lengthof(effectful_builtins)) ||
-			(!tm_in_gated_call() && begins_with_any(name, unbounded_builtins, lengthof(unbounded_builtins)));
+		return begins_with_any(name, effectful_builtins, lengthof(effectful_builtins));
 	schema = get_namespace_name(get_func_namespace(function));
 	for (int i = 0; i < lengthof(telling_functions); i++)
 		if (strcmp(name, telling_functions[i]) == 0)
