@@ -71,6 +71,9 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 		return err
 	}
 	a.admitted = leader
+	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables()`); err != nil {
+		return err
+	}
 
 	side := role.SideOf(a.server.Cluster)
 	a.standing.set(nil)
@@ -194,7 +197,11 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 		}
 		return resolver.Run(ctx, resolver.Env{
 			Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
-			Draining: d.role.Phase == fleet.Draining, Retired: d.role.Retired,
+			Draining: d.role.Phase == fleet.Draining, Members: d.role.Nodes,
+			CurrentMembers: func(ctx context.Context) ([]fleet.NodeName, error) {
+				role, err := d.store.Role(ctx)
+				return role.Nodes, err
+			},
 			Published: func(ctx context.Context) (fleet.Timestamp, error) {
 				head, err := d.store.Head(ctx)
 				return head.U, err

@@ -2,9 +2,7 @@ package rejoin
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -14,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/resolver"
 )
 
 // stepDown puts the server on the standby side of the reign, with the first stage that it needs.
@@ -60,7 +59,9 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (string, er
 		return "", f.unreported(fmt.Sprintf("its disk is %v older than the one that it last showed", incumbent.Ceiling.Sub(o.Vouched)))
 	}
 	return stageSave, reign.Await(ctx, func() (drained bool, err error) {
-		if err := f.finishPrepared(ctx); err != nil {
+		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
+		// been told of success, so the report must have them.
+		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), f.consent.Discard, f.Log); err != nil {
 			return false, err
 		}
 		err = f.conn.QueryRow(ctx, `SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).Scan(&drained)
@@ -76,54 +77,6 @@ func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err er
 		return nil
 	})
 	return beyond, err
-}
-
-// finishPrepared ends each prepared transaction as its home decided. All of them lie above the base, so the rewind takes
-// back those that are committed here. But their clients may have been told of success, so the report must have them.
-func (f *follower) finishPrepared(ctx context.Context) error {
-	rows, _ := f.conn.Query(ctx, `SELECT gid FROM pg_prepared_xacts WHERE database = current_database()`)
-	gids, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err != nil {
-		return err
-	}
-	for _, gid := range gids {
-		decided, err := f.decision(ctx, gid)
-		if err != nil && !f.consent.Discard {
-			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", gid, err).
-				WithHint(`Start that node. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
-		}
-		verb := "ROLLBACK"
-		if decided != 0 {
-			verb, gid = "COMMIT", fmt.Sprintf("%s@%d", gid, decided)
-		}
-		if _, err := f.conn.Exec(ctx, verb+" PREPARED $1", pgx.QueryExecModeSimpleProtocol, gid); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// decision is the home's commit timestamp, or 0. The home's lease has run out, so a commit that it does not show by now
-// was never acknowledged.
-func (f *follower) decision(ctx context.Context, gid string) (decided fleet.Timestamp, err error) {
-	parts := strings.SplitN(gid, ":", 3)
-	if len(parts) != 3 || parts[0] != "tidemark" {
-		return 0, nil
-	}
-	home := f.Config.Cluster(f.Server.Cluster).Node(fleet.NodeName(parts[1]))
-	if home.Name == "" {
-		return 0, nil
-	}
-	conn, _, err := database.ConnectLeader(ctx, home, "rejoin")
-	if err != nil {
-		return 0, err
-	}
-	defer database.Close(conn)
-	err = conn.QueryRow(ctx, `SELECT coalesce(ts, 0) FROM tidemark.decisions WHERE gid = $1`, gid).Scan(&decided)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return 0, nil
-	}
-	return decided, err
 }
 
 // readLog visits every change that was committed above the base, in log order, without moving the slot. It is false if

@@ -20,20 +20,12 @@ type decision struct {
 
 // home is the node that decides some transactions.
 type home struct {
-	node    config.Node
-	retired bool
-	conn    *pgx.Conn // to the server that last answered
+	node config.Node
+	conn *pgx.Conn // to the server that last answered
 }
 
 // resolve asks for all the decisions in one commit. Every resolver passes them sorted, so two cannot deadlock.
 func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
-	if h.retired {
-		refusals := make([]decision, len(gids))
-		for i, gid := range gids {
-			refusals[i].GID = gid
-		}
-		return refusals, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	if h.conn != nil {

@@ -30,6 +30,9 @@ const (
 	listEvery, drainEvery = 200 * time.Millisecond, 5 * time.Millisecond
 	// ForgetEvery is how often old decisions are dropped. Each time, every primary node reads the head from etcd.
 	ForgetEvery = 5 * time.Second
+	// A decision outlasts its sync point by this much. If a client chose a timestamp from before its PREPARE, the sync point
+	// is published while the other part is still prepared, and that part must not be rolled back for want of the decision.
+	keepDecisionsFor = 10 * time.Second
 	// A home that says nothing for this long is given up, and its other servers are tried.
 	answerTimeout = 2 * time.Second
 	// An idle connection to a home is closed, or every node would keep one to every other.
@@ -41,8 +44,10 @@ type Env struct {
 	// Server is a leader on the primary side, and Cluster is its cluster.
 	Server  config.Server
 	Cluster config.Cluster
-	// Retired nodes are not asked. All that they decided was finished everywhere before they left.
-	Retired []fleet.NodeName
+	// Members are the nodes of the role record that the resolver was started for. CurrentMembers asks etcd for them anew.
+	// A retired node is not among them: all that it decided was finished everywhere before it left.
+	Members        []fleet.NodeName
+	CurrentMembers func(context.Context) ([]fleet.NodeName, error)
 	// Draining makes it finish every prepared transaction at once, as soon as the server refuses new writes.
 	Draining bool
 	// Published gives the U of a sync point that has been published, or 0.
@@ -83,11 +88,9 @@ func (env Env) watch(ctx context.Context) error {
 				grace = 0
 			}
 		}
-		rows, _ := conn.Query(ctx, `
-			SELECT gid, clock_timestamp() - prepared FROM pg_prepared_xacts WHERE database = current_database() ORDER BY gid`)
-		listed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[prepared])
+		listed, err := list(ctx, conn)
 		if err != nil {
-			return fmt.Errorf("could not list prepared transactions: %w", err)
+			return err
 		}
 		overdue := map[fleet.NodeName][]string{}
 		for _, gid := range waiting.overdue(listed, time.Now(), grace) {
@@ -95,7 +98,7 @@ func (env Env) watch(ctx context.Context) error {
 			if !ours {
 				continue
 			}
-			if len(env.Cluster.Node(name).Servers) == 0 && !slices.Contains(env.Retired, name) {
+			if !slices.Contains(env.Members, name) {
 				name = "" // clients choose these names, so they share one worker
 			}
 			overdue[name] = append(overdue[name], gid)
@@ -133,16 +136,18 @@ func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []st
 	case gids = <-queue:
 	}
 	if name == "" {
-		return problem.New(problem.Refused, "cannot resolve prepared transaction %q: its home is not a node of this cluster", gids[0]).
-			WithDetail("It holds back every sync point.").
-			WithHint("Add the node to the configuration. If there is no such node, end the transaction with ROLLBACK PREPARED.")
+		return env.refuseStrays(ctx, gids)
+	}
+	if len(env.Cluster.Node(name).Servers) == 0 {
+		return problem.New(problem.BadConfig, "cannot resolve prepared transaction %q: this agent's configuration lacks node %q", gids[0], name).
+			WithHint("Give the agent the deployment's current file, and restart it.")
 	}
 	local, err := database.Connect(ctx, env.Server, "resolver")
 	if err != nil {
 		return err
 	}
 	defer database.Close(local)
-	h := home{node: env.Cluster.Node(name), retired: slices.Contains(env.Retired, name)}
+	h := home{node: env.Cluster.Node(name)}
 	defer h.close()
 	for {
 		decisions, err := h.resolve(ctx, gids)
@@ -151,7 +156,11 @@ func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []st
 		}
 		var failures []error
 		for _, d := range decisions {
-			failures = append(failures, env.finish(ctx, local, d))
+			err := finish(ctx, local, d, env.Log)
+			if err == nil && !env.Draining {
+				env.Log.Info("finished an abandoned transaction", "gid", d.GID, "decided", d.Timestamp != nil)
+			}
+			failures = append(failures, err)
 		}
 		if err := errors.Join(failures...); err != nil {
 			return err
@@ -166,53 +175,38 @@ func (env Env) serve(ctx context.Context, name fleet.NodeName, queue <-chan []st
 	}
 }
 
-func (env Env) finish(ctx context.Context, local *pgx.Conn, d decision) error {
-	err := checkDecider(ctx, local, d)
+// refuseStrays rolls back the transactions whose home is not a member: it has been retired, or there is no such node. No
+// member will decide them, because each answers only to its own name.
+func (env Env) refuseStrays(ctx context.Context, gids []string) error {
+	// Read after the transactions were listed, so a home that had joined before their PREPARE is in it.
+	members, err := env.CurrentMembers(ctx)
 	if err != nil {
 		return err
 	}
-	if d.Timestamp != nil {
-		_, err = local.Exec(ctx, "COMMIT PREPARED $1", pgx.QueryExecModeSimpleProtocol, fmt.Sprintf("%s@%d", d.GID, *d.Timestamp))
-	} else {
-		_, err = local.Exec(ctx, "ROLLBACK PREPARED $1", pgx.QueryExecModeSimpleProtocol, d.GID)
-	}
-	const gone, busy, tooEarly = "42704", "55000", "22023"
-	switch database.ServerError(err).Code {
-	case gone, busy: // its client got there first
-		return nil
-	case tooEarly:
-		return problem.New(problem.Refused, "cannot commit %q at the timestamp that its home chose: %w", d.GID, err).
-			WithDetail("Its client did not pass this node's clock to tidemark.decide(). It holds back every sync point.").
-			WithHint("Fix the client. Then, with tidemark.internal on, run COMMIT PREPARED with no timestamp. " +
-				"Sync points between the two timestamps will hold only part of it.")
-	}
+	local, err := database.Connect(ctx, env.Server, "resolver")
 	if err != nil {
-		return fmt.Errorf("could not finish %q: %w", d.GID, err)
+		return err
 	}
-	if !env.Draining {
-		env.Log.Info("finished an abandoned transaction", "gid", d.GID, "committed", d.Timestamp != nil)
+	defer database.Close(local)
+	var failures []error
+	for _, gid := range gids {
+		if name, _ := homeOf(gid); !slices.Contains(members, name) {
+			env.Log.Warn("rolling back a prepared transaction whose home is not a member", "gid", gid)
+			failures = append(failures, finish(ctx, local, decision{GID: gid}, env.Log))
+		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
-// checkDecider fails if the home was committed by another role than the one that prepared here. That is an intruder, whose
-// word must not commit this part, or a client with two roles, whose part must not be rolled back. We cannot tell which.
-func checkDecider(ctx context.Context, local *pgx.Conn, d decision) error {
-	if d.Decider == nil {
-		return nil
+// list gives the prepared transactions, sorted by their identifiers.
+func list(ctx context.Context, conn *pgx.Conn) ([]prepared, error) {
+	rows, _ := conn.Query(ctx, `
+		SELECT gid, clock_timestamp() - prepared FROM pg_prepared_xacts WHERE database = current_database() ORDER BY gid`)
+	listed, err := pgx.CollectRows(rows, pgx.RowToStructByPos[prepared])
+	if err != nil {
+		return nil, fmt.Errorf("could not list prepared transactions: %w", err)
 	}
-	var owner string
-	err := local.QueryRow(ctx, `SELECT coalesce(owner, '') FROM pg_prepared_xacts WHERE gid = $1`, d.GID).Scan(&owner)
-	switch {
-	case errors.Is(err, pgx.ErrNoRows): // its client got there first
-		return nil
-	case err != nil || owner == *d.Decider:
-		return err
-	}
-	return problem.New(problem.Refused, "cannot finish %q: role %q prepared it, but role %q decided it", d.GID, owner, *d.Decider).
-		WithDetail("It holds back every sync point.").
-		WithHint("If both roles are one client's, run COMMIT PREPARED '%s@%d', and give that client one role on all nodes. "+
-			"Otherwise the decision is forged: run ROLLBACK PREPARED.", d.GID, *d.Timestamp)
+	return listed, nil
 }
 
 // forget drops the decisions that nobody can need: no node is still prepared below a published U.
@@ -229,7 +223,7 @@ func (env Env) forget(ctx context.Context) error {
 			return err
 		}
 		forgotten = u
-		_, err = conn.Exec(ctx, `SELECT tidemark.forget_decisions($1)`, int64(u))
+		_, err = conn.Exec(ctx, `SELECT tidemark.forget_decisions($1)`, int64(u)-keepDecisionsFor.Microseconds())
 		return err
 	})
 }

@@ -10,47 +10,82 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestAbandonedTransactionsEndAsTheirHomeDecided(t *testing.T) {
+// abandon leaves prepared transactions of every kind on node n0. Those that should commit insert a name that ends in "!".
+func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) {
 	t.Parallel()
-	var cluster config.Cluster
 	start := func(name fleet.NodeName) *pgtest.Server {
 		s := pgtest.Start(t)
-		s.Exec(`CREATE TABLE t (a text); CREATE ROLE app; CREATE ROLE intruder; GRANT ALL ON t TO app`)
+		s.Exec(`CREATE TABLE t (a text); CREATE ROLE app; CREATE ROLE intruder; CREATE ROLE service IN ROLE app; GRANT ALL ON t TO app`)
 		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, name)
 		s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
 		cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Servers: []config.Server{{Conninfo: s.Conninfo("postgres")}}})
 		return s
 	}
-	local, home := start("n0"), start("n1")
-	local.Exec(`BEGIN; INSERT INTO t VALUES ('undecided'); PREPARE TRANSACTION 'tidemark:n1:it''s'`)
-	local.Exec(`BEGIN; INSERT INTO t VALUES ('decided'); PREPARE TRANSACTION 'tidemark:n1:a'`)
-	for _, name := range []string{"forged", "own"} {
-		local.Exec(`SET ROLE app; BEGIN; INSERT INTO t VALUES ('` + name + `'); PREPARE TRANSACTION 'tidemark:n1:` + name + `'`)
+	local, home = start("n0"), start("n1")
+	prepare := func(name, gid string) {
+		local.Exec(fmt.Sprintf(`SET ROLE app; BEGIN; INSERT INTO t VALUES ('%s'); PREPARE TRANSACTION '%s'`, name, gid))
 	}
 	conn := local.Connect("postgres")
-	var clock int64
-	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.clock()`).Scan(&clock))
-	home.Exec(`SELECT tidemark.decide('tidemark:n1:a', $1)`, clock)
-	home.Exec(fmt.Sprintf(`SET ROLE app; SELECT tidemark.decide('tidemark:n1:own', %d)`, clock))
-	home.Exec(fmt.Sprintf(`SET ROLE intruder; SELECT tidemark.decide('tidemark:n1:forged', %d)`, clock))
+	clock := func() (now int64) {
+		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.clock()`).Scan(&now))
+		return now
+	}
+	prepare("undecided", `tidemark:n1:it''s a \`)
+	prepare("stray", "tidemark:nosuch:x")
+	for name, decider := range map[string]string{"superuser!": "postgres", "own!": "app", "member!": "service", "forged": "intruder"} {
+		prepare(name, "tidemark:n1:"+name)
+		home.Exec(fmt.Sprintf(`SET ROLE %s; SELECT tidemark.decide('tidemark:n1:%s', %d)`, decider, name, clock()))
+	}
+	var early int64
+	decider := home.Connect("postgres")
+	_, err := decider.Exec(t.Context(), `SET ROLE app; SELECT tidemark.decide('tidemark:n1:early', 1)`)
+	pgtest.Must(t, err)
+	pgtest.Must(t, decider.QueryRow(t.Context(), `SELECT tidemark.last_commit_ts()`).Scan(&early))
+	local.Exec(`SELECT tidemark.observe($1)`, early)
+	prepare("early!", "tidemark:n1:early")
+	return cluster, local, home
+}
 
+func expectOutcomes(t *testing.T, local *pgtest.Server) {
+	conn := local.Connect("postgres")
+	pgtest.Eventually(t, "nothing is prepared", func() (none bool) {
+		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) = 0 FROM pg_prepared_xacts`).Scan(&none))
+		return none
+	})
+	rows, _ := conn.Query(t.Context(), `SELECT a FROM t ORDER BY 1`)
+	if got, err := pgx.CollectRows(rows, pgx.RowTo[string]); !slices.Equal(got, []string{"early!", "member!", "own!", "superuser!"}) {
+		t.Errorf("committed: %q (%v)", got, err)
+	}
+}
+
+func TestAbandonedTransactionsEndAsTheirHomeDecided(t *testing.T) {
+	cluster, local, _ := abandon(t)
+	// The owner of a database can set these for the agent's sessions too.
+	local.Exec(`ALTER DATABASE postgres SET standard_conforming_strings = off; ALTER DATABASE postgres SET role = app`)
+	members := []fleet.NodeName{"n0", "n1"}
 	done := make(chan error)
 	t.Cleanup(func() { <-done })
 	go func() {
 		done <- resolver.Run(t.Context(), resolver.Env{Server: cluster.Nodes[0].Servers[0], Cluster: cluster, Log: slog.Default(),
+			Members: members, CurrentMembers: func(context.Context) ([]fleet.NodeName, error) { return members, nil },
 			Published: func(context.Context) (fleet.Timestamp, error) { return 0, nil }})
 	}()
-	pgtest.Eventually(t, "only the forged one is prepared", func() (none bool) {
-		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) = 0 FROM pg_prepared_xacts WHERE gid <> 'tidemark:n1:forged'`).Scan(&none))
-		return none
-	})
-	rows, _ := conn.Query(t.Context(), `SELECT a FROM t UNION ALL SELECT gid FROM pg_prepared_xacts ORDER BY 1`)
-	if got, err := pgx.CollectRows(rows, pgx.RowTo[string]); !slices.Equal(got, []string{"decided", "own", "tidemark:n1:forged"}) {
-		t.Errorf("committed, or still prepared: %q (%v)", got, err)
-	}
+	expectOutcomes(t, local)
+}
+
+func TestAFormerPrimaryEndsThemLikewise(t *testing.T) {
+	cluster, local, home := abandon(t)
+	local.Exec(`SELECT tidemark.void_lease(false)`)
+	home.Exec(`SELECT tidemark.void_lease(false)`)
+	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()))
+	expectOutcomes(t, local)
 }

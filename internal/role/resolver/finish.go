@@ -1,0 +1,76 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+)
+
+// finish ends a prepared transaction as its home decided. It is the only place where Tidemark ends an application's.
+//
+// A client that has broken the protocol must not hold back the sync points of the whole fleet, so there is an outcome for
+// every case. The worst that it can do is to part the halves of that client's own transaction, which the client could do by
+// hand anyway. Each such case is logged as a warning.
+func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
+	err := end(ctx, local, d, log)
+	const gone, busy = "42704", "55000"
+	if code := database.ServerError(err).Code; err == nil || code == gone || code == busy || errors.Is(err, pgx.ErrNoRows) {
+		return nil // unless we ended it, its client got there first
+	}
+	return fmt.Errorf("could not finish %q: %w", d.GID, err)
+}
+
+func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
+	run := func(verb, gid string) error {
+		_, err := local.Exec(ctx, verb+" PREPARED $1", pgx.QueryExecModeSimpleProtocol, gid)
+		return err
+	}
+	if d.Timestamp == nil {
+		return run("ROLLBACK", d.GID)
+	}
+	owner, entitled, err := checkDecider(ctx, local, d)
+	if err != nil {
+		return err
+	}
+	if !entitled {
+		err := run("ROLLBACK", d.GID)
+		if err == nil {
+			log.Warn("rolled back a prepared transaction that another role had decided", "gid", d.GID, "owner", owner, "decider", *d.Decider,
+				"hint", "If both roles are one client's, its home has committed alone. Give that client one role on all nodes.")
+		}
+		return err
+	}
+
+	const tooEarly = "22023"
+	err = run("COMMIT", fmt.Sprintf("%s@%d", d.GID, *d.Timestamp))
+	if database.ServerError(err).Code != tooEarly {
+		return err
+	}
+	// Marks may have passed the home's timestamp, so this part needs a new one.
+	err = run("COMMIT", d.GID)
+	if err == nil {
+		log.Warn("committed a prepared transaction later than its home, which had chosen a timestamp from before the PREPARE",
+			"gid", d.GID, "home_timestamp", *d.Timestamp,
+			"hint", "Sync points between the two hold only the home's part. The client must pass this node's clock to tidemark.decide().")
+	}
+	return err
+}
+
+// checkDecider says whether the role that committed the home may speak for the role that prepared here. Any role can read an
+// identifier in pg_prepared_xacts and decide it, and a stranger's word must not commit this part.
+func checkDecider(ctx context.Context, local *pgx.Conn, d decision) (owner string, entitled bool, err error) {
+	if d.Decider == nil {
+		return "", true, nil // a superuser
+	}
+	// A transaction whose role has been dropped has no owner left to protect.
+	err = local.QueryRow(ctx, `
+		SELECT coalesce(p.owner, ''),
+		       p.owner IS NULL OR EXISTS (SELECT FROM pg_roles r WHERE r.rolname = $2 AND pg_has_role(r.oid, p.owner, 'MEMBER'))
+		FROM pg_prepared_xacts p WHERE p.gid = $1`, d.GID, *d.Decider).Scan(&owner, &entitled)
+	return owner, entitled, err
+}
