@@ -7,7 +7,7 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test
+.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools
 
 build: extension programs bin/wallclock.so
 
@@ -38,6 +38,10 @@ check: deps-test build
 test: deps-test build lint
 	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m ./...
 
+# "make test" tries a few real tools and frameworks. This tries them all, each in a lab of its own.
+test-tools: deps-tools build
+	go test -count=1 -timeout 2h -v ./test/tools -all
+
 lint:
 	@test -z "$$(gofmt -l .)" || { echo 'not formatted:'; gofmt -l .; exit 1; }
 	go vet ./...
@@ -51,7 +55,15 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 prometheus python3 python3-etcd python3-psycopg spin
+	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
+
+deps-tools: deps-test
+	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
+		postgresql-15-partman postgresql-15-pgaudit postgresql-15-postgis-3 postgresql-15-postgis-3-scripts postgresql-15-repack \
+		postgresql-15-wal2json python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
+	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/
+	npm install --prefix build/tools --silent --ignore-scripts --no-audit --no-fund
+	go build -C test/tools/testdata/go -o $(CURDIR)/build/tools/gotools .
 
 clean:
 	$(MAKE) -s -C extension clean

@@ -10,7 +10,8 @@ import (
 
 // Spare starts an empty cluster with this lab's nodes and the extension loaded, to restore into. It is a lab of its own,
 // which goes down with this one. Its servers are its Leaders(topology.East), and the first cluster in its ConfigPath.
-func (l *Lab) Spare(ctx context.Context, name string) (*Lab, error) {
+// settings are further lines for their postgresql.conf.
+func (l *Lab) Spare(ctx context.Context, name string, settings ...string) (*Lab, error) {
 	if filepath.Base(name) != name || !filepath.IsLocal(name) {
 		return nil, problem.New(problem.BadConfig, "cannot name a spare cluster %q", name).WithHint("Use a plain word.")
 	}
@@ -20,6 +21,6 @@ func (l *Lab) Spare(ctx context.Context, name string) (*Lab, error) {
 	}
 	t.Deployment = name
 	return upOnLoopback(ctx, Options{
-		Dir: l.path("spares", name), BinDir: l.setup.BinDir, Mode: ExtensionOnly, Tethered: l.tethered, onlyEast: true,
+		Dir: l.path("spares", name), BinDir: l.setup.BinDir, Mode: ExtensionOnly, Settings: settings, Tethered: l.tethered, onlyEast: true,
 	}, t)
 }

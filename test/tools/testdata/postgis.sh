@@ -1,0 +1,24 @@
+# PostGIS: types, indexes and columns that read the extension's table of reference systems, and its topology extension,
+# whose script changes the database's search_path.
+first() {
+	admin <<-'END'
+		CREATE EXTENSION postgis;
+		CREATE EXTENSION postgis_topology;
+		INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (990001, '+proj=merc +datum=WGS84 +units=km');
+	END
+	synced
+	app <<-'END'
+		CREATE TABLE terminals (id serial PRIMARY KEY, place geometry(Point, 4326), surveyed geography(Point, 4269));
+		CREATE INDEX ON terminals USING gist (ST_Transform(place, 3857));
+		CREATE INDEX ON terminals USING gist (ST_Transform(place, 990001));
+	END
+	admin -c "SELECT topology.CreateTopology('regions', 4326)"
+	again
+}
+
+again() {
+	app -c "INSERT INTO terminals (place, surveyed)
+		SELECT ST_Point(n / 100.0, 50, 4326), ST_Point(-n / 100.0, 40, 4269) FROM generate_series(1, 1500) n"
+	admin -c "SELECT topology.TopoGeo_AddPoint('regions', ST_Point(random(), random(), 4326))" -c 'ALTER EXTENSION postgis UPDATE'
+	expect t 'SELECT count(*) > 0 FROM terminals WHERE ST_Transform(place, 3857) && ST_MakeEnvelope(0, 0, 1e6, 1e7, 3857)'
+}

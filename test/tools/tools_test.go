@@ -1,0 +1,100 @@
+// Package tools_test uses real tools and frameworks on a replicated database, as a payments company's engineers would.
+//
+// Each tool has a script in testdata with two functions. "first" installs the tool's schema, migrates it and does some
+// work. "again" goes on with that work on the new primary after a switchover. A script fails if its tool does.
+package tools_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+)
+
+var all = flag.Bool("all", false, `try every tool in a lab of its own ("make test-tools" installs them)`)
+
+type tool struct {
+	name string // of its script
+	// light tools need only what "make test" installs, and can share a database.
+	light    bool
+	preload  string   // a library for shared_preload_libraries
+	settings []string // lines for every postgresql.conf
+}
+
+var tools = []tool{
+	// Frameworks and their migrations.
+	{name: "django", light: true},
+	{name: "activerecord"},
+	{name: "alembic"},
+	{name: "sequelize"},
+	{name: "knex"},
+	{name: "typeorm"},
+	{name: "gorm"},
+	{name: "jdbc"},
+	// Migration tools.
+	{name: "node-pg-migrate"},
+	{name: "goose"},
+	{name: "golang-migrate"},
+	{name: "sqitch"},
+	// Job queues.
+	{name: "pg-boss"},
+	{name: "graphile-worker"},
+	{name: "river"},
+	// Extensions.
+	{name: "contrib", light: true},
+	{name: "postgres_fdw", light: true},
+	{name: "pg_partman"},
+	{name: "pg_repack"},
+	{name: "pg_cron", preload: "pg_cron", settings: []string{"cron.host = '127.0.0.1'"}},
+	{name: "postgis"},
+	{name: "pgaudit", preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
+	// Load, pooling and maintenance.
+	{name: "pgbench", light: true},
+	{name: "sysbench"},
+	{name: "pgbouncer", light: true},
+	{name: "maintenance", light: true},
+	// Moving data in and out.
+	{name: "pg_dump"},
+	{name: "pgbackrest", settings: []string{"archive_mode = on", "archive_command = 'true'"}},
+	{name: "pgloader"},
+	{name: "wal2json"},
+	{name: "publication"},
+}
+
+func TestTools(t *testing.T) {
+	if !*all {
+		try(t, slices.DeleteFunc(slices.Clone(tools), func(one tool) bool { return !one.light })...)
+		return
+	}
+	for _, one := range tools {
+		t.Run(one.name, func(t *testing.T) {
+			t.Parallel()
+			try(t, one)
+		})
+	}
+}
+
+// try takes a database that the tools have used through all that Tidemark can do with it.
+func try(t *testing.T, tools ...tool) {
+	s := startSite(t, tools)
+	for _, one := range tools {
+		s.use(one, "first")
+	}
+	s.standbyMustEqualPrimary("the stream")
+	s.restoreMustEqualPrimary("a restore that replays the migrations")
+
+	s.switchOver()
+	for _, one := range tools {
+		s.use(one, "again")
+	}
+	s.standbyMustEqualPrimary("the stream after a switchover")
+
+	s.copyAfresh()
+	s.standbyMustEqualPrimary("a fresh copy")
+	s.restoreMustEqualPrimary("a restore from the copy's base backup")
+
+	s.switchOver()
+	for _, one := range tools {
+		s.use(one, "again")
+	}
+	s.standbyMustEqualPrimary("the stream from the copy")
+}
