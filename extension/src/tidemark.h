@@ -44,6 +44,7 @@ extern void tm_commit_init(void);
 extern void tm_rows_init(void);
 extern void tm_schema_init(void);
 extern void tm_copy_init(void);
+extern void tm_restored_init(void);
 
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);

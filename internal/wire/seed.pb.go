@@ -135,9 +135,11 @@ func (x *SeedRead) GetPieces() []*CopyPiece {
 }
 
 type SeedRelease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Twin          *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
-	Handle        string                 `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Twin   *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	Handle string                 `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
+	// The standby refused part of the copy, and will probably refuse it again.
+	Failed        bool `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *SeedRelease) GetHandle() string {
 		return x.Handle
 	}
 	return ""
+}
+
+func (x *SeedRelease) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
 }
 
 type SeedReleased struct {
@@ -608,10 +617,11 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\bSeedRead\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\x12.\n" +
-	"\x06pieces\x18\x03 \x03(\v2\x16.tidemark.v1.CopyPieceR\x06pieces\"L\n" +
+	"\x06pieces\x18\x03 \x03(\v2\x16.tidemark.v1.CopyPieceR\x06pieces\"d\n" +
 	"\vSeedRelease\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
-	"\x06handle\x18\x02 \x01(\tR\x06handle\"\x0e\n" +
+	"\x06handle\x18\x02 \x01(\tR\x06handle\x12\x16\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\"\x0e\n" +
 	"\fSeedReleased\"e\n" +
 	"\x06Parcel\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -83,7 +84,8 @@ func (s *site) use(one tool, function string) {
 
 	script := exec.CommandContext(ctx, "bash", filepath.Join(testdata, "run.sh"), one.name, function)
 	script.Dir, script.Stdout, script.Stderr = dir, output, output
-	script.Cancel = func() error { return script.Process.Signal(os.Interrupt) }
+	script.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	script.Cancel = func() error { return syscall.Kill(-script.Process.Pid, syscall.SIGTERM) }
 	script.WaitDelay = 10 * time.Second
 	script.Env = append(os.Environ(), "PATH="+s.postgres.BinDir+":"+os.Getenv("PATH"),
 		"PGHOST="+address.Host, "PGPORT="+strconv.Itoa(int(address.Port)), "PGUSER="+address.User, "PGDATABASE="+address.Database,

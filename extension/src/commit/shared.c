@@ -159,6 +159,7 @@ tm_worker_start(TmWorkerKind kind)
 		{"default_transaction_read_only", "off"},
 		{"default_transaction_isolation", "read committed"},
 		{"lock_timeout", "0"},
+		{"pgaudit.log", "none"},
 		{"role", "none"},
 		{"jit", "off"},
 		{"max_parallel_workers_per_gather", "0"},

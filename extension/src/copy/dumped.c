@@ -15,9 +15,11 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "parser/analyze.h"
 #include "parser/parse_utilcmd.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
@@ -32,6 +34,7 @@
 #include "schema/schema.h"
 #include "tidemark.h"
 
+PG_FUNCTION_INFO_V1(tidemark_clear_table);
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
 PG_FUNCTION_INFO_V1(tidemark_run_dumped);
 
@@ -43,6 +46,16 @@ Datum
 tidemark_hold_schema(PG_FUNCTION_ARGS)
 {
 	tm_lock_schema_changes();
+	PG_RETURN_VOID();
+}
+
+/* Removes the rows that an extension's script wrote.  Unlike DELETE, it can fire no trigger or rule. */
+Datum
+tidemark_clear_table(PG_FUNCTION_ARGS)
+{
+	if (get_rel_relkind(PG_GETARG_OID(0)) != RELKIND_RELATION)
+		ereport(ERROR, (errcode(ERRCODE_WRONG_OBJECT_TYPE), errmsg("only a table can be cleared")));
+	tm_clear_table(PG_GETARG_OID(0));
 	PG_RETURN_VOID();
 }
 
@@ -119,14 +132,19 @@ run_statements(const char *sql)
 	foreach(cell, pg_parse_query(sql))
 	{
 		RawStmt    *raw = lfirst_node(RawStmt, cell);
-		PlannedStmt *statement = makeNode(PlannedStmt);
+		Query	   *query;
+		PlannedStmt *statement;
 
 		trust_foreign_keys(raw->stmt);
-		statement->commandType = CMD_UTILITY;
-		statement->utilityStmt = raw->stmt;
-		statement->stmt_location = raw->stmt_location;
-		statement->stmt_len = raw->stmt_len;
 		PushActiveSnapshot(GetTransactionSnapshot());
+
+		/* CREATE MATERIALIZED VIEW gets its columns from parse analysis. */
+		query = parse_analyze_fixedparams(raw, sql, NULL, 0, NULL);
+		if (query->commandType != CMD_UTILITY)
+			ereport(ERROR,
+					(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+					 errmsg("a copied statement may not read or write rows")));
+		statement = linitial_node(PlannedStmt, pg_plan_queries(list_make1(query), sql, 0, NULL));
 		run_permitted(statement, sql);
 		PopActiveSnapshot();
 		CommandCounterIncrement();

@@ -46,6 +46,9 @@ tm_query(const char *sql, bool read_only, int nargs, TmArgument *args)
 	}
 	/* The estimates for recursive queries are large enough to start the compiler. */
 	(void) set_config_option("jit", "off", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+	/* pgaudit would log these queries as if the application had sent them. */
+	if (GetConfigOption("pgaudit.log", true, false) != NULL)
+		(void) set_config_option("pgaudit.log", "none", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
 	GetUserIdAndSecContext(&user, &security);
 	SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security | SECURITY_LOCAL_USERID_CHANGE);
 	SPI_connect();

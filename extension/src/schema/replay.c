@@ -337,7 +337,12 @@ replay(JsonbContainer *record)
 	return created;
 }
 
-/* A new table must be empty, whatever the statement put in it: its rows follow. */
+/*
+ * A new table must be empty, whatever the statement put in it: its rows follow.
+ * In a restore, where u is 0, they follow only after the last statement.  So
+ * there what an extension's script wrote stays until then, for the statements
+ * that need it, and the restore removes it with tidemark.clear_table.
+ */
 static void
 bind_definition(JsonbValue *value, int64 u)
 {
@@ -345,7 +350,7 @@ bind_definition(JsonbValue *value, int64 u)
 	bool		is_new = !OidIsValid(tm_table_relid(id));
 	Oid			relid = tm_bind(JsonbValueToJsonb(value), u);
 
-	if (is_new && get_rel_relkind(relid) == RELKIND_RELATION)
+	if (is_new && u != 0 && get_rel_relkind(relid) == RELKIND_RELATION)
 		tm_clear_table(relid);
 }
 

@@ -132,6 +132,7 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	if schema.Roles, err = withoutPasswords(schema.Roles); err != nil {
 		return err
 	}
+	seed.RemoveMappingSecrets(schema.Steps)
 	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
 	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
 	t.manifest = m

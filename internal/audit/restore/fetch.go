@@ -26,19 +26,20 @@ type source struct {
 	size     int64
 	preamble int
 	counts   func(*wire.ArchivedChange) bool
+	tables   []int64 // all that it can have changes of, if that is known
 }
 
 // sourcesOf lists a route's objects in the order in which the sieve needs them.
 func sourcesOf(it *archive.Itinerary) (sources []source) {
 	for _, leg := range slices.Backward(it.Legs) {
-		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has})
+		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil})
 	}
 	for _, part := range it.Manifest.Parts {
 		tables := slices.Sorted(slices.Values(part.Tables))
 		sources = append(sources, source{it.Base.PartKey(part.Name), part.Size, 0, func(c *wire.ArchivedChange) bool {
 			_, found := slices.BinarySearch(tables, c.Table)
 			return found
-		}})
+		}, tables})
 	}
 	return sources
 }

@@ -89,7 +89,11 @@ func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-
 
 // pass reads the route once.
 func (n *node) pass(ctx context.Context, lanes []lane) error {
-	sources := sourcesOf(n.Itinerary)
+	sources := slices.DeleteFunc(sourcesOf(n.Itinerary), func(s source) bool {
+		return s.tables != nil && !slices.ContainsFunc(s.tables, func(id int64) bool {
+			return slices.ContainsFunc(lanes, func(l lane) bool { return l.tables[change.TableID(id)] })
+		})
+	})
 	var size int64
 	for _, s := range sources {
 		size += s.size

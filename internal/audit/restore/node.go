@@ -31,6 +31,10 @@ const (
 // A table with fewer rows than lateIndexRows keeps its indexes while it is loaded, which is cheaper than new files.
 const lateIndexRows = 2000
 
+// callsFunctions is a condition on pg_index. Nothing depends on the functions and operators that PostgreSQL comes with.
+const callsFunctions = `EXISTS (
+	SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))`
+
 // Progress says how far one node has come. Done and Total count statements, bytes of the archive, or pages.
 type Progress struct {
 	Node        fleet.NodeName
@@ -237,7 +241,10 @@ func (n *node) chooseTables(ctx context.Context) error {
 }
 
 // switchIndexesOff leaves any that exist as an interrupted CREATE INDEX CONCURRENTLY would. That keeps their definitions and all
-// that depends on them, whatever the schema changes have made of those.
+// that depends on them, whatever the schema changes have made of those. One that calls a function other than PostgreSQL's own
+// is switched off however small its table is, because the function may read another table.
+//
+// It also empties the tables that extensions' scripts have filled.
 func (n *node) switchIndexesOff(ctx context.Context) error {
 	var large []int64
 	for id, table := range n.Contents.Tables {
@@ -248,7 +255,8 @@ func (n *node) switchIndexesOff(ctx context.Context) error {
 	statements := n.term.Statements()
 	statements.Queue(`
 		UPDATE pg_index SET indisvalid = false, indisready = false
-		WHERE indrelid IN (SELECT relid FROM tidemark.tables WHERE id = ANY ($1))`, large)
+		FROM tidemark.tables WHERE relid = indrelid AND (id = ANY ($1) OR `+callsFunctions+`)`, large)
+	statements.Queue(`SELECT tidemark.clear_table(relid) FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END`)
 	return n.moveTo(ctx, statements, StageRows)
 }
 

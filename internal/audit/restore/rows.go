@@ -31,9 +31,12 @@ type load struct {
 	deltas [][]byte
 }
 
-// loadRows stores the loads that are missing. It has to sift from the start even so, but that is the cheap part. The sifting
-// begins while the tables are still being created, and a table that is full is indexed and scanned while others are loaded.
+// loadRows stores the loads that are missing.
 func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
+	first, err := n.extensionTables(ctx)
+	if err != nil {
+		return err
+	}
 	stored := map[int64]bool{}
 	var number int64
 	rows, _ := n.conn.Query(ctx, `SELECT number FROM tidemark.restore_loads`)
@@ -45,14 +48,33 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 	}
 	n.result.ResumedLoads = len(stored)
 
-	counts := map[change.TableID]int64{}
+	firstCounts, counts := map[change.TableID]int64{}, map[change.TableID]int64{}
 	for id := range n.wanted {
-		counts[id] = n.Contents.Tables[id].Rows
+		if first[id] {
+			firstCounts[id] = n.Contents.Tables[id].Rows
+		} else {
+			counts[id] = n.Contents.Tables[id].Rows
+		}
 	}
+	if len(first) > 0 {
+		if err := n.loadTables(ctx, scanner, firstCounts, stored, true); err != nil {
+			return err
+		}
+	}
+	return n.loadTables(ctx, scanner, counts, stored, false)
+}
+
+// loadTables gives some tables their rows. It has to sift from the start even if some loads are stored, but that is the cheap
+// part. The sifting begins while the tables are still being created, and a table that is full is indexed and scanned while
+// others are loaded. The loads of the tables that go first have negative numbers, and those tables are scanned at the end.
+func (n *node) loadTables(ctx context.Context, scanner *scanner, counts map[change.TableID]int64, stored map[int64]bool, first bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	tasks, spent := newAgenda(ctx, counts, n.ahead), scanner.spent // loads and scans take turns with the same buffers
 	group.Go(func() error {
 		err := n.sift(ctx, counts, spent, func(l load) error {
+			if first {
+				l.number = -1 - l.number
+			}
 			if stored[l.number] {
 				tasks.skipLoad(l)
 				return nil
@@ -68,11 +90,14 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 		if err := n.prepareTables(ctx); err != nil {
 			return err
 		}
-		indexes, err := n.indexChores(ctx)
+		chores, err := n.indexChores(ctx)
 		if err != nil {
 			return err
 		}
-		tasks.setChores(append(indexes, n.scanChores(scanner, tasks)...))
+		if !first {
+			chores = append(chores, n.scanChores(scanner, tasks)...)
+		}
+		tasks.setChores(chores)
 		n.enter(StageRows)
 		for i, conn := range n.workers {
 			group.Go(func() error { return n.rejected(n.serve(ctx, i, conn, tasks, spent)) })
@@ -80,7 +105,9 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 		return nil
 	})
 	err := group.Wait()
-	scanner.keepOnly(tasks.exact)
+	if !first {
+		scanner.keepOnly(tasks.exact)
+	}
 	return err
 }
 
@@ -95,20 +122,24 @@ func (n *node) indexChores(ctx context.Context) (chores []chore, err error) {
 	}
 	off, err := n.indexesOff(ctx)
 	for _, index := range off {
+		if index.CallsFunctions {
+			continue // the check builds it, once every table has its rows
+		}
 		chores = append(chores, chore{table: index.Table, do: func(ctx context.Context, conn *pgx.Conn) error { return n.reindex(ctx, conn, index.Name) }})
 	}
 	return chores, err
 }
 
 type index struct {
-	Table change.TableID
-	Name  string
+	Table          change.TableID
+	Name           string
+	CallsFunctions bool
 }
 
 // indexesOff lists the largest table's first.
 func (n *node) indexesOff(ctx context.Context) ([]index, error) {
 	rows, _ := n.conn.Query(ctx, `
-		SELECT id, indexrelid::regclass::text FROM tidemark.tables JOIN pg_index ON indrelid = relid
+		SELECT id, indexrelid::regclass::text, `+callsFunctions+` FROM tidemark.tables JOIN pg_index ON indrelid = relid
 		WHERE NOT indisready ORDER BY pg_relation_size(relid) DESC`)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[index])
 }

@@ -106,6 +106,7 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 		statements.Queue(`
 			INSERT INTO tidemark.node (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, armed)
 			VALUES ($1, '', $2, $3, $4, 'standby', 1, true)`, enrolledAs, n.Base.Node, n.Manifest.ShardPattern, append([]string{}, n.Manifest.ExcludedSchemas...))
+		statements.Queue(`SELECT tidemark.note_local_roles('standby')`)
 		statements.Queue(`DELETE FROM tidemark.copy`)
 		n.queueRecord(statements, shard, memory)
 		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {

@@ -70,7 +70,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		return err
 	}
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
-		if err := createRoles(ctx, tx, plan.Schema.Roles); err != nil {
+		if err := copyRoles(ctx, tx, plan.Schema.Roles); err != nil {
 			return err
 		}
 		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {
@@ -93,7 +93,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 // dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, because one
 // transaction can hold only so many locks.
 func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
-	rows, _ := c.Conn.Query(ctx, `SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace n WHERE `+replicatedSchema)
+	rows, _ := c.Conn.Query(ctx, dropStatements)
 	script, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
 		return err
@@ -116,6 +116,28 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	}
 	return nil
 }
+
+// dropStatements drop the replicated schemas, and then the replicated objects that are in no schema. One that stayed could be
+// out of date, or be something that the primary has since dropped, such as a user mapping. What initdb made has OIDs below 16384.
+const dropStatements = `
+	SELECT statement FROM (
+		SELECT 1, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) FROM pg_namespace n WHERE ` + replicatedSchema + `
+		UNION ALL
+		SELECT 2, format('DROP EXTENSION IF EXISTS %I CASCADE', extname) FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace
+		WHERE e.oid >= 16384 AND NOT ` + localExtension + `
+		UNION ALL
+		SELECT 3, format('DROP %s IF EXISTS %s CASCADE', word, name) FROM (
+			SELECT tableoid, oid, 'EVENT TRIGGER', quote_ident(evtname) FROM pg_event_trigger
+			UNION ALL SELECT tableoid, oid, 'SERVER', quote_ident(srvname) FROM pg_foreign_server
+			UNION ALL SELECT tableoid, oid, 'FOREIGN DATA WRAPPER', quote_ident(fdwname) FROM pg_foreign_data_wrapper
+			UNION ALL SELECT tableoid, oid, 'LANGUAGE', quote_ident(lanname) FROM pg_language
+			UNION ALL SELECT tableoid, oid, 'ACCESS METHOD', quote_ident(amname) FROM pg_am
+			UNION ALL SELECT tableoid, oid, 'TRANSFORM', format('FOR %s LANGUAGE %I', trftype::regtype, (SELECT lanname FROM pg_language WHERE oid = trflang))
+			          FROM pg_transform
+			UNION ALL SELECT tableoid, oid, 'CAST', format('(%s AS %s)', castsource::regtype, casttarget::regtype) FROM pg_cast
+		) objects (class, object, word, name)
+		WHERE object >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = object AND deptype IN ('e', 'i'))
+	) statements (rank, statement) ORDER BY rank`
 
 // resetDefaultPrivileges removes those that hold in every schema. They would be given to each table that the copy
 // creates, even if the primary's is older than they are.

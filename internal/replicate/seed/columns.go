@@ -3,6 +3,7 @@ package seed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -99,4 +100,47 @@ func clauseAt(sql, clause string) int {
 		}
 	}
 	return -1
+}
+
+// disagreeingParents finds each column that a table inherits from several parents which no longer agree on it. It writes
+// statements that make a later parent's column like the first one's, and statements that put it back.
+const disagreeingParents = `
+	WITH inherited AS (
+		SELECT inhrelid, inhparent, attname, attstorage, attcompression, attgenerated, pg_get_expr(adbin, adrelid) AS expression,
+		       first_value(attstorage) OVER parents AS first_storage, row_number() OVER parents AS place
+		FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent AND attnum > 0 AND NOT attisdropped
+		LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+		WHERE inhrelid IN (SELECT inhrelid FROM pg_inherits WHERE inhseqno > 1)
+		WINDOW parents AS (PARTITION BY inhrelid, attname ORDER BY inhseqno))
+	SELECT cn.nspname || '.' || c.relname, CASE WHEN before = 'DROP DEFAULT' THEN format('%s.%s %s', pn.nspname, p.relname, attname) ELSE '' END,
+	       alter_column || before || ';', alter_column || after || ';'
+	FROM inherited JOIN pg_class c ON c.oid = inhrelid JOIN pg_namespace cn ON cn.oid = c.relnamespace
+	JOIN pg_class p ON p.oid = inhparent JOIN pg_namespace pn ON pn.oid = p.relnamespace,
+	format('ALTER TABLE ONLY %I.%I ALTER %I ', pn.nspname, p.relname, attname) alter_column,
+	LATERAL (VALUES
+		(expression IS NOT NULL AND attgenerated = '', 'DROP DEFAULT', 'SET DEFAULT ' || expression),
+		(attstorage <> first_storage, 'SET STORAGE ' || CASE first_storage ` + storageNames + ` END, 'SET STORAGE ' || CASE attstorage ` + storageNames + ` END),
+		(attcompression <> '', 'SET COMPRESSION default', 'SET COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' ELSE 'lz4' END)
+	) v (may_disagree, before, after)
+	WHERE place > 1 AND may_disagree ORDER BY 1, 3`
+
+// reconcileParents mends another flaw of pg_dump. INHERITS refuses parents that disagree on a column's default, storage or
+// compression, although nothing keeps them from coming to disagree later. So they are made to agree while the child is
+// created. Later statements of the dump, and keepDepartures, give the child's column what it really has.
+func reconcileParents(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := tableSteps(steps)
+	var child, parentDefault, before, after string
+	rows, _ := q.Query(ctx, disagreeingParents)
+	_, err := pgx.ForEachRow(rows, []any{&child, &parentDefault, &before, &after}, func() error {
+		step := tables[child]
+		// A default that is a step of its own is not there yet, and what it needs may not be either.
+		setLater := slices.ContainsFunc(steps[slices.Index(steps, step)+1:], func(later *wire.CopyStep) bool {
+			return later.Kind == "DEFAULT" && later.Name == parentDefault
+		})
+		if step != nil && !setLater {
+			step.Sql = before + "\n" + step.Sql + "\n" + after
+		}
+		return nil
+	})
+	return err
 }

@@ -30,15 +30,34 @@ const replicatedSchema = `
 	n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'tidemark')
 	AND n.nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])`
 
+// localExtension is a condition on pg_extension, and on the extension's schema n.
+const localExtension = `(extname = 'tidemark' OR n.nspname <> 'pg_catalog' AND NOT (` + replicatedSchema + `))`
+
 // DumpSchema runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
 // purpose shows in pg_stat_activity.
 func DumpSchema(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
+	steps, err := PlainDump(ctx, server, q, export, purpose)
+	if err != nil {
+		return nil, err
+	}
+	for _, amend := range []func(context.Context, database.Querier, []*wire.CopyStep) error{
+		keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepForeignKeys,
+	} {
+		if err := amend(ctx, q, steps); err != nil {
+			return nil, err
+		}
+	}
+	return keepIndexOrder(ctx, q, steps)
+}
+
+// PlainDump is DumpSchema without the statements that make up for pg_dump's flaws.
+func PlainDump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
 	var binDir string
 	var excluded, localExtensions []string
 	if err := q.QueryRow(ctx, `
 		SELECT (SELECT setting FROM pg_config WHERE name = 'BINDIR'), (SELECT excluded_schemas FROM tidemark.node),
 		       ARRAY(SELECT extname::text FROM pg_extension e JOIN pg_namespace n ON n.oid = e.extnamespace
-		             WHERE n.nspname <> 'pg_catalog' AND NOT (`+replicatedSchema+`))`).Scan(&binDir, &excluded, &localExtensions); err != nil {
+		             WHERE `+localExtension+`)`).Scan(&binDir, &excluded, &localExtensions); err != nil {
 		return nil, err
 	}
 	conninfo, password := withoutPassword(server.Conninfo)
@@ -55,7 +74,7 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 	}
 	dump := exec.CommandContext(ctx, program, args...)
 	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark "+purpose,
-		"PGOPTIONS=-c tidemark.internal=on -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
+		"PGOPTIONS=-c tidemark.internal=on -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
 	if password != "" {
 		dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	}
@@ -67,23 +86,11 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 			WithDetail("%s", bytes.TrimSpace(complaints.Bytes())).
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
-	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
 	steps, err := splitScript(string(script))
 	if err == nil {
-		err = keepColumnOrder(ctx, q, steps)
+		err = keepExtensions(ctx, q, steps)
 	}
-	if err == nil {
-		err = keepDepartures(ctx, q, steps)
-	}
-	if err == nil {
-		err = keepIdentityTypes(ctx, q, steps)
-	}
-	if err == nil {
-		err = keepForeignKeys(ctx, q, steps)
-	}
-	if err == nil {
-		steps, err = keepIndexOrder(ctx, q, steps)
-	}
+	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
 		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))

@@ -46,13 +46,14 @@ func EarlyIndexes(ctx context.Context, env Env) ([]Index, error) {
 }
 
 // independent picks the indexes that cannot depend on a step before them. Trying and failing would not tell: in place
-// of a function that is still missing, an expression could get another of the same name.
+// of a function that is still missing, an expression could get another of the same name. An index that calls a function
+// other than PostgreSQL's own waits too, because that function may read a table whose rows are not in yet.
 func independent(steps []step) (indexes []step) {
 	routines := false
 	for _, s := range steps {
 		switch s.Kind {
 		case "INDEX", "CONSTRAINT":
-			if onlyColumns := strings.Count(s.SQL, "(") == 1 && !strings.Contains(s.SQL, " WHERE "); onlyColumns || !routines {
+			if onlyColumns := strings.Count(s.SQL, "(") == 1 && !strings.Contains(s.SQL, " WHERE "); onlyColumns || !routines && !qualifiedCall.MatchString(s.SQL) {
 				indexes = append(indexes, s)
 			}
 		case "FUNCTION", "PROCEDURE", "AGGREGATE":
@@ -66,6 +67,9 @@ func independent(steps []step) (indexes []step) {
 }
 
 const identifier = `(?:"(?:[^"]|"")+"|[^\s".]+)`
+
+// qualifiedCall finds a call such as public.f( or OPERATOR(public.+). pg_dump leaves only PostgreSQL's own unqualified.
+var qualifiedCall = regexp.MustCompile(`\.` + identifier + `\(|OPERATOR\(`)
 
 var indexHead = regexp.MustCompile(`^(?:ALTER TABLE ONLY|CREATE (?:UNIQUE )?INDEX ` + identifier + ` ON) (` + identifier + `\.` + identifier + `)\s`)
 

@@ -12,6 +12,7 @@ func TestOnlyAnIndexThatNeedsNoPendingStepComesEarly(t *testing.T) {
 		{Kind: "DEFAULT"},
 		{Kind: "INDEX", SQL: `CREATE UNIQUE INDEX "a "" ON b.c " ON "odd. one".t1 USING btree (lower(x));`},
 		{Kind: "INDEX", SQL: `CREATE INDEX i ON ONLY s.parted USING btree (x);`},
+		{Kind: "INDEX", SQL: `CREATE INDEX i ON s.t6 USING gist (public.st_transform(x, 3857));`},
 		{Kind: "FUNCTION"},
 		{Kind: "INDEX", SQL: `CREATE INDEX i ON s.t2 USING btree (s.f(x));`},
 		{Kind: "INDEX", SQL: `CREATE INDEX i ON s.t3 USING btree (x) WHERE y;`},

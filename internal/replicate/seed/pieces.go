@@ -84,30 +84,43 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 }
 
 // copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time.
+// Extensions' own tables are finished first: PostGIS looks up the reference system of a value that it parses.
 func (c *copier) copyPieces(ctx context.Context, handle string) error {
 	var done, total int64
-	var missing []*wire.CopyPiece
+	var ofExtensions, others []*wire.CopyPiece
 	var table, first, pages int64
-	var stored bool
-	rows, _ := c.Conn.Query(ctx, `SELECT table_id, first_page, pages, sum IS NOT NULL FROM tidemark.copy_pieces ORDER BY 1, 2`)
-	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored}, func() error {
-		if total += pages; stored {
+	var stored, ofExtension bool
+	rows, _ := c.Conn.Query(ctx, `
+		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces ORDER BY 1, 2`)
+	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored, &ofExtension}, func() error {
+		total += pages
+		piece := &wire.CopyPiece{Table: table, FirstPage: first, Pages: pages}
+		switch {
+		case stored:
 			done += pages
-		} else {
-			missing = append(missing, &wire.CopyPiece{Table: table, FirstPage: first, Pages: pages})
+		case ofExtension:
+			ofExtensions = append(ofExtensions, piece)
+		default:
+			others = append(others, piece)
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
 	c.startStage("rows", done, total)
+	if err := c.copySome(ctx, handle, ofExtensions, piecePages(total)); err != nil {
+		return err
+	}
+	return c.copySome(ctx, handle, others, piecePages(total))
+}
 
+func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.CopyPiece, loadPages int64) error {
 	// Small tables share a round trip and a transaction.
 	var loads [][]*wire.CopyPiece
 	var room int64
 	for _, piece := range missing {
 		if len(loads) == 0 || piece.Pages > room || len(loads[len(loads)-1]) == perTransaction {
-			loads, room = append(loads, nil), piecePages(total)
+			loads, room = append(loads, nil), loadPages
 		}
 		loads[len(loads)-1], room = append(loads[len(loads)-1], piece), room-piece.Pages
 	}

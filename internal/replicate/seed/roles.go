@@ -10,78 +10,159 @@ import (
 )
 
 // readRoles gives, as JSON, what pg_dump leaves out because it lies outside the database: the roles, their memberships,
-// the settings of roles and of the database, and who may do what with the database.
+// the settings of roles and of the database, and who may do what with the database and with the server's parameters.
 const readRoles = `
 	SELECT jsonb_build_object(
-		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC')
+		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC',
+		                                                                'comment', shobj_description(oid, 'pg_authid'))
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
-		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member), 'admin', admin_option)
-		                 FROM pg_auth_members WHERE pg_get_userbyid(member) !~ '^pg_' ORDER BY 1),
+		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
+		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
+		                                           'admin', admin_option, 'grantor', g.rolname)
+		                 FROM pg_auth_members LEFT JOIN pg_authid g ON g.oid = grantor
+		                 WHERE pg_get_userbyid(member) !~ '^pg_' OR pg_get_userbyid(roleid) !~ '^pg_' ORDER BY 1),
 		'settings', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'here', setdatabase <> 0, 'config', setconfig)
 		                  FROM pg_db_role_setting LEFT JOIN pg_authid r ON r.oid = setrole WHERE setdatabase IN (0, d.oid) ORDER BY 1),
 		'owner', pg_get_userbyid(datdba),
+		'comment', shobj_description(d.oid, 'pg_database'),
 		'grants', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
-		                FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) LEFT JOIN pg_authid r ON r.oid = grantee ORDER BY 1))::text
+		                FROM aclexplode(coalesce(datacl, acldefault('d', datdba))) LEFT JOIN pg_authid r ON r.oid = grantee ORDER BY 1),
+		'parameters', ARRAY(SELECT jsonb_build_object('name', parname, 'role', r.rolname, 'privilege', privilege_type, 'grantable', is_grantable)
+		                    FROM pg_parameter_acl, aclexplode(paracl) LEFT JOIN pg_authid r ON r.oid = grantee
+		                    WHERE grantee <> 10 ORDER BY 1))::text
 	FROM pg_database d WHERE datname = current_database()`
 
-// roleStatements turns that JSON into statements. The node's own superusers are left as they are: the operator and the
-// agent log in with them. A role that comes with no word on its password, as in the archive, keeps the one that it has.
+// adoptRoles ends the claim of this server to a role that the primary has too, such as an application's. The roles that
+// run the server keep their own passwords, whatever the other region's are.
+const adoptRoles = `
+	DELETE FROM tidemark.local_roles USING pg_authid r
+	WHERE r.oid = role AND NOT rolsuper AND NOT rolreplication AND NOT $1::jsonb -> 'own' ? rolname
+	  AND $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))`
+
+// keptRoles are those that a copy leaves as they are: the ones that either twin calls its own, if they exist here.
+const keptRoles = `
+	SELECT ARRAY(SELECT rolname::text FROM pg_authid
+	             WHERE rolname ~ '^pg_' OR oid IN (SELECT tidemark.own_roles()) OR $1::jsonb -> 'own' ? rolname)`
+
+// roleStatements turns the JSON in $1 into statements that first take away all that the roles here have, apart from the
+// kept ones in $2, and then give them what the primary's have. A role that comes with no word on its password, as in the
+// archive, keeps the one that it has.
+//
+// A role that the primary lacks is dropped. If it owns something that is local to this server it cannot be, and is left
+// with no way to log in, no members and no attributes.
 const roleStatements = `
-	WITH roles AS (
-		SELECT r.*, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
+	WITH wanted AS (
+		SELECT r.*, role ->> 'comment' AS comment, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
 		       CASE WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
 		FROM jsonb_array_elements($1::jsonb -> 'roles') role CROSS JOIN jsonb_populate_record(NULL::pg_authid, role) r
 		LEFT JOIN pg_authid l USING (rolname)
-		WHERE l.rolsuper IS NOT TRUE)
+		WHERE rolname <> ALL ($2::text[])
+	), replaced AS (
+		SELECT oid, rolname, rolname NOT IN (SELECT rolname FROM wanted) AS surplus FROM pg_authid WHERE rolname <> ALL ($2::text[])
+	)
 	SELECT statement FROM (
-		SELECT 1, format('%s ROLE %I %s CONNECTION LIMIT %s PASSWORD %L %s', CASE WHEN present THEN 'ALTER' ELSE 'CREATE' END, rolname,
+		SELECT 1, format('%s ROLE %I %s CONNECTION LIMIT %s PASSWORD %L %s; COMMENT ON ROLE %2$I IS %7$L',
+			CASE WHEN present THEN 'ALTER' ELSE 'CREATE' END, rolname,
 			(SELECT string_agg(CASE WHEN has THEN '' ELSE 'NO' END || word, ' ')
 			 FROM unnest(ARRAY[rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls],
 			             '{SUPERUSER,INHERIT,CREATEROLE,CREATEDB,LOGIN,REPLICATION,BYPASSRLS}'::text[]) a (has, word)),
-			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)))
-		FROM roles
+			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)), comment)
+		FROM wanted
 		UNION ALL
-		SELECT 2, format('REVOKE %I FROM %I', pg_get_userbyid(roleid), rolname)
-		FROM pg_auth_members JOIN roles ON rolname = pg_get_userbyid(member)
+		SELECT 2, format('REVOKE %s FROM %s', roleid::regrole, member::regrole) FROM pg_auth_members
+		WHERE member IN (SELECT oid FROM replaced) OR roleid IN (SELECT oid FROM replaced WHERE surplus OR pg_get_userbyid(member) ~ '^pg_')
 		UNION ALL
-		SELECT 3, format('GRANT %I TO %I %s', role, member, CASE WHEN admin THEN 'WITH ADMIN OPTION' END)
-		FROM jsonb_to_recordset($1::jsonb -> 'members') m (role text, member text, admin boolean)
+		-- From version 16 on a grantor needs the right to grant, so there the membership is the superuser's gift.
+		SELECT 3, format('GRANT %I TO %I %s %s', role, member, CASE WHEN admin THEN 'WITH ADMIN OPTION' END,
+			CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'GRANTED BY ' || quote_ident(grantor) END)
+		FROM jsonb_to_recordset($1::jsonb -> 'members') m (role text, member text, admin boolean, grantor text)
 		UNION ALL
-		SELECT 4, format('ALTER DATABASE %I OWNER TO %I; REVOKE ALL ON DATABASE %1$I FROM PUBLIC', current_database(), $1::jsonb ->> 'owner')
+		-- Privileges on what is not dropped with the replicated schemas. The dump grants those on PostgreSQL's own objects again.
+		SELECT 4, format('REVOKE ALL ON %s %s FROM %I CASCADE', word, identity, rolname)
+		FROM pg_shdepend JOIN replaced r ON r.oid = refobjid JOIN (VALUES
+			('pg_class'::regclass, 'TABLE'), ('pg_proc', 'ROUTINE'), ('pg_type', 'TYPE'), ('pg_namespace', 'SCHEMA'), ('pg_language', 'LANGUAGE'),
+			('pg_database', 'DATABASE'), ('pg_parameter_acl', 'PARAMETER')) k (class, word) ON class = classid, pg_identify_object(classid, objid, 0)
+		WHERE deptype = 'a' AND dbid IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND CASE word
+			WHEN 'DATABASE' THEN identity = quote_ident(current_database())
+			WHEN 'PARAMETER' THEN true
+			ELSE objid < 16384 END
 		UNION ALL
-		SELECT 5, format('GRANT %s ON DATABASE %I TO %s %s', privilege, current_database(), coalesce(quote_ident(role), 'PUBLIC'),
-			CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
-		FROM jsonb_to_recordset($1::jsonb -> 'grants') g (role text, privilege text, grantable boolean)
-		WHERE privilege IN ('CREATE', 'CONNECT', 'TEMPORARY')
+		SELECT 4, format('REVOKE ALL ON PARAMETER %I FROM PUBLIC', parname) FROM pg_parameter_acl
+		UNION ALL
+		SELECT 5, format('ALTER DATABASE %I OWNER TO %I; REVOKE ALL ON DATABASE %1$I FROM PUBLIC; COMMENT ON DATABASE %1$I IS %3$L',
+			current_database(), $1::jsonb ->> 'owner', $1::jsonb ->> 'comment')
+		UNION ALL
+		SELECT 6, format('GRANT %s ON %s TO %s %s', privilege,
+			coalesce('PARAMETER ' || quote_ident(name), 'DATABASE ' || quote_ident(current_database())),
+			coalesce(quote_ident(role), 'PUBLIC'), CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
+		FROM jsonb_to_recordset(($1::jsonb -> 'grants') || ($1::jsonb -> 'parameters')) g (name text, role text, privilege text, grantable boolean)
+		WHERE privilege IN ('CREATE', 'CONNECT', 'TEMPORARY', 'SET', 'ALTER SYSTEM')
+		UNION ALL
+		SELECT 7, format('DO %L', format($$
+			BEGIN
+				DROP ROLE %I;
+			EXCEPTION WHEN dependent_objects_still_exist THEN
+				ALTER ROLE %1$I NOLOGIN NOSUPERUSER NOCREATEROLE NOCREATEDB NOREPLICATION NOBYPASSRLS PASSWORD NULL;
+			END $$, rolname))
+		FROM replaced WHERE surplus
 	) statements (rank, statement) ORDER BY rank`
 
-// roleSettings writes the catalog directly. ALTER ROLE would have each value parsed again, by rules that differ with
+// The settings are written straight to the catalog. ALTER ROLE would have each value parsed again, by rules that differ with
 // the setting, and checked against objects that do not exist yet.
-const roleSettings = `
-	WITH wanted (setdatabase, setrole, setconfig) AS (
+const (
+	forgetSettings = `
+		DELETE FROM pg_db_role_setting
+		WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND pg_get_userbyid(setrole) <> ALL ($1::text[])`
+	storeSettings = `
+		INSERT INTO pg_db_role_setting
 		SELECT CASE WHEN here THEN (SELECT oid FROM pg_database WHERE datname = current_database()) ELSE 0 END, coalesce(r.oid, 0), config
 		FROM jsonb_to_recordset($1::jsonb -> 'settings') s (role text, here boolean, config text[]) LEFT JOIN pg_authid r ON r.rolname = role
-		WHERE r.rolsuper IS NOT TRUE
-	), changed AS (
-		UPDATE pg_db_role_setting s SET setconfig = w.setconfig FROM wanted w WHERE (s.setdatabase, s.setrole) = (w.setdatabase, w.setrole))
-	INSERT INTO pg_db_role_setting
-	SELECT * FROM wanted WHERE (setdatabase, setrole) NOT IN (SELECT setdatabase, setrole FROM pg_db_role_setting)`
+		WHERE role IS NULL OR role <> ALL ($2::text[])`
+)
 
-// createRoles makes this server's roles like the primary's. It drops none. tx must be a transaction.
-func createRoles(ctx context.Context, tx database.Querier, roles []byte) error {
-	if _, err := tx.Exec(ctx, `SET LOCAL TimeZone = UTC`); err != nil {
-		return err
-	}
-	rows, _ := tx.Query(ctx, roleStatements, string(roles))
-	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for i := 0; err == nil && i < len(statements); i++ {
-		_, err = tx.Exec(ctx, statements[i])
+// copyRoles makes this server's roles like the primary's. The replicated schemas must have been dropped.
+func copyRoles(ctx context.Context, tx pgx.Tx, roles []byte) error {
+	var kept []string
+	statements := &pgx.Batch{}
+	statements.Queue(`SET LOCAL TimeZone = UTC`)
+	statements.Queue(adoptRoles, string(roles))
+	statements.Queue(keptRoles, string(roles)).QueryRow(func(row pgx.Row) error { return row.Scan(&kept) })
+	err := tx.SendBatch(ctx, statements).Close()
+	if err == nil {
+		err = runGenerated(ctx, tx, roleStatements, string(roles), kept)
 	}
 	if err == nil {
-		_, err = tx.Exec(ctx, roleSettings, string(roles))
+		err = copySettings(ctx, tx, roles, kept)
 	}
 	if err != nil {
 		return fmt.Errorf("could not copy the roles: %w", err)
 	}
 	return nil
+}
+
+func copySettings(ctx context.Context, tx pgx.Tx, roles []byte, kept []string) error {
+	statements := &pgx.Batch{}
+	statements.Queue(forgetSettings, kept)
+	statements.Queue(storeSettings, string(roles), kept)
+	return tx.SendBatch(ctx, statements).Close()
+}
+
+// copySettingsAgain undoes what extensions' scripts have done to the settings. PostGIS's, for one, add a schema to the
+// database's search_path, starting from the path of the session that runs them.
+func copySettingsAgain(ctx context.Context, tx pgx.Tx, roles []byte) error {
+	var kept []string
+	if err := tx.QueryRow(ctx, keptRoles, string(roles)).Scan(&kept); err != nil {
+		return err
+	}
+	return copySettings(ctx, tx, roles, kept)
+}
+
+// runGenerated runs the statements that a query gives.
+func runGenerated(ctx context.Context, q database.Querier, query string, args ...any) error {
+	rows, _ := q.Query(ctx, query, args...)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for i := 0; err == nil && i < len(statements); i++ {
+		_, err = q.Exec(ctx, statements[i])
+	}
+	return err
 }

@@ -141,10 +141,26 @@ func (c *copier) copyTables(ctx context.Context) error {
 		return nil
 	}
 	c.startStage("snapshot", 0, 0)
+	if state.wanted {
+		state.handle = "" // the operator may have changed the primary, so that this copy can succeed
+	}
 	plan, err := c.open(ctx, state.handle)
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
 	}
+	err = c.copyUnder(ctx, state, plan)
+	// A snapshot holds back vacuum on the primary, so it is kept only for an attempt that was interrupted. What this server has
+	// refused it would refuse again, unless that came from a change on the primary, which only a new snapshot shows.
+	refusal := database.ServerError(err)
+	failed := refusal.SeverityUnlocalized == "ERROR" && refusal.Code != database.StaleTerm
+	if err == nil || failed {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: failed}) // else it expires
+	}
+	return err
+}
+
+// copyUnder does what is left of copyTables once the twin has answered with a snapshot.
+func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan) error {
 	if why := state.obstacle(plan, c.TwinID.Reign); why != "" {
 		c.Log.Info("the copy starts from nothing", "reason", why)
 		if state.wanted {
@@ -170,12 +186,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 			return err
 		}
 	}
-	err = c.copyPieces(ctx, plan.Handle)
-	// Rows that this node rejects may come from a change of type that the reader could not see. A new snapshot shows it.
-	if code := database.ServerError(err).Code; err == nil || code == database.RowDiverged || len(code) == 5 && code[:2] == "22" {
-		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle}) // else it expires
-	}
-	return err
+	return c.copyPieces(ctx, plan.Handle)
 }
 
 func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {

@@ -16,8 +16,11 @@ import (
 // perTransaction bounds the objects that one transaction creates or binds, and so the locks that it holds.
 const perTransaction = 50
 
-// outsideSchemas are the kinds of object that dropping the replicated schemas can leave behind.
-var outsideSchemas = []string{"CAST", "EVENT TRIGGER", "FOREIGN DATA WRAPPER", "SERVER", "USER MAPPING", "ACCESS METHOD", "TRANSFORM"}
+// PostgreSQL's error codes.
+const (
+	insufficientPrivilege = "42501"
+	invalidParameterValue = "22023"
+)
 
 // step is an entry of pg_dump's script that has yet to run.
 type step struct {
@@ -27,14 +30,14 @@ type step struct {
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
-// they are durable.
+// they are durable. Its search_path stays pg_catalog, and is not empty like pg_dump's: extensions' scripts build on that text.
 func ConnectWorker(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
 	settings, err := database.Settings(server, purpose)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(settings.RuntimeParams, map[string]string{
-		"search_path": "", "standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
+		"standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
 		"array_nulls": "on", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "lc_monetary": "C",
 		"default_table_access_method": "heap", "session_replication_role": "replica", "client_min_messages": "error",
 		// The transaction that ends the copy waits for all of these to be durable.
@@ -169,24 +172,14 @@ func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) 
 
 // runStep runs a step as the superuser if that evaluates nothing of an application's, and else as the object's owner.
 func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
-	attempt := func(s step, owner *string) error {
-		statements := c.Term.Statements()
-		s.queue(statements, owner)
-		statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
-		return conn.SendBatch(ctx, statements).Close()
-	}
 	var err error
 	if s.Kind == "EXTENSION" {
-		// Its script is the operator's, and PostgreSQL would run it as a superuser for anyone.
-		err = attempt(s, &conn.Config().User)
+		err = c.createExtension(ctx, conn, s)
 	} else {
-		err = attempt(s, nil)
-		if database.ServerError(err).Code == "42501" && s.Owner != "" {
-			err = attempt(s, &s.Owner)
+		err = c.attempt(ctx, conn, s, nil)
+		if database.ServerError(err).Code == insufficientPrivilege && s.Owner != "" {
+			err = c.attempt(ctx, conn, s, &s.Owner)
 		}
-	}
-	if database.ServerError(err).Code == "42710" && slices.Contains(outsideSchemas, s.Kind) {
-		err = attempt(step{Number: s.Number}, nil) // it is there from an earlier copy
 	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
@@ -196,6 +189,18 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 		c.report(func(p *Progress) { p.Done++ })
 	}
 	return err
+}
+
+func (c *copier) attempt(ctx context.Context, conn *pgx.Conn, s step, owner *string) error {
+	return conn.SendBatch(ctx, c.stepStatements(s, owner)).Close()
+}
+
+// stepStatements run a step and strike it off, in one transaction.
+func (c *copier) stepStatements(s step, owner *string) *pgx.Batch {
+	statements := c.Term.Statements()
+	s.queue(statements, owner)
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+	return statements
 }
 
 // bind gives the new tables and sequences the primary's identities, and ends the stage.
@@ -213,7 +218,11 @@ func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
 	if err := c.emptyUnfinished(ctx); err != nil {
 		return err
 	}
-	statements := c.Term.Statements()
-	statements.Queue(`UPDATE tidemark.copy SET stage = $1`, stageRows)
-	return c.Conn.SendBatch(ctx, statements).Close()
+	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		if err := copySettingsAgain(ctx, tx, plan.Schema.Roles); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET stage = $1`, stageRows)
+		return err
+	})
 }

@@ -11,11 +11,22 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// linger is how long a snapshot outlives its last use. It holds back vacuum, so a twin that is gone must not keep it.
-const linger = 10 * time.Minute
+const (
+	// idleTimeout is how long a snapshot is kept while the copy makes no progress. It holds back vacuum, so a twin that is gone,
+	// hangs, or fails at the same place again and again must not keep it. Only rows that are sent count as progress, and
+	// only in the first usefulReads reads of their piece.
+	idleTimeout = 10 * time.Minute
+	usefulReads = 3
+
+	// A new snapshot costs the primary a pg_dump, during which migrations wait. So after a copy has failed on the standby, the
+	// next snapshot is put off for a time that doubles from firstRetryDelay to lastRetryDelay.
+	firstRetryDelay = 250 * time.Millisecond
+	lastRetryDelay  = 30 * time.Second
+)
 
 // spoilsBeforeShield is how often migrations may spoil a copy before they are made to wait a little. Else a node whose
 // schema changes all the time would never be copied.
@@ -27,29 +38,44 @@ const SnapshotLost problem.Code = "snapshot_lost"
 // Service is the primary's side of the copy. It holds at most one snapshot.
 type Service struct {
 	wire.UnimplementedSeedServer
-	config *config.Config
-	server config.Server
-	admit  func(*wire.Twin) error
+	config      *config.Config
+	server      config.Server
+	admit       func(*wire.Twin) error
+	idleTimeout time.Duration
 
-	opening chan struct{} // holds a token while a snapshot is being taken
-	spoiled atomic.Int32  // snapshots lost since a copy last ended
+	opening    chan struct{} // holds a token while a snapshot is being taken
+	spoiled    atomic.Int32  // snapshots lost since a copy last ended
+	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
 
 	mu      sync.Mutex
-	current *snapshot
-	readers int
-	expiry  *time.Timer
+	current *loan
 }
+
+// loan is a snapshot while the twin may use it.
+type loan struct {
+	*snapshot
+	ended  context.Context // so that its readers, which hold the snapshot too, end with it
+	end    context.CancelFunc
+	expiry *time.Timer
+	reads  map[pieceKey]int // under the Service's mutex
+}
+
+type pieceKey struct{ table, place int64 }
 
 // NewService serves copies of this server to the callers that admit accepts.
 func NewService(cfg *config.Config, server config.Server, admit func(*wire.Twin) error) *Service {
-	return &Service{config: cfg, server: server, admit: admit, opening: make(chan struct{}, 1)}
+	return &Service{config: cfg, server: server, admit: admit, idleTimeout: idleTimeout, opening: make(chan struct{}, 1)}
 }
 
 // Register adds the service to a server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterSeedServer(server, s) }
 
 // Close lets go of the snapshot, if there is one.
-func (s *Service) Close() { s.replace(nil) }
+func (s *Service) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endLoan()
+}
 
 // Open implements wire.SeedServer.
 func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer[wire.Parcel]) error {
@@ -63,17 +89,19 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	snap := s.use(request.Handle)
-	defer s.unuse()
-	if snap == nil || !snap.usable(ctx, s.server) {
-		s.replace(nil)
-		var err error
-		if snap, err = takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield); err != nil {
+	lent := s.find(request.Handle)
+	if lent == nil || !lent.usable(ctx, s.server) {
+		s.Close()
+		if err := supervise.Pause(ctx, time.Duration(s.retryDelay.Load())); err != nil {
 			return err
 		}
-		s.replace(snap)
+		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield)
+		if err != nil {
+			return err
+		}
+		lent = s.lend(snap)
 	}
-	plan, err := proto.Marshal(snap.plan)
+	plan, err := proto.Marshal(lent.plan)
 	if err != nil {
 		return err
 	}
@@ -85,18 +113,30 @@ func (s *Service) Read(request *wire.SeedRead, stream grpc.ServerStreamingServer
 	if err := s.admit(request.Twin); err != nil {
 		return err
 	}
-	snap := s.use(request.Handle)
-	defer s.unuse()
-	if snap == nil {
-		return problem.New(SnapshotLost, "could not go on with the copy: server %q no longer holds its snapshot", s.server.Name)
+	gone := problem.New(SnapshotLost, "could not go on with the copy: server %q no longer holds its snapshot", s.server.Name)
+	lent := s.find(request.Handle)
+	if lent == nil {
+		return gone
 	}
-	err := snap.read(stream.Context(), s.server, request.Pieces, newPacker(stream.Send))
-	if problem.Has(err, SnapshotLost) {
-		if s.drop(request.Handle) {
+	useful := s.countRead(lent, request.Pieces)
+	send := func(parcel *wire.Parcel) error {
+		if useful {
+			lent.expiry.Reset(s.idleTimeout)
+		}
+		return stream.Send(parcel)
+	}
+	// Sending to a twin that has stopped reading blocks until this method returns, so the reader runs beside it.
+	done := make(chan error, 1)
+	go func() { done <- lent.read(stream.Context(), s.server, request.Pieces, newPacker(send)) }()
+	select {
+	case <-lent.ended.Done():
+		return gone
+	case err := <-done:
+		if problem.Has(err, SnapshotLost) && s.drop(request.Handle) {
 			s.spoiled.Add(1)
 		}
+		return err
 	}
-	return err
 }
 
 // Release implements wire.SeedServer.
@@ -106,47 +146,65 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 	}
 	s.drop(request.Handle)
 	s.spoiled.Store(0)
+	var delay time.Duration
+	if request.Failed {
+		delay = min(max(2*time.Duration(s.retryDelay.Load()), firstRetryDelay), lastRetryDelay)
+	}
+	s.retryDelay.Store(int64(delay))
 	return &wire.SeedReleased{}, nil
 }
 
-// use stops the expiry until unuse is called, and gives the snapshot if it is the one named.
-func (s *Service) use(handle string) *snapshot {
+func (s *Service) lend(snap *snapshot) *loan {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.readers++
-	if s.expiry != nil {
-		s.expiry.Stop()
-	}
+	s.current = &loan{snapshot: snap, reads: map[pieceKey]int{}, expiry: time.AfterFunc(s.idleTimeout, func() { s.drop(snap.plan.Handle) })}
+	s.current.ended, s.current.end = context.WithCancel(context.Background())
+	return s.current
+}
+
+// find gives the loan if it is the one named.
+func (s *Service) find(handle string) *loan {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.current == nil || s.current.plan.Handle != handle {
 		return nil
 	}
 	return s.current
 }
 
-func (s *Service) unuse() {
+// countRead reports whether reading these pieces counts as progress.
+func (s *Service) countRead(lent *loan, pieces []*wire.CopyPiece) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.readers--; s.readers == 0 && s.current != nil {
-		handle := s.current.plan.Handle
-		s.expiry = time.AfterFunc(linger, func() { s.drop(handle) })
+	if len(pieces) == 0 {
+		return false
 	}
+	// Only pieces that exist are counted, which bounds the map.
+	pages, exists := lent.plan.Pages[pieces[0].Table]
+	if !exists || pieces[0].FirstPage < 0 || pieces[0].FirstPage > pages {
+		return false
+	}
+	key := pieceKey{pieces[0].Table, pieces[0].FirstPage / minPiecePages}
+	lent.reads[key]++
+	return lent.reads[key] <= usefulReads
 }
 
 func (s *Service) drop(handle string) (found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if found = s.current != nil && s.current.plan.Handle == handle; found {
-		s.current.close()
-		s.current = nil
+	found = s.current != nil && s.current.plan.Handle == handle
+	if found {
+		s.endLoan()
 	}
 	return found
 }
 
-func (s *Service) replace(next *snapshot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// endLoan needs the mutex.
+func (s *Service) endLoan() {
 	if s.current != nil {
+		s.current.expiry.Stop()
+		s.current.end()
 		s.current.close()
+		s.current = nil
 	}
-	s.current = next
 }

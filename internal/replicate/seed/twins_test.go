@@ -41,10 +41,20 @@ type twins struct {
 
 // startTwins runs the SQL on the primary before it is enrolled.
 func startTwins(t testing.TB, sql ...string) *twins {
-	w := &twins{t: t, primary: pgtest.Start(t), standby: pgtest.Start(t)}
+	w := newTwins(t)
 	for _, sql := range sql {
 		w.primary.Exec(sql)
 	}
+	w.enrol()
+	return w
+}
+
+func newTwins(t testing.TB) *twins {
+	return &twins{t: t, primary: pgtest.Start(t), standby: pgtest.Start(t)}
+}
+
+func (w *twins) enrol() {
+	t := w.t
 	w.config = &config.Config{Deployment: "test", Shards: "shard_*", ExcludeSchemas: []string{"Local"}, Agent: config.Agent{CopyWorkers: 1}}
 	w.config.TLS.Disabled = true
 	for _, side := range []config.Server{w.server("east", w.primary), w.server("west", w.standby)} {
@@ -69,7 +79,6 @@ func startTwins(t testing.TB, sql ...string) *twins {
 	w.link, err = network.Dial(listener.Addr().String())
 	pgtest.Must(t, err)
 	t.Cleanup(func() { w.link.Close() })
-	return w
 }
 
 func (w *twins) server(cluster fleet.ClusterName, s *pgtest.Server) config.Server {

@@ -54,7 +54,7 @@ func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
 			WithHint(`Run "tidemark doctor", which checks what the server needs.`)
 	}
-	if _, err := conn.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7)`,
+	if _, err := conn.Exec(ctx, `SELECT tidemark.enrol($1, $2, $3, $4, $5, $6, $7), tidemark.note_local_roles($4)`,
 		cfg.Deployment, server.Cluster, server.Node, side, int64(role.Reign), cfg.Shards, append([]string{}, cfg.ExcludeSchemas...)); err != nil {
 		return fmt.Errorf("could not enrol %q: %w", server.Name, err)
 	}

@@ -9,8 +9,17 @@ first() {
 			EXCLUDE USING gist (id WITH =, valid WITH &&));
 		CREATE INDEX ON vault.cards USING gin ((holder::text) gin_trgm_ops);
 		CREATE UNIQUE INDEX ON vault.cards (digest(number, 'sha256'));
+		CREATE TABLE vault.regions AS SELECT n, 'eu' AS name FROM generate_series(1, 30000) n;
 		CREATE MATERIALIZED VIEW vault.holders AS SELECT holder, count(*) FROM vault.cards GROUP BY holder;
 		CREATE UNIQUE INDEX ON vault.holders (holder);
+	END
+	synced
+	# Such a function is not truly immutable, but PostgreSQL cannot tell, and PostGIS's ST_Transform is like it.
+	app <<-'END'
+		CREATE FUNCTION vault.region(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+			'DECLARE found text; BEGIN SELECT name INTO STRICT found FROM vault.regions WHERE n = $1; RETURN found; END';
+		CREATE TABLE vault.issuers AS SELECT 30000 AS region;
+		CREATE INDEX ON vault.issuers (vault.region(region));
 	END
 	again
 }

@@ -1,8 +1,8 @@
 # Sqitch: its registry, and changes that are deployed, verified and reverted through psql.
-export SQITCH_TARGET=db:pg: SQITCH_FULLNAME=Tester SQITCH_EMAIL=tester@example.com SQITCH_USER_CONFIG=none
+export SQITCH_FULLNAME=Tester SQITCH_EMAIL=tester@example.com SQITCH_USER_CONFIG=none
 
 first() {
-	sqitch init fees --engine pg
+	sqitch init fees --engine pg --target "db:pg://$PGUSER@/$PGDATABASE"
 	sqitch add fees -n 'Add fees.'
 	echo "BEGIN; CREATE SCHEMA fees; CREATE TABLE fees.rates AS SELECT n AS tier, n * 0.1 AS percent FROM generate_series(1, 9) n;
 		CREATE FUNCTION fees.of(cents bigint, tier int) RETURNS numeric STABLE SECURITY DEFINER SET search_path = fees

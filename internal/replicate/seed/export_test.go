@@ -1,0 +1,16 @@
+package seed
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// SetIdleTimeout must be called before the service is used.
+func (s *Service) SetIdleTimeout(d time.Duration) { s.idleTimeout = d }
+
+// OpenPlan takes a snapshot as a standby would.
+func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, error) {
+	return (&copier{client: client}).open(ctx, "")
+}

@@ -1,0 +1,43 @@
+package seed
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// secretOption matches the names of the options that a standby's history leaves out too, in extension/sql/35_foreign.sql.
+var secretOption = regexp.MustCompile(`(?i)pass|pwd|secret|token|credential`)
+
+// RemoveMappingSecrets takes passwords and the like out of the steps that create user mappings, for a schema that is
+// kept where auditors can read it.
+func RemoveMappingSecrets(steps []*wire.CopyStep) {
+	const start, separator, end = " OPTIONS (\n    ", ",\n    ", "\n);"
+	for _, step := range steps {
+		if step.Kind != "USER MAPPING" {
+			continue
+		}
+		at := clauseAt(step.Sql, start)
+		if at < 0 {
+			continue
+		}
+		var kept []string
+		for rest := strings.TrimSuffix(step.Sql[at+len(start):], end); rest != ""; {
+			option := rest
+			rest = ""
+			if next := clauseAt(option, separator); next >= 0 {
+				option, rest = option[:next], option[next+len(separator):]
+			}
+			name := option[:max(clauseAt(option, " "), 0)]
+			if name == "password_required" || !secretOption.MatchString(name) {
+				kept = append(kept, option)
+			}
+		}
+		if len(kept) == 0 {
+			step.Sql = step.Sql[:at] + ";"
+		} else {
+			step.Sql = step.Sql[:at] + start + strings.Join(kept, separator) + end
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package seed_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// mustAgree asks both twins a question that has one value for its answer.
+func (w *twins) mustAgree(sql string) {
+	w.t.Helper()
+	var want string
+	conn := w.connect(w.server("east", w.primary))
+	pgtest.Must(w.t, conn.QueryRow(w.t.Context(), `SELECT (`+sql+`)::text`).Scan(&want))
+	if got := w.ask(sql); got != want {
+		w.t.Errorf("the standby has %s, and the primary %s", got, want)
+	}
+}
+
+func (w *twins) onStandby(sql string) {
+	w.t.Helper()
+	_, err := w.admin.Exec(w.t.Context(), sql)
+	pgtest.Must(w.t, err)
+}
+
+func (w *twins) recopy() {
+	w.t.Helper()
+	pgtest.Must(w.t, seed.Request(w.t.Context(), w.admin, 1))
+	w.finish()
+}
+
+func TestEveryKindOfObjectIsCopiedAndCopiedAgain(t *testing.T) {
+	t.Parallel()
+	for name, sql := range map[string]string{
+		"materialized views": `
+			CREATE TABLE t AS SELECT n, n % 3 AS kind FROM generate_series(1, 100) n;
+			CREATE MATERIALIZED VIEW bare AS SELECT n FROM t;
+			CREATE MATERIALIZED VIEW totals WITH (fillfactor = 50) AS SELECT kind, sum(n) FROM t GROUP BY kind;
+			CREATE UNIQUE INDEX ON totals (kind);
+			CREATE VIEW above AS SELECT sum FROM totals`,
+		"unlogged tables and views on information_schema": `
+			CREATE UNLOGGED TABLE leader (id serial PRIMARY KEY, name text);
+			CREATE VIEW names AS SELECT table_name FROM information_schema.tables`,
+		"parents that disagree": `
+			CREATE TABLE a (n int DEFAULT 1, body text COMPRESSION pglz, id serial);
+			CREATE TABLE b (n int DEFAULT 1, body text COMPRESSION pglz);
+			CREATE TABLE c (id int);
+			CREATE TABLE child () INHERITS (a, b, c);
+			ALTER TABLE ONLY b ALTER n SET DEFAULT 2, ALTER body SET STORAGE EXTERNAL, ALTER body SET COMPRESSION lz4;
+			CREATE SEQUENCE zzz; ALTER TABLE ONLY c ALTER id SET DEFAULT nextval('zzz'); ALTER SEQUENCE zzz OWNED BY c.id;
+			ALTER TABLE a ADD later text;
+			INSERT INTO child (body) VALUES ('x')`,
+		"extensions with their versions and owners": `
+			CREATE ROLE app; CREATE ROLE former_admin SUPERUSER; GRANT CREATE ON DATABASE postgres TO app;
+			SET ROLE app; CREATE EXTENSION citext VERSION '1.4' SCHEMA public;
+			SET ROLE former_admin; CREATE EXTENSION pg_buffercache SCHEMA public;
+			RESET ROLE; ALTER ROLE former_admin NOSUPERUSER`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startTwins(t, sql)
+			for _, run := range []func(){w.finish, w.recopy} {
+				run()
+				w.mustBeEqual()
+				w.mustAgree(`SELECT array_agg((extname, extversion, extowner::regrole) ORDER BY extname) FROM pg_extension`)
+			}
+		})
+	}
+}
+
+// Nothing follows the primary between the two copies, as if the stream were down.
+func TestWhatThePrimaryGaveUpDoesNotSurviveACopy(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE ROLE leaver LOGIN PASSWORD 'known'; CREATE ROLE old_admin SUPERUSER LOGIN; CREATE ROLE demoted SUPERUSER;
+		CREATE ROLE readers; CREATE ROLE app LOGIN PASSWORD 'old' IN ROLE readers, pg_read_all_data;
+		COMMENT ON ROLE readers IS 'old'; GRANT readers TO pg_monitor;
+		ALTER ROLE app SET work_mem = '1GB'; ALTER ROLE app IN DATABASE postgres SET jit = off;
+		ALTER DATABASE postgres SET lock_timeout = '1h'; ALTER ROLE ALL SET geqo = off;
+		GRANT CREATE ON DATABASE postgres TO app, leaver; GRANT SET ON PARAMETER log_statement TO app, leaver;
+		GRANT EXECUTE ON FUNCTION pg_read_file(text) TO app, leaver; GRANT SELECT (rolpassword) ON pg_authid TO app;
+		ALTER DEFAULT PRIVILEGES FOR ROLE leaver GRANT SELECT ON TABLES TO app;
+		CREATE EXTENSION adminpack; CREATE CAST (uuid AS xml) WITH INOUT;
+		CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (host 'old');
+		CREATE USER MAPPING FOR app SERVER far OPTIONS (password 'old'); CREATE USER MAPPING FOR leaver SERVER far`)
+	w.finish()
+	w.primary.Exec(`
+		DROP OWNED BY leaver; DROP ROLE leaver, old_admin; ALTER ROLE demoted NOSUPERUSER;
+		ALTER ROLE app PASSWORD NULL; REVOKE readers, pg_read_all_data FROM app; REVOKE readers FROM pg_monitor;
+		COMMENT ON ROLE readers IS NULL; COMMENT ON ROLE app IS 'new'; COMMENT ON DATABASE postgres IS 'new';
+		ALTER ROLE app RESET ALL; ALTER ROLE app IN DATABASE postgres RESET ALL; ALTER DATABASE postgres RESET ALL; ALTER ROLE ALL RESET ALL;
+		REVOKE CREATE ON DATABASE postgres FROM app; REVOKE SET ON PARAMETER log_statement FROM app; GRANT SET ON PARAMETER log_lock_waits TO app;
+		REVOKE EXECUTE ON FUNCTION pg_read_file(text) FROM app; REVOKE SELECT ON pg_authid FROM app;
+		DROP EXTENSION adminpack; DROP CAST (uuid AS xml);
+		ALTER SERVER far OPTIONS (SET host 'new'); ALTER USER MAPPING FOR app SERVER far OPTIONS (SET password 'new')`)
+	w.recopy()
+	w.mustBeEqual()
+	w.mustAgree(`SELECT (has_database_privilege('app', 'postgres', 'CREATE'), shobj_description(oid, 'pg_database'),
+		(SELECT count(*) FROM pg_db_role_setting)) FROM pg_database WHERE datname = 'postgres'`)
+}
+
+func TestAServersOwnRolesSurviveACopy(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t)
+	w.primary.Exec(`CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'east'; CREATE ROLE app LOGIN; CREATE ROLE hoarder LOGIN PASSWORD 'known'`)
+	w.standby.Exec(`
+		CREATE ROLE replicator LOGIN REPLICATION; CREATE ROLE app LOGIN;
+		CREATE ROLE monitor LOGIN IN ROLE pg_monitor; ALTER ROLE monitor SET jit = off; GRANT EXECUTE ON FUNCTION pg_ls_dir(text) TO monitor`)
+	w.enrol()
+	w.finish()
+	w.onStandby(`
+		CREATE SCHEMA "Local" AUTHORIZATION hoarder; CREATE TABLE "Local".kept (); GRANT hoarder TO monitor;
+		CREATE ROLE listed LOGIN; INSERT INTO tidemark.local_roles VALUES ('listed')`)
+	w.primary.Exec(`DROP ROLE app, hoarder`)
+	w.recopy()
+	const want = `{"(hoarder,f,t)","(listed,t,t)","(monitor,t,t)","(postgres,t,t)","(replicator,t,t)"}`
+	if got := w.ask(`SELECT array_agg((rolname, rolcanlogin, rolpassword IS NULL) ORDER BY rolname) FROM pg_authid WHERE rolname !~ '^pg_'`); got != want {
+		t.Errorf("the standby's roles are %s", got)
+	}
+	if got := w.ask(`pg_has_role('monitor', 'pg_monitor', 'MEMBER'), has_function_privilege('monitor', 'pg_ls_dir(text)', 'EXECUTE'),
+		(SELECT count(*) FROM pg_db_role_setting), pg_has_role('monitor', 'hoarder', 'MEMBER'), to_regclass('"Local".kept') IS NOT NULL`); got != "(t,t,1,f,t)" {
+		t.Errorf("the monitoring role is left with %s", got)
+	}
+}
+
+func TestAFailedCopyLetsGoOfItsSnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE SCHEMA "Local"; CREATE DOMAIN "Local".missing AS int;
+		CREATE TABLE needy (n "Local".missing); CREATE TABLE t AS SELECT 1 n`)
+	if err := w.run(1 << 30); !problem.Has(err, seed.DumpFailed) || !strings.Contains(err.Error(), "needy") {
+		t.Fatalf("the copy gave %v", err)
+	}
+	w.awaitNoSnapshot()
+	w.primary.Exec(`DROP TABLE needy`)
+	w.finish()
+	w.mustBeEqual()
+}
+
+func TestACopyThatIsAskedForAgainTakesANewSnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, twoTables)
+	w.interrupt(2)
+	w.primary.Exec(`CREATE TABLE later ()`)
+	w.recopy()
+	w.mustBeEqual()
+}
+
+func TestATwinThatHangsDoesNotKeepTheSnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE t AS SELECT (SELECT string_agg(sha512((n * 100 + i)::text::bytea), '') FROM generate_series(1, 20) i) FROM generate_series(1, 100000) n`)
+	w.service.SetIdleTimeout(3 * time.Second)
+	w.callsLeft.Store(1 << 30)
+	client := wire.NewSeedClient(w.link)
+	plan, err := seed.OpenPlan(t.Context(), client)
+	pgtest.Must(t, err)
+	for table, pages := range plan.Pages {
+		// The rows are far more than the link's buffers hold, and nobody takes them.
+		_, err := client.Read(t.Context(), &wire.SeedRead{Handle: plan.Handle, Pieces: []*wire.CopyPiece{{Table: table, Pages: pages}}})
+		pgtest.Must(t, err)
+	}
+	w.awaitNoSnapshot()
+}
+
+func (w *twins) awaitNoSnapshot() {
+	t := w.t
+	watcher := w.primary.Connect(pgserver.Superuser)
+	pgtest.Eventually(t, "the primary lets go of the snapshot", func() (gone bool) {
+		pgtest.Must(t, watcher.QueryRow(t.Context(),
+			`SELECT count(*) = 0 FROM pg_stat_activity WHERE application_name LIKE 'tidemark copy%'`).Scan(&gone))
+		return gone
+	})
+}
+
+func TestAUserMappingLosesOnlyItsSecretsForTheArchive(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere;
+		CREATE USER MAPPING FOR postgres SERVER far OPTIONS ("api token" 'hush');
+		CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS (password E'it''s,\n    hush', "user" 'pass by', password_required 'true')`)
+	schema, err := seed.Describe(t.Context(), w.server("east", w.primary))
+	pgtest.Must(t, err)
+	seed.RemoveMappingSecrets(schema.Steps)
+	for _, step := range schema.Steps {
+		w.onStandby(step.Sql)
+	}
+	const want = `{"(postgres,)","(public,\"{password_required=true,\"\"user=pass by\"\"}\")"}`
+	if got := w.ask(`SELECT array_agg((usename, umoptions) ORDER BY usename) FROM pg_user_mappings`); got != want {
+		t.Errorf("the mappings are %s", got)
+	}
+}
