@@ -36,14 +36,16 @@ type Agent struct {
 	transport *transport.Transport
 	log       *slog.Logger
 
-	feed     *ship.Service
-	seeds    *seed.Service
-	audits   *verify.Service
-	archiver *archiver.Archiver
-	clocks   *gossip.Service
-	sessions session.Monitor
-	database *probe.Server
-	standing standing
+	feed      *ship.Service
+	seeds     *seed.Service
+	audits    *verify.Service
+	archiver  *archiver.Archiver
+	clocks    *gossip.Service
+	sessions  session.Monitor
+	database  *probe.Server
+	standing  standing
+	renewal   standing // why its own last attempt to renew the lease failed
+	lastError *probe.LastError
 
 	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
 	admitted store.Leader
@@ -53,7 +55,9 @@ type Agent struct {
 
 // New gives an agent that does nothing until Run.
 func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.Transport, log *slog.Logger) *Agent {
-	a := &Agent{config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
+	lastError := &probe.LastError{}
+	log = lastError.Watch(log)
+	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)

@@ -28,9 +28,13 @@ func (h *health) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
 	defer cancel()
 	w.Header().Set("Cache-Control", "no-store")
-	switch state, err := h.read(ctx); {
+	switch state, stall, err := h.read(ctx); {
+	case database.ServerError(err).Code != "":
+		http.Error(w, "the server says: "+database.ServerError(err).Message, http.StatusServiceUnavailable)
 	case err != nil:
 		http.Error(w, "the server does not answer", http.StatusServiceUnavailable)
+	case stall != "":
+		http.Error(w, "stalled: "+stall, http.StatusServiceUnavailable)
 	case !state.Enrolled || !state.Writable:
 		http.Error(w, "fenced", http.StatusServiceUnavailable)
 	default:
@@ -38,13 +42,17 @@ func (h *health) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *health) read(ctx context.Context) (state database.State, err error) {
+func (h *health) read(ctx context.Context) (state database.State, stall string, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.conn == nil || h.conn.IsClosed() {
 		if h.conn, err = database.Connect(ctx, h.server, "health"); err != nil {
-			return state, err
+			return state, "", err
 		}
 	}
-	return database.ReadState(ctx, h.conn)
+	state, err = database.ReadState(ctx, h.conn)
+	if err == nil && !state.Writable {
+		err = h.conn.QueryRow(ctx, `SELECT coalesce(tidemark.write_stall(), '')`).Scan(&stall)
+	}
+	return state, stall, err
 }

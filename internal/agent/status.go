@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// standing is why the agent has no duty, if it has none. It is safe for concurrent use.
+// standing is the failure that keeps some work from going on, or nil. It is safe for concurrent use.
 type standing struct {
 	mu  sync.Mutex
 	err error
@@ -31,7 +31,9 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	a.database.Describe(ctx, status)
 	if !status.Database.Replica {
 		status.DutyFailure = probe.Failure(a.standing.get())
+		status.LeaseFailure = probe.Failure(a.renewal.get())
 	}
+	a.lastError.Describe(status)
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	applying := a.sessions.Progress()

@@ -77,6 +77,11 @@ type ProcessStatus struct {
 	DataDisk    *Disk     `protobuf:"bytes,10,opt,name=data_disk,json=dataDisk,proto3" json:"data_disk,omitempty"`
 	StateDisk   *Disk     `protobuf:"bytes,11,opt,name=state_disk,json=stateDisk,proto3" json:"state_disk,omitempty"`
 	Chores      []*Chore  `protobuf:"bytes,12,rep,name=chores,proto3" json:"chores,omitempty"`
+	// Why its last attempt to renew its own server's lease failed, if it did.
+	LeaseFailure *Failure `protobuf:"bytes,40,opt,name=lease_failure,json=leaseFailure,proto3" json:"lease_failure,omitempty"`
+	// The newest failure in its log, from any part of it.
+	LastError      string `protobuf:"bytes,41,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	LastErrorAgeMs int64  `protobuf:"varint,42,opt,name=last_error_age_ms,json=lastErrorAgeMs,proto3" json:"last_error_age_ms,omitempty"`
 	// A coordinator has this.
 	Publishing    bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -195,6 +200,27 @@ func (x *ProcessStatus) GetChores() []*Chore {
 		return x.Chores
 	}
 	return nil
+}
+
+func (x *ProcessStatus) GetLeaseFailure() *Failure {
+	if x != nil {
+		return x.LeaseFailure
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *ProcessStatus) GetLastErrorAgeMs() int64 {
+	if x != nil {
+		return x.LastErrorAgeMs
+	}
+	return 0
 }
 
 func (x *ProcessStatus) GetPublishing() bool {
@@ -417,8 +443,13 @@ type Database struct {
 	LacksReplica bool `protobuf:"varint,13,opt,name=lacks_replica,json=lacksReplica,proto3" json:"lacks_replica,omitempty"`
 	// The oldest prepared transaction of an application.
 	Prepared *Hold `protobuf:"bytes,14,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	// The session whose lock an applier is waiting for.
-	Blocker       *Hold `protobuf:"bytes,15,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	// The session whose lock an applier, or the renewal of a lease, is waiting for.
+	Blocker *Hold `protobuf:"bytes,15,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	// Why a failure of the extension's worker stops writes, and which process holds marks back. Each is empty if none does.
+	WriteStall string `protobuf:"bytes,40,opt,name=write_stall,json=writeStall,proto3" json:"write_stall,omitempty"`
+	MarkStall  string `protobuf:"bytes,41,opt,name=mark_stall,json=markStall,proto3" json:"mark_stall,omitempty"`
+	// The applier's statement that has run longest, if that is long. The name is what it waits for, or empty if it is running.
+	Applier       *Hold `protobuf:"bytes,42,opt,name=applier,proto3" json:"applier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +589,27 @@ func (x *Database) GetBlocker() *Hold {
 	return nil
 }
 
+func (x *Database) GetWriteStall() string {
+	if x != nil {
+		return x.WriteStall
+	}
+	return ""
+}
+
+func (x *Database) GetMarkStall() string {
+	if x != nil {
+		return x.MarkStall
+	}
+	return ""
+}
+
+func (x *Database) GetApplier() *Hold {
+	if x != nil {
+		return x.Applier
+	}
+	return nil
+}
+
 // Hold is something in the database that is in the way.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -637,11 +689,13 @@ func (x *Hold) GetPid() int32 {
 
 // Shipping is ship.Progress.
 type Shipping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Connected     bool                   `protobuf:"varint,1,opt,name=connected,proto3" json:"connected,omitempty"`
-	Shipped       int64                  `protobuf:"varint,2,opt,name=shipped,proto3" json:"shipped,omitempty"`
-	DecodedBytes  int64                  `protobuf:"varint,3,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
-	SentBytes     int64                  `protobuf:"varint,4,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Connected    bool                   `protobuf:"varint,1,opt,name=connected,proto3" json:"connected,omitempty"`
+	Shipped      int64                  `protobuf:"varint,2,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	DecodedBytes int64                  `protobuf:"varint,3,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
+	SentBytes    int64                  `protobuf:"varint,4,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// What ended the last stream, if that was the server or the agent itself, and no stream has come further since.
+	Failure       *Failure `protobuf:"bytes,40,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +756,13 @@ func (x *Shipping) GetSentBytes() int64 {
 		return x.SentBytes
 	}
 	return 0
+}
+
+func (x *Shipping) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
 }
 
 // Applying is session.Progress.
@@ -989,7 +1050,7 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"\x0f\n" +
-	"\rStatusRequest\"\xc7\x04\n" +
+	"\rStatusRequest\"\xcc\x05\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1004,7 +1065,11 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	" \x01(\v2\x11.tidemark.v1.DiskR\bdataDisk\x120\n" +
 	"\n" +
 	"state_disk\x18\v \x01(\v2\x11.tidemark.v1.DiskR\tstateDisk\x12*\n" +
-	"\x06chores\x18\f \x03(\v2\x12.tidemark.v1.ChoreR\x06chores\x12\x1e\n" +
+	"\x06chores\x18\f \x03(\v2\x12.tidemark.v1.ChoreR\x06chores\x129\n" +
+	"\rlease_failure\x18( \x01(\v2\x14.tidemark.v1.FailureR\fleaseFailure\x12\x1d\n" +
+	"\n" +
+	"last_error\x18) \x01(\tR\tlastError\x12)\n" +
+	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\"q\n" +
@@ -1022,7 +1087,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x9e\x04\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x8b\x05\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1039,19 +1104,25 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x13undecoded_wal_bytes\x18\f \x01(\x03R\x11undecodedWalBytes\x12#\n" +
 	"\rlacks_replica\x18\r \x01(\bR\flacksReplica\x12-\n" +
 	"\bprepared\x18\x0e \x01(\v2\x11.tidemark.v1.HoldR\bprepared\x12+\n" +
-	"\ablocker\x18\x0f \x01(\v2\x11.tidemark.v1.HoldR\ablocker\"q\n" +
+	"\ablocker\x18\x0f \x01(\v2\x11.tidemark.v1.HoldR\ablocker\x12\x1f\n" +
+	"\vwrite_stall\x18( \x01(\tR\n" +
+	"writeStall\x12\x1d\n" +
+	"\n" +
+	"mark_stall\x18) \x01(\tR\tmarkStall\x12+\n" +
+	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\"q\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
-	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\x86\x01\n" +
+	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xb6\x01\n" +
 	"\bShipping\x12\x1c\n" +
 	"\tconnected\x18\x01 \x01(\bR\tconnected\x12\x18\n" +
 	"\ashipped\x18\x02 \x01(\x03R\ashipped\x12#\n" +
 	"\rdecoded_bytes\x18\x03 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\"\xb2\x05\n" +
+	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x12.\n" +
+	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xb2\x05\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +
 	"\afailure\x18\x02 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12%\n" +
@@ -1124,20 +1195,23 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	3,  // 5: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
 	3,  // 6: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 7: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
-	2,  // 8: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 9: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	6,  // 10: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	6,  // 11: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	2,  // 12: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	9,  // 13: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	10, // 14: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 15: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 16: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 8: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
+	2,  // 9: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 10: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	6,  // 11: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	6,  // 12: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	6,  // 13: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	2,  // 14: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 15: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	9,  // 16: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	10, // 17: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	0,  // 18: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 19: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

@@ -48,7 +48,8 @@ bootstrap:
         hot_standby_feedback: "on"
         wal_log_hints: "on"
         wal_keep_size: 256MB
-        max_connections: 400
+        max_connections: 440
+        superuser_reserved_connections: 40
         max_prepared_transactions: 400
         max_locks_per_transaction: 128
         max_worker_processes: 16

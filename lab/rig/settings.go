@@ -28,8 +28,9 @@ func serverSettings(t *topology.Topology, host string) []string {
 	settings := []string{
 		fmt.Sprintf("listen_addresses = '%s'", t.Listen),
 		"unix_socket_directories = ''",
-		fmt.Sprintf("max_connections = %d", connections),
+		fmt.Sprintf("max_connections = %d", connections+40),
 		fmt.Sprintf("max_prepared_transactions = %d", connections),
+		"superuser_reserved_connections = 40",
 		"max_locks_per_transaction = 128",
 		"max_worker_processes = 16",
 		fmt.Sprintf("shared_buffers = %dMB", max(buffers, 32)),
@@ -61,8 +62,7 @@ func replicated(t *topology.Topology) bool { return len(t.Members(t.Processes[0]
 // ownSettings are those of one server. It follows upstream, if that is given.
 func (l *Lab) ownSettings(server topology.Process, upstream *topology.Process) []string {
 	settings := []string{fmt.Sprintf("port = %d", server.Port), fmt.Sprintf("cluster_name = '%s'", server.Name)}
-	// The names are spelt out, because "*" would let the agent's stream count as a replica. The list is never emptied:
-	// with no replica, commits wait.
+	// The list is never emptied: with no replica, commits wait.
 	var others []string
 	for _, member := range l.Topology.Members(server.Place()) {
 		if member.Name != server.Name {

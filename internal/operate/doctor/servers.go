@@ -38,6 +38,8 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 	for _, cluster := range cfg.Clusters {
 		for _, server := range cluster.Servers() {
 			switch c := (serverCheck{all.servers[server.Name], r, cfg, server}); {
+			case database.ServerError(c.err).Code == "55P03": // the survey's lock timeout
+				c.fail(Extension, "a session holds a lock on one of Tidemark's tables or on a catalog", `"tidemark status" or pg_locks names it. End its transaction.`)
 			case c.err != nil:
 				c.fail(Privileges, "could not connect: "+cmp.Or(database.ServerError(c.err).Message, status.Reason(c.err)),
 					"Start the server, and check its conninfo, its pg_hba.conf and the password file.")
@@ -105,7 +107,10 @@ func (c serverCheck) checkExtension() {
 	if _, loaded := c.Settings["tidemark.database"]; !c.Available && !loaded {
 		c.fail(Extension, "the extension's files are not installed", `Install the package postgresql-15-tidemark, or run "make -C extension install".`)
 	}
-	if _, loaded := c.Settings["tidemark.database"]; !loaded {
+	if c.unloadable != "" {
+		c.fail(Extension, "the library cannot be loaded, so the server would not start with it: "+c.unloadable,
+			"Keep it out of shared_preload_libraries. Upgrade PostgreSQL to the minor release that it was built for, or build it on this machine.")
+	} else if _, loaded := c.Settings["tidemark.database"]; !loaded {
 		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
 	}
 	if served := c.Settings["tidemark.database"]; served != c.Database && (served != "" || c.Database != "postgres") {
@@ -117,6 +122,11 @@ func (c serverCheck) checkExtension() {
 	}
 	if p := problem.From(c.identity); p != nil && p.Code != database.NotEnrolled {
 		c.fail(Extension, p.Detail, p.Hint)
+	}
+	if c.writeStall != "" {
+		c.fail(Extension, "the server refuses writes, because "+c.writeStall, "Mend that, with tidemark.internal on. Writes then resume by themselves.")
+	} else if c.markStall != "" {
+		c.warn(Extension, "sync points are held back, because "+c.markStall, "Look at that process. A worker of Tidemark's that is ended starts again.")
 	}
 	c.checkScope()
 }
@@ -145,7 +155,10 @@ func (c serverCheck) checkSettings() {
 			c.fail(Settings, fmt.Sprintf("%s is %s, so %s", need.setting, have, need.why), set(need.setting, need.value, need.then))
 		}
 	}
-	agent := c.cfg.Agent
+	if need, reserved := database.AgentConnections(c.cfg.Agent), c.number("superuser_reserved_connections"); reserved < need {
+		c.fail(Settings, fmt.Sprintf("superuser_reserved_connections is below %d: a pool that fills max_connections would keep the agent out", need),
+			database.ReserveFix(c.cfg.Agent, c.number("max_connections"), reserved))
+	}
 	for _, need := range []struct {
 		setting       string
 		least, advise int
@@ -155,7 +168,6 @@ func (c serverCheck) checkSettings() {
 		{"max_replication_slots", c.OtherSlots + 2, c.OtherSlots + 4, "the stream needs a slot, and a deep verification another"},
 		{"max_wal_senders", c.OtherSlots + 3, c.OtherSlots + 6, "Tidemark needs three senders"},
 		{"max_worker_processes", 3, 8, "the extension runs two workers"},
-		{"max_connections", agent.ApplyWorkers + 2*agent.CopyWorkers + 16, 100, "the agent alone may need that many"},
 	} {
 		if c.number(need.setting) < need.least {
 			c.fail(Settings, fmt.Sprintf("%s is below %d: %s", need.setting, need.least, need.why),
@@ -176,7 +188,7 @@ func (c serverCheck) checkSettings() {
 func (c serverCheck) checkReplicas() {
 	standbys := c.Settings["synchronous_standby_names"]
 	if strings.Contains(standbys, "*") {
-		c.fail(Settings, "synchronous_standby_names has *, which would count Tidemark's stream as a replica", "Name each replica in it; then reload.")
+		c.warn(Settings, "synchronous_standby_names has *, so a subscriber or a backup tool can count as the synchronous replica", "Name each replica in it; then reload.")
 	}
 	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
 		return

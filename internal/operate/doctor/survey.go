@@ -63,6 +63,10 @@ type serverFacts struct {
 	identity error
 	// scope is what the server was told when it was enrolled, and goes by. It is nil before that.
 	scope *scope
+	// unloadable is why an installed library would keep the server from starting.
+	unloadable string
+	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
+	writeStall, markStall string
 	// The server's clock is ahead of ours by skew, give or take doubt.
 	skew, doubt time.Duration
 }
@@ -149,6 +153,7 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	// Only a superuser may set this, and a role that is not one should hear so from the report.
 	delete(settings.RuntimeParams, "tidemark.internal")
+	settings.RuntimeParams["lock_timeout"] = "5s"
 	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
 		return err
@@ -158,6 +163,9 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 		return err
 	}
 	if f.Superuser {
+		if err := f.gatherLibrary(ctx, conn); err != nil {
+			return err
+		}
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	}
 	if f.Superuser && f.identity == nil {
@@ -179,6 +187,24 @@ func (f *serverFacts) readClock(ctx context.Context, conn *pgx.Conn) error {
 		if doubt := time.Since(before) / 2; i == 0 || doubt < f.doubt {
 			f.skew, f.doubt = theirs.Sub(before.Add(doubt)), doubt
 		}
+	}
+	return nil
+}
+
+// gatherLibrary asks a library that is loaded about its workers. One that is not, it tries in this session alone: the library
+// refuses to be loaded so late, but only after the system has found all the symbols that it needs.
+func (f *serverFacts) gatherLibrary(ctx context.Context, conn *pgx.Conn) error {
+	if _, loaded := f.Settings["tidemark.database"]; loaded && f.Created {
+		return conn.QueryRow(ctx, `SELECT coalesce(tidemark.write_stall(), ''), coalesce(tidemark.mark_stall(), '')`).Scan(&f.writeStall, &f.markStall)
+	} else if loaded || !f.Available {
+		return nil
+	}
+	const mustBePreloaded = "55000"
+	_, err := conn.Exec(ctx, `LOAD 'tidemark'`)
+	if refusal := database.ServerError(err); refusal.Code == "" {
+		return err
+	} else if refusal.Code != mustBePreloaded {
+		f.unloadable = refusal.Message
 	}
 	return nil
 }

@@ -8,12 +8,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
@@ -22,6 +24,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
+
+// SQLSTATEs. The second is a class: the server is starting or stopping, or somebody has ended the session.
+const tooManyConnections, operatorIntervention = "53300", "57P"
 
 // Service is a process's Status service.
 type Service struct {
@@ -76,6 +81,16 @@ func Failure(err error) *wire.Failure {
 	f := &wire.Failure{Fact: err.Error()}
 	if p := problem.From(err); p != nil {
 		f.Code, f.Hint = string(p.Code), p.Hint
+	}
+	// A server that turns its agent away is up, and must not be taken for one that is down.
+	switch code := database.ServerError(err).Code; {
+	case f.Code != string(problem.Unreachable) || code == "" || strings.HasPrefix(code, operatorIntervention):
+	case code == tooManyConnections:
+		f.Code = "no_connections"
+		f.Hint = `The server is up. End some of its applications' connections. "tidemark doctor" then says how many to reserve for the agent.`
+	default:
+		f.Code = "login_refused"
+		f.Hint = "The server is up. Check the agent's conninfo and password, and pg_hba.conf."
 	}
 	if d, ok := errors.AsType[*apply.Divergence](err); ok {
 		f.Shard, f.Table = d.Shard, d.Table

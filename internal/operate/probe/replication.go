@@ -1,7 +1,10 @@
 package probe
 
 import (
+	"strings"
+
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
@@ -10,7 +13,13 @@ import (
 
 // Shipping describes the primary's side of the stream.
 func Shipping(p ship.Progress) *wire.Shipping {
-	return &wire.Shipping{Connected: p.Connected, Shipped: int64(p.Shipped), DecodedBytes: p.DecodedBytes, SentBytes: p.SentBytes}
+	s := &wire.Shipping{Connected: p.Connected, Shipped: int64(p.Shipped), DecodedBytes: p.DecodedBytes, SentBytes: p.SentBytes}
+	// Any other end of a stream is the twin's doing, or the link's.
+	code := database.ServerError(p.Err).Code
+	if code != "" && !strings.HasPrefix(code, operatorIntervention) || problem.From(p.Err) != nil && !problem.Has(p.Err, problem.Unreachable) {
+		s.Failure = Failure(p.Err)
+	}
+	return s
 }
 
 // Applying describes the standby's side.

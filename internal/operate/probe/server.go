@@ -100,6 +100,11 @@ SELECT json_build_object(
     'shards', ARRAY(SELECT name FROM tidemark.shards ORDER BY name),
     'replica', pg_is_in_recovery(),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
+    'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
+    'applier', (
+        SELECT json_build_object('pid', pid, 'name', wait_event_type || '/' || wait_event, 'age_ms', (extract(epoch FROM now() - query_start) * 1000)::bigint)
+        FROM pg_stat_activity WHERE application_name IN ('tidemark apply', 'tidemark seal') AND state = 'active' AND query_start < now() - interval '0.3 s'
+        ORDER BY query_start LIMIT 1),
     'clock_ahead_ms', greatest(0, s.clock / 1000 - (extract(epoch FROM clock_timestamp()) * 1000)::bigint),
     'retained_wal_bytes', greatest(0, flushed - slot.restart_lsn),
     'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
@@ -123,7 +128,7 @@ SELECT json_build_object(
         FROM (SELECT pid, query_start, (pg_blocking_pids(pid))[1] AS blocker,
                      (SELECT relation FROM pg_locks l WHERE l.pid = a.pid AND relation IS NOT NULL AND (NOT granted OR locktype = 'tuple') LIMIT 1)
                 FROM pg_stat_activity a
-               WHERE application_name IN ('tidemark apply', 'tidemark seal') AND wait_event_type = 'Lock' AND query_start < now() - interval '0.3 s'
+               WHERE application_name IN ('tidemark apply', 'tidemark seal', 'tidemark lease') AND wait_event_type = 'Lock' AND query_start < now() - interval '0.3 s'
                ORDER BY query_start LIMIT 1) w
           LEFT JOIN pg_class c ON c.oid = w.relation LEFT JOIN pg_namespace n ON n.oid = c.relnamespace)
 ), current_setting('data_directory')
@@ -134,6 +139,9 @@ func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir stri
 		if s.conn, err = database.Connect(ctx, s.server, "status"); err != nil {
 			return nil, "", err
 		}
+		if _, err := s.conn.Exec(ctx, `SET lock_timeout = 400`); err != nil {
+			return nil, "", err
+		}
 	}
 	var text []byte
 	err = s.conn.QueryRow(ctx, describeSQL, database.SlotName).Scan(&text, &dataDir)
@@ -141,9 +149,31 @@ func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir stri
 		_ = s.conn.QueryRow(ctx, `SHOW data_directory`).Scan(&dataDir)
 		err = problem.New(database.NotEnrolled, "server %q is not enrolled", s.server.Name).WithHint(`Run "tidemark init".`)
 	}
+	if database.ServerError(err).Code == "55P03" { // the lock timeout
+		err = s.nameLockHolder(ctx, err)
+	}
 	if err != nil {
 		return nil, dataDir, err
 	}
 	result = &wire.Database{}
 	return result, dataDir, protojson.Unmarshal(text, result)
+}
+
+// nameLockHolder explains a look that could not read the extension's tables. The renewal of a lease cannot read them either.
+func (s *Server) nameLockHolder(ctx context.Context, timeout error) error {
+	var table string
+	var pid *int
+	if s.conn.QueryRow(ctx, `
+		SELECT c.oid::regclass::text, l.pid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+		WHERE l.granted AND l.mode = 'AccessExclusiveLock' AND c.relnamespace = 'tidemark'::regnamespace
+		  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1`).Scan(&table, &pid) != nil {
+		return timeout
+	}
+	const code problem.Code = "table_locked"
+	if pid == nil {
+		return problem.New(code, "a prepared transaction holds a lock on %s", table).
+			WithHint("Find it in pg_prepared_xacts, and end it with tidemark.internal on.")
+	}
+	return problem.New(code, "pid %d holds a lock on %s", *pid, table).
+		WithHint("End that transaction on %s: SELECT pg_terminate_backend(%d).", s.server.Name, *pid)
 }

@@ -75,12 +75,12 @@ func (d *diagnosis) pairUp(node config.Node) pair {
 	}
 }
 
-// leader takes etcd's word. Without that it takes a server that is out of recovery, or else one that is silent.
+// leader takes etcd's word, unless that server is now a replica. Without that it takes a server that is out of recovery, or else one that is silent.
 func (d *diagnosis) leader(cluster fleet.ClusterName, node config.Node) side {
 	name := d.Leader(cluster, node.Name)
 	rank := func(s config.Server) int {
 		switch db := d.Agents[s.Name].Status.GetDatabase(); {
-		case s.Name == name:
+		case s.Name == name && !db.GetReplica():
 			return 0
 		case db == nil || db.Failure != nil:
 			return 2
@@ -175,7 +175,7 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 		return Holdup{}, false
 	case d.Role.Phase == fleet.Revoked:
 		return publish("", "handoff", fmt.Sprintf("epoch %d is closed, for a handoff to %s", d.Role.Epoch, d.Role.Standby),
-			"It ends by itself. If it does not, run the same command again.")
+			`"tidemark handoffs" shows its step. Running the same command again follows it, and names the nodes that it waits for.`)
 	case d.awaitsRejoin():
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
 	case d.report.Coordinator == "":
@@ -193,15 +193,27 @@ func (d *diagnosis) leastPrompt() Holdup {
 	case 2*stalest.receiveLag() > d.report.Age() && d.Head.Number > 0:
 		return stalest.upstream()
 	case d.Head.Number == 0:
-		return stalest.holdup(stalest.standby, StageApply, "starting", "the nodes are meeting for their first sync point", "This passes by itself.")
+		return stalest.holdup(stalest.standby, StageApply, "starting", "the nodes are meeting for their first sync point; "+lastErrors(stalest.standby, stalest.primary),
+			"If it lasts more than a few seconds, read the coordinator's log.")
 	case 4*busiest.batchTime() < d.At.Sub(d.Head.Time):
 		return Holdup{
 			Server: d.report.Coordinator, Shards: []string{}, Stage: StagePublish, Code: "publish_slow",
-			Cause: "every node is ready, but no marker has been written",
-			Hint:  "Check the coordinator's log, and its way to the agents and to etcd. After a restart this passes by itself.",
+			Cause: unexplained("no node reports a fault or a backlog, but no sync point has been published", d.lastToFail()...),
+			Hint:  "Read the coordinator's log.",
 		}
 	}
 	return busiest.applying()
+}
+
+// lastToFail gives the standby's leader that has logged an error most lately, if any has.
+func (d *diagnosis) lastToFail() []side {
+	var newest []side
+	for _, p := range d.pairs {
+		if s := p.standby.Status; s.GetLastError() != "" && (newest == nil || s.LastErrorAgeMs < newest[0].Status.LastErrorAgeMs) {
+			newest = []side{p.standby}
+		}
+	}
+	return newest
 }
 
 func (d *diagnosis) conclude() (Verdict, string) {

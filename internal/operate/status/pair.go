@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -75,7 +76,7 @@ func (p pair) holdup(at side, stage Stage, code, cause, hint string, shards ...s
 }
 
 func (p pair) failed(at side, stage Stage, f *wire.Failure) Holdup {
-	return p.holdup(at, stage, cmp.Or(f.Code, "failing"), strings.Join(strings.Fields(f.Fact), " "),
+	return p.holdup(at, stage, cmp.Or(f.Code, "failing"), oneLine(f.Fact),
 		cmp.Or(f.Hint, "Read the agent's log. It keeps trying."), f.Shard)
 }
 
@@ -86,7 +87,8 @@ func (p pair) down(s side, agentStage, serverStage Stage) (Holdup, bool) {
 		return p.holdup(s, agentStage, "agent_down", "the agent does not answer: "+Reason(s.Err),
 			"Start or resume the agent, or mend the way to it. It goes on where it stopped."), true
 	case f.GetCode() == string(problem.Unreachable):
-		return p.holdup(s, serverStage, "server_down", "PostgreSQL does not answer its agent", "Start or resume the server, or promote its replica."), true
+		return p.holdup(s, serverStage, "server_down", "PostgreSQL does not answer its agent: "+Reason(errors.New(f.Fact)),
+			"Look at that server and its log. If it is down or paused, start or resume it."), true
 	case f.GetCode() == string(database.NotEnrolled) && s.Status.GetDutyFailure() != nil:
 		return p.failed(s, serverStage, s.Status.DutyFailure), true // the agent knows why it has not enrolled the server
 	case f != nil:
@@ -140,9 +142,11 @@ func (p pair) slow() (Holdup, bool) {
 	case a.GetFailure() != nil && !p.passing(a.Failure):
 		return p.failed(p.standby, StageApply, a.Failure), true
 	case stage == session.Settling:
-		return p.holdup(p.standby, StageApply, "settling", "it is returning to the last sync point after a restart", "This passes by itself."), true
+		return p.holdup(p.standby, StageApply, "settling", "it is returning to the last sync point after a restart; "+lastErrors(p.standby),
+			"That takes about as long as it took to apply what lies beyond that point."), true
 	case stage == session.FindingCoordinator:
-		return p.holdup(p.standby, StagePublish, "not_attending", "the agent has not joined the coordinator", "Check its way to the coordinators and to etcd."), true
+		return p.holdup(p.standby, StagePublish, "not_attending", unexplained("the agent has not joined the coordinator", p.standby),
+			"Read the agent's log and the coordinator's."), true
 	case stage != session.Streaming || p.receiveLag() > p.late/2:
 		return p.upstream(), true
 	}
@@ -167,11 +171,19 @@ func (p pair) applying() Holdup {
 	if p.standby.database().GetLacksReplica() {
 		return p.lacksReplica(p.standby, StageApply)
 	}
-	cause, hint := "a batch takes "+span(p.batchTime()), "Check the standby server's CPU and disk, or raise agent.apply_workers. A backlog clears by itself."
+	if s := p.standby.database().GetApplier(); s != nil && millis(s.AgeMs) > p.late {
+		doing := "is running, and waits for nothing"
+		if s.Name != "" {
+			doing = "waits for " + s.Name
+		}
+		return p.holdup(p.standby, StageApply, "long_statement", fmt.Sprintf("one statement of the applier has taken %s so far; pid %d %s", span(millis(s.AgeMs)), s.Pid, doing),
+			"Whether it will end is not known. pg_stat_activity shows the statement, and pg_stat_progress_create_index an index build.")
+	}
+	cause, hint := "a batch takes "+span(p.batchTime()), "If the age does not fall, look at the standby server's CPU and disk, and at agent.apply_workers."
 	if a.GetBusiestShare() >= hotShare && len(p.shards()) > 2 && a.GetBatchMs() <= 2*a.GetLastBatchMs() {
 		return p.holdup(p.standby, StageApply, "hot_shard", fmt.Sprintf("%s, and %.0f%% of it is this shard's", cause, 100*a.BusiestShare), hint, a.BusiestShard)
 	}
-	return p.holdup(p.standby, StageApply, "apply_slow", cause, hint)
+	return p.holdup(p.standby, StageApply, "apply_slow", unexplained(cause, p.standby), hint)
 }
 
 func (p pair) lacksReplica(s side, stage Stage) Holdup {
@@ -186,27 +198,33 @@ func (p pair) upstream() Holdup {
 	switch {
 	case db.GetLacksReplica():
 		return p.lacksReplica(p.primary, StageMark)
+	case db.GetWriteStall() != "":
+		return p.holdup(p.primary, StageMark, codeWriteStall, db.WriteStall, hintWriteStall)
+	case marksAreLate && db.GetMarkStall() != "":
+		return p.holdup(p.primary, StageMark, "mark_stall", db.MarkStall,
+			"Look at that process on the server. A worker of Tidemark's that is ended with pg_terminate_backend starts again.")
 	case marksAreLate && db.GetPrepared() != nil:
 		return p.holdup(p.primary, StageMark, "prepared",
-			fmt.Sprintf("transaction %s has been prepared for %s", db.Prepared.Name, span(millis(db.Prepared.AgeMs))),
-			"The agent ends it once its home node answers. Check that node; do not end it by hand.", db.Prepared.Shards...)
+			fmt.Sprintf("transaction %s has been prepared for %s; %s", db.Prepared.Name, span(millis(db.Prepared.AgeMs)), lastErrors(p.primary)),
+			"The agent ends it once its home node answers. End it by hand only if you know what the home did, or half of it may remain.", db.Prepared.Shards...)
 	case marksAreLate && db.GetResolved() != 0 && db.GetResolved() < db.GetClock()-(lag/2).Microseconds():
-		return p.holdup(p.primary, StageMark, "commit_in_flight", "a commit has been in flight for "+span(p.primary.behind(db.Resolved)),
-			"Check the primary server's disk.")
+		return p.holdup(p.primary, StageMark, "marks_late",
+			unexplained("the server has logged no mark for "+span(p.primary.behind(db.Resolved)), p.primary), "Read the server's log.")
 	case marksAreLate && db.GetResolved() != 0:
 		return p.holdup(p.primary, StageMark, "clock_behind", "the server's clock is "+span(p.primary.behind(db.Resolved))+" behind this machine's",
 			"Check NTP on both.")
+	case shipping.GetFailure() != nil:
+		return p.failed(p.primary, StageShip, shipping.Failure)
 	case a.GetStage() != string(session.Streaming) || millis(a.GetSilentMs()) > lag/2:
 		cause := fmt.Sprintf("both agents are up, but %s does not hear %s", p.standby.server, p.primary.server)
-		if f := a.GetFailure(); f != nil && f.Code == "" {
-			cause += ": " + Reason(fmt.Errorf("%s", f.Fact))
-		}
-		return p.holdup(p.standby, StageLink, codeLinkDown, cause, "Check the link between the regions.")
+		return p.holdup(p.standby, StageLink, codeLinkDown, unexplained(cause, p.standby, p.primary),
+			"See whether the first can reach the second's address, and read both agents' logs.")
 	case p.primary.behind(shipping.GetShipped()) > lag/2:
-		return p.holdup(p.primary, StageShip, "ship_behind", size(db.GetUndecodedWalBytes())+" of WAL is waiting to be decoded and sent",
-			"A backlog clears by itself. If it grows, check the primary server's CPU and the link's bandwidth.")
+		return p.holdup(p.primary, StageShip, "ship_behind", size(db.GetUndecodedWalBytes())+" of WAL is waiting to be decoded and sent; "+lastErrors(p.primary),
+			"Ask again. If the amount does not fall, look at the WAL sender in pg_stat_activity, and at the link's bandwidth.")
 	}
-	return p.holdup(p.standby, StageLink, "link_slow", "changes take "+span(lag)+" to arrive", "Check the link's delay and bandwidth.")
+	return p.holdup(p.standby, StageLink, "link_slow", unexplained("changes take "+span(lag)+" to arrive after they are sent", p.standby),
+		"Between the two lie the link, and the standby's agent with its spool.")
 }
 
 func (p pair) copy() *Copy {

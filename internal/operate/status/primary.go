@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -92,7 +94,11 @@ func (d *diagnosis) silent(name fleet.ClusterName) bool {
 // primaryIsLost is false for a primary whose servers answer, and only lack their leases. That one is fenced, and mending its
 // way to etcd loses nothing.
 func (d *diagnosis) primaryIsLost() bool {
-	answers := func(p pair) bool { return p.primary.database() != nil && p.primary.database().Failure == nil }
+	answers := func(p pair) bool {
+		// An error from the server is an answer too, unless it says that the server is empty.
+		code := problem.Code(p.primary.database().GetFailure().GetCode())
+		return p.primary.database() != nil && code != problem.Unreachable && code != database.NotEnrolled
+	}
 	return d.report.PrimaryState == PrimaryLost && d.Role.Phase == fleet.Open && !slices.ContainsFunc(d.pairs, answers)
 }
 

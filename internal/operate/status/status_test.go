@@ -73,7 +73,15 @@ func faults() []fault {
 		}},
 		{StageMark, "prepared", "x", func(p, s *Answer) { unmarked(p, s); p.Status.Database.Prepared = &wire.Hold{Shards: []string{"x"}} }},
 		{StageMark, "no_replica", "", func(p, s *Answer) { starve(p, s); p.Status.Database.LacksReplica = true }},
-		{StageMark, "commit_in_flight", "", unmarked},
+		{StageMark, "marks_late", "", unmarked},
+		{StageMark, "mark_stall", "", func(p, s *Answer) { unmarked(p, s); p.Status.Database.MarkStall = "the worker is not running" }},
+		{StageShip, "failing", "", func(p, s *Answer) {
+			starve(p, s)
+			s.Status.Applying.Stage, p.Status.Shipping.Failure = "connecting", &wire.Failure{Fact: "could not open file"}
+		}},
+		{StageApply, "long_statement", "", func(_, s *Answer) {
+			s.Status.Applying.BatchMs, s.Status.Database.Applier = 8000, &wire.Hold{AgeMs: 7900}
+		}},
 		{StageMark, "clock_behind", "", func(p, s *Answer) { unmarked(p, s); p.Status.Database.Clock = ago(stall) }},
 		{StageShip, "ship_behind", "", starve},
 		{StageLink, "link_slow", "", func(_, s *Answer) { s.Status.Applying.Received = ago(stall) }},

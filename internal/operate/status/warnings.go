@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -41,8 +42,8 @@ func (d *diagnosis) findWarnings() {
 			}
 		}
 		if db := p.primary.database(); db != nil && db.Failure == nil && !db.Writable && !db.LacksReplica && d.Role.Phase == fleet.Open {
-			d.warn("fenced", string(p.primary.server), "the server has no lease, so it refuses writes",
-				"Check that an agent of its region can reach a quorum of etcd. The agent's log says why it got no lease.")
+			code, fact, hint := p.whyFenced()
+			d.warn(code, string(p.primary.server), fact, hint)
 		}
 	}
 	d.checkShards()
@@ -87,8 +88,10 @@ func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStat
 	db := s.GetDatabase()
 	switch f := s.GetDutyFailure(); {
 	case d.blamed(name) || d.Role.Epoch == 0:
+	case db.GetFailure().GetCode() == string(problem.Unreachable):
+		d.warn("server_down", name, "a server does not answer its agent", "Look at that server and its log. If it is down or paused, start or resume it.")
 	case db.GetFailure() != nil && (f == nil || db.Failure.Code != string(database.NotEnrolled)):
-		d.warn("server_down", name, "a server does not answer its agent", "Start or resume it.")
+		d.warn(cmp.Or(db.Failure.Code, "failing"), name, oneLine(db.Failure.Fact), cmp.Or(db.Failure.Hint, "Read the server's log."))
 	case f != nil:
 		d.warn(cmp.Or(f.Code, "failing"), name, f.Fact, cmp.Or(f.Hint, "Read the agent's log."))
 	}

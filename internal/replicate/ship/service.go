@@ -34,6 +34,8 @@ type Service struct {
 	role    fleet.Role
 	stop    context.CancelCauseFunc // ends the newest stream
 	lastErr error
+	// lastErrAt is the newest cut that had been shipped by then.
+	lastErrAt int64
 }
 
 type counters struct{ streams, shipped, decodedBytes, sentBytes atomic.Int64 }
@@ -43,7 +45,7 @@ type Progress struct {
 	Connected               bool
 	Shipped                 fleet.Timestamp // the newest cut
 	DecodedBytes, SentBytes int64
-	Err                     error // what ended the last stream
+	Err                     error // what ended the last stream, unless a later one has come further
 }
 
 // NewService gives the service for one server.
@@ -59,6 +61,9 @@ func (s *Service) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.counters
+	if c.shipped.Load() > s.lastErrAt {
+		s.lastErr = nil
+	}
 	return Progress{c.streams.Load() > 0, fleet.Timestamp(c.shipped.Load()), c.decodedBytes.Load(), c.sentBytes.Load(), s.lastErr}
 }
 
@@ -120,6 +125,7 @@ func (s *Service) Ship(stream wire.Feed_ShipServer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastErr = context.Cause(ctx)
+	s.lastErrAt = s.counters.shipped.Load()
 	return s.lastErr
 }
 

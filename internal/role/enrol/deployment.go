@@ -34,6 +34,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 					return err
 				}
 				defer database.Close(conn)
+				if err := database.CheckReserve(ctx, conn, cfg.Agent, server); err != nil {
+					return err
+				}
 				return Server(ctx, conn, cfg, server, role)
 			})
 		}

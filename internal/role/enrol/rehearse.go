@@ -54,6 +54,9 @@ func rehearseNode(ctx context.Context, cfg *config.Config, node config.Node, sid
 		return "", problem.New(problem.BadConfig, "cannot enrol %q: the library is not loaded for this database", server.Name).
 			WithHint(`Run "tidemark doctor", which prints the fix.`)
 	}
+	if err := database.CheckReserve(ctx, conn, cfg.Agent, server); err != nil {
+		return "", err
+	}
 	if side == fleet.Standby {
 		return fmt.Sprintf("create the extension and a slot on %s, and make it read-only", server.Name), checkEmpty(ctx, conn, cfg, server)
 	}

@@ -26,6 +26,8 @@ type Env struct {
 	Store     *store.Store
 	Transport *transport.Transport
 	Log       *slog.Logger
+	// Attempted, unless it is nil, hears of each attempt to renew the lease: its error, or nil.
+	Attempted func(error)
 }
 
 // Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.

@@ -72,6 +72,9 @@ func (k *keeper) renew(parent context.Context) (granted bool) {
 	for err == nil && result == askAnew {
 		result, err = k.round(ctx)
 	}
+	if k.env.Attempted != nil && parent.Err() == nil {
+		k.env.Attempted(err)
+	}
 	news := string(result)
 	if err != nil {
 		news = err.Error()

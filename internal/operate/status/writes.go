@@ -1,0 +1,28 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+)
+
+const codeWriteStall = "write_stall"
+
+const hintWriteStall = "Writes resume by themselves once that is mended. A statement that mends it needs SET tidemark.internal = on."
+
+// whyFenced says why the leader of a primary's node refuses writes outside a handoff.
+func (p pair) whyFenced() (code, fact, hint string) {
+	const noLease = "the server has no lease, so it refuses writes"
+	db, agent := p.primary.database(), p.primary.Status
+	failure := cmp.Or(agent.GetDutyFailure(), agent.GetLeaseFailure())
+	switch {
+	case db.GetWriteStall() != "":
+		return codeWriteStall, "the server refuses writes, because " + db.WriteStall, hintWriteStall
+	case db.GetBlocker() != nil:
+		b := db.Blocker
+		return "fenced", fmt.Sprintf("%s: its renewal waits for a lock on %s, held by pid %d (%s)", noLease, cmp.Or(b.Table, "a row"), b.Pid, b.Name),
+			fmt.Sprintf("End that transaction on %s: SELECT pg_terminate_backend(%d).", p.primary.server, b.Pid)
+	case failure != nil:
+		return "fenced", noLease + ": " + oneLine(failure.Fact), cmp.Or(failure.Hint, "The agent keeps trying. Its log has the detail.")
+	}
+	return "fenced", unexplained(noLease, p.primary), "Read the agent's log."
+}
