@@ -75,6 +75,11 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 	east := d.Leaders("east")[0]
 	admin, app := d.connect(east.AdminConninfo), d.connect(east.Conninfo)
 	const write = `UPDATE shard_0000.accounts SET balance = balance`
+	awaitHealth := func(text string) {
+		pgtest.Eventually(t, "the health check says "+text, func() bool {
+			return strings.Contains(get(strings.TrimSuffix(east.MetricsURL, "/metrics")+"/primary"), text)
+		})
+	}
 
 	d.exec(admin, `CREATE PUBLICATION everything FOR ALL TABLES`)
 	d.exec(app, `BEGIN; PREPARE TRANSACTION 'tidemark:nosuch:x'`)
@@ -89,9 +94,7 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 		return database.ServerError(err).Code == "25006" && strings.Contains(err.Error(), cause)
 	})
 	d.awaitWords(`"verdict":"fenced"`, cause)
-	pgtest.Eventually(t, "the health check names it", func() bool {
-		return strings.Contains(get(strings.TrimSuffix(east.MetricsURL, "/metrics")+"/primary"), cause)
-	})
+	awaitHealth(cause)
 	if out, err := d.Tidemark(ctx, "doctor").CombinedOutput(); err == nil || !strings.Contains(string(out), cause) {
 		t.Errorf("doctor gave %v: %s", err, out)
 	}
@@ -114,6 +117,7 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 	must(t, d.Kill(ctx, "agent:east", "coordinator:east"))
 	release := d.crowd(east.AdminConninfo)
 	must(t, d.Mend(ctx))
+	awaitHealth("too many clients")
 	d.awaitWords("no_connections")
 	release()
 
