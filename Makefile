@@ -7,7 +7,7 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools
+.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites
 
 build: extension programs bin/wallclock.so
 
@@ -41,6 +41,11 @@ test: deps-test build lint
 # "make test" tries a few real tools and frameworks. This tries them all, each in a lab of its own.
 test-tools: deps-tools build
 	go test -count=1 -timeout 2h -v ./test/tools -all
+
+# PostgreSQL's own suites as workloads; see docs/checking.md. SUITES_FLAGS may name parts or tests, and give --labs or --thorough.
+pg-suites: build
+	@test -n "$(PG_SOURCE)" -a -n "$(REGRESS_LIBRARY)" || { echo 'usage: make pg-suites PG_SOURCE=DIR REGRESS_LIBRARY=regress.so'; exit 2; }
+	bin/tidemark-lab suites --source '$(PG_SOURCE)' --regress-library '$(REGRESS_LIBRARY)' $(SUITES_FLAGS)
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo 'not formatted:'; gofmt -l .; exit 1; }

@@ -34,6 +34,7 @@ func Main(version string) int {
 		faultCommand(),
 		checkCommand(),
 		judgeCommand(),
+		suitesCommand(),
 		benchCommand(), crowdCommand(),
 		observeCommand(),
 		reconcileCommand(),
