@@ -99,26 +99,13 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				return err
 			}
 			defer d.close()
-			if err := d.transport.RequireOperator("copy a node again"); err != nil {
-				return err
-			}
-			role, err := d.store.Role(ctx)
-			if err != nil {
-				return err
-			}
-			if !slices.Contains(role.Nodes, fleet.NodeName(node)) {
-				return problem.New(problem.BadConfig, "cannot find node %q", node).WithHint("Give --node one of %v.", role.Nodes)
-			}
-			if role.Phase != fleet.Open {
-				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
-			}
-			conn, server, err := database.ConnectLeader(ctx, d.config.Cluster(role.Standby).Node(fleet.NodeName(node)), "recopy")
+			conn, server, role, err := d.connectStandbyNode(ctx, fleet.NodeName(node), "copy a node again")
 			if err != nil {
 				return err
 			}
 			defer database.Close(conn)
-			if err := database.CheckIdentity(ctx, conn, d.config.Deployment, server); err != nil {
-				return err
+			if role.Phase != fleet.Open {
+				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
 			}
 			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)

@@ -17,6 +17,7 @@
 #include "parser/parser.h"
 #include "storage/lmgr.h"
 #include "tcop/tcopprot.h"
+#include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
@@ -148,8 +149,10 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	ListCell   *cell;
 
 	raw->stmt = tree;
-	if (!tm_is_schema_change(tree))
-		malformed("sql");
+	if (!tm_is_schema_change(tree) || IsA(tree, TruncateStmt))
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot replay %s as a schema change", CreateCommandName(tree))));
 	if (tm_partition_command(tree) != NULL && tm_partition_command(tree)->bound == NULL)
 		tm_query("SELECT tidemark.prepare_detach($1)::text", false, 1,
 				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
@@ -191,7 +194,9 @@ run_as_role(JsonbContainer *record, bool purge)
 	take_settings(record);
 	parsed = raw_parser(sql, RAW_PARSE_DEFAULT);
 	if (list_length(parsed) != 1)
-		malformed("sql");
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot replay %d statements as one", list_length(parsed))));
 	tree = linitial_node(RawStmt, parsed)->stmt;
 
 	set_time(time, time);
@@ -406,7 +411,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
-	created = replay(&change->root);
+	created = member(&change->root, "skipped") == NULL ? replay(&change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
 		replay(container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)

@@ -8,19 +8,21 @@
  */
 #include "postgres.h"
 
+#include "catalog/pg_tablespace.h"
 #include "commands/tablespace.h"
 #include "miscadmin.h"
 #include "utils/acl.h"
 
 #include "schema/schema.h"
 
+/* A partitioned table can be put in pg_global, where its partitions cannot follow it. */
 bool
 tm_can_use_tablespace(const char *name)
 {
 	Oid			tablespace = get_tablespace_oid(name, true);
 
 	return tablespace == MyDatabaseTableSpace ||
-		(OidIsValid(tablespace) && tm_tablespace_aclcheck(tablespace, ACL_CREATE) == ACLCHECK_OK);
+		(OidIsValid(tablespace) && tablespace != GLOBALTABLESPACE_OID && tm_tablespace_aclcheck(tablespace, ACL_CREATE) == ACLCHECK_OK);
 }
 
 static void

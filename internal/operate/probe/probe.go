@@ -95,6 +95,9 @@ func Failure(err error) *wire.Failure {
 	if d, ok := errors.AsType[*apply.Divergence](err); ok {
 		f.Shard, f.Table = d.Shard, d.Table
 	}
+	if s, ok := errors.AsType[*apply.FailedStatement](err); ok {
+		f.Shard, f.Table = s.Shard, s.Table
+	}
 	return f
 }
 

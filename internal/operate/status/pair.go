@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -113,6 +114,9 @@ func (p pair) broken() (Holdup, bool) {
 	}
 	if h, down := p.down(p.standby, StageApply, StageApply); down {
 		return h, true
+	}
+	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) {
+		return p.failed(p.standby, StageApply, f), true
 	}
 	// A primary that we cannot reach, but that its twin still hears, holds nothing back.
 	if h, down := p.down(p.primary, StageShip, StageMark); down && (a.GetStage() != string(session.Streaming) || p.receiveLag() > p.late/4 || p.primary.Err != nil && !p.heardLately()) {

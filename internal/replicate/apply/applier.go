@@ -43,6 +43,7 @@ type Applier struct {
 	lanes        []*pgx.Conn // opened when first needed
 	term         history.Term
 	decompressor *zstd.Decoder
+	replacements map[string]*time.Time // read at the first schema change
 
 	state       history.State
 	roller      *history.Roller         // follows state from the first seal on

@@ -118,7 +118,7 @@ func (b *batch) addMessage(ctx context.Context) error {
 		case r.Kind == change.KindRow:
 			b.chunk.add(r.Table, r.Row)
 		case r.Kind == change.KindSchema:
-			return b.changeSchema(ctx, r.Schema)
+			return b.changeSchema(ctx, at, r.Schema)
 		}
 		return nil
 	})
@@ -207,7 +207,7 @@ func (b *batch) count(sums checksum.Sums) {
 	}
 }
 
-func (b *batch) changeSchema(ctx context.Context, text []byte) error {
+func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, text []byte) error {
 	s, err := change.ParseSchemaChange(text)
 	if err != nil {
 		return err
@@ -235,9 +235,8 @@ func (b *batch) changeSchema(ctx context.Context, text []byte) error {
 		return err
 	}
 	b.step++
-	if _, err := b.conn.Exec(ctx, `SELECT tidemark.apply_schema_change($1, $2, $3, $4)`, int64(b.term), int64(b.end.U), b.step, text); err != nil {
-		return problem.New(SchemaChangeFailed, "could not replay a schema change: %w", err).WithDetail("The statement was: %s", s.SQL).
-			WithHint(`Give the standby what it lacks, such as an extension or a tablespace, or run "tidemark recopy" for this node.`)
+	if err := b.replay(ctx, committed, s, text); err != nil {
+		return err
 	}
 	b.state.Redefine(s)
 	b.expectRows(s.Emptied)

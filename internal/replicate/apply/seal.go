@@ -12,9 +12,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// SchemaChangeFailed is the code for a statement that ran on the primary and fails on the standby.
-const SchemaChangeFailed problem.Code = "schema_change_failed"
-
 // A full summary is written once the partial ones since the last weigh summaryRatio times as much. That bounds both the
 // room that full ones take and the work of reading the contents at any batch.
 const (
@@ -127,7 +124,7 @@ func (b *batch) stopAt(d *Divergence, detail string) error {
 // explain turns the extension's errors into ours.
 func (b *batch) explain(err error) error {
 	switch e := database.ServerError(err); {
-	case err == nil || errors.As(err, new(*Divergence)):
+	case err == nil || errors.As(err, new(*Divergence)) || errors.As(err, new(*FailedStatement)):
 	case e.Code == database.RowDiverged:
 		return b.stopAt(&Divergence{e.SchemaName, e.TableName}, e.Message)
 	case e.Code == database.StaleTerm:
