@@ -130,8 +130,8 @@ func TestSchemaTablespaceThatTheStandbyLacks(t *testing.T) {
 		"CREATE TABLE b TABLESPACE cold AS SELECT 1 AS i; CREATE MATERIALIZED VIEW m TABLESPACE cold AS SELECT 1",
 		"CREATE SCHEMA shard_1 CREATE TABLE c () TABLESPACE cold; ALTER TABLE b SET TABLESPACE fast; CREATE TABLE d (); ALTER TABLE d SET TABLESPACE cold",
 		"SET default_tablespace = cold; CREATE TABLE e (); ALTER INDEX ALL IN TABLESPACE cold SET TABLESPACE pg_default")
-	w.exec(w.admin, "CREATE TABLE s.p (i int) PARTITION BY LIST (i); ALTER TABLE s.p SET TABLESPACE pg_global",
-		"CREATE TABLE s.p1 PARTITION OF s.p DEFAULT TABLESPACE cold")
+	w.exec(w.admin, "CREATE TABLE s.p (i int) PARTITION BY LIST (i) TABLESPACE cold",
+		"SET default_tablespace = pg_global; CREATE TABLE s.p1 PARTITION OF s.p DEFAULT")
 	w.ship()
 	w.expect(w.reader, "SELECT string_agg(relname, ' ') FROM pg_class WHERE reltablespace <> 0 AND oid >= 16384", "b")
 }

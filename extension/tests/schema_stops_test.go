@@ -73,3 +73,9 @@ func TestSchemaObjectMayNotNeedALocalExtension(t *testing.T) {
 	w.exec(w.admin, "DROP EXTENSION postgres_fdw")
 	w.replicates()
 }
+
+func TestSchemaClusterMarksTheIndexesOfPartitionsAndViews(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE p (i int PRIMARY KEY) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p DEFAULT",
+		"CREATE MATERIALIZED VIEW m AS SELECT 1 AS i; CREATE INDEX by_i ON m (i)", "CLUSTER p USING p_pkey", "CLUSTER m USING by_i")
+}

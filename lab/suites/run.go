@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -150,12 +151,26 @@ func (r *run) judgeTest(ctx context.Context, server string) error {
 	}
 	pacer.turn.Lock()
 	defer pacer.turn.Unlock()
+	if err := r.finishDetaches(ctx); err != nil {
+		r.note(Uncompared, err.Error())
+	}
 	if r.caughtUp(ctx, "at its end") {
 		r.compare(ctx, describe, r.standby.AdminConninfo)
 	}
 	r.checkForCrashes()
 	r.countTest(pacer)
 	return nil
+}
+
+// finishDetaches ends what a test has cancelled. pg_dump shows such a partition as attached, though queries pass it over, and the
+// standby has it detached.
+func (r *run) finishDetaches(ctx context.Context) error {
+	conn, err := pgx.Connect(ctx, r.primary.AdminConninfo)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return migrate.FinishDetaches(ctx, conn)
 }
 
 // caughtUp waits for a sync point that covers all that the primary has committed. If none comes, the run is stopped.

@@ -14,6 +14,7 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_constraint.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
 #include "catalog/pg_user_mapping.h"
 #include "commands/tablespace.h"
@@ -487,20 +488,27 @@ add_revived_indexes(TmChange *change)
 	}
 }
 
+/* CLUSTER ... USING marks the index, and for a partitioned table that of each partition. */
 void
 tm_record_clustering(TmChange *change, ClusterStmt *cluster)
 {
-	Oid			relid = RangeVarGetRelid(cluster->relation, NoLock, false);
+	Oid			relid = RangeVarGetRelid(cluster->relation, NoLock, true);
 	MemoryContext caller;
-	char	   *sql;
+	ListCell   *cell;
 
-	if (tm_table_id(relid) == 0)
+	if (tm_object_scope(RelationRelationId, relid) != TM_REPLICATED || tm_is_built_in(RelationRelationId, relid))
 		return;
 	tm_lock_schema_changes();
 	caller = MemoryContextSwitchTo(change->memory);
-	sql = psprintf("ALTER TABLE %s CLUSTER ON %s", helper_text("SELECT $1::regclass::text", relid),
-				   quote_identifier(cluster->indexname));
-	add_derived(change, record_derived(sql, role_for(relid)), relid);
+	foreach(cell, find_all_inheritors(relid, AccessShareLock, NULL))
+	{
+		char	   *sql = helper_text("SELECT max(format('ALTER TABLE %s CLUSTER ON %I', indrelid::regclass, relname))"
+									  " FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = $1 AND indisclustered",
+									  lfirst_oid(cell));
+
+		if (sql != NULL && tm_object_scope(RelationRelationId, lfirst_oid(cell)) == TM_REPLICATED)
+			add_derived(change, record_derived(sql, role_for(lfirst_oid(cell))), lfirst_oid(cell));
+	}
 	MemoryContextSwitchTo(caller);
 }
 

@@ -15,7 +15,7 @@
 
 #include "schema/schema.h"
 
-/* A partitioned table can be put in pg_global, where its partitions cannot follow it. */
+/* pg_global takes no table.  It can be the default on the primary, where the table took its parent's tablespace instead. */
 bool
 tm_can_use_tablespace(const char *name)
 {
