@@ -186,7 +186,8 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 }
 
 func (d duty) leaseEnv() lease.Env {
-	return lease.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Attempted: d.renewal.set}
+	return lease.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Attempted: d.renewal.set,
+		OnHead: d.feed.NoteHead}
 }
 
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {

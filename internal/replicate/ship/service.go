@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/decode"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -28,6 +30,7 @@ type Service struct {
 	config   *config.Config
 	server   config.Server
 	counters counters
+	head     atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -55,6 +58,9 @@ func NewService(cfg *config.Config, server config.Server) *Service {
 
 // Register adds the service to a gRPC server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterFeedServer(server, s) }
+
+// NoteHead tells the service of a head that the ledger has had. The slot moves no further than the last one.
+func (s *Service) NoteHead(head fleet.Marker) { s.head.Store(&head) }
 
 // Progress is safe to call at any time.
 func (s *Service) Progress() Progress {
@@ -154,7 +160,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		return err
 	}
 	defer log.Close()
-	go func() { stop(relayConfirms(stream, log)) }()
+	var releasable release
+	go func() { stop(hearConfirms(stream, &releasable)) }()
+	go func() { stop(s.moveSlot(ctx, log, &releasable)) }()
 
 	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
 	defer overflow.close()
@@ -177,6 +185,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		}
 		if err := sequences.attach(ctx, p.cuts); err != nil {
 			return err
+		}
+		if len(p.cuts) > 0 {
+			releasable.noteSent(p.cuts[len(p.cuts)-1].GetPosition().Value())
 		}
 		if err := out.send(p); err != nil {
 			return err
@@ -233,14 +244,29 @@ func dropUnreadableSlot(ctx context.Context, q database.Querier, refused fleet.L
 	return database.DropSlot(ctx, q)
 }
 
-func relayConfirms(stream wire.Feed_ShipServer, log *decode.Stream) error {
+func hearConfirms(stream wire.Feed_ShipServer, r *release) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if err := log.Confirm(fleet.LSN(request.GetConfirm())); err != nil {
-			return err
-		}
+		r.noteConfirmed(fleet.LSN(request.GetConfirm()))
 	}
+}
+
+func (s *Service) moveSlot(ctx context.Context, log *decode.Stream, r *release) error {
+	const every = 200 * time.Millisecond
+	var moved fleet.LSN
+	return supervise.Every(ctx, every, func(context.Context) error {
+		head := s.head.Load()
+		if head == nil {
+			return nil
+		}
+		position := r.position(*head)
+		if position <= moved {
+			return nil
+		}
+		moved = position
+		return log.Confirm(position)
+	})
 }

@@ -28,6 +28,8 @@ type Env struct {
 	Log       *slog.Logger
 	// Attempted, unless it is nil, hears of each attempt to renew the lease: its error, or nil.
 	Attempted func(error)
+	// OnHead, if set, is told of the ledger's head, which comes with each renewal at no further cost.
+	OnHead func(fleet.Marker)
 }
 
 // Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.

@@ -129,6 +129,9 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		_, err = Admit(ctx, k.env, k.conn, k.role)
 		return askAnew, err
 	case grant:
+		if k.env.OnHead != nil {
+			k.env.OnHead(verdict.Head)
+		}
 		return k.redeem(ctx, token, o, verdict.Etcd, verdict.Head)
 	}
 	return result, err
