@@ -1,17 +1,15 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/operate/console"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
 func consoleCommand(o *options) *cobra.Command {
@@ -43,9 +41,7 @@ The page has no login. It shows names and checksums but no rows. To share it, pu
 			}
 			ctx, c := cmd.Context(), console.New(d.sources())
 			go c.Run(ctx)
-			server := &http.Server{Handler: c.Handler(console.IsLocal(address)), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
-			defer context.AfterFunc(ctx, func() { server.Close() })()
-			if err := server.Serve(listener); ctx.Err() == nil {
+			if err := transport.ServeHTTPOn(ctx, c.Handler(console.IsLocal(address)), listener); ctx.Err() == nil {
 				return err
 			}
 			return nil

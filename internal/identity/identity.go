@@ -42,6 +42,9 @@ func (r Role) CommonName() string { return "tidemark-" + string(r) }
 // IsPerson reports whether people hold the role.
 func (r Role) IsPerson() bool { return r == Operator || r == Viewer }
 
+// IsTrustedInFull reports whether a holder of the role could harm the deployment whatever limits it were given.
+func (r Role) IsTrustedInFull() bool { return r == Operator || r == Coordinator || r == Etcd }
+
 // EtcdHost is a name in every etcd member's certificate. etcd's own code can check only host names, so members
 // expect this one of each other.
 const EtcdHost = "etcd.tidemark.internal"

@@ -67,7 +67,7 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 	return spoken.accept(ctx)
 }
 
-// Caller says who made a call over TLS to a server that has ServerCredentials.
+// Caller says who made a call over TLS to a BoundedServer.
 func (t *Transport) Caller(ctx context.Context) (identity.Identity, error) {
 	return t.keyring.Recheck(callerChain(ctx))
 }
@@ -136,8 +136,8 @@ func (t *Transport) RequireOperator(act string) error {
 	return nil
 }
 
-// ServerCredentials admit any holder in the deployment.
-func (t *Transport) ServerCredentials() credentials.TransportCredentials {
+// serverCredentials admit any holder in the deployment.
+func (t *Transport) serverCredentials() credentials.TransportCredentials {
 	if t.keyring == nil {
 		return insecure.NewCredentials()
 	}

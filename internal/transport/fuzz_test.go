@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // What a caller says of itself: the versions that it speaks, and the name in its certificate.
@@ -24,5 +25,12 @@ func FuzzCaller(f *testing.F) {
 				t.Errorf("%q was taken for %v", name, who)
 			}
 		}
+	})
+}
+
+func FuzzSwelling(f *testing.F) {
+	f.Add([]byte{0x0a, 0x02, 0x0a, 0x00})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		swelling(message, (&wire.ShipRequest{}).ProtoReflect().Descriptor(), 0)
 	})
 }

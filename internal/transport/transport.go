@@ -30,7 +30,12 @@ const (
 	// SmallWindow is for the directions that carry no rows. Any fixed window turns off gRPC's estimate of the link, which
 	// answers each lone message with a ping, and so triples the packets of a quiet stream.
 	SmallWindow = 1 << 20
-	// maxMessage bounds any one message. Larger things travel in pieces.
+	// spareCalls is how many calls a viewer or an agent may have under way at one process, beside a copy's workers. Many of
+	// them take a connection to PostgreSQL.
+	spareCalls = 16
+	// maxRequest has room for the largest list of rows that a verification asks its twin for.
+	maxRequest = 5 << 20
+	// maxMessage bounds any one reply. Larger things travel in pieces.
 	maxMessage = 64 << 20
 	// A peer that has gone silent is given up after pingEvery + pingTimeout. gRPC allows no shorter pingEvery.
 	pingEvery   = 10 * time.Second
@@ -119,25 +124,16 @@ func (t *Transport) Close() {
 
 // NewServer gives a server whose handlers may return a problem.Error. Callers recover it with wire.FromStatus.
 func (t *Transport) NewServer() *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(t.ServerCredentials()),
+	return grpc.NewServer(append(t.BoundedServer(maxRequest, spareCalls+t.config.Agent.CopyWorkers, t.admit),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingEvery, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.MaxRecvMsgSize(maxMessage),
-		grpc.StaticStreamWindowSize(SmallWindow), grpc.StaticConnWindowSize(SmallWindow),
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := t.admit(ctx, call.FullMethod); err != nil {
-				return nil, wire.ToStatus(err)
-			}
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			reply, err := handle(ctx, request)
 			return reply, wire.ToStatus(err)
 		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := t.admit(stream.Context(), call.FullMethod); err != nil {
-				return wire.ToStatus(err)
-			}
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			return wire.ToStatus(handle(service, stream))
-		}))
+		}))...)
 }
 
 // Serve runs a server until ctx ends.

@@ -30,31 +30,44 @@ type guard struct {
 	config    *config.Config
 	transport *transport.Transport
 	etcd      *atomic.Pointer[etcdserver.EtcdServer] // nil until this member serves clients
+	costs     *costs
 	log       *slog.Logger
 }
 
 func (g guard) options() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, call *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := g.admit(ctx, call.FullMethod, request); err != nil {
+			caller, err := g.transport.Caller(ctx)
+			if err != nil {
+				return nil, wire.ToStatus(err)
+			}
+			done, err := g.costs.pay(ctx, caller, request)
+			if err != nil {
+				return nil, wire.ToStatus(err)
+			}
+			defer done()
+			if err := g.admit(ctx, caller, call.FullMethod, request); err != nil {
 				return nil, wire.ToStatus(err)
 			}
 			return handle(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := g.admit(stream.Context(), call.FullMethod, nil); err != nil {
+			caller, err := g.transport.Caller(stream.Context())
+			if err == nil {
+				err = g.admit(stream.Context(), caller, call.FullMethod, nil)
+			}
+			if err != nil {
 				return wire.ToStatus(err)
+			}
+			if !caller.Role.IsTrustedInFull() {
+				stream = &boundedWatches{ServerStream: stream}
 			}
 			return handle(service, stream)
 		}),
 	}
 }
 
-func (g guard) admit(ctx context.Context, method string, request any) error {
-	caller, err := g.transport.Caller(ctx)
-	if err != nil {
-		return err
-	}
+func (g guard) admit(ctx context.Context, caller identity.Identity, method string, request any) error {
 	method = strings.TrimPrefix(method, "/etcdserverpb.")
 	changes := writes(request)
 	permitted, err := g.allows(ctx, caller, method, changes)

@@ -59,15 +59,13 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, repl
 	defer others.close()
 
 	// Clients come in through a listener of ours, so that they meet the same checks as at any other process.
-	options := []grpc.ServerOption{
-		grpc.Creds(t.ServerCredentials()),
-		grpc.StaticStreamWindowSize(transport.SmallWindow), grpc.StaticConnWindowSize(transport.SmallWindow),
+	options := append(t.BoundedServer(maxRequest, maxCalls, nil),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-	}
+	)
 	serving := new(atomic.Pointer[etcdserver.EtcdServer])
 	if !cfg.TLS.Disabled {
-		options = append(options, guard{cfg, t, serving, log}.options()...)
+		options = append(options, guard{cfg, t, serving, &costs{}, log}.options()...)
 	}
 	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
 	m.serving = serving

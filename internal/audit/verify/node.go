@@ -24,7 +24,9 @@ import (
 // A round is the tables that are read under one snapshot. It is kept short, because a snapshot holds back vacuum.
 const (
 	roundTables = 200
-	roundRows   = 4 << 20
+	// maxScanTables bounds what a twin may ask for, since each table takes a checksum's 2 KiB of memory.
+	maxScanTables = 10 * roundTables
+	roundRows     = 4 << 20
 )
 
 // audit is one check of one standby node, by its agent.

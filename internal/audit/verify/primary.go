@@ -28,6 +28,9 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	if err := s.Admit(request.Twin); err != nil {
 		return err
 	}
+	if len(request.Tables) > maxScanTables {
+		return problem.New(problem.Forbidden, "cannot scan %d tables in one call", len(request.Tables)).WithHint("Ask for at most %d.", maxScanTables)
+	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
 	log, slot, err := decode.OpenCopy(ctx, s.Server)

@@ -1,0 +1,132 @@
+package witness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// maxRequest bounds every caller.
+const maxRequest = 1 << 20
+
+// These bound a viewer or an agent. etcd's own limits let one transaction read every key thousands of times.
+const (
+	maxCalls      = 64 // under way at once, watch streams included
+	maxOperations = 32 // in one transaction: comparisons and operations, in both branches and at any depth
+	maxScans      = 4  // those of them that cover a range of keys
+	maxScanning   = 2  // requests with such a range that run at once; the others wait
+	maxWatches    = 64 // on one stream
+
+	// Each write stays in etcd's file until it is compacted, and is a round of Raft however small it is.
+	writtenPerSecond = 1 << 20
+	writtenBurst     = 4 << 20
+	leastWrite       = 4 << 10
+)
+
+// costs paces each viewer and agent by itself, so that one cannot crowd out the others.
+type costs struct {
+	mu       sync.Mutex
+	byHolder map[identity.Identity]*allowance
+}
+
+type allowance struct {
+	scanning chan struct{}
+	writing  *rate.Limiter
+}
+
+func (c *costs) of(caller identity.Identity) *allowance {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byHolder == nil {
+		c.byHolder = map[identity.Identity]*allowance{}
+	}
+	if c.byHolder[caller] == nil {
+		c.byHolder[caller] = &allowance{make(chan struct{}, maxScanning), rate.NewLimiter(writtenPerSecond, writtenBurst)}
+	}
+	return c.byHolder[caller]
+}
+
+// pay refuses a request that is too dear, and otherwise waits until the caller may make it. done must follow the request.
+func (c *costs) pay(ctx context.Context, caller identity.Identity, request any) (done func(), err error) {
+	if caller.Role.IsTrustedInFull() {
+		return func() {}, nil
+	}
+	operations, scans := weigh(request)
+	if operations > maxOperations || scans > maxScans {
+		return nil, problem.New(problem.Forbidden, "cannot let %v make so large a request of etcd", caller).
+			WithDetail("It has %d operations, and %d of them cover a range of keys. The limits are %d and %d.", operations, scans, maxOperations, maxScans).
+			WithHint("Use an operator's certificate, with --as.")
+	}
+	a := c.of(caller)
+	if len(writes(request)) > 0 {
+		if err := a.writing.WaitN(ctx, max(proto.Size(request.(proto.Message)), leastWrite)); err != nil {
+			return nil, err
+		}
+	}
+	if scans == 0 {
+		return func() {}, nil
+	}
+	select {
+	case a.scanning <- struct{}{}:
+		return func() { <-a.scanning }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func weigh(request any) (operations, scans int) {
+	count := func(rangeEnd []byte) {
+		operations++
+		if len(rangeEnd) > 0 {
+			scans++
+		}
+	}
+	switch r := request.(type) {
+	case *pb.RangeRequest:
+		count(r.GetRangeEnd())
+	case *pb.TxnRequest: // nil for an operation of another kind
+		for _, comparison := range r.GetCompare() {
+			count(comparison.GetRangeEnd())
+		}
+		for _, op := range slices.Concat(r.GetSuccess(), r.GetFailure()) {
+			count(op.GetRequestRange().GetRangeEnd())
+			nestedOperations, nestedScans := weigh(op.GetRequestTxn())
+			operations += nestedOperations
+			scans += nestedScans
+		}
+	}
+	return operations, scans
+}
+
+// boundedWatches ends a stream on which too many watches are open.
+type boundedWatches struct {
+	grpc.ServerStream
+	open atomic.Int32
+}
+
+func (w *boundedWatches) RecvMsg(message any) error {
+	if err := w.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	if r, ok := message.(*pb.WatchRequest); ok && r.GetCreateRequest() != nil && w.open.Add(1) > maxWatches {
+		return problem.New(problem.Forbidden, "cannot open over %d watches on one stream", maxWatches).WithHint("Use an operator's certificate, with --as.")
+	}
+	return nil
+}
+
+// SendMsg counts a watch as closed when etcd says so. One that etcd has given up on is not: it may be cancelled again.
+func (w *boundedWatches) SendMsg(message any) error {
+	if r, ok := message.(*pb.WatchResponse); ok && r.Canceled && r.CompactRevision == 0 {
+		w.open.Add(-1)
+	}
+	return w.ServerStream.SendMsg(message)
+}
