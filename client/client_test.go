@@ -23,7 +23,7 @@ func TestCommitsAcrossNodesAndFollowsThePrimary(t *testing.T) {
 	const grant = `SELECT tidemark.grant_lease(tidemark.begin_lease(), $1, 600000, 20000)`
 	var config client.Config
 	start := func(cluster, node, side string) *pgtest.Server {
-		s := pgtest.Start(t)
+		s := pgtest.Start(t, "tidemark.max_clock_skew = 10s")
 		s.Exec("CREATE SCHEMA shard_" + node + "; CREATE TABLE shard_" + node + ".t (a int PRIMARY KEY)")
 		s.Exec(`SELECT tidemark.enrol('d', $1, $2, $3, 1, 'shard_*', '{}')`, cluster, node, side)
 		s.Exec(grant, 1)

@@ -9,6 +9,17 @@ CREATE FUNCTION tidemark.last_commit_ts() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_last_commit_ts';
 CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_advance_clock';
+CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
+
+-- The time that most of the deployment's machines agree on. It is NULL from a start until an agent has set it.
+CREATE FUNCTION tidemark.agreed_time() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_agreed_time';
+CREATE FUNCTION tidemark.monotonic() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_monotonic_clock';
+CREATE FUNCTION tidemark.set_time(monotonic bigint, agreed bigint) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_set_time';
+REVOKE ALL ON FUNCTION tidemark.follow_clock, tidemark.agreed_time, tidemark.monotonic, tidemark.set_time FROM PUBLIC;
 
 -- No reading above this has left the node while it was a primary. It is not a column of tidemark.node, because it is
 -- written four times a second.

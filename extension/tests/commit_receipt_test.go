@@ -73,7 +73,7 @@ func commitNumber(t *testing.T, conn *pgx.Conn, sql string) int64 {
 }
 
 func TestACommitsParametersOrderItAndBringAReceipt(t *testing.T) {
-	s, admin, _ := commitPrimary(t)
+	s, admin, _ := commitPrimary(t, "tidemark.max_clock_skew = 10s")
 	app := openReceiptSession(t, s)
 	const write = `BEGIN; INSERT INTO t VALUES (1)`
 

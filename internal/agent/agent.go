@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/gossip"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -40,6 +41,7 @@ type Agent struct {
 	seeds     *seed.Service
 	audits    *verify.Service
 	archiver  *archiver.Archiver
+	time      *truetime.Clock
 	clocks    *gossip.Service
 	sessions  session.Monitor
 	database  *probe.Server
@@ -61,7 +63,8 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
-	a.clocks = gossip.NewService(cfg, server, t)
+	a.time = truetime.New(cfg, t)
+	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)
 	return a
 }
@@ -78,6 +81,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.seeds.Register(server)
 	a.audits.Register(server)
 	a.clocks.Register(server)
+	truetime.Register(server)
 	reign.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
 	pages.Handle("/primary", &health{server: a.server})
@@ -87,10 +91,12 @@ func (a *Agent) Run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return status.Run(ctx, a.store) })
+	group.Go(func() error { return a.time.Run(ctx) })
+	group.Go(func() error { return a.time.KeepTelling(ctx, a.server) })
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })
 	group.Go(func() error {
-		return lease.BackUp(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Log: a.log}, lease.Wards(a.config, a.server))
+		return lease.BackUp(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Time: a.time, Log: a.log}, lease.Wards(a.config, a.server))
 	})
 	group.Go(func() error {
 		life := ctx

@@ -34,6 +34,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 		status.LeaseFailure = probe.Failure(a.renewal.get())
 	}
 	a.lastError.Describe(status)
+	probe.DescribeTime(a.time, status)
 	status.StateDisk = probe.MeasureDisk(a.config.StateDir)
 	status.Shipping = probe.Shipping(a.feed.Progress())
 	applying := a.sessions.Progress()

@@ -12,16 +12,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs.
-func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator) {
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock) {
 	var newest atomic.Pointer[wire.Marker]
 	service := probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
+		probe.DescribeTime(clock, status)
 	})
 	service.Register(server)
 	pages := http.NewServeMux()

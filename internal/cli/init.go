@@ -47,6 +47,9 @@ nodes is added. Run "tidemark doctor" first.`,
 			if err := d.transport.RequireOperator("enrol servers"); err != nil {
 				return err
 			}
+			if err := enrol.CheckClocks(ctx, d.config, d.store, d.transport, fleet.ClusterName(primary)); err != nil {
+				return err
+			}
 			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary))
 			if err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -62,12 +63,17 @@ new one is printed as soon as it is published, and the command waits out any los
 
 func (o *options) listPoints(ctx context.Context, cursor *ledger.Cursor, head fleet.Marker, follow bool) error {
 	encoder := json.NewEncoder(o.out)
-	each := func(m fleet.Marker) error { return encoder.Encode(m) }
+	each := func(m fleet.Marker) error {
+		return encoder.Encode(struct {
+			fleet.Marker
+			ClockAheadMillis int64 `json:"clock_ahead_ms,omitempty"`
+		}{m, m.ClockAhead().Milliseconds()})
+	}
 	if !o.json {
 		const row = "%10v  %5v  %-24v  %-16v  %-16v  %v\n"
 		fmt.Fprintf(o.out, row, "POINT", "EPOCH", "PUBLISHED", "U", "D", "CHECKSUM")
 		each = func(m fleet.Marker) error {
-			_, err := fmt.Fprintf(o.out, row, m.Number, m.Epoch, m.Time.UTC().Format("2006-01-02T15:04:05.000Z"), m.U, m.D, m.Checksum.Short())
+			_, err := fmt.Fprintf(o.out, row, m.Number, m.Epoch, m.Time.UTC().Format("2006-01-02T15:04:05.000Z"), m.U, m.D, m.Checksum.Short()+clockNote(m))
 			return err
 		}
 	}
@@ -75,4 +81,11 @@ func (o *options) listPoints(ctx context.Context, cursor *ledger.Cursor, head fl
 		return cursor.ReadThrough(ctx, head, each)
 	}
 	return cursor.Follow(ctx, each, func(err error) { o.log.Warn("waiting to read the ledger", "error", err) })
+}
+
+func clockNote(m fleet.Marker) string {
+	if m.ClockAhead() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("  (U is %v ahead of the time of day)", m.ClockAhead().Round(time.Second))
 }

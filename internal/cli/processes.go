@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/witness"
@@ -77,16 +79,25 @@ func coordinatorCommand(o *options) *cobra.Command {
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 		}
 		c := coordinator.New(self, d.store, o.log)
+		clock := truetime.New(cfg, d.transport)
+		c.Now = func() time.Time { now, _ := clock.Now(); return now }
 		server := d.transport.NewServer()
+		truetime.Register(server)
 		c.Register(server)
 		group, ctx := errgroup.WithContext(ctx)
-		d.showCoordinator(ctx, group, server, self, c)
+		d.showCoordinator(ctx, group, server, self, c, clock)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
-		group.Go(func() error { return c.Run(ctx) })
+		group.Go(func() error { return clock.Run(ctx) })
+		group.Go(func() error {
+			if _, err := clock.Await(ctx); err != nil {
+				return err
+			}
+			return c.Run(ctx)
+		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, name, o.log) })
 		group.Go(func() error {
-			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Log: o.log}, cfg.Cluster(self.Cluster).Servers())
+			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Log: o.log}, cfg.Cluster(self.Cluster).Servers())
 		})
 		return group.Wait()
 	})

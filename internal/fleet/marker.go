@@ -46,7 +46,7 @@ type Marker struct {
 	Epoch    Epoch     `json:"epoch"`
 	U        Timestamp `json:"u"`
 	D        Timestamp `json:"d"`
-	Time     time.Time `json:"time"`  // the coordinator's wall clock at publication, to the microsecond
+	Time     time.Time `json:"time"`  // the agreed time at publication, to the microsecond
 	Nodes    int       `json:"nodes"` // the checksum covers their names
 	Checksum Digest    `json:"checksum"`
 	Previous Digest    `json:"previous"`

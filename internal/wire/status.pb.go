@@ -68,6 +68,11 @@ type ProcessStatus struct {
 	CertificateExpiresUnix int64 `protobuf:"varint,4,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
 	// The newest marker that this process knows of.
 	Point *Marker `protobuf:"bytes,5,opt,name=point,proto3" json:"point,omitempty"`
+	// The time that most wall clocks agree on, or 0 if this process has found none.
+	AgreedTime   int64 `protobuf:"varint,71,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
+	TimeUnagreed bool  `protobuf:"varint,73,opt,name=time_unagreed,json=timeUnagreed,proto3" json:"time_unagreed,omitempty"`
+	// How far ahead each wall clock is that this process has found to be wrong, by the name of its process.
+	WrongClocksMs map[string]int64 `protobuf:"bytes,72,rep,name=wrong_clocks_ms,json=wrongClocksMs,proto3" json:"wrong_clocks_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An agent has these.
 	Database *Database `protobuf:"bytes,6,opt,name=database,proto3" json:"database,omitempty"`
 	// Why it has no duty, if it has none.
@@ -149,6 +154,27 @@ func (x *ProcessStatus) GetCertificateExpiresUnix() int64 {
 func (x *ProcessStatus) GetPoint() *Marker {
 	if x != nil {
 		return x.Point
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetAgreedTime() int64 {
+	if x != nil {
+		return x.AgreedTime
+	}
+	return 0
+}
+
+func (x *ProcessStatus) GetTimeUnagreed() bool {
+	if x != nil {
+		return x.TimeUnagreed
+	}
+	return false
+}
+
+func (x *ProcessStatus) GetWrongClocksMs() map[string]int64 {
+	if x != nil {
+		return x.WrongClocksMs
 	}
 	return nil
 }
@@ -432,8 +458,10 @@ type Database struct {
 	LeaseMs  int64                  `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	Clock    int64                  `protobuf:"varint,7,opt,name=clock,proto3" json:"clock,omitempty"`
 	Resolved int64                  `protobuf:"varint,8,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// How far the node's clock is ahead of its wall clock.
+	// How far the node's clock is ahead of the agreed time.
 	ClockAheadMs int64 `protobuf:"varint,9,opt,name=clock_ahead_ms,json=clockAheadMs,proto3" json:"clock_ahead_ms,omitempty"`
+	// How far the server's wall clock is ahead of the agreed time.
+	WallClockErrorMs int64 `protobuf:"varint,71,opt,name=wall_clock_error_ms,json=wallClockErrorMs,proto3" json:"wall_clock_error_ms,omitempty"`
 	// The WAL that the slot holds, and the most that it may: 0 if there is no limit.
 	RetainedWalBytes int64 `protobuf:"varint,10,opt,name=retained_wal_bytes,json=retainedWalBytes,proto3" json:"retained_wal_bytes,omitempty"`
 	RetainedWalLimit int64 `protobuf:"varint,11,opt,name=retained_wal_limit,json=retainedWalLimit,proto3" json:"retained_wal_limit,omitempty"`
@@ -543,6 +571,13 @@ func (x *Database) GetResolved() int64 {
 func (x *Database) GetClockAheadMs() int64 {
 	if x != nil {
 		return x.ClockAheadMs
+	}
+	return 0
+}
+
+func (x *Database) GetWallClockErrorMs() int64 {
+	if x != nil {
+		return x.WallClockErrorMs
 	}
 	return 0
 }
@@ -1050,13 +1085,17 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"\x0f\n" +
-	"\rStatusRequest\"\xcc\x05\n" +
+	"\rStatusRequest\"\xab\a\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
 	"\rrole_revision\x18\x03 \x01(\x03R\froleRevision\x128\n" +
 	"\x18certificate_expires_unix\x18\x04 \x01(\x03R\x16certificateExpiresUnix\x12)\n" +
-	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x121\n" +
+	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x1f\n" +
+	"\vagreed_time\x18G \x01(\x03R\n" +
+	"agreedTime\x12#\n" +
+	"\rtime_unagreed\x18I \x01(\bR\ftimeUnagreed\x12U\n" +
+	"\x0fwrong_clocks_ms\x18H \x03(\v2-.tidemark.v1.ProcessStatus.WrongClocksMsEntryR\rwrongClocksMs\x121\n" +
 	"\bdatabase\x18\x06 \x01(\v2\x15.tidemark.v1.DatabaseR\bdatabase\x127\n" +
 	"\fduty_failure\x18\a \x01(\v2\x14.tidemark.v1.FailureR\vdutyFailure\x121\n" +
 	"\bshipping\x18\b \x01(\v2\x15.tidemark.v1.ShippingR\bshipping\x121\n" +
@@ -1072,7 +1111,10 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
-	"publishing\"q\n" +
+	"publishing\x1a@\n" +
+	"\x12WrongClocksMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"q\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x12\n" +
 	"\x04fact\x18\x02 \x01(\tR\x04fact\x12\x12\n" +
@@ -1087,7 +1129,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\x8b\x05\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xba\x05\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1097,7 +1139,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x14\n" +
 	"\x05clock\x18\a \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bresolved\x18\b \x01(\x03R\bresolved\x12$\n" +
-	"\x0eclock_ahead_ms\x18\t \x01(\x03R\fclockAheadMs\x12,\n" +
+	"\x0eclock_ahead_ms\x18\t \x01(\x03R\fclockAheadMs\x12-\n" +
+	"\x13wall_clock_error_ms\x18G \x01(\x03R\x10wallClockErrorMs\x12,\n" +
 	"\x12retained_wal_bytes\x18\n" +
 	" \x01(\x03R\x10retainedWalBytes\x12,\n" +
 	"\x12retained_wal_limit\x18\v \x01(\x03R\x10retainedWalLimit\x12.\n" +
@@ -1171,7 +1214,7 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: tidemark.v1.StatusRequest
 	(*ProcessStatus)(nil), // 1: tidemark.v1.ProcessStatus
@@ -1183,35 +1226,37 @@ var file_internal_wire_status_proto_goTypes = []any{
 	(*Shipping)(nil),      // 7: tidemark.v1.Shipping
 	(*Applying)(nil),      // 8: tidemark.v1.Applying
 	(*Copy)(nil),          // 9: tidemark.v1.Copy
-	nil,                   // 10: tidemark.v1.Applying.ChangesEntry
-	(*Marker)(nil),        // 11: tidemark.v1.Marker
+	nil,                   // 10: tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	nil,                   // 11: tidemark.v1.Applying.ChangesEntry
+	(*Marker)(nil),        // 12: tidemark.v1.Marker
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	11, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
-	5,  // 1: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
-	2,  // 2: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
-	7,  // 3: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
-	8,  // 4: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
-	3,  // 5: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
-	3,  // 6: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
-	4,  // 7: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
-	2,  // 8: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	2,  // 9: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 10: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	6,  // 11: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	6,  // 12: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	6,  // 13: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	2,  // 14: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 15: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	9,  // 16: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	10, // 17: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 18: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 19: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	19, // [19:20] is the sub-list for method output_type
-	18, // [18:19] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
+	10, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	5,  // 2: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
+	2,  // 3: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
+	7,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
+	8,  // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
+	3,  // 6: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
+	3,  // 7: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
+	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
+	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
+	2,  // 10: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 11: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	6,  // 12: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	6,  // 13: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	6,  // 14: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	2,  // 15: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 16: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	9,  // 17: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	11, // 18: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	0,  // 19: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 20: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	20, // [20:21] is the sub-list for method output_type
+	19, // [19:20] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1226,7 +1271,7 @@ func file_internal_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

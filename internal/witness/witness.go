@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -136,6 +137,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	m.serving.Store(etcd.Server)
 	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
 	wire.RegisterWitnessServer(clients, running)
+	truetime.Register(clients)
 	lobby.Stop()
 	<-lobbyClosed
 	m.log.Info("serving clients", "address", m.member.ListenClient)

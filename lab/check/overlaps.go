@@ -26,8 +26,11 @@ func overlapScenarios() []Scenario {
 	}, {
 		Name: "fast-home", Summary: "a home decides timestamps ahead of another node's clock; what that node commits next must lie above them",
 		Full: Extent{Faults: 40}, Short: Extent{Faults: 10},
-		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 20, 100 },
-		Play:  fastHome,
+		Setup: func(s *Setup) {
+			s.Layout.Shards, s.Load.Rate = 20, 100
+			s.Lab.Settings = append(s.Lab.Settings, "tidemark.max_clock_skew = 10s")
+		},
+		Play: fastHome,
 	}, {
 		Name: "overlaps", Summary: "handoffs from a primary that runs on, from a lab that has not recovered, and after clock steps, with every server probed",
 		Full: Extent{Faults: 20}, Short: Extent{Faults: 5},
@@ -216,7 +219,7 @@ func unhealedSwitchover(ctx context.Context, r *Run) error {
 	return err
 }
 
-// clockStep leaves one server's wall clock wrong. Any two stay within tidemark.max_clock_skew of each other.
+// clockStep leaves one server's wall clock wrong.
 func clockStep(ctx context.Context, r *Run) error {
 	victim, offset := r.Pick(topology.Server, topology.Clusters()...), time.Duration(r.Random.IntN(5000)-4000)*time.Millisecond
 	r.Fault("clock-step", fmt.Sprint(victim, " to ", offset))

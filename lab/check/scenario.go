@@ -64,6 +64,7 @@ func Scenarios() []Scenario {
 		roleScenarios(),
 		disasterScenarios(),
 		leaseScenarios(),
+		clockScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),
 		leaderScenarios(),

@@ -119,3 +119,19 @@ groups:
         annotations:
           summary: "A certificate expires in {{ $value | humanizeDuration }}"
           runbook: certificates.md
+
+      - alert: TidemarkWrongClock
+        expr: max by (deployment, clock) (tidemark_wrong_clock)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.clock }} is wrong, and Tidemark ignores it"
+          runbook: wrong-clock.md
+
+      - alert: TidemarkTimestampsAhead
+        expr: max by (deployment) (tidemark_warnings{code="clock_ahead"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Timestamps are ahead of the time of day; "tidemark status" says where
+          runbook: wrong-clock.md

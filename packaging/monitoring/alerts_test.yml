@@ -14,6 +14,8 @@ tests:
       - {series: 'tidemark_retained_wal_limit_bytes{deployment="d"}', values: 0x70}
       - {series: 'tidemark_etcd_members{deployment="d"}', values: 3x70}
       - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 3x70}
+      - {series: 'tidemark_wrong_clock{deployment="d",clock="e"}', values: 1x70}
+      - {series: 'tidemark_warnings{deployment="d",code="clock_ahead"}', values: 1x70}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 9000000x70}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 16m, exp_samples: []}
@@ -90,4 +92,6 @@ tests:
           - {labels: '{alertname="TidemarkProcessDown"}', value: 1}
           - {labels: '{alertname="TidemarkWorkFailing"}', value: 1}
           - {labels: '{alertname="TidemarkShardOwnedTwice"}', value: 1}
+          - {labels: '{alertname="TidemarkWrongClock"}', value: 1}
+          - {labels: '{alertname="TidemarkTimestampsAhead"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}

@@ -104,6 +104,8 @@ typedef struct TmShared
 		char		pad[PG_CACHE_LINE_SIZE];
 	};
 	pg_atomic_uint64 run_on;	/* see clock.c */
+	pg_atomic_uint64 agreed_offset; /* the agreed time less the monotonic
+									 * clock; 0 until it is known */
 	pg_atomic_uint64 ceiling;	/* known to be durable; 0 at first */
 	pg_atomic_uint64 unbounded_until;	/* the clock when the ceiling began to
 										 * bind */
@@ -189,6 +191,8 @@ extern int64 tm_clock_next(void);
 extern int64 tm_clock_shown(void);
 extern int64 tm_clock_visible(void);
 extern void tm_clock_raise(int64 ts);
+extern void tm_clock_start(int64 ceiling);
+extern void tm_clock_keep_pace(void);
 extern void tm_clock_observe(int64 ts);
 extern bool tm_await_ceiling(int64 ts, int timeout_ms);
 

@@ -95,8 +95,7 @@ tm_keeper_main(Datum arg)
 			share_settings();
 		}
 
-		/* So that the clock runs on from here if the wall clock is stepped back. */
-		tm_clock_raise(tm_clock_peek());
+		tm_clock_keep_pace();
 
 		if (!tm_is_primary() || tm_get(&tm_shared->ceiling) - tm_clock_peek() >= RENEW_BELOW_US || renew_ceiling())
 			tm_worker_succeeded();

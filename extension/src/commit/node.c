@@ -272,7 +272,7 @@ tm_node_load(void)
 	row = read_singleton("clock_ceiling", &columns);
 	if (row != NULL)
 		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, "ceiling"));
-	tm_clock_raise(tm_shared->boot_ceiling);
+	tm_clock_start(tm_shared->boot_ceiling);
 	read_node(&node);
 	PopActiveSnapshot();
 	CommitTransactionCommand();

@@ -20,7 +20,7 @@ TmFlight   *tm_flights;
 char	   *tm_database;
 int			tm_stated_epoch;
 bool		tm_require_enrolment;
-int			tm_max_clock_skew_ms = 10000;
+int			tm_max_clock_skew_ms = 1000;
 
 static shmem_request_hook_type next_shmem_request;
 static shmem_startup_hook_type next_shmem_startup;
@@ -67,6 +67,7 @@ init_shared(TmShared *s)
 	memset(s, 0, sizeof(*s));
 	pg_atomic_init_u64(&s->last, 1);
 	pg_atomic_init_u64(&s->run_on, 0);
+	pg_atomic_init_u64(&s->agreed_offset, 0);
 	pg_atomic_init_u64(&s->ceiling, 0);
 	pg_atomic_init_u64(&s->unbounded_until, 0);
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
@@ -192,8 +193,8 @@ tm_commit_init(void)
 							&tm_stated_epoch, 0, 0, INT_MAX,
 							PGC_USERSET, 0, NULL, NULL, NULL);
 	DefineCustomIntVariable("tidemark.max_clock_skew",
-							"How far beyond the wall clock a client may push the node's clock.",
-							NULL, &tm_max_clock_skew_ms, 10000, 0, INT_MAX,
+							"How far beyond the agreed time a client or another node may push the node's clock.",
+							NULL, &tm_max_clock_skew_ms, 1000, 0, INT_MAX,
 							PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
 
 	next_shmem_request = shmem_request_hook;

@@ -135,13 +135,13 @@ func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certa
 	for next := from; next > 0; next = m.Number + 1 {
 		markers, err := v.Markers(ctx, next, MaxSegmentMarkers)
 		if err != nil || len(markers) == 0 {
-			return m, false, err
+			return m, false, cmp.Or(err, checkClock(m, t))
 		} else if markers[0].Number != next {
 			break
 		}
 		for _, candidate := range markers {
 			if candidate.U > u {
-				return m, true, nil
+				return m, true, cmp.Or(checkClock(m, t), checkClock(candidate, t))
 			}
 			m = candidate
 		}
@@ -153,6 +153,20 @@ func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certa
 	return m, false, problem.New(code, "cannot find a sync point for %s in the archive", t.UTC().Format(time.RFC3339Nano)).
 		WithDetail("That time is past retention.archive, or was never archived.").
 		WithHint(`"tidemark archive list" shows the times that are kept.`)
+}
+
+// ClockAhead is the code for a time of day that timestamps cannot stand for.
+const ClockAhead problem.Code = "clock_ahead"
+
+// checkClock refuses a time if a sync point next to it has a U that is not the time of day. Commits that were made before
+// that time could then have timestamps beyond it.
+func checkClock(m fleet.Marker, t time.Time) error {
+	if m.ClockAhead() == 0 {
+		return nil
+	}
+	return problem.New(ClockAhead, "cannot tell which sync point holds the commits up to %s: timestamps were ahead of the time of day", t.UTC().Format(time.RFC3339Nano)).
+		WithDetail("Sync point %d was published at %s, with a U that is %v later.", m.Number, m.Time.UTC().Format(time.RFC3339), m.ClockAhead().Round(time.Second)).
+		WithHint(`Choose by the time of publication in "tidemark points", and use --point.`)
 }
 
 // MaxSegmentMarkers bounds the markers in one segment.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -96,6 +97,12 @@ func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	}
 	if all.fleet == nil {
 		return
+	}
+	wrong := all.fleet.WrongClocks()
+	for _, name := range slices.Sorted(maps.Keys(wrong)) {
+		if _, err := cfg.Server(fleet.ServerName(name)); err != nil { // a server's clock is read directly
+			r.add(Clocks, Warning, name, fmt.Sprintf("the clock is %v from the fleet's", wrong[name].Abs().Round(100*time.Millisecond)), "Run chrony or another NTP client.")
+		}
 	}
 	level := Failure
 	if all.fleet.Role.Epoch == 0 { // before "tidemark init" they need not run

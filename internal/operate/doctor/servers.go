@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// maxSkew is where a wrong clock starts to show in the age of sync points. No promise depends on it.
+// maxSkew is where a wrong clock starts to show in the age of sync points. One that is far off is ignored.
 const maxSkew = 250 * time.Millisecond
 
 // serverCheck judges one server.
@@ -271,12 +271,13 @@ func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
 	}
 }
 
-// checkClock compares with the median, because the operator's own clock may be the wrong one.
+// checkClock compares with the median, because the operator's own clock may be the wrong one. That clock has a vote,
+// which settles it between two servers.
 func (c serverCheck) checkClock(all []serverCheck) {
-	sorted := slices.SortedFunc(slices.Values(all), func(a, b serverCheck) int { return int(a.skew - b.skew) })
+	sorted := slices.SortedFunc(slices.Values(append(slices.Clone(all), serverCheck{serverFacts: &serverFacts{}})), func(a, b serverCheck) int { return int(a.skew - b.skew) })
 	median := sorted[len(sorted)/2]
 	if off := (c.skew - median.skew).Abs(); off-c.doubt-median.doubt > maxSkew {
-		c.warn(Clocks, fmt.Sprintf("the clock is %v from the fleet's, which makes sync points that much older", off.Round(10*time.Millisecond)),
+		c.warn(Clocks, fmt.Sprintf("the clock is %v from the fleet's, so now() is wrong there", off.Round(10*time.Millisecond)),
 			"Run chrony or another NTP client.")
 	}
 }

@@ -3,7 +3,6 @@ package metrics
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -35,7 +34,7 @@ func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator confi
 			s.deployment(status.Diagnose(status.Take(context.Background(), from.Reloaded(), status.Patience)))
 		}
 	}))
-	return func(m fleet.Marker) { ages.Observe(time.Since(m.U.Time()).Seconds()) }
+	return func(m fleet.Marker) { ages.Observe(m.Time.Sub(m.TrueU()).Seconds()) }
 }
 
 func (s scrape) deployment(r *status.Report) {
@@ -64,6 +63,13 @@ func (s scrape) deployment(r *status.Report) {
 	warnings := map[string]int{}
 	for _, w := range r.Warnings {
 		warnings[w.Code] += len(w.Subjects)
+	}
+	for _, w := range r.Warnings {
+		for _, name := range w.Subjects[:min(len(w.Subjects), maxHoldups)] {
+			if w.Code == "wrong_clock" && name != status.ThisMachine { // the coordinator is there under its own name too
+				s.gauge("tidemark_wrong_clock", "1 for each server or process whose wall clock differs from the agreed time.", 1, "clock", name)
+			}
+		}
 	}
 	for code, n := range warnings {
 		s.gauge("tidemark_warnings", "How many processes or shards have each kind of warning.", float64(n), "code", code)

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -71,6 +72,19 @@ func (s *Service) Describe(ctx context.Context, _ *wire.StatusRequest) (*wire.Pr
 	}
 	s.describe(ctx, status)
 	return status, err
+}
+
+// DescribeTime adds what a process knows of the time.
+func DescribeTime(clock *truetime.Clock, status *wire.ProcessStatus) {
+	now, known := clock.Now()
+	status.TimeUnagreed = !known
+	if known {
+		status.AgreedTime = now.UnixMicro()
+	}
+	status.WrongClocksMs = map[string]int64{}
+	for name, ahead := range clock.Wrong() {
+		status.WrongClocksMs[name] = ahead.Milliseconds()
+	}
 }
 
 // Failure describes an error, or nil. It leaves out the detail, which may quote a row or a statement.

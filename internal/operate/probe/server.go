@@ -105,7 +105,8 @@ SELECT json_build_object(
         SELECT json_build_object('pid', pid, 'name', wait_event_type || '/' || wait_event, 'age_ms', (extract(epoch FROM now() - query_start) * 1000)::bigint)
         FROM pg_stat_activity WHERE application_name IN ('tidemark apply', 'tidemark seal') AND state = 'active' AND query_start < now() - interval '0.3 s'
         ORDER BY query_start LIMIT 1),
-    'clock_ahead_ms', greatest(0, s.clock / 1000 - (extract(epoch FROM clock_timestamp()) * 1000)::bigint),
+    'clock_ahead_ms', greatest(0, (s.clock - tidemark.agreed_time()) / 1000),
+    'wall_clock_error_ms', (extract(epoch FROM clock_timestamp()) * 1000)::bigint - tidemark.agreed_time() / 1000,
     'retained_wal_bytes', greatest(0, flushed - slot.restart_lsn),
     'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
     'undecoded_wal_bytes', greatest(0, flushed - (SELECT sent_lsn FROM pg_stat_replication WHERE pid = slot.active_pid)),

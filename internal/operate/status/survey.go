@@ -59,6 +59,8 @@ type Survey struct {
 	store.Overview
 	At      time.Time
 	EtcdErr error
+	// OwnClockError is how far this machine's clock is ahead, if it is far off. The survey's times are corrected for it.
+	OwnClockError time.Duration
 
 	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
 	Pulse *lease.Pulse
@@ -121,6 +123,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	if s.EtcdErr != nil {
 		s.recall()
 	}
+	s.correctOwnClock()
 	if s.showsFreshLease() {
 		stopWatching()
 	}

@@ -11,14 +11,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
 	// RenewWithin is how long before a certificate expires that operators are told.
 	RenewWithin = 30 * 24 * time.Hour
-	// clockAheadBy is far more than a restart or a handoff puts a node's clock ahead.
-	clockAheadBy = 10 * time.Second
 )
 
 // warn merges warnings that differ only in their subject.
@@ -47,6 +46,7 @@ func (d *diagnosis) findWarnings() {
 		}
 	}
 	d.checkShards()
+	d.checkClocks()
 	for _, member := range d.Etcd {
 		if member.Err != nil {
 			d.warn("etcd_member_down", member.Name, "a member of etcd is down or cut off", "Bring it back. Writes stop if a majority is lost.")
@@ -79,6 +79,9 @@ func (d *diagnosis) checkProcess(kind, name string, a Answer) {
 	if a.Err != nil && !d.blamed(name) {
 		d.warn("process_down", name, kind+" does not answer: "+Reason(a.Err), "Start or resume it, or mend the way to it.")
 	}
+	if a.Status.GetTimeUnagreed() {
+		d.warn(string(truetime.Unagreed), name, "a process has found no time that most wall clocks agree on", "See runbooks/wrong-clock.md.")
+	}
 	if expires := a.Status.GetCertificateExpiresUnix(); expires != 0 && time.Unix(expires, 0).Sub(d.At) < RenewWithin {
 		d.warn("certificate_expiring", name, "a certificate expires within 30 days", `Run "tidemark certs renew", and hand out the new files.`)
 	}
@@ -99,8 +102,8 @@ func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStat
 		d.warn("wal_retained", name, "the slot holds over half of max_slot_wal_keep_size",
 			"Mend what holds sync points back, or raise the limit. At the limit the node has to be copied again.")
 	}
-	if millis(db.GetClockAheadMs()) > clockAheadBy {
-		d.warn("clock_ahead", name, "timestamps run ahead of the wall clock, so the age may read too low", "Find the server whose clock is or was fast.")
+	if millis(db.GetClockAheadMs()) > fleet.ClockBound {
+		d.warn("clock_ahead", name, "timestamps run ahead of the time of day, so commits may be missing from sync points for that long", "See runbooks/wrong-clock.md.")
 	}
 	for _, disk := range []*wire.Disk{s.GetDataDisk(), s.GetStateDisk()} {
 		if disk.GetFreeBytes() < disk.GetTotalBytes()/20 {

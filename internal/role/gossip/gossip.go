@@ -1,7 +1,8 @@
 // Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
 //
-// No promise depends on it. But a commit is in a sync point only once every node's clock has passed it, so one clock
-// that is 5 s off would add 5 s to the age of every commit that is ahead of it.
+// No promise depends on it. But a commit is in a sync point only once every node's clock has passed it, and a restart
+// leaves a node's clock up to a second ahead. That second would be added to the age of each of its commits. A node follows
+// the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can do no more than that.
 //
 // Agents do not pass readings on, which would be stale by the length of the path. Each keeps an estimate of the fastest
 // clock that runs on by itself, and tells that to one peer at a time. Peers lie at distances 1, 2, 4 and so on, so news
@@ -21,6 +22,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -65,14 +67,15 @@ type Service struct {
 	config    *config.Config
 	server    config.Server
 	transport *transport.Transport
+	time      *truetime.Clock
 
 	mu      sync.Mutex
 	fastest estimate
 }
 
 // NewService gives the service for one server.
-func NewService(cfg *config.Config, server config.Server, t *transport.Transport) *Service {
-	return &Service{config: cfg, server: server, transport: t}
+func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
+	return &Service{config: cfg, server: server, transport: t, time: agreed}
 }
 
 // Register adds the service to a gRPC server.
@@ -88,7 +91,10 @@ func (s *Service) hear(reading fleet.Timestamp) fleet.Timestamp {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	s.fastest.hear(now, reading)
+	// A reading that is far ahead would stay in the estimates for a hundred times as long.
+	if agreed, known := s.time.Now(); known {
+		s.fastest.hear(now, min(reading, fleet.TimestampAt(agreed.Add(fleet.ClockBound))))
+	}
 	return s.fastest.read(now)
 }
 
@@ -136,7 +142,7 @@ func (s *Service) steer(ctx context.Context) error {
 	defer database.Close(conn)
 	return supervise.Every(ctx, round, func(ctx context.Context) error {
 		var clock fleet.Timestamp
-		err := conn.QueryRow(ctx, `SELECT tidemark.advance_clock($1)`, int64(s.hear(0))).Scan(&clock)
+		err := conn.QueryRow(ctx, `SELECT tidemark.follow_clock($1)`, int64(s.hear(0))).Scan(&clock)
 		s.hear(clock)
 		return err
 	})

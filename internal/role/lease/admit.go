@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
@@ -25,6 +26,7 @@ type Env struct {
 	Server    config.Server
 	Store     *store.Store
 	Transport *transport.Transport
+	Time      *truetime.Clock
 	Log       *slog.Logger
 	// Attempted, unless it is nil, hears of each attempt to renew the lease: its error, or nil.
 	Attempted func(error)
@@ -88,9 +90,10 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 	o.Leader = store.Leader{Server: name, Incarnation: o.Incarnation}
 	err = q.QueryRow(ctx, `
 		SELECT system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
-		       coalesce(etcd_cluster, ''), highest_epoch, vouched, coalesce(leased_incarnation::text = $1, false)
+		       coalesce(etcd_cluster, ''), highest_epoch, vouched, coalesce(leased_incarnation::text = $1, false),
+		       tidemark.agreed_time() IS NOT NULL
 		FROM pg_control_system(), tidemark.pins, tidemark.clock_ceiling`, o.Incarnation).
-		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch, &o.Vouched, &o.Leased)
+		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch, &o.Vouched, &o.Leased, &o.KnowsTime)
 	return o, err
 }
 

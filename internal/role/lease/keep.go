@@ -105,6 +105,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
+	// Without the time, the server's commits would carry timestamps from before its restart.
+	if !o.KnowsTime {
+		if err := k.env.Time.Tell(ctx, k.conn); err != nil {
+			return refused, err
+		}
+	}
 	// Never later in a round: a lease is for the epoch that etcd was asked about.
 	select {
 	case role := <-k.roles:

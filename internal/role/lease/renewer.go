@@ -27,6 +27,8 @@ type Observation struct {
 	// life of the server has been, so that Vouched is moving.
 	Vouched fleet.Timestamp
 	Leased  bool
+	// KnowsTime says that this life of the server has been told the agreed time.
+	KnowsTime bool
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:

@@ -68,6 +68,10 @@ func Unfillable(lacking *problem.Error, cause error) error {
 
 func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
 	started, base := time.Now(), role.Base
+	// A server that nobody had told the time would start its reign from its own wall clock.
+	if err := env.Time.Tell(ctx, conn); err != nil {
+		return err
+	}
 	term, err := takeTerm(ctx, conn)
 	if err != nil {
 		return err
@@ -96,7 +100,8 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	statements := term.Statements()
 	var gap int64
 	if role.Diverged {
-		gap = sequenceGap(max(time.Since(base.U.Time()), role.Lease))
+		now, _ := env.Time.Now()
+		gap = sequenceGap(max(now.Sub(base.TrueU()), role.Lease))
 	}
 	contents.NarrowSequences(base.U)
 	contents.QueueSequences(statements, gap)

@@ -25,6 +25,8 @@ type Coordinator struct {
 	wire.UnimplementedBarrierServer
 	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
 	OnPublish func(fleet.Marker)
+	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
+	Now func() time.Time
 
 	self  config.Coordinator
 	store *store.Store
@@ -34,7 +36,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(fleet.Marker) {}, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(fleet.Marker) {}, Now: time.Now, self: self, store: s, log: log}
 }
 
 // Register adds the Barrier service to a gRPC server.
@@ -67,6 +69,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
 		r.onPublish = c.OnPublish
+		r.now = c.Now
 		c.round.Store(r)
 		defer c.round.Store(nil)
 		if authority.Role.Phase == fleet.Open {

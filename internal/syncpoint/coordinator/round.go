@@ -37,6 +37,7 @@ type round struct {
 	authority store.Authority
 	inbox     chan func()
 	onPublish func(fleet.Marker)
+	now       func() time.Time
 	flowing   chan struct{} // holds a token once the round has published
 
 	barrier   *barrier.Barrier
@@ -140,7 +141,7 @@ func (r *round) step(event barrier.Event) {
 	}
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
-		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, time.Now())
+		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now())
 		r.proposals <- r.tail // it has room for every target
 	}
 }
