@@ -22,11 +22,11 @@
 #define LEASE 1
 #endif
 
-mtype = { unbegun, announced, sealing, closed, idle, checked, durable };
+mtype = { unbegun, announced, sealing, catching_up, closed, idle, checked, durable };
 
 /* etcd. "step" stands for the role's phase too, since they change together. */
-byte epoch = 1, reign = 1, head, base;
-bit primary, failover, diverged, published;
+byte epoch = 1, reign = 1, head, base, secured;
+bit primary, failover, consent, diverged, published;
 mtype step = unbegun;
 byte seal[NODES];		/* a node's clock when it sealed, plus one; 0 for none */
 
@@ -43,27 +43,57 @@ typedef Server {
 	byte stamp;			/* of the commit in flight */
 	byte acked;			/* the newest timestamp that a client was told of */
 	byte applied;		/* as a standby */
+	byte received;		/* in its spool */
+	byte synced;		/* of that, what a loss of power would leave */
+	byte mirrored;		/* in the spool of its replica */
 }
 Server server[2 * NODES];
 
 byte clock;				/* one clock stands for all: marks make a cut by timestamp exact */
 byte proposal;			/* the marker that a coordinator has sent, plus one; 0 for none */
 bit deposed;			/* the role record has changed since */
+byte claim;				/* the watermark that a coordinator has sent; 0 for none */
+bit claim_deposed;		/* the role record has changed since */
+byte goal;				/* the watermark as the driver last read it, plus one; 0 if it has not */
 byte wait;				/* what is left of the driver's wait */
 bit stale_write;		/* acknowledged, though not durable before the other side took over */
 bit lost_write;			/* acknowledged, and beyond a switchover's point */
+bit lost_secured;		/* secured, and beyond a failover's point without consent */
 bit point_undone;		/* published, and missing from a node that opens */
 
+#define MIN(a, b)	((a) < (b) -> (a) : (b))
+#define MAX(a, b)	((a) > (b) -> (a) : (b))
 #define CLUSTER(s)	((s) / NODES)
 #define OF(c, n)	server[(c) * NODES + (n)]
 #define WRITABLE(x)	(x.leads && x.lease > 0 && x.sealed < x.epoch_)
 #define FOLLOWS(x)	(!x.leads && x.reign_ == reign)
 #if NODES == 1
 #define ALL(P)		(P(0))
+#define LEAST(F)	(F(0))
 #else
 #define ALL(P)		(P(0) && P(1))
+#define LEAST(F)	MIN(F(0), F(1))
 #endif
-#define HAS_APPLIED(n)	(FOLLOWS(OF(1 - primary, n)) && OF(1 - primary, n).applied >= clock)
+#define HEIR(n)			OF(1 - primary, n)
+#define APPLIED(n)		HEIR(n).applied
+#define CAN_REACH(n)	(MAX(head, HEIR(n).received) >= secured)
+#if defined(WITHOUT_SYNC)
+#define HELD(n)			MIN(HEIR(n).received, HEIR(n).mirrored)
+#elif defined(WITHOUT_SECOND_SERVER)
+#define HELD(n)			HEIR(n).synced
+#else
+#define HELD(n)			MIN(HEIR(n).synced, HEIR(n).mirrored)
+#endif
+#ifdef WITHOUT_FIRST_FENCE
+#define REVOKED			(step == closed)
+#else
+#define REVOKED			(step == catching_up || step == closed)
+#endif
+#ifdef WITHOUT_SECOND_FENCE
+#define PUBLISHES		true
+#else
+#define PUBLISHES		(step != closed)
+#endif
 #define IS_FOLLOWING(n)	FOLLOWS(OF(1 - primary, n))
 #define CAUGHT_UP(n)	(seal[n] > 0 && head + 1 >= seal[n])
 #define SEALED(n)		(seal[n] > 0)
@@ -72,8 +102,12 @@ bit point_undone;		/* published, and missing from a node that opens */
 
 hidden byte i;
 
+inline change_role() {
+	deposed = proposal > 0; claim_deposed = claim > 0
+}
+
 inline next_epoch() {
-	epoch++; step = unbegun; failover = 0; deposed = proposal > 0;
+	epoch++; step = unbegun; failover = 0; consent = 0; goal = 0; change_role();
 	for (i : 0 .. NODES - 1) { seal[i] = 0 };
 	i = 0
 }
@@ -85,7 +119,7 @@ end:
 	do
 	/* The three steps of a renewal. The last may come arbitrarily late. */
 	:: d_step { me.leads && me.token == 0 && me.allowed == 0 && me.reign_ == reign -> me.token = LEASE }
-	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && step != closed -> me.allowed = epoch }
+	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && !REVOKED -> me.allowed = epoch }
 	:: d_step { me.allowed > 0 ->
 #ifdef WITHOUT_TOKEN
 		me.token = LEASE;
@@ -115,14 +149,33 @@ end:
 	:: d_step { step == sealing && CLUSTER(s) == primary && me.reign_ == reign && me.sealed < epoch -> me.sealed = epoch; me.token = 0; me.allowed = 0 }
 	:: d_step { CLUSTER(s) == primary && me.sealed == epoch && me.commit == idle && seal[s % NODES] == 0 -> seal[s % NODES] = clock + 1 }
 
-	/* A session applies, and reign.Settle undoes what lies beyond a closed ledger. */
-	:: d_step { FOLLOWS(me) && step != closed -> me.applied = clock }
+	/*
+	 * The receiver fills the spool, syncs it, and relays it to a replica. SPOOL takes these one by one, and adds the ways
+	 * to lose frames. Without it they are one step, which keeps the larger sizes within reach.
+	 */
+#ifdef SPOOL
+	:: d_step { FOLLOWS(me) && step != closed -> me.received = clock }
+	:: d_step { FOLLOWS(me) -> me.synced = me.received }
+	:: d_step { FOLLOWS(me) -> me.mirrored = MAX(me.mirrored, me.received) }
+	/* A loss of power. */
+	:: d_step { FOLLOWS(me) -> me.received = me.synced }
+	/* A leader move: the replica's spool takes over, and the old leader returns with its own. */
+	:: d_step { FOLLOWS(me) -> me.received = me.mirrored; me.mirrored = me.synced; me.synced = me.received }
+#ifdef WITHOUT_KEPT_SPOOL
+	:: d_step { FOLLOWS(me) -> me.received = 0; me.synced = 0 }
+#endif
+#else
+	:: d_step { FOLLOWS(me) && step != closed -> me.received = clock; me.synced = clock; me.mirrored = clock }
+#endif
+
+	/* A session applies from the spool, and reign.Settle undoes what lies beyond a closed ledger. */
+	:: d_step { FOLLOWS(me) && PUBLISHES && me.received > me.applied -> me.applied = me.received }
 	:: d_step { FOLLOWS(me) && step == closed && me.applied > head -> me.applied = head }
 
 	/* reign.Open */
 	:: d_step { CLUSTER(s) == primary && me.reign_ < reign ->
 		point_undone = me.applied < base;
-		me.leads = 1; me.reign_ = reign; me.applied = 0 }
+		me.leads = 1; me.reign_ = reign; me.applied = 0; me.received = 0; me.synced = 0; me.mirrored = 0 }
 
 	/* rejoin.Follow */
 	:: d_step { CLUSTER(s) != primary && me.leads && me.commit == idle ->
@@ -135,7 +188,7 @@ end:
 proctype coordinator() {
 end:
 	do
-	:: d_step { proposal == 0 && step != closed && clock > head && ALL(HAS_APPLIED) -> proposal = clock + 1 }
+	:: d_step { proposal == 0 && PUBLISHES && ALL(IS_FOLLOWING) && LEAST(APPLIED) > head -> proposal = LEAST(APPLIED) + 1 }
 	:: d_step { proposal > 0 ->
 		if
 #ifndef WITHOUT_ROLE_COMPARE
@@ -144,6 +197,17 @@ end:
 		:: else -> head = proposal - 1; published = 1
 		fi;
 		proposal = 0; deposed = 0 }
+
+	/* The secured watermark. Operators are told only what etcd holds. */
+	:: d_step { claim == 0 && step != catching_up && step != closed && ALL(IS_FOLLOWING) && LEAST(HELD) > MAX(secured, head) -> claim = LEAST(HELD) }
+	:: d_step { claim > 0 ->
+		if
+#ifndef WITHOUT_FROZEN_WATERMARK
+		:: claim_deposed
+#endif
+		:: else -> secured = claim
+		fi;
+		claim = 0; claim_deposed = 0 }
 	od
 }
 
@@ -152,29 +216,44 @@ proctype driver() {
 end:
 	do
 	/* announce */
-	:: d_step { step == unbegun && epoch < EPOCHS -> step = announced; deposed = proposal > 0 }
+	:: d_step { step == unbegun && epoch < EPOCHS -> step = announced; change_role() }
 	/* seal */
 	:: d_step { step == announced -> step = sealing }
 	/* close */
 #ifdef WITHOUT_CATCHING_UP
-	:: d_step { step == sealing && ALL(SEALED) -> step = closed; deposed = proposal > 0 }
+	:: d_step { step == sealing && ALL(SEALED) -> step = closed; change_role() }
 #else
-	:: d_step { step == sealing && ALL(CAUGHT_UP) && (published || ALL(IS_FOLLOWING)) -> step = closed; deposed = proposal > 0 }
+	:: d_step { step == sealing && ALL(CAUGHT_UP) && (published || ALL(IS_FOLLOWING)) -> step = closed; change_role() }
 #endif
 	/* abort */
 	:: d_step { step == announced || step == sealing -> next_epoch() }
-	/* revoke */
-	:: d_step { step != closed && epoch < EPOCHS && (published || ALL(IS_FOLLOWING)) ->
-		step = closed; failover = 1; deposed = proposal > 0;
+	/* revoke: the first fence */
+	:: d_step { step != catching_up && step != closed && epoch < EPOCHS && (published || ALL(IS_FOLLOWING)) ->
+		step = catching_up; failover = 1; change_role();
 #ifndef WITHOUT_LEASE_WAIT
 		wait = LEASE
 #endif
 	}
+	/* The driver reads the watermark, and takes no reading from before the first fence. */
+#ifdef WITHOUT_FRESH_WATERMARK
+	:: d_step { goal == 0 -> goal = secured + 1 }
+#else
+	:: d_step { goal == 0 && step == catching_up -> goal = secured + 1 }
+#endif
+	/* accept, and close at once */
+	:: d_step { step == catching_up && secured > head -> consent = 1; step = closed; goal = 0; change_role() }
+	/* close: the second fence. The code may wait for more than this, but never for less. */
+#ifdef WITHOUT_REACHING_THE_WATERMARK
+	:: d_step { step == catching_up -> step = closed; change_role() }
+#else
+	:: d_step { step == catching_up && goal > 0 && head + 1 >= goal -> step = closed; goal = 0; change_role() }
+#endif
 	/* The driver dies, and its successor starts the wait again. */
 	:: d_step { wait > 0 -> wait = LEASE }
 	/* swap */
 	:: d_step { step == closed && wait == 0 ->
-		base = head; diverged = failover; published = 0; primary = 1 - primary;
+		lost_secured = failover && !consent && secured > head;
+		secured = 0; base = head; diverged = failover; published = 0; primary = 1 - primary;
 		next_epoch(); reign = epoch }
 	od
 }
@@ -192,10 +271,11 @@ end:
 }
 
 #define two_primaries	(!ALL(EAST_FENCED) && !ALL(WEST_FENCED))
+#define out_of_reach	(secured > head && !ALL(CAN_REACH))
 
 /* ONLY names the one failure to look for. */
 #ifndef ONLY
-#define ONLY	(two_primaries || stale_write || lost_write || point_undone)
+#define ONLY	(two_primaries || stale_write || lost_write || point_undone || lost_secured || out_of_reach)
 #endif
 
 proctype promises() {

@@ -39,8 +39,9 @@ func verify(t *testing.T, switches ...string) string {
 func TestThePromisesHoldInEveryState(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string][]string{
-		"two nodes, one handoff":   {"-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1"},
-		"one node, three handoffs": {"-DNODES=1", "-DEPOCHS=4", "-DLEASE=2"},
+		"two nodes, one handoff":             {"-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1"},
+		"one node, three handoffs":           {"-DNODES=1", "-DEPOCHS=4", "-DLEASE=2"},
+		"a spool that loses power and moves": {"-DNODES=1", "-DEPOCHS=2", "-DSPOOL"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -61,10 +62,23 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"SECOND_CHECK": "stale_write",
 		"CATCHING_UP":  "lost_write",
 		"ROLE_COMPARE": "point_undone",
+
+		"FIRST_FENCE":            "two_primaries",
+		"SECOND_FENCE":           "point_undone",
+		"REACHING_THE_WATERMARK": "lost_secured",
+		"FROZEN_WATERMARK":       "lost_secured",
+		"FRESH_WATERMARK":        "lost_secured",
+		"SYNC":                   "out_of_reach",
+		"SECOND_SERVER":          "out_of_reach",
+		"KEPT_SPOOL":             "out_of_reach",
 	} {
 		t.Run(without, func(t *testing.T) {
 			t.Parallel()
-			report := verify(t, "-DWITHOUT_"+without, "-DNODES=1", "-DONLY="+failure)
+			switches := []string{"-DWITHOUT_" + without, "-DNODES=1", "-DONLY=" + failure}
+			if failure == "out_of_reach" {
+				switches = append(switches, "-DSPOOL", "-DEPOCHS=2")
+			}
+			report := verify(t, switches...)
 			if !strings.Contains(report, "assertion violated") {
 				t.Fatalf("Spin did not find %s:\n%s", failure, report)
 			}

@@ -1,6 +1,6 @@
 // Package agent is the process beside each PostgreSQL server. It watches the role record and its server, and runs the
 // duty that they call for. A change to either ends the duty and starts the right one afresh. Only the lease's
-// renewals run on from one duty to the next.
+// renewals and the filling of the spool run on from one duty to the next.
 package agent
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/gossip"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -44,6 +45,7 @@ type Agent struct {
 	time      *truetime.Clock
 	clocks    *gossip.Service
 	sessions  session.Monitor
+	receiver  *session.Receiver // set by Run
 	database  *probe.Server
 	standing  standing
 	renewal   standing // why its own last attempt to renew the lease failed
@@ -76,7 +78,14 @@ func (a *Agent) Run(ctx context.Context) error {
 	// The live heap is a few megabytes and every row passes through it, so by default a third of the time goes to collecting.
 	debug.SetGCPercent(200)
 
+	receiver, err := session.NewReceiver(a.config, a.server, a.store, a.transport, a.log, &a.sessions)
+	if err != nil {
+		return err
+	}
+	a.receiver = receiver
+
 	server := a.transport.NewServer()
+	a.receiver.Register(server)
 	a.feed.Register(server)
 	a.seeds.Register(server)
 	a.audits.Register(server)
@@ -98,6 +107,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Time: a.time, Log: a.log}, lease.Wards(a.config, a.server))
 	})
+	group.Go(func() error { return a.receiver.Sync(ctx) })
+	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })
 	group.Go(func() error {
 		life := ctx
 		defer a.tenure.End()
@@ -115,4 +126,18 @@ func (a *Agent) Run(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
+}
+
+// receive keeps the spool under one role record. Unlike a duty, it goes on while the server is down.
+func (a *Agent) receive(ctx context.Context, role fleet.Role) error {
+	return supervise.Retry(ctx, a.log, "keeping the spool", func(ctx context.Context) error {
+		if err := a.receiver.Serve(ctx, role); err != nil {
+			return err
+		}
+		if err := rejoin.ReportUnapplied(ctx, a.config, a.server, role, a.log); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return nil
+	})
 }

@@ -92,7 +92,7 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 		if side == fleet.Primary {
 			a.tenure.Keep(life, d.leaseEnv(), role)
 			d.startPrimary(ctx, group)
-		} else if role.Phase != fleet.Revoked {
+		} else if role.Publishes() {
 			d.startStandby(ctx, group)
 		}
 		return waitUntil(ctx, conn, `SELECT false`) // fails when the server goes
@@ -128,7 +128,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
 		})
 	}
-	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Phase != fleet.Revoked {
+	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Publishes() {
 		return err
 	}
 	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
@@ -230,7 +230,10 @@ func (d duty) feedTwin(ctx context.Context) error {
 }
 
 func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
-	env := session.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Archive: d.archiver}
+	env := session.Env{
+		Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Receiver: d.receiver,
+		Archive: d.archiver,
+	}
 	group.Go(func() error {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error {
 			err := session.Run(ctx, env, d.role)
@@ -240,6 +243,13 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 			return err
 		})
 	})
+	if d.role.CatchingUp {
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "ending the sessions that block the failover", func(ctx context.Context) error {
+				return session.EndBlockers(ctx, d.server, d.config.Agent.ReaderPatience)
+			})
+		})
+	}
 	group.Go(func() error { return d.audits.Serve(ctx, d.config, d.role) })
 	d.finish(ctx, group, "the handoff", rejoin.Acknowledge)
 }

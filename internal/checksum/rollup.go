@@ -37,11 +37,28 @@ func RollUp(level Level, parts []Part) fleet.Digest {
 	return blake3.Sum256(b)
 }
 
-// Tag is half of a digest. The twins compare tags of every table that changes, in every interval, so size matters.
-type Tag [16]byte
+// Tag is a small projection of a Sum: its first eight lanes and its count of rows. The primary sends one for every table
+// that changes in an interval, so size matters.
+//
+// Tags add up as their Sums do. So the standby can check a batch of any run of intervals, whichever streams brought them. A
+// fault that changes a Sum goes unnoticed with a chance of about one in 2^128, but a Tag is too small to resist a forger.
+type Tag [tagLaneBytes + 4]byte
 
-// Tag shortens the Sum's digest.
-func (s *Sum) Tag() Tag {
-	digest := s.Digest()
-	return Tag(digest[:])
+const tagLaneBytes = 16
+
+// Tag shortens the Sum.
+func (s *Sum) Tag() (t Tag) {
+	copy(t[:tagLaneBytes], s.lanes[:])
+	binary.LittleEndian.PutUint32(t[tagLaneBytes:], uint32(s.Rows))
+	return t
+}
+
+// Plus gives the tag of the changes of both t and other.
+func (t Tag) Plus(other Tag) Tag {
+	le := binary.LittleEndian
+	for i := 0; i < tagLaneBytes; i += 2 {
+		le.PutUint16(t[i:], le.Uint16(t[i:])+le.Uint16(other[i:]))
+	}
+	le.PutUint32(t[tagLaneBytes:], le.Uint32(t[tagLaneBytes:])+le.Uint32(other[tagLaneBytes:]))
+	return t
 }

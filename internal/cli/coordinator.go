@@ -21,9 +21,11 @@ import (
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs.
 func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock) {
 	var newest atomic.Pointer[wire.Marker]
-	service := probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
+	var service *probe.Service
+	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
 		probe.DescribeTime(clock, status)
+		status.Secured = int64(c.Secured(service.Role().Reign))
 	})
 	service.Register(server)
 	pages := http.NewServeMux()

@@ -52,6 +52,10 @@ func failoverCommand(o *options) *cobra.Command {
 		Long: `Make the standby the primary, from the last sync point. Commits after that point are lost to it; "tidemark rejoin" lists
 them later.
 
+The standby first applies what it has received, up to the secured watermark at least. The command says beforehand how long
+that should take. If it has not caught up by the deadline, the command exits with 4 and the standby goes on trying. With
+--accept-loss, the newest sync point is promoted then, or as soon as a node is found to be away or stuck.
+
 It needs a quorum of etcd, and nothing from the primary's region. It revokes the epoch and waits until the last lease has
 run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
 cannot be called off. It is safe to repeat.
@@ -75,6 +79,8 @@ type handoffResult struct {
 	DryRun    bool              `json:"dry_run,omitempty"`
 	// Losses are the reasons for which a failover needs --accept-loss.
 	Losses []string `json:"losses,omitempty"`
+	// Forecast is what the dry run of a failover expects of the catching up.
+	Forecast *handoff.Forecast `json:"forecast,omitempty"`
 }
 
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
@@ -124,6 +130,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				return err
 			}
 		}
+		if plan.Forecast != nil && !cmd.Flags().Changed("deadline") {
+			*deadline = max(*deadline, 3*plan.Forecast.Takes())
+		}
 		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
 		describePlan(o.commentary(), kind, plan, holdFor)
 		for _, table := range damaged {
@@ -131,7 +140,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
-			now.Losses = plan.Losses
+			now.Losses, now.Forecast = plan.Losses, plan.Forecast
 			return o.print(now, func(w io.Writer) {
 				for _, loss := range plan.Losses {
 					fmt.Fprintf(w, "Needs --accept-loss: %s\n", loss)
@@ -165,9 +174,15 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 					return err
 				}
 			}
-			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged}
+			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss}
+		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
+			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
 		}
-		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, plan.Epoch < plan.Role.Epoch, left+lease.Outlast(plan.Role.Lease))
+		timeout := left + lease.Outlast(plan.Role.Lease)
+		if kind == fleet.Failover {
+			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
+		}
+		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, plan.Epoch < plan.Role.Epoch, timeout)
 	}
 	return cmd
 }
@@ -212,8 +227,11 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 			fmt.Fprintf(w, "%s is lost: none of its nodes renews its lease. If it is only cut off, it acknowledges writes for up to %v after its "+
 				"last renewal, and those are lost too.\n", role.Primary, role.Lease)
 		}
-		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago). Later ones will be lost.\n",
+		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
 			plan.Head.Number, plan.Head.U.Time().Format(milliseconds), max(time.Since(plan.Head.U.Time()), 0).Round(time.Millisecond))
+		if plan.Forecast != nil {
+			plan.Forecast.Describe(w, role.Standby, time.Now())
+		}
 	}
 }
 
@@ -236,6 +254,8 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	case err != nil && h.Step() == fleet.Unbegun:
 		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).
 			WithHint(`It may have begun all the same. "tidemark handoffs" will say, once etcd answers.`)
+	case problem.Has(err, problem.Refused):
+		return err
 	case err != nil:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
 			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
@@ -256,6 +276,10 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 		fmt.Fprintf(w, "  U          %v  (%s)\n  D          %v\n  checksum   %v\n  published  %s\n",
 			p.U, p.U.Time().Format(milliseconds), p.D, p.Checksum, p.Time.Format(milliseconds))
 		if h.Kind == fleet.Failover {
+			if p.U < h.Secured {
+				fmt.Fprintf(w, "That is %v below the secured watermark.\n", h.Secured.Sub(p.U).Round(time.Millisecond))
+			}
+			fmt.Fprintf(w, "\"tidemark unapplied\" lists what %s had received after U.\n", h.To)
 			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", h.From)
 		}
 	})
@@ -269,6 +293,11 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 		meaning = fmt.Sprintf("%s still takes writes", h.From)
 	case fleet.Sealing:
 		meaning = fmt.Sprintf("%s refuses new writes and finishes the rest", h.From)
+	case fleet.CatchingUp:
+		meaning = fmt.Sprintf("epoch %d gets no more leases; %s applies what it has received", h.Epoch, h.To)
+		if i > 0 && h.Timeline[i-1].Step == fleet.CatchingUp {
+			meaning = entry.By + " accepts the loss of what cannot be applied in time"
+		}
 	case fleet.Closed:
 		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)
 	case fleet.Swapped:
@@ -280,7 +309,7 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 	case fleet.Aborted:
 		meaning = fmt.Sprintf("every node of %s takes writes again", h.From)
 	}
-	fmt.Fprintf(w, "  %6.2fs  %-9s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, meaning)
+	fmt.Fprintf(w, "  %6.2fs  %-11s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, meaning)
 }
 
 // waitNotice says what a command is waiting for, once that has lasted long enough for a person to wonder.

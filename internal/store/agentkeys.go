@@ -39,6 +39,7 @@ func agentKeys() []agentKey {
 		{pattern: "epochs/{epoch}/opened/{node}/obstacle", side: fleet.Primary, valid: isObstacle},
 		{pattern: "epochs/{epoch}/following/{node}", side: fleet.Standby, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/following/{node}/obstacle", side: fleet.Standby, valid: isObstacle},
+		{pattern: "epochs/{epoch}/holding/{node}", side: fleet.Standby, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/quarantine/{node}", side: fleet.Standby, valid: listsOwnTables},
 	}
 }

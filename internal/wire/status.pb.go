@@ -87,8 +87,10 @@ type ProcessStatus struct {
 	// The newest failure in its log, from any part of it.
 	LastError      string `protobuf:"bytes,41,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	LastErrorAgeMs int64  `protobuf:"varint,42,opt,name=last_error_age_ms,json=lastErrorAgeMs,proto3" json:"last_error_age_ms,omitempty"`
-	// A coordinator has this.
-	Publishing    bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	// A coordinator has these.
+	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
+	// The secured watermark that it last stored in etcd, in the reign of its role record, or 0. Callers use it while etcd is away.
+	Secured       int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +256,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 		return x.Publishing
 	}
 	return false
+}
+
+func (x *ProcessStatus) GetSecured() int64 {
+	if x != nil {
+		return x.Secured
+	}
+	return 0
 }
 
 // Failure is a problem.Error.
@@ -1085,7 +1094,7 @@ var File_internal_wire_status_proto protoreflect.FileDescriptor
 const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"\x0f\n" +
-	"\rStatusRequest\"\xab\a\n" +
+	"\rStatusRequest\"\xc5\a\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1111,7 +1120,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x11last_error_age_ms\x18* \x01(\x03R\x0elastErrorAgeMs\x12\x1e\n" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
-	"publishing\x1a@\n" +
+	"publishing\x12\x18\n" +
+	"\asecured\x18\x1e \x01(\x03R\asecured\x1a@\n" +
 	"\x12WrongClocksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"q\n" +

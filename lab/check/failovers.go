@@ -47,8 +47,9 @@ func lossBeyondPoint(ctx context.Context, r *Run) error {
 			return err
 		}
 
+		// With no coordinator nothing more can be applied, so the point lies below the secured watermark.
 		began := time.Now()
-		result, err := r.handOver(ctx, "failover")
+		result, err := r.handOver(ctx, "failover", "--accept-loss")
 		if err != nil {
 			return err
 		}

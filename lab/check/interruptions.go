@@ -23,7 +23,7 @@ func interruptions() (all []interruption) {
 	}{
 		{"switchover", []string{"announced", "sealing", "closed", "swapped"}},
 		{"abort", []string{"sealing", "aborting"}},
-		{"failover", []string{"closed", "swapped"}},
+		{"failover", []string{"catching_up", "closed", "swapped"}},
 		{"rejoin", []string{"Rejoin"}},
 	} {
 		for _, step := range story.steps {

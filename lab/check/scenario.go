@@ -63,6 +63,7 @@ func Scenarios() []Scenario {
 		handoffScenarios(),
 		roleScenarios(),
 		disasterScenarios(),
+		catchUpScenarios(),
 		leaseScenarios(),
 		clockScenarios(),
 		overlapScenarios(),

@@ -74,6 +74,10 @@ func (a *standIn) serve(ctx context.Context, role fleet.Role) error {
 	a.store.WatchLeader(ctx, a.server.Cluster, a.server.Node)
 	switch primary := role.Primary == a.server.Cluster; {
 	case role.Phase == fleet.Revoked && primary:
+	case role.CatchingUp:
+		group.Go(func() error {
+			return a.store.Report(ctx, role.Epoch, store.Holding, a.server.Node, store.Report{Server: a.server.Name})
+		})
 	case role.Phase == fleet.Revoked:
 		group.Go(func() error { _, err := a.store.FinalHead(ctx, role); return err })
 	case primary:

@@ -52,8 +52,19 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A failover now would lose {{ $value | humanizeDuration }} of commits"
+          summary: "The newest sync point is {{ $value | humanizeDuration }} old"
           runbook: stalled-sync-points.md
+
+      # Late sync points cost time in a failover. This costs data.
+      - alert: TidemarkNotSecured
+        expr: >-
+          min by (deployment) (tidemark_secured_age_seconds) > 10
+          unless on (deployment) ALERTS{alertname=~"TidemarkPrimaryLost|TidemarkLinkCut", alertstate="firing"}
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A failover now would lose {{ $value | humanizeDuration }} of commits"
+          runbook: not-secured.md
 
       - alert: TidemarkHeldBack
         expr: max by (deployment, node, shard, stage, code) (tidemark_holding_back{code!~"copying|primary_lost"})

@@ -37,7 +37,19 @@ tests:
         eval_time: 90s
         exp_alerts:
           - exp_labels: {severity: critical, deployment: d}
-            exp_annotations: {summary: A failover now would lose 1m 30s of commits, runbook: stalled-sync-points.md}
+            exp_annotations: {summary: The newest sync point is 1m 30s old, runbook: stalled-sync-points.md}
+
+  - name: a stall loses data only if the secured watermark stalls too
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_secured_age_seconds{deployment="receiving"}', values: 0.2x8}
+      - {series: 'tidemark_secured_age_seconds{deployment="full"}', values: 0+15x8}
+    alert_rule_test:
+      - alertname: TidemarkNotSecured
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: full}
+            exp_annotations: {summary: A failover now would lose 1m 0s of commits, runbook: not-secured.md}
 
   - name: a lost primary and a cut link each lead to their own runbook, and not to that of a stall
     interval: 15s

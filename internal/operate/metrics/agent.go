@@ -70,12 +70,16 @@ func (s scrape) primary(db *wire.Database, ship *wire.Shipping) {
 func (s scrape) standby(a *wire.Applying) {
 	s.lag(status.StageLink, a.Received)
 	s.lag(status.StageApply, a.Applied)
+	if a.Secured != 0 {
+		s.gauge("tidemark_node_secured_age_seconds", "How old the newest change is that this node holds durably, on two servers if it has replicas.",
+			max(time.Since(fleet.Timestamp(a.Secured).Time()), 0).Seconds())
+	}
 	s.failure("replication", a.Failure)
 	var changes int64
 	for _, n := range a.Changes {
 		changes += n
 	}
-	s.gauge("tidemark_spool_bytes", "Changes that have been received and not applied.", float64(a.SpoolBytes))
+	s.gauge("tidemark_spool_bytes", "Changes that have been received and are in no sync point yet.", float64(a.SpoolBytes))
 	s.counter("tidemark_applied_changes_total", "Row changes applied.", float64(changes))
 	s.counter("tidemark_batches_total", "Batches sealed.", float64(a.Batches))
 	s.counter("tidemark_apply_seconds_total", "Time spent on batches that were sealed.", float64(a.ApplyMs)/1000)

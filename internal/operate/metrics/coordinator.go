@@ -45,7 +45,9 @@ func (s scrape) deployment(r *status.Report) {
 	s.gauge("tidemark_epoch", "The present epoch. The label is the primary cluster.", float64(r.Epoch), "primary", string(r.Primary))
 	if r.Point != 0 {
 		s.gauge("tidemark_sync_point", "The number of the newest sync point.", float64(r.Point))
-		s.gauge("tidemark_sync_point_age_seconds", "How old its U is: the work that a failover would lose now.", r.Age().Seconds())
+		s.gauge("tidemark_sync_point_age_seconds", "How old its U is.", r.Age().Seconds())
+		s.gauge("tidemark_secured_age_seconds", "How old the secured watermark is: the work that a failover would lose now.", r.SecuredAge().Seconds())
+		s.gauge("tidemark_catch_up_seconds", "About how long a failover would spend applying the spools.", float64(r.CatchUpMillis)/1000)
 	}
 	named := 0
 	for _, h := range r.HoldingBack {

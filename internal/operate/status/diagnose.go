@@ -63,6 +63,7 @@ func Diagnose(s *Survey) *Report {
 	}
 	r.Verified, r.Archived = d.doneThrough(wire.ChoreVerify), d.doneThrough(wire.ChoreArchive)
 	d.findWarnings()
+	d.describeSecured()
 	d.checkRetired()
 	r.Verdict, r.Summary = d.conclude()
 	return r

@@ -246,6 +246,7 @@ func (p pair) describe(r *Report) Node {
 		LagMillis: min(r.AgeMillis, (p.receiveLag() + p.batchTime()).Milliseconds()), Activity: cmp.Or(a.GetStage(), "unknown"),
 		RetainedWALBytes: db.GetRetainedWalBytes(), SpoolBytes: a.GetSpoolBytes(), Copy: p.copy(), Release: p.standby.Status.GetRelease(),
 	}
+	n.Secured = fleet.Timestamp(a.GetSecured())
 	if db != nil && db.Failure == nil {
 		n.Writable = &db.Writable
 	}

@@ -18,6 +18,8 @@ const (
 	shownHoldups  = 2
 	shownWarnings = 2
 	shownNodes    = 6
+	// shownSecuredLead is how far the secured watermark must be ahead of the sync points to get a line of its own.
+	shownSecuredLead = time.Second
 )
 
 // Print lays the report out for people. With all, nothing is left out.
@@ -53,6 +55,11 @@ func (r *Report) printFacts(w io.Writer) {
 	}
 	if r.Hearsay {
 		fmt.Fprint(w, ", as last heard without etcd")
+	}
+	if r.Secured > r.Marker.U && r.AgeMillis-r.SecuredAgeMillis >= shownSecuredLead.Milliseconds() {
+		fmt.Fprintf(w, "\nSecured up to %s ago: a failover would first apply that, in about %s", span(r.SecuredAge()), span(max(millis(r.CatchUpMillis), time.Second)))
+	} else if r.Point != 0 {
+		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
 	}
 	shards := 0
 	for _, node := range r.Nodes {

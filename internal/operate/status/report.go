@@ -51,11 +51,16 @@ type Report struct {
 	Phase      fleet.Phase       `json:"phase"`
 	// PrimaryState is what decides whether to fail over.
 	PrimaryState PrimaryState `json:"primary_state"`
-	// AgeMillis is how far the newest sync point's U lies in the past: the work that a failover would now lose. It is 0
-	// while Point is.
+	// AgeMillis is how far the newest sync point's U lies in the past. It is 0 while Point is.
 	AgeMillis int64        `json:"age_ms"`
 	Point     uint64       `json:"point"`
 	Marker    fleet.Marker `json:"marker,omitzero"`
+	// Secured is the secured watermark: every standby node holds all commits up to it durably, applied or not. A failover
+	// catches up to it, so SecuredAgeMillis is the work that a failover would now lose. Both are 0 while Point is.
+	Secured          fleet.Timestamp `json:"secured"`
+	SecuredAgeMillis int64           `json:"secured_age_ms"`
+	// CatchUpMillis is about how long a failover would spend applying what is in the spools.
+	CatchUpMillis int64 `json:"catch_up_ms"`
 	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.
 	Hearsay     bool      `json:"hearsay,omitempty"`
 	HoldingBack []Holdup  `json:"holding_back"`
@@ -111,8 +116,10 @@ type Node struct {
 	Activity         string `json:"activity"` // of the standby's agent
 	RetainedWALBytes int64  `json:"retained_wal_bytes"`
 	SpoolBytes       int64  `json:"spool_bytes"`
-	Copy             *Copy  `json:"copy,omitempty"`
-	Release          string `json:"release"` // of the standby's agent
+	// Secured is how far this node holds its commits durably. It is 0 if its standby's leader did not answer.
+	Secured fleet.Timestamp `json:"secured"`
+	Copy    *Copy           `json:"copy,omitempty"`
+	Release string          `json:"release"` // of the standby's agent
 }
 
 // Copy is how far a node's copy has come in its present stage.

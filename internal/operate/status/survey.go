@@ -195,6 +195,11 @@ func (s *Survey) recall() {
 	for _, a := range s.Coordinators {
 		hear(a)
 	}
+	for _, a := range s.Coordinators {
+		if a.Status.GetRoleRevision() == s.Role.Revision {
+			s.Secured = max(s.Secured, fleet.Timestamp(a.Status.GetSecured()))
+		}
+	}
 }
 
 func ask(ctx context.Context, t *transport.Transport, address string) (a Answer) {

@@ -22,7 +22,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// Source gives the frames from the end of the last batch through a timestamp. A spool is one.
+// Source gives the frames from the end of the last batch through a timestamp. A spool's reader is one. A commit
+// counts only if it lies between its frame's Low and High, and a cut may come twice.
 type Source interface {
 	Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error
 }
@@ -35,7 +36,7 @@ type Limits struct {
 	ReaderPatience time.Duration
 }
 
-// Applier belongs to one goroutine and one stream.
+// Applier belongs to one goroutine and one session.
 type Applier struct {
 	server       config.Server
 	limits       Limits
@@ -47,18 +48,17 @@ type Applier struct {
 
 	state       history.State
 	roller      *history.Roller         // follows state from the first seal on
-	totals      checksum.Sums           // all changes since the stream opened, as the primary counts them
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
 	summaryDebt int                     // bytes of partial summaries since the last full one
 	fullSummary int                     // the size of that one
 }
 
-// New gives an Applier for a node that is settled at state. The stream must start there too.
+// New gives an Applier for a node that is settled at state.
 func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits) (*Applier, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	a := &Applier{
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
-		state: state, totals: checksum.Sums{}, unsaved: map[change.TableID]bool{},
+		state: state, unsaved: map[change.TableID]bool{},
 	}
 	for id := range state.Sums { // we do not know how old the stored checkpoint is
 		a.unsaved[id] = true
@@ -95,7 +95,7 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 		Applier: a, end: a.state.Position, expected: map[change.TableID]checksum.Tag{}, changed: checksum.Sums{}, changes: map[string]int64{},
 		rewritten: map[change.TableID]bool{}, renewed: map[change.TableID]bool{},
 	}
-	b.end.U = u
+	b.end.U, b.lastCut = u, a.state.U
 	defer func() {
 		cancel()
 		_ = b.join()
@@ -111,7 +111,7 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 }
 
 // mend opens the first batch with the corrections that "tidemark repair" has left. They are in no log, so they move the
-// node's checksums but not the totals that are compared with the primary's. The first batch's summary is a full one.
+// node's checksums but not the changes that are compared with the primary's. The first batch's summary is a full one.
 func (a *Applier) mend(ctx context.Context, u fleet.Timestamp) error {
 	if a.fullSummary > 0 {
 		return nil

@@ -22,7 +22,8 @@ const maxMessage = 1 << 30
 type batch struct {
 	*Applier
 	end       fleet.Position
-	expected  map[change.TableID]checksum.Tag // the primary's, as of end
+	expected  map[change.TableID]checksum.Tag // of the primary's changes in this batch
+	lastCut   fleet.Timestamp                 // the newest cut that is counted in expected
 	sequences []change.TableID                // those that moved
 	changes   map[string]int64
 
@@ -51,11 +52,12 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 		}
 	}
 	for _, cut := range f.Cuts {
-		if at := cut.GetPosition().Value(); at.U > b.state.U && at.U <= b.end.U {
+		if at := cut.GetPosition().Value(); at.U > b.lastCut && at.U <= b.end.U {
+			b.lastCut = at.U
 			// If no cut falls exactly on the batch's end, nothing was committed between the last one and the end.
 			b.end.Resume, b.end.Anchor = at.Resume, at.Anchor
 			for table, tag := range cut.TableTags() {
-				b.expected[table] = tag
+				b.expected[table] = b.expected[table].Plus(tag)
 			}
 		}
 		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
@@ -83,7 +85,7 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
 	if size := int64(len(b.message)) + int64(f.Remaining); first && size > change.Long && f.Low == f.High {
 		if before, row := change.SplitLong(b.message, size); row != nil {
 			b.message = before
-			if err := b.addMessage(ctx); err != nil {
+			if err := b.addMessage(ctx, f); err != nil {
 				return err
 			}
 			return b.startLong(ctx, row)
@@ -93,7 +95,7 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
 		b.message = slices.Grow(b.message, int(f.Remaining))
 		return nil
 	}
-	return b.addMessage(ctx)
+	return b.addMessage(ctx, f)
 }
 
 func (b *batch) decompress(f *wire.Frame) error {
@@ -109,12 +111,14 @@ func (b *batch) decompress(f *wire.Frame) error {
 		WithDetail("%v", err).WithHint("Nothing is lost: the primary sends it again. If this repeats, check the link and both machines' memory.")
 }
 
-func (b *batch) addMessage(ctx context.Context) error {
+// addMessage takes the message that f has completed.
+func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
+	low, high := max(b.state.U+1, fleet.Timestamp(f.Low)), min(b.end.U, fleet.Timestamp(f.High))
 	message := b.message
 	b.message = nil
 	err := change.EachRecord(message, func(r *change.Record) error {
 		switch at := r.Commit.Timestamp; {
-		case at <= b.state.U || at > b.end.U:
+		case at < low || at > high:
 		case r.Kind == change.KindRow:
 			b.chunk.add(r.Table, r.Row)
 		case r.Kind == change.KindSchema:

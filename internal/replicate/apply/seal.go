@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -58,14 +59,17 @@ func (b *batch) reconcile() error {
 		if _, ok := b.expected[id]; !ok {
 			return b.diverged(id, "The standby changed this table, and the primary's log did not.")
 		}
-		b.totals.Of(id).Add(sum)
 		whole := b.state.Sums.Of(id)
 		whole.Add(sum)
 		b.state.SetTable(id, whole)
 		b.unsaved[id] = true
 	}
 	for id, tag := range b.expected {
-		if b.totals.Of(id).Tag() != tag {
+		var stored checksum.Tag
+		if sum := b.changed[id]; sum != nil {
+			stored = sum.Tag()
+		}
+		if stored != tag {
 			return b.diverged(id, "The checksum of what the standby stored is not that of the primary's log.")
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets.
-func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Spool, seat *seat, books *books) error {
+func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books) error {
 	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 // it goes on until every node has come that far, so that the primary need not keep its log for the slowest copy.
 //
 // These batches are in no sync point, and settling never goes back past them, so they are final as soon as sealed.
-func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, frames *spool.Spool, seat *seat, books *books) error {
+func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books) error {
 	for u := applier.Position().U; u < s.readyAt || !seat.gathered.Load(); {
 		u = max(u, s.head.U) // else a batch of a new copy could pass for the sync point that has the same U
 		if err := frames.WaitBeyond(ctx, u); err != nil {
@@ -75,11 +75,12 @@ func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, fram
 	return nil
 }
 
-func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Spool, u fleet.Timestamp) (apply.Sealed, error) {
+func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Reader, u fleet.Timestamp) (apply.Sealed, error) {
 	s.Monitor.update(func(m *Progress) { m.BatchBegan = time.Now() })
+	before := frames.Weight()
 	sealed, err := applier.Through(ctx, frames, u)
 	if err == nil {
-		s.Monitor.sealed(sealed)
+		s.Monitor.sealed(sealed, frames.Weight()-before)
 	}
 	return sealed, err
 }

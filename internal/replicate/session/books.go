@@ -22,22 +22,22 @@ const (
 	markersPage = 1000
 )
 
-// books does what may be done only once a batch is final, which means that no later session will undo it: confirming it
-// to the primary, and checkpointing it. It also keeps the node's tables of markers and history.
+// books does what may be done only once a batch is final, which means that no later session will undo it: freeing its frames,
+// confirming it to the primary, and checkpointing it. It also keeps the node's tables of markers and history.
 type books struct {
 	*session
 	seat      *seat
+	frames    *attachment
 	published chan struct{} // holds a token after each marker
 
 	mu         sync.Mutex
 	sealed     []fleet.Position // not yet final; the barrier bounds how many
 	finalU     fleet.Timestamp
-	confirm    fleet.LSN
 	checkpoint *history.Checkpoint // taken, and not yet saved
 }
 
-func newBooks(s *session, seat *seat) *books {
-	return &books{session: s, seat: seat, published: make(chan struct{}, 1)}
+func newBooks(s *session, seat *seat, frames *attachment) *books {
+	return &books{session: s, seat: seat, frames: frames, published: make(chan struct{}, 1)}
 }
 
 // note records a seal. It runs on the applier's goroutine.
@@ -51,23 +51,14 @@ func (b *books) note(position fleet.Position, applier *apply.Applier) {
 	}
 }
 
-// final says that every batch through u is final. With release, the primary may forget the commits in them.
-func (b *books) final(u fleet.Timestamp, release bool) {
+// final says that every batch through u is final. With confirm, the primary may forget the commits in them.
+func (b *books) final(u fleet.Timestamp, confirm bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.finalU = max(b.finalU, u)
 	for ; len(b.sealed) > 0 && b.sealed[0].U <= u; b.sealed = b.sealed[1:] {
-		if release {
-			b.confirm = b.sealed[0].Resume
-		}
+		b.frames.release(b.sealed[0], confirm)
 	}
-}
-
-// confirmable is the LSN before which the primary may forget its commits.
-func (b *books) confirmable() fleet.LSN {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.confirm
 }
 
 func (b *books) waitPublished(ctx context.Context, u fleet.Timestamp) error {

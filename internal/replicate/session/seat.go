@@ -28,7 +28,7 @@ type seat struct {
 	conn    *grpc.ClientConn
 	stream  wire.Barrier_AttendClient
 	welcome *wire.Directive
-	frames  *spool.Spool
+	frames  *spool.Reader
 
 	targets  chan fleet.Timestamp
 	markers  chan fleet.Marker
@@ -68,7 +68,7 @@ func (s *session) attend(ctx context.Context, elected store.Elected) (*seat, err
 func (t *seat) close() { t.conn.Close() }
 
 // start is called once the node has settled at u, before listen and speak.
-func (t *seat) start(frames *spool.Spool, u fleet.Timestamp) {
+func (t *seat) start(frames *spool.Reader, u fleet.Timestamp) {
 	t.frames, t.assigned = frames, u
 	t.gathered.Store(t.welcome.Gather)
 }

@@ -1,8 +1,8 @@
-// Package session is what a standby node's agent does: it ties the twin's stream, the spool, the applier and the
-// coordinator together.
+// Package session is what a standby node's agent does. The Receiver fills the spool, whatever else is going on. A session ties
+// the spool, the applier and the coordinator together.
 //
 // There is one way to recover. Any failure ends the session, and the next one returns the node to the ledger's head and
-// streams from there. So nothing here retries, and nothing in memory or in the spool has to survive.
+// applies again from there. The changes come from the spool, which keeps them until a sync point holds them.
 package session
 
 import (
@@ -11,12 +11,10 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"path/filepath"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -25,8 +23,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -35,6 +33,8 @@ const (
 	endOfTime = fleet.Timestamp(math.MaxInt64)
 	// withdrawPatience is how long a new copy waits for a coordinator, for the archive's sake.
 	withdrawPatience = 10 * time.Second
+	// drainTimeout is how long a node whose stream has a gap waits for the next sync point.
+	drainTimeout = 2 * time.Second
 )
 
 // Env is what a session needs from its agent.
@@ -45,6 +45,7 @@ type Env struct {
 	Transport *transport.Transport
 	Log       *slog.Logger
 	Monitor   *Monitor
+	Receiver  *Receiver
 	Archive   Archive
 }
 
@@ -61,11 +62,10 @@ type session struct {
 	end  context.CancelCauseFunc
 	conn *pgx.Conn // took the term
 	term history.Term
-	twin *grpc.ClientConn
 
 	// Set by settle.
 	head    fleet.Marker
-	overlap *wire.Overlap
+	overlap *wire.Overlap   // of the copy that the node has had in this reign, if any
 	readyAt fleet.Timestamp // no sync point below this can include the node
 }
 
@@ -88,11 +88,6 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	if err := s.takeTerm(ctx); err != nil {
 		return err
 	}
-	env.Monitor.enter(FindingTwin)
-	if s.twin, err = s.dialTwin(ctx); err != nil {
-		return err
-	}
-	defer s.twin.Close()
 	if err := s.copyIfEmpty(ctx); err != nil {
 		return err
 	}
@@ -118,12 +113,8 @@ func (s *session) takeTerm(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *session) twinID() *wire.Twin {
-	return &wire.Twin{Deployment: s.Config.Deployment, Cluster: string(s.role.Primary), Node: string(s.Server.Node), Reign: uint64(s.role.Reign)}
-}
-
-// pin waits for a value that is not zero, and ends the session when it changes.
-func pin[T comparable](ctx context.Context, s *session, values <-chan T, why string) (T, error) {
+// pin waits for a value that is not zero, and calls end when it changes.
+func pin[T comparable](ctx context.Context, end context.CancelCauseFunc, values <-chan T, why string) (T, error) {
 	var value, zero T
 	for value == zero {
 		select {
@@ -135,27 +126,11 @@ func pin[T comparable](ctx context.Context, s *session, values <-chan T, why str
 	go func() {
 		select {
 		case <-values:
-			s.end(errors.New(why))
+			end(errors.New(why))
 		case <-ctx.Done():
 		}
 	}()
 	return value, nil
-}
-
-func (s *session) dialTwin(ctx context.Context) (*grpc.ClientConn, error) {
-	leader, err := pin(ctx, s, s.Store.WatchLeader(ctx, s.role.Primary, s.Server.Node), "the twin has restarted or has a new leader")
-	if err != nil {
-		return nil, err
-	}
-	server, err := s.Config.Server(leader.Server)
-	if err != nil {
-		return nil, err
-	}
-	twin, err := s.Transport.Dial(server.Address)
-	if err == nil {
-		twin.Connect() // while we settle
-	}
-	return twin, err
 }
 
 func (s *session) copyIfEmpty(ctx context.Context) error {
@@ -163,9 +138,23 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, found, err := history.Newest(ctx, s.conn, endOfTime); found && !requested || err != nil {
+	_, found, err := history.Newest(ctx, s.conn, endOfTime)
+	// A failover needs the tables as they are, whatever was asked before it.
+	if found && (!requested || s.role.CatchingUp) || err != nil {
 		return err
 	}
+	s.Receiver.pause()
+	if !found {
+		s.Receiver.discard()
+	}
+	s.Monitor.enter(FindingTwin)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	twin, err := dialTwin(ctx, s.end, s.Config, s.Transport, s.Store.WatchLeader(ctx, s.role.Primary, s.Server.Node))
+	if err != nil {
+		return err
+	}
+	defer twin.Close()
 	s.Monitor.enter(Copying)
 	if requested {
 		if err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
@@ -174,8 +163,13 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		s.Archive.Flush(ctx)
 	}
 	return seed.Run(ctx, seed.Env{
-		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: s.twin, TwinID: s.twinID(), Log: s.Log,
-		Progress: func(p seed.Progress) { s.Monitor.update(func(m *Progress) { m.Copy = p }) },
+		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: twin, TwinID: twinID(s.Config, s.Server, s.role), Log: s.Log,
+		Progress: func(p seed.Progress) {
+			if p.Stage != "snapshot" {
+				s.Receiver.discard() // the twin has answered, so the old tables are being replaced
+			}
+			s.Monitor.update(func(m *Progress) { m.Copy = p })
+		},
 	})
 }
 
@@ -223,7 +217,7 @@ func (s *session) follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.Monitor.enter(FindingCoordinator)
-	elected, err := pin(ctx, s, s.Store.WatchCoordinator(ctx, s.role.Standby), "the coordinator has changed")
+	elected, err := pin(ctx, s.end, s.Store.WatchCoordinator(ctx, s.role.Standby), "the coordinator has changed")
 	if err != nil {
 		return err
 	}
@@ -240,7 +234,7 @@ func (s *session) follow(ctx context.Context) error {
 		return err
 	}
 	limits := s.Config.Agent
-	frames, err := spool.Create(filepath.Join(s.Config.StateDir, string(s.Server.Name), "spool"), int64(limits.SpoolMiB)<<20, state.U, s.role.Grid, seat.wake)
+	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, seat.wake)
 	if err != nil {
 		return err
 	}
@@ -254,15 +248,42 @@ func (s *session) follow(ctx context.Context) error {
 	defer applier.Close()
 
 	s.Monitor.enter(Connecting)
-	seat.start(frames, state.U)
-	books := newBooks(s, seat)
-	group.Go(func() error { return s.receive(ctx, state.Position, frames, books.confirmable) })
+	seat.start(frames.Reader, state.U)
+	books := newBooks(s, seat, frames)
+	group.Go(func() error { return frames.Watch(ctx) })
+	group.Go(func() error { return s.awaitGap(ctx, frames.gaps) })
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
-	group.Go(func() error { return s.applyAll(ctx, applier, frames, seat, books) })
+	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books) })
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.tidy(ctx) })
 	return group.Wait()
+}
+
+// awaitGap returns the twin's word that its log does not continue from the spool. A new copy follows, so what is secured should
+// be published first. That is waited for as long as sync points keep coming.
+func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
+	var gap error
+	for gap == nil || s.role.CatchingUp {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case gap = <-gaps:
+		}
+	}
+	for last := fleet.Timestamp(-1); ; {
+		now, err := s.Store.Standing(ctx, s.role.Epoch)
+		if err != nil {
+			return err
+		}
+		if now.Head.U >= now.Secured.Through || now.Head.U == last {
+			return gap
+		}
+		last = now.Head.U
+		if err := supervise.Pause(ctx, drainTimeout); err != nil {
+			return err
+		}
+	}
 }
 
 // settle returns the node to the last state that counts. The order matters: the term is ours and the coordinator has
@@ -292,9 +313,6 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 		return state, problem.New(problem.Diverged, "cannot return to sync point %d: this node's history starts after it", s.head.Number).
 			WithHint(`etcd may have been restored from an old snapshot. If the ledger is right, run "tidemark recopy" for this node.`)
 	}
-	if batch.U >= s.readyAt {
-		s.overlap = nil
-	}
-	s.Monitor.update(func(m *Progress) { m.Received, m.Applied = batch.U, batch.U })
+	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
 	return history.Load(ctx, s.conn, batch)
 }

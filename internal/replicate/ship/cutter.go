@@ -28,7 +28,6 @@ type cutter struct {
 	closed   fleet.Timestamp // the newest cut
 	open     []*interval     // by rising line
 	resident int             // how many Sums the open intervals hold in memory
-	totals   checksum.Sums   // of every cut so far
 }
 
 type interval struct {
@@ -50,7 +49,7 @@ type parcel struct {
 func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
 	return &cutter{
 		grid: grid, from: from, overlap: o, spill: s,
-		anchored: from.Anchor == fleet.Mark{}, closed: from.U, totals: checksum.Sums{},
+		anchored: from.Anchor == fleet.Mark{}, closed: from.U,
 	}
 }
 
@@ -153,9 +152,7 @@ func (c *cutter) mark(m fleet.Mark, p *parcel) error {
 		}
 		cut := cutAt(in.line, n+1)
 		for table, sum := range in.sums {
-			total := c.totals.Of(table)
-			total.Add(sum)
-			cut.AddTag(table, total.Tag())
+			cut.AddTag(table, sum.Tag())
 		}
 		in.sums = nil
 	}

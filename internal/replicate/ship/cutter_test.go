@@ -95,7 +95,7 @@ func TestAStreamResumesAtAnyCut(t *testing.T) {
 		tags := map[change.TableID]checksum.Tag{}
 		for _, cut := range cuts {
 			for table, tag := range cut.TableTags() {
-				tags[table] = tag
+				tags[table] = tags[table].Plus(tag)
 			}
 			sums := checksum.Sums{}
 			for _, l := range log {

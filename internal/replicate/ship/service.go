@@ -1,6 +1,6 @@
 // Package ship sends a primary node's changes to its twin, with the checksums that the twin must arrive at.
 //
-// It keeps nothing between streams. The twin says where to start, and the checksums count from there.
+// It keeps nothing between streams. The twin says where to start, and each cut stands for its own interval alone.
 package ship
 
 import (

@@ -23,7 +23,7 @@ func FuzzFrame(f *testing.F) {
 		if proto.Unmarshal(text, sent) != nil {
 			return
 		}
-		sum := sent.Sum()
+		sent.Sum()
 		for _, cut := range sent.Cuts {
 			for range cut.TableTags() {
 			}
@@ -36,7 +36,7 @@ func FuzzFrame(f *testing.F) {
 		ended, end := context.WithCancel(t.Context())
 		end() // so that it does not wait for the rest of a batch
 		_ = s.Read(ended, offer, func(read *wire.Frame) error {
-			if read.Sum() != sum {
+			if read.Sum() != sent.Sum() {
 				t.Errorf("%v came back as %v", sent, read)
 			}
 			return nil
@@ -49,17 +49,26 @@ func FuzzDamagedFile(f *testing.F) {
 	f.Add(uint8(0), []byte{0, 0, 0, 0})
 	f.Add(uint8(9), []byte("damage"))
 	f.Fuzz(func(t *testing.T, offset uint8, damage []byte) {
-		files, written := &segments{dir: t.TempDir(), size: maxSegment}, frame(1, 5, 15, 10)
-		defer files.close()
-		at, err := files.write(written)
-		if err == nil {
-			_, err = at.segment.file.WriteAt(damage, int64(offset))
+		written := frame(1, 5, 15, 10)
+		s := create(t, 1<<20, written)
+		if _, err := s.segments[0].file.WriteAt(damage, int64(offset)); err != nil {
+			t.Fatal(err)
 		}
+		if read, err := s.index[0].read(); !problem.Has(err, problem.Corrupt) && !proto.Equal(read, written) {
+			t.Fatalf("read %v, %v", read, err)
+		}
+		again, err := Open(s.dir, 1<<20)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if read, err := files.read(at); !problem.Has(err, problem.Corrupt) && !proto.Equal(read, written) {
-			t.Fatalf("read %v, %v", read, err)
+		defer again.Close()
+		if err := again.Remains(0, func(read *wire.Frame) error {
+			if !proto.Equal(read, written) {
+				t.Errorf("read %v after a restart", read)
+			}
+			return nil
+		}); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

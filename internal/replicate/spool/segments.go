@@ -1,12 +1,15 @@
 package spool
 
 import (
+	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,25 +17,27 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-const maxSegment = 16 << 20
-
 // DiskTrouble is the code for a spool that cannot be written.
 const DiskTrouble problem.Code = "spool_disk"
 
-// segments are the spool's files. Each is a run of frames: a CRC-32 (4 bytes, big-endian), then the protobuf message.
-// Only the process that wrote them ever reads them, so the index in memory has the lengths and there is no version.
-type segments struct {
-	dir     string
-	size    int64 // at which a new file is started
-	open    []*segment
-	created int
-	buffer  []byte
-}
+const (
+	maxSegmentBytes = 16 << 20
+	// A record is a CRC-32 of all that follows it, the length of a protobuf message, and the message. Both numbers are 4
+	// bytes and big-endian.
+	recordPrefix = 8
+	// maxRecord is the most that the transport lets through in one frame.
+	maxRecord = 64 << 20
+)
 
+// segment is one file of a spool: a wire.SegmentHeader, then frames. It is only ever appended to, and only by the process
+// that created it, so a write that a loss of power has torn cannot lie before a good one.
 type segment struct {
-	file *os.File
-	end  int64
-	live int // frames that have not been released
+	number uint64
+	file   *os.File
+	end    int64
+	live   int  // how many of its frames are in the index
+	full   bool // it takes no more frames
+	dirty  bool // it has been written since it was last synced
 }
 
 type location struct {
@@ -41,66 +46,102 @@ type location struct {
 	size    uint32
 }
 
-func (f *segments) write(frame *wire.Frame) (at location, err error) {
-	if len(f.open) == 0 || f.open[len(f.open)-1].end >= f.size {
-		f.created++
-		file, err := os.OpenFile(filepath.Join(f.dir, fmt.Sprintf("%010d.spool", f.created)), os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o600)
-		if err != nil {
-			return at, f.explain(err)
-		}
-		f.open = append(f.open, &segment{file: file})
+func segmentName(number uint64) string { return fmt.Sprintf("%020d.spool", number) }
+
+func createSegment(dir string, number uint64) (*segment, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
 	}
-	if f.buffer, err = (proto.MarshalOptions{}).MarshalAppend(append(f.buffer[:0], 0, 0, 0, 0), frame); err != nil {
-		return at, err
+	file, err := os.OpenFile(filepath.Join(dir, segmentName(number)), os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
 	}
-	binary.BigEndian.PutUint32(f.buffer, crc32.ChecksumIEEE(f.buffer[4:]))
-	last := f.open[len(f.open)-1]
-	if _, err := last.file.WriteAt(f.buffer, last.end); err != nil {
-		return at, f.explain(err)
+	return &segment{number: number, file: file}, nil
+}
+
+// write appends a record. buffer is scratch space that the caller keeps between calls.
+func (s *segment) write(message proto.Message, buffer *[]byte) (location, error) {
+	b, err := proto.MarshalOptions{}.MarshalAppend(append((*buffer)[:0], make([]byte, recordPrefix)...), message)
+	if err != nil {
+		return location{}, err
 	}
-	at = location{last, last.end, uint32(len(f.buffer))}
-	last.end += int64(len(f.buffer))
-	last.live++
+	*buffer = b
+	binary.BigEndian.PutUint32(b[4:], uint32(len(b)-recordPrefix))
+	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
+	if _, err := s.file.WriteAt(b, s.end); err != nil {
+		s.full = true
+		return location{}, err
+	}
+	at := location{s, s.end, uint32(len(b))}
+	s.end += int64(len(b))
+	s.dirty = true
 	return at, nil
 }
 
-// read may run beside the other methods.
-func (f *segments) read(at location) (*wire.Frame, error) {
+func (s *segment) remove() {
+	s.file.Close()
+	os.Remove(s.file.Name())
+}
+
+// empty frees the room of a segment's frames. The file stays, so that a later process sees that something is missing here.
+func (s *segment) empty() {
+	s.full, s.dirty = true, false
+	_ = s.file.Truncate(0) // if that fails, the frames are still good
+	s.file.Close()
+}
+
+// read needs no lock.
+func (at location) read() (*wire.Frame, error) {
 	b := make([]byte, at.size)
 	frame := &wire.Frame{}
-	_, err := at.segment.file.ReadAt(b, at.offset)
-	if err != nil || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]) || proto.Unmarshal(b[4:], frame) != nil {
-		return nil, problem.New(problem.Corrupt, "could not read the frame at byte %d of %s: it is damaged", at.offset, at.segment.file.Name()).
-			WithHint("Nothing is lost: the primary sends it again. Check the health of that disk.")
+	if _, err := at.segment.file.ReadAt(b, at.offset); err != nil || !parseRecord(b, frame) {
+		return nil, at.damaged()
 	}
 	return frame, nil
 }
 
-// release frees a frame. Frames are released in the order of writing.
-func (f *segments) release(at location) {
-	s := at.segment
-	if s.live--; s.live > 0 {
-		return
-	}
-	if len(f.open) == 1 {
-		// A reader that keeps up empties the file all the time. Writing over its start keeps the spool in a few pages
-		// of cache, which seldom reach the disk.
-		s.end = 0
-		return
-	}
-	s.file.Close()
-	os.Remove(s.file.Name())
-	f.open = slices.Delete(f.open, 0, 1)
+func (at location) damaged() error {
+	return problem.New(problem.Corrupt, "could not read the frame at byte %d of %s: it is damaged", at.offset, at.segment.file.Name()).
+		WithHint("It is fetched again, from another server of the node or from the primary. Check the health of that disk.")
 }
 
-func (f *segments) close() {
-	for _, s := range f.open {
-		s.file.Close()
-	}
-	os.RemoveAll(f.dir)
+func parseRecord(record []byte, message proto.Message) bool {
+	return binary.BigEndian.Uint32(record) == crc32.ChecksumIEEE(record[4:]) && proto.Unmarshal(record[recordPrefix:], message) == nil
 }
 
-func (f *segments) explain(err error) error {
-	return problem.New(DiskTrouble, "could not write the spool in %s: %w", f.dir, err).
-		WithHint("Make room on that disk, or move state_dir. Nothing is lost: the primary keeps its log meanwhile.")
+// scanRecord reads the next record of a file and gives its size, or 0 at the end of the file's good records.
+func scanRecord(in *bufio.Reader, message proto.Message) int {
+	prefix, err := in.Peek(recordPrefix)
+	if err != nil || binary.BigEndian.Uint32(prefix[4:]) > maxRecord {
+		return 0
+	}
+	record := make([]byte, recordPrefix+binary.BigEndian.Uint32(prefix[4:]))
+	if _, err := io.ReadFull(in, record); err != nil || !parseRecord(record, message) {
+		return 0
+	}
+	return len(record)
+}
+
+// syncFolder makes the creation and removal of a spool's files durable, and that of the two folders above them.
+func syncFolder(dir string) error {
+	for range 3 {
+		folder, err := os.Open(dir)
+		if err == nil {
+			err = errors.Join(folder.Sync(), folder.Close())
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		dir = filepath.Dir(dir)
+	}
+	return nil
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+func diskTrouble(dir string, err error) error {
+	return problem.New(DiskTrouble, "could not write the spool in %s: %w", dir, err).
+		WithHint("Make room on that disk, or move state_dir. The primary keeps its log meanwhile, but nothing more is secured.")
 }

@@ -1,211 +1,260 @@
-// Package spool holds received frames on disk until they have been applied.
+// Package spool keeps the frames that a standby node has received, from when they arrive until a sync point holds them.
 //
-// It is a buffer, not a record: the primary keeps its log until a sync point is published, so a spool is thrown away
-// with its session and is never synced. One goroutine appends and another reads.
+// A spool outlives streams, sessions and the agent itself. It is synced in the background, so applying never waits for its
+// disk. Its invariant: between Final and Received it holds every commit of the node exactly once, unless it has a hole that it
+// knows of. Durable never passes a hole.
+//
+// A stream can break anywhere, and its frames hold commits above its last cut, because the log is not in timestamp order. The
+// next stream starts from that cut and sends those commits again. So each frame counts only for a window of timestamps, which
+// readers find in its Low and High, and the start of a stream narrows the windows of the frames before it.
+//
+// Holes come from damage, and from a transaction that is larger than the spool. The frames of such a transaction are dropped as
+// they are applied. If the session ends before their sync point is published, the spool is cut back to the hole and they are
+// fetched again.
 package spool
 
 import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// maxFrames bounds the index, which is in memory, to about 16 MiB. That is over an hour of an idle node.
-const maxFrames = 250_000
+const (
+	// maxFrames bounds the index, which is in memory, to about 22 MiB. That is over an hour of an idle node.
+	maxFrames = 250_000
+	// maxOpenFiles matters only on a link that keeps breaking, because each stream starts a file.
+	maxOpenFiles = 2048
+)
 
-// uncutBytes is how many bytes of records may arrive with no cut before the spool offers them anyway.
-const uncutBytes = 8 << 20
+// ErrRewound ends a stream or a reader whose place in the spool no longer exists. It passes by starting again.
+var ErrRewound = errors.New("the spool has gone back to an earlier cut, and what followed it will be received again")
 
-// schemaChangeBytes is what a schema change counts for in the size of a batch. Its text is short, but it is slow to replay,
-// and its locks are held until the batch is published. A backlog of them in one batch could overflow the server's lock
-// table, at every attempt.
-const schemaChangeBytes = 256 << 10
+// Lineage says whose changes a spool holds, and for which tables. The zero Lineage is that of a spool that is not in use.
+type Lineage struct {
+	Reign fleet.Epoch
+	// Copy is the timestamp from which the node's initial copy is complete, or 0 if it has had none in this reign. A stream
+	// leaves out what that copy already holds.
+	Copy fleet.Timestamp
+}
 
-// Spool is a queue of frames.
-//
-// One transaction can be larger than any limit, and its cut comes after it. So when much has arrived with no cut, the
-// spool offers the grid line above it ahead of time. The reader then applies frames as they come, and waits for the cut.
-//
-// Appending waits while the spool is full, unless the reader cannot move without more. The limit therefore gives way if
-// a batch's own cut lies behind a large transaction of a later batch. Holding that back would stop the barrier for good.
+// Holding is what a spool holds at one moment.
+type Holding struct {
+	Lineage
+	// Final is how far the node's tables hold the changes for good. The spool has let go of those.
+	Final fleet.Timestamp
+	// Durable is the newest cut that would survive a loss of power. It is never below Final.
+	Durable fleet.Timestamp
+	// Received is the newest cut.
+	Received fleet.Timestamp
+	// Bytes is the room that the frames above Final take, and Weight is their size before compression.
+	Bytes, Weight int64
+	// Full says that a stream may have to wait.
+	Full bool
+}
+
+// Spool is safe for concurrent use, by one Stream, one Reader and any number of relays.
 type Spool struct {
-	limit   int64
-	grid    fleet.Grid
-	offered func() // called, with the lock held, when Offer has grown
-	files   segments
+	dir   string
+	limit int64
 
-	mu       sync.Mutex
-	changed  chan struct{} // closed and replaced on every change
-	index    []entry
-	dropped  int // how many entries have left the front of index
-	bytes    int64
-	received fleet.Timestamp // the newest cut
-	highest  fleet.Timestamp // of any commit
-	uncut    int64           // bytes of records since that cut
-	ahead    fleet.Timestamp // the line that is offered before its cut
-	read     fleet.Timestamp // the end of the last finished Read
-	starved  bool            // a Read is waiting for a frame
+	mu      sync.Mutex
+	changed chan struct{} // closed and replaced on every change
+	lineage Lineage
+	final   fleet.Position // only its U is known until the node's tables have been read
+	last    fleet.Position // the newest cut
+	durable fleet.Timestamp
+	highest fleet.Timestamp // of any commit
+
+	index         []entry
+	dropped       int // how many entries have left the front of index
+	holes         int // how many entries are missing
+	bytes, weight int64
+
+	segments      []*segment
+	created       uint64 // the number of the newest file that there has been
+	freed         int    // counts the files whose room has been given back
+	rewinds       int    // counts the times that entries were taken off the end
+	folderDirty   bool   // a file has been created since the folder was last synced
+	syncingFolder bool   // Sync is doing that now
+	diskFull      bool   // a stream is waiting for room on the disk
+	buffer        []byte
+
+	stream  *Stream // the only one that may append
+	reader  *Reader
+	cursors map[*cursor]bool
 }
 
 type entry struct {
 	location
 	weight    int64           // what it adds to the size of a batch
-	low, high fleet.Timestamp // of its commits
-	lastCut   fleet.Timestamp
+	low, high fleet.Timestamp // the window of its commits that count
+	cut       fleet.Position  // its last, or zero
+	samples   bool            // its cuts have samples of sequences
+	missing   bool            // it is a hole: the frame is not on disk
 }
 
 // spent reports whether the frame has nothing for any batch above u.
-func (e entry) spent(u fleet.Timestamp) bool { return e.high <= u && e.lastCut <= u }
+func (e entry) spent(u fleet.Timestamp) bool { return e.high <= u && e.cut.U <= u }
 
-// Create makes an empty spool in dir, for a stream that starts after from. It removes what an earlier one left.
-func Create(dir string, limit int64, from fleet.Timestamp, grid fleet.Grid, offered func()) (*Spool, error) {
-	s := &Spool{
-		limit: limit, grid: grid, offered: offered, files: segments{dir: dir, size: min(limit/4, maxSegment)},
-		changed: make(chan struct{}), received: from, read: from,
-	}
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
-		return nil, s.files.explain(err)
-	}
-	return s, nil
+// holds reports whether the frame may have commits that count, above after and at or below through.
+func (e entry) holds(after, through fleet.Timestamp) bool {
+	return max(e.low, after+1) <= min(e.high, through)
 }
 
-// Close removes the files. Append and Read must have returned.
-func (s *Spool) Close() { s.files.close() }
-
-// Size is the bytes that wait to be applied.
-func (s *Spool) Size() int64 {
+// Holding is safe to call at any time.
+func (s *Spool) Holding() Holding {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.bytes
+	return Holding{s.lineage, s.final.U, max(s.durable, s.final.U), s.last.U, s.bytes, s.weight, s.full() || s.diskFull}
 }
 
-// Full reports whether Append may have to wait.
-func (s *Spool) Full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.full()
+func (s *Spool) full() bool {
+	return s.bytes >= s.limit || len(s.index) >= maxFrames || len(s.segments) >= maxOpenFiles
 }
 
-func (s *Spool) full() bool { return s.bytes >= s.limit || len(s.index) >= maxFrames }
-
-// Append adds a frame. It waits for room, also when the disk is full and the reader can free some.
-func (s *Spool) Append(ctx context.Context, frame *wire.Frame) error {
+// Release says that the node's tables hold a lineage up to a position for good, and frees the frames that only led there.
+// A spool of another lineage, or one that has not come that far, starts afresh from the position. So the zero Lineage empties it.
+func (s *Spool) Release(lineage Lineage, at fleet.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	needed := func() bool { return s.starved || max(s.received, s.ahead) <= s.read }
-	if s.full() {
-		s.offerAhead()
+	s.release(lineage, at)
+}
+
+func (s *Spool) release(lineage Lineage, at fleet.Position) {
+	if lineage != s.lineage || at.U > s.last.U {
+		s.restart(lineage, at)
+		return
 	}
-	if err := s.waitUntil(ctx, func() bool { return !s.full() || needed() }); err != nil {
-		return err
+	if at.U > s.final.U || at.U == s.final.U && at.Resume != 0 {
+		s.final = at
 	}
-	at, err := s.files.write(frame)
-	for isFull(err) {
-		if s.offerAhead(); needed() {
-			break
-		}
-		before := s.dropped
-		if err := s.waitUntil(ctx, func() bool { return s.dropped > before || needed() }); err != nil {
-			return err
-		}
-		at, err = s.files.write(frame)
+	if s.last.U == s.final.U && s.last.Resume == 0 {
+		s.last = s.final
 	}
-	if err != nil {
-		return err
+	s.freeSpent()
+}
+
+func (s *Spool) freeSpent() {
+	for len(s.index) > 0 && s.index[0].spent(s.final.U) {
+		s.forget(s.index[0])
+		s.index, s.dropped = s.index[1:], s.dropped+1
 	}
-	weight := int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes
-	s.index = append(s.index, entry{at, weight, fleet.Timestamp(frame.Low), fleet.Timestamp(frame.High), frame.LastCut()})
-	s.bytes += int64(at.size)
-	s.highest = max(s.highest, fleet.Timestamp(frame.High))
-	if cut := frame.LastCut(); cut != 0 {
-		s.received, s.uncut = max(s.received, cut), 0
-		s.offered()
-	} else if s.uncut += int64(frame.RecordsSize); s.uncut >= uncutBytes {
-		s.offerAhead()
+	for len(s.segments) > 0 && s.segments[0].live == 0 && s.segments[0].full {
+		s.removeSegment(0)
 	}
-	s.starved = false
 	s.announce()
-	return nil
 }
 
-func isFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
-}
-
-func (s *Spool) offerAhead() {
-	if line := s.grid.Ceil(s.highest); line > s.ahead {
-		s.ahead = line
-		s.offered()
-		s.announce()
+func (s *Spool) forget(e entry) {
+	e.segment.live--
+	s.bytes -= int64(e.size)
+	s.weight -= e.weight
+	if e.missing {
+		s.holes--
 	}
 }
 
-// Read visits, in order, the frames that hold commits or cuts between the last Read and through. It waits for those
-// that have not arrived, and frees those that no later Read needs.
-func (s *Spool) Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for next, done := s.dropped, false; !done; next++ {
-		if next == s.dropped+len(s.index) {
-			s.starved = true
-			s.announce()
-			if err := s.waitUntil(ctx, func() bool { return next < s.dropped+len(s.index) }); err != nil {
-				return err
-			}
-		}
-		e := s.index[next-s.dropped]
-		if e.high > s.read && e.low <= through || e.lastCut > s.read {
-			s.mu.Unlock()
-			frame, err := s.files.read(e.location)
-			if err == nil {
-				err = visit(frame)
-			}
-			s.mu.Lock()
-			if err != nil {
-				return err
-			}
-		}
-		if next == s.dropped && e.spent(through) {
-			s.index, s.dropped, s.bytes = s.index[1:], s.dropped+1, s.bytes-int64(e.size)
-			s.files.release(e.location)
-			s.announce()
-		}
-		done = e.lastCut >= through
-	}
-	s.read = through
-	s.announce()
-	return nil
+func (s *Spool) removeSegment(i int) {
+	s.segments[i].remove()
+	s.segments = slices.Delete(s.segments, i, i+1)
+	s.freed++
 }
 
-// Offer says how far the stream has been received, and how far a batch that starts after u can go within about budget
-// bytes of records. If anything above u has been received, so is the offer above u.
-func (s *Spool) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.Timestamp) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.received <= u {
-		return max(s.received, s.ahead), s.received
+// restart empties the spool.
+func (s *Spool) restart(lineage Lineage, at fleet.Position) {
+	s.lineage, s.final = lineage, at
+	s.cutBack(0)
+}
+
+// cutBack takes the i-th entry and all later ones out of the spool, or more if there is a hole before them. It ends the spool's
+// stream and its readers.
+func (s *Spool) cutBack(i int) {
+	i = min(i, s.firstHole())
+	for _, e := range s.index[i:] {
+		s.forget(e)
 	}
+	removed := false
+	for n := len(s.segments); n > 0 && s.segments[n-1].live == 0; n-- {
+		s.removeSegment(n - 1)
+		removed = true
+	}
+	if i > 0 {
+		// The next file's header says where this one ends, so a failure to shorten it does no harm.
+		kept := s.index[i-1]
+		kept.segment.end, kept.segment.full = kept.offset+int64(kept.size), true
+		_ = kept.segment.file.Truncate(kept.segment.end)
+	}
+	if removed {
+		_ = syncFolder(s.dir) // before any new file exists, which a file that came back would otherwise seem to precede
+	}
+	s.index, s.last, s.highest = s.index[:i], s.final, s.final.U
 	for _, e := range s.index {
-		if e.spent(u) {
-			continue
-		}
-		if budget -= e.weight; budget < 0 && e.lastCut > u {
-			return e.lastCut, s.received
-		}
+		s.note(e)
 	}
-	return s.received, s.received
+	s.durable = min(s.durable, s.last.U)
+	s.stream = nil
+	s.rewinds++
+	for c := range s.cursors {
+		c.err = ErrRewound
+	}
+	s.announce()
 }
 
-// WaitBeyond returns once there is an offer above u.
-func (s *Spool) WaitBeyond(ctx context.Context, u fleet.Timestamp) error {
+func (s *Spool) note(e entry) {
+	s.highest = max(s.highest, e.high)
+	if e.cut.U > s.last.U {
+		s.last = e.cut
+	}
+}
+
+// CloseHoles cuts the spool back to its first hole, so that the missing frames are received again. The caller must have
+// released all that is final, since a hole down there is no loss, and what follows it may be the only copy.
+func (s *Spool) CloseHoles() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.waitUntil(ctx, func() bool { return max(s.received, s.ahead) > u })
+	s.closeHoles()
+}
+
+func (s *Spool) closeHoles() {
+	if s.holes > 0 && s.reader == nil {
+		s.cutBack(s.firstHole())
+	}
+}
+
+// firstHole is the place in the index of the first frame that is missing, or the index's length.
+func (s *Spool) firstHole() int {
+	if s.holes > 0 {
+		for i, e := range s.index {
+			if e.missing {
+				return i
+			}
+		}
+	}
+	return len(s.index)
+}
+
+// MoveTo gives the spool's files to another folder, and leaves the spool empty and out of use.
+func (s *Spool) MoveTo(dir string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.segments) > 0 {
+		if err := errors.Join(os.RemoveAll(dir), os.Rename(s.dir, dir), syncFolder(dir)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return diskTrouble(s.dir, err)
+		}
+	}
+	s.restart(Lineage{}, fleet.Position{}) // the files are no longer where it would remove them
+	return nil
+}
+
+// Close closes the files and leaves them. Nothing may be using the spool.
+func (s *Spool) Close() {
+	for _, segment := range s.segments {
+		segment.file.Close()
+	}
 }
 
 func (s *Spool) announce() {

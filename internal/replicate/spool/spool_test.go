@@ -25,27 +25,42 @@ func frame(number uint64, low, high, cut int64) *wire.Frame {
 	return f
 }
 
-func create(t *testing.T, limit int64, frames ...*wire.Frame) *Spool {
-	s, err := Create(filepath.Join(t.TempDir(), "spool"), limit, 0, grid, func() {})
+var lineage = Lineage{Reign: 1}
+
+// fixture is a spool with a stream and a reader, both from 0.
+type fixture struct {
+	*Spool
+	*Stream
+	*Reader
+}
+
+func (f fixture) Size() int64 { return f.Holding().Bytes }
+
+func create(t *testing.T, limit int64, frames ...*wire.Frame) fixture {
+	s, err := Open(filepath.Join(t.TempDir(), "spool"), limit)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
+	reader := s.Follow(lineage, fleet.Position{}, grid, func() {})
+	stream := s.Begin()
 	for _, f := range frames {
-		if err := s.Append(t.Context(), f); err != nil {
+		if err := stream.Append(t.Context(), f); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return s
+	return fixture{s, stream, reader}
 }
 
-func expect(t *testing.T, s *Spool, through fleet.Timestamp, want ...uint64) {
+// expect reads a batch, and publishes it.
+func expect(t *testing.T, s fixture, through fleet.Timestamp, want ...uint64) {
 	t.Helper()
 	var got []uint64
 	err := s.Read(t.Context(), through, func(f *wire.Frame) error { got = append(got, f.Number); return nil })
 	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("through %v: read frames %v (%v), not %v", through, got, err, want)
 	}
+	s.Release(lineage, fleet.Position{U: through})
 }
 
 func TestABatchReadsOnlyTheFramesThatConcernIt(t *testing.T) {
@@ -90,7 +105,7 @@ func TestAFullSpoolWaitsButNeverStarvesTheBarrier(t *testing.T) {
 	})
 }
 
-func appendAll(t *testing.T, s *Spool, frames ...*wire.Frame) <-chan struct{} {
+func appendAll(t *testing.T, s fixture, frames ...*wire.Frame) <-chan struct{} {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -124,12 +139,21 @@ func TestATransactionLargerThanTheSpoolPassesThroughIt(t *testing.T) {
 		if <-appended; err != nil || read != 101 {
 			t.Fatalf("read %d frames: %v", read, err)
 		}
+		// Its frames are gone, so its cut must not count as durable, and another session has to receive them again.
+		ended, end := context.WithCancel(t.Context())
+		end()
+		if _ = s.Sync(ended); s.Holding().Durable != 0 {
+			t.Fatalf("%v is durable, behind a hole", s.Holding().Durable)
+		}
+		if s.Follow(lineage, fleet.Position{}, grid, func() {}); s.Begin().From.U != 0 {
+			t.Fatal("the next stream starts after the hole")
+		}
 	})
 }
 
 func TestDamageIsFound(t *testing.T) {
 	s := create(t, 1<<20, frame(1, 5, 5, 10))
-	if _, err := s.files.open[0].file.WriteAt([]byte{1}, 500); err != nil {
+	if _, err := s.segments[0].file.WriteAt([]byte{1}, 500); err != nil {
 		t.Fatal(err)
 	}
 	err := s.Read(context.Background(), 10, func(*wire.Frame) error { t.Error("a damaged frame was passed on"); return nil })
@@ -148,7 +172,7 @@ func TestSpentFilesAreRemoved(t *testing.T) {
 			expect(t, s, fleet.Timestamp(u-3), uint64(u-4))
 		}
 	}
-	if files, _ := os.ReadDir(s.files.dir); len(files) > 4 {
+	if files, _ := os.ReadDir(s.dir); len(files) > 4 {
 		t.Fatalf("%d files hold 4 frames", len(files))
 	}
 }

@@ -14,17 +14,24 @@ import (
 const tick = 20 * time.Millisecond
 
 // Drive makes a machine's moves until its handoff is over or ctx ends, and gives the last view. progress is called with
-// each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun.
+// each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun. It ends
+// with problem.Refused if the machine's own request is a failover that has not caught up by its deadline, and has no consent to fall short.
 func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	roles, handoffs, heads := s.WatchRole(ctx), s.WatchHandoff(ctx, m.Epoch), s.WatchTip(ctx)
 	sealed, opened := s.WatchReports(ctx, m.Epoch, store.Sealed), s.WatchReports(ctx, m.Epoch+1, store.Opened)
+	holding := s.WatchReports(ctx, m.Epoch, store.Holding)
 	if v.Standing, err = s.Standing(ctx, m.Epoch); err != nil {
 		return v, err
 	}
 	for ticks := time.Tick(tick); ; {
 		m.confirmSilence(ctx, s, v.Role)
+		if v.Role.CatchingUp && v.Secured.Under < v.Role.Revision {
+			if now, err := s.Standing(ctx, m.Epoch); err == nil {
+				v.hear(now)
+			}
+		}
 		d := m.Step(time.Now(), v)
 		progress(v, d.WaitingFor)
 		if v.Handoff.Over() {
@@ -40,6 +47,8 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 				return v, err
 			}
 			progress(v, "a quorum of etcd")
+		} else if err := m.fallingShort(time.Now(), v, d.WaitingFor); err != nil {
+			return v, err
 		}
 		select {
 		case <-ctx.Done():
@@ -52,6 +61,7 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 			v.hear(store.Standing{Head: head})
 		case v.Sealed = <-sealed:
 		case v.Opened = <-opened:
+		case v.Holding = <-holding:
 		case <-ticks:
 		}
 	}
@@ -80,6 +90,9 @@ func (v *View) hear(news store.Standing) {
 	}
 	if news.Head.Revision > v.Head.Revision {
 		v.Head = news.Head
+	}
+	if news.Secured.Under > v.Secured.Under {
+		v.Secured = news.Secured
 	}
 }
 

@@ -44,6 +44,9 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	if err := p.feelPulse(ctx, &plan); err != nil {
 		return plan, err
 	}
+	if err := p.foresee(ctx, &plan); err != nil {
+		return plan, err
+	}
 	return plan, refuseRepeat(plan, wish)
 }
 

@@ -23,8 +23,9 @@ import (
 // refuse it, but no guard on which a promise rests turns false again once it has been true.
 type View struct {
 	store.Standing
-	Sealed store.Reports // in the epoch that ends
-	Opened store.Reports // in the next
+	Sealed  store.Reports // in the epoch that ends
+	Opened  store.Reports // in the next
+	Holding store.Reports // of the standby's nodes, after a failover's first fence
 }
 
 // Request is what an operator asked for. A process that only finishes the handoffs of others has none.
@@ -47,8 +48,8 @@ type Machine struct {
 
 	// quietSince is Pulse.QuietSince, once etcd refuses renewals and has shown that it allowed none after that.
 	quietSince time.Time
-	// When this process first saw that the handoff had begun, and that it was closed.
-	sawBegun, sawClosed time.Time
+	// When this process first saw that the handoff had begun, and that the leases had been revoked.
+	sawBegun, sawRevoked time.Time
 }
 
 // situation is what guards and effects look at.
@@ -73,7 +74,9 @@ type steps = []fleet.Step
 
 // moves is the whole protocol. The first row that fits is taken.
 var moves = []move{
-	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.Closed, requested(fleet.Failover), revoke},
+	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.CatchingUp, requested(fleet.Failover), revoke},
+	{"close", steps{fleet.CatchingUp}, fleet.Closed, keptAll, closeLedger},
+	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
 	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
 	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, overdue, reopen},
@@ -96,8 +99,8 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 	if step != fleet.Unbegun && m.sawBegun.IsZero() {
 		m.sawBegun = now
 	}
-	if step == fleet.Closed && m.sawClosed.IsZero() {
-		m.sawClosed = now
+	if (step == fleet.CatchingUp || step == fleet.Closed) && m.sawRevoked.IsZero() {
+		m.sawRevoked = now
 	}
 	s := situation{v, m, now}
 	if !s.consistent() {
@@ -131,8 +134,8 @@ func (s situation) consistent() bool {
 		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Open
 	case fleet.Announced, fleet.Sealing:
 		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Draining
-	case fleet.Closed:
-		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Revoked
+	case fleet.CatchingUp, fleet.Closed:
+		return s.Role.Epoch == s.Epoch && s.Role.Phase == fleet.Revoked && s.Role.CatchingUp == (s.Handoff.Step() == fleet.CatchingUp)
 	}
 	return s.Role.Epoch > s.Epoch
 }
@@ -187,7 +190,7 @@ func silenced(s situation) (bool, string) {
 	if !s.quietSince.IsZero() && s.now.Sub(s.quietSince) >= lease.Outlast(s.Role.Lease) {
 		return true, ""
 	}
-	return s.Handoff.Kind == fleet.Switchover || s.now.Sub(s.sawClosed) >= lease.Outlast(s.Role.Lease), "the last lease to run out"
+	return s.Handoff.Kind == fleet.Switchover || s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease), "the last lease to run out"
 }
 
 // allOpen also holds once a later handoff has begun, since no node will report for this one after that.
@@ -208,7 +211,9 @@ func announce(s situation, m *store.Move) {
 
 func revoke(s situation, m *store.Move) {
 	begin(s, m, fleet.Revoked)
+	m.Role.CatchingUp = true
 	m.Handoff.Damaged = s.Request.Damaged
+	m.Handoff.Deadline, m.Handoff.AcceptLoss = s.Request.Deadline, s.Request.AcceptLoss
 }
 
 func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }

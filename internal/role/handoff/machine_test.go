@@ -14,14 +14,17 @@ import (
 
 // Each file in testdata tells one story. Run with -rewrite to record a new one.
 //
-//	step by=NAME [ask=KIND] [stale]   a process looks, and makes at most one move; "stale" keeps its last view
+//	step by=NAME [ask=KIND] [accept-loss] [stale]
+//	                                  a process looks, and makes at most one move; "stale" keeps its last view
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
 //	sealed node=A clock=N, opened node=A
+//	secured u=N                       the watermark
+//	holding node=A u=N [stuck]        a standby node's report to a failover
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		now, revision := time.Unix(0, 0), int64(2)
-		etcd := View{Sealed: store.Reports{}, Opened: store.Reports{}, Standing: store.Standing{
+		etcd := View{Sealed: store.Reports{}, Opened: store.Reports{}, Holding: store.Reports{}, Standing: store.Standing{
 			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Lease: 6 * time.Second, Revision: 1},
 			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100}, Revision: 2},
 		}}
@@ -50,17 +53,30 @@ func TestTranscripts(t *testing.T) {
 					etcd.Head.D = fleet.Timestamp(number + late.Microseconds())
 				case "sealed":
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
+				case "secured":
+					etcd.Secured.Through = fleet.Timestamp(number)
+				case "holding":
+					report := store.Report{Reach: fleet.Timestamp(number)}
+					if event.HasArg("stuck") {
+						report.Stuck = "a statement fails"
+					}
+					etcd.Holding[fleet.NodeName(node)] = report
 				case "opened":
 					etcd.Opened[fleet.NodeName(node)] = store.Report{}
 				case "step":
 					if event.ScanArgs(t, "by", &name); machines[name] == nil {
 						event.MaybeScanArgs(t, "ask", &kind)
-						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute}}
+						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, AcceptLoss: event.HasArg("accept-loss")}}
 					}
 					if !event.HasArg("stale") {
+						etcd.Secured.Under = etcd.Role.Revision
 						views[name] = etcd
 					}
-					fmt.Fprintf(&out, "%s: %s\n", name, advance(&etcd.Standing, machines[name].Step(now, views[name]), revision))
+					decision := machines[name].Step(now, views[name])
+					fmt.Fprintf(&out, "%s: %s\n", name, advance(&etcd.Standing, decision, revision))
+					if decision.Name == "" && machines[name].fallingShort(now, views[name], decision.WaitingFor) != nil {
+						fmt.Fprintf(&out, "%s: is refused\n", name)
+					}
 				case "look":
 					event.ScanArgs(t, "by", &name)
 					views[name] = etcd

@@ -42,8 +42,10 @@ type Planner struct {
 
 // Plan is the handoff to drive.
 type Plan struct {
-	Role fleet.Role
-	Head fleet.Marker
+	// Forecast is set for a failover that will catch up.
+	Forecast *Forecast
+	Role     fleet.Role
+	Head     fleet.Marker
 	// Epoch is the one that the handoff ends.
 	Epoch fleet.Epoch
 	// Begun says that the handoff exists already: it is under way, or it has done what was asked.

@@ -32,6 +32,7 @@ type Coordinator struct {
 	store *store.Store
 	log   *slog.Logger
 	round atomic.Pointer[round] // nil unless publishing
+	last  atomic.Pointer[round] // the newest that there has been
 }
 
 // New gives a coordinator that does nothing until Run.
@@ -48,7 +49,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		return c.store.Campaign(ctx, c.self.Cluster, c.self.Name, func(ctx context.Context, term int64) error {
 			c.log.Info("elected", "term", term)
 			return supervise.Follow(ctx, c.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
-				if role.Standby != c.self.Cluster || role.Phase == fleet.Revoked {
+				if role.Standby != c.self.Cluster || !role.Publishes() {
 					return nil
 				}
 				return c.publish(ctx, store.Authority{Role: role, Term: term})
@@ -71,9 +72,13 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		r.onPublish = c.OnPublish
 		r.now = c.Now
 		c.round.Store(r)
+		c.last.Store(r)
 		defer c.round.Store(nil)
 		if authority.Role.Phase == fleet.Open {
 			go c.keepEtcdNear(ctx, r.flowing)
+		}
+		if !authority.Role.CatchingUp {
+			go r.keepSecured(ctx)
 		}
 		err = r.run()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -39,6 +40,9 @@ type round struct {
 	onPublish func(fleet.Marker)
 	now       func() time.Time
 	flowing   chan struct{} // holds a token once the round has published
+	holdings  holdings
+	proposed  atomic.Int64 // the U of tail
+	secured   atomic.Int64 // the watermark in etcd
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
@@ -142,6 +146,7 @@ func (r *round) step(event barrier.Event) {
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
 		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now())
+		r.proposed.Store(int64(p.U))
 		r.proposals <- r.tail // it has room for every target
 	}
 }

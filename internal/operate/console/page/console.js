@@ -31,6 +31,8 @@ function drawRoles({ report, lease_ms, late_ms }) {
       ["Writable", outOf(writable.length, report.nodes.length, "nodes")],
       ["etcd", outOf(report.etcd_answering, report.etcd_members, "members")],
       ["Sync point", report.point ? number(report.point) : "none yet", report.coordinator && `, by ${report.coordinator}`],
+      ["Secured", report.point ? el("span", { class: report.secured_age_ms > late_ms ? "bad" : "" }, `up to ${span(report.secured_age_ms)} ago`) : "nothing yet",
+        report.catch_up_ms >= 1000 && `, about ${span(report.catch_up_ms)} to apply`],
     ]));
 }
 

@@ -1,0 +1,41 @@
+package status
+
+import (
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// unsharedAfter is how far a leader's spool may be ahead of its replicas' before that is worth a warning.
+const unsharedAfter = 5 * time.Second
+
+// SecuredAge is SecuredAgeMillis as a duration.
+func (r *Report) SecuredAge() time.Duration { return millis(r.SecuredAgeMillis) }
+
+// describeSecured reports the secured watermark, and warns of what holds it back beyond what holds back the sync points.
+func (d *diagnosis) describeSecured() {
+	r := d.report
+	if d.Head.Number == 0 {
+		return
+	}
+	// The head's own age allows for a clock that is ahead, and for a ledger that has stopped.
+	r.Secured = max(d.Secured, d.Head.U)
+	r.SecuredAgeMillis = r.AgeMillis
+	if r.Secured > d.Head.U {
+		r.SecuredAgeMillis = max(r.AgeMillis-r.Secured.Sub(d.Head.U).Milliseconds(), min(d.At.Sub(r.Secured.Time()).Milliseconds(), r.AgeMillis), 0)
+	}
+	for _, p := range d.pairs {
+		a := p.progress()
+		r.CatchUpMillis = max(r.CatchUpMillis, a.GetCatchUpMs())
+		if d.Role.Phase != fleet.Open || r.SecuredAge() <= unsharedAfter {
+			continue
+		}
+		if a.GetSpoolFull() {
+			d.warn("spool_full", string(p.standby.server), "a spool is full, so newer commits are not secured and a failover would lose them",
+				"Mend what holds back the sync points. To ride out longer stalls, raise agent.spool_mib, or make room in state_dir.")
+		} else if a.GetSecured() != 0 && fleet.Timestamp(a.GetSpooled()).Sub(fleet.Timestamp(a.GetSecured())) > unsharedAfter {
+			d.warn("spool_unshared", string(p.standby.server), "only one server of a node holds its spool, so that does not count as secured",
+				"Start or resume the agent of one of that node's replicas, and check the room in its state_dir.")
+		}
+	}
+}

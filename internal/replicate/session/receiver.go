@@ -1,0 +1,277 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/spool"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// syncGap is the pause between two syncs of the spool. It adds to the age of the secured watermark, and keeps the spool from
+// competing for the disk with the server's own commits.
+const syncGap = 40 * time.Millisecond
+
+// Receiver fills one server's spool for as long as its agent runs. It needs neither the server nor a coordinator.
+//
+// On the server that etcd names as the leader of a standby node, it receives from the twin. On the node's other servers it
+// receives from the leader, so that a leader move loses nothing. A session only tells it which tables the frames are for, and
+// which frames are no longer needed.
+type Receiver struct {
+	wire.UnimplementedSpoolServer
+	config    *config.Config // as it was at the start
+	server    config.Server
+	store     *store.Store
+	transport *transport.Transport
+	log       *slog.Logger
+	monitor   *Monitor
+	spool     *spool.Spool
+
+	mu      sync.Mutex
+	reign   fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
+	leader  fleet.ServerName // of this node
+	peers   map[fleet.ServerName]spool.Holding
+	checked bool          // a session has set the spool's lineage since this server became the leader
+	overlap *wire.Overlap // of that lineage's copy
+	confirm fleet.LSN     // the twin may forget the commits before this
+	gaps    chan error    // to the session that is following, if one is
+	paused  bool          // a copy is using the twin's slot
+	hangUp  func()        // ends the present stream from the twin
+}
+
+// NewReceiver opens the server's spool. It does nothing more until Sync and Serve.
+func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *transport.Transport, log *slog.Logger, monitor *Monitor) (*Receiver, error) {
+	frames, err := spool.Open(filepath.Join(cfg.StateDir, string(server.Name), "spool"), int64(cfg.Agent.SpoolMiB)<<20)
+	if err != nil {
+		return nil, err
+	}
+	r := &Receiver{config: cfg, server: server, store: s, transport: t, log: log, monitor: monitor, spool: frames, hangUp: func() {}}
+	monitor.receiver = r
+	return r, nil
+}
+
+// Register adds the Spool service to a gRPC server.
+func (r *Receiver) Register(server *grpc.Server) { wire.RegisterSpoolServer(server, r) }
+
+// Sync keeps making the spool durable until ctx ends.
+func (r *Receiver) Sync(ctx context.Context) error {
+	return supervise.Retry(ctx, r.log, "syncing the spool", func(ctx context.Context) error {
+		for {
+			if err := r.spool.Sync(ctx); err != nil {
+				return err
+			}
+			if err := supervise.Pause(ctx, syncGap); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// Serve receives under one role record until ctx ends. It returns at once if that record leaves it nothing to receive.
+func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
+	if err := r.enterReign(role); err != nil {
+		return err
+	}
+	if role.Standby != r.server.Cluster || !role.Publishes() || !slices.Contains(role.Nodes, r.server.Node) {
+		return nil
+	}
+	return supervise.Follow(ctx, r.leaderChanges(ctx), func(ctx context.Context, leader fleet.ServerName) error {
+		cfg, err := r.config.Reload()
+		if err != nil {
+			cfg = r.config // the duty has warned of it
+		}
+		r.mu.Lock()
+		r.leader, r.peers = leader, map[fleet.ServerName]spool.Holding{}
+		r.checked = r.checked && leader == r.server.Name
+		r.mu.Unlock()
+		if leader == r.server.Name {
+			return r.lead(ctx, cfg, role)
+		}
+		return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, leader) })
+	})
+}
+
+// leaderChanges yields the name of the node's leader, but not again when the same server restarts.
+func (r *Receiver) leaderChanges(ctx context.Context) <-chan fleet.ServerName {
+	names := make(chan fleet.ServerName)
+	go func() {
+		var last fleet.ServerName
+		for leaders := r.store.WatchLeader(ctx, r.server.Cluster, r.server.Node); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case leader := <-leaders:
+				if leader.Server != last && leader.Server != "" {
+					last = leader.Server
+					_ = offer(ctx, names, last) // fails only when ctx ends
+				}
+			}
+		}
+	}()
+	return names
+}
+
+// enterReign clears away the spool of an earlier reign. If a failover has promoted this server's cluster, the spool may hold
+// commits that exist nowhere else, so it is kept for the report of unapplied changes.
+func (r *Receiver) enterReign(role fleet.Role) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reign, r.leader = role.Reign, ""
+	held := r.spool.Holding().Reign
+	retired := slices.Contains(role.Retired, r.server.Node)
+	if held == 0 || held >= role.Reign && !retired {
+		return nil
+	}
+	r.checked, r.confirm = false, 0
+	if role.Diverged && role.Primary == r.server.Cluster && held < role.Reign {
+		return r.spool.MoveTo(UnappliedSpool(r.config, r.server, role.Reign))
+	}
+	r.spool.Release(spool.Lineage{}, fleet.Position{})
+	return nil
+}
+
+// lead is the work of the node's leader.
+func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	peers := slices.DeleteFunc(slices.Clone(cfg.Cluster(r.server.Cluster).Node(r.server.Node).Servers),
+		func(s config.Server) bool { return s.Name == r.server.Name })
+	group, ctx := errgroup.WithContext(ctx)
+	r.compareWithPeers(ctx, group, peers)
+	group.Go(func() error {
+		return supervise.Retry(ctx, r.log, "replication", func(ctx context.Context) error {
+			err := r.fetch(ctx, cfg, role)
+			r.monitor.streamEnded(err)
+			return err
+		})
+	})
+	if role.CatchingUp {
+		group.Go(func() error {
+			return supervise.Retry(ctx, r.log, "reporting to the failover", func(ctx context.Context) error { return r.reportHolding(ctx, role) })
+		})
+	} else {
+		group.Go(func() error { return r.reportSecured(ctx, cfg, role) })
+	}
+	return group.Wait()
+}
+
+// fetch runs one stream into the leader's spool. It is from another server of the node if that holds more, as after a leader
+// move or a loss of power, because the twin may be gone.
+func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		own := r.spool.Holding()
+		if name, ahead := r.peerAhead(own); ahead > own.Received {
+			if err := r.pull(ctx, cfg, name, ahead); err != nil {
+				r.forgetPeer(name) // until it answers again, so that the twin gets its turn
+				r.log.Warn("could not take frames from the spool of another server", "server", name, "error", err)
+			}
+		}
+		r.mu.Lock()
+		into, overlap, gaps := r.spool.Begin(), r.overlap, r.gaps
+		if into.From.U >= into.Lineage.Copy {
+			overlap = nil
+		}
+		ready := !r.paused && into.Lineage.Reign == role.Reign && into.From.Resume != 0 && (r.checked || into.From.U >= into.Lineage.Copy)
+		r.hangUp = cancel
+		r.mu.Unlock()
+		if ready {
+			err := r.receiveFromTwin(ctx, cfg, role, into, overlap)
+			// After a loss of power the spool can end before the slot does. So a gap counts only if the stream started from
+			// where a session had put it.
+			if problem.Has(err, problem.StreamGap) {
+				select {
+				case gaps <- err:
+				default:
+				}
+			}
+			return err
+		}
+		if err := supervise.Pause(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// attachment is a session's hold on the spool.
+type attachment struct {
+	*spool.Reader
+	receiver *Receiver
+	lineage  spool.Lineage
+	// gaps yields the twin's word that its log does not continue from the spool.
+	gaps <-chan error
+}
+
+// attach is for a session whose node has been rolled back to a position that is final.
+func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Position, offered func()) (*attachment, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if role.Reign < r.reign {
+		return nil, errors.New("the reign has ended")
+	}
+	grid := role.Grid
+	if role.CatchingUp {
+		grid = 0 // the rest of a large transaction may never come, and a target that needs it would block the ones that can be reached
+	}
+	a := &attachment{receiver: r, lineage: spool.Lineage{Reign: role.Reign, Copy: fleet.Timestamp(overlap.GetReadyAt())}}
+	before := r.spool.Holding()
+	a.Reader = r.spool.Follow(a.lineage, at, grid, offered)
+	if after := r.spool.Holding(); after.Lineage != before.Lineage || after.Received < before.Received {
+		r.hangUp() // it would notice only at its next frame
+	}
+	r.checked, r.overlap, r.confirm, r.paused, r.gaps = true, overlap, 0, false, make(chan error, 1)
+	a.gaps = r.gaps
+	return a, nil
+}
+
+// release says that the batch at a position is final. With confirm, the primary may forget its commits too.
+func (a *attachment) release(at fleet.Position, confirm bool) {
+	r := a.receiver
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spool.Holding().Lineage != a.lineage {
+		return
+	}
+	r.spool.Release(a.lineage, at)
+	if confirm {
+		r.confirm = at.Resume
+	}
+}
+
+// confirmable is the LSN before which the primary may forget its commits.
+func (r *Receiver) confirmable() fleet.LSN {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.confirm
+}
+
+// pause leaves the twin's slot to a copy, until the next attach.
+func (r *Receiver) pause() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.paused = true
+	r.hangUp()
+}
+
+// discard is for a node that has given up its tables, without which the frames lead nowhere.
+func (r *Receiver) discard() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.checked, r.confirm = true, 0
+	if r.spool.Holding().Reign != 0 {
+		r.spool.Release(spool.Lineage{}, fleet.Position{})
+		r.hangUp()
+	}
+}

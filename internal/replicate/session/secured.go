@@ -1,0 +1,92 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// securedEvery is how often the leader looks whether it has something new to tell the coordinator.
+	securedEvery = 40 * time.Millisecond
+	// holdingEvery is how often it looks whether its report to a failover still stands.
+	holdingEvery = 250 * time.Millisecond
+	// stuckAfter outlasts the election of a coordinator, and the restart of a healthy server.
+	stuckAfter = 5 * time.Second
+)
+
+// reportSecured keeps the elected coordinator told how far the node holds its changes durably.
+func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role fleet.Role) error {
+	return supervise.Follow(ctx, r.store.WatchCoordinator(ctx, role.Standby), func(ctx context.Context, elected store.Elected) error {
+		if elected.Term == 0 {
+			return nil
+		}
+		return supervise.Retry(ctx, r.log, "reporting what is secured", func(ctx context.Context) error {
+			coordinator, err := cfg.Coordinator(elected.Name)
+			if err != nil {
+				return err
+			}
+			conn, err := r.transport.Dial(coordinator.Address)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			stream, err := wire.NewBarrierClient(conn).Secure(ctx)
+			if err != nil {
+				return wire.FromStatus(err)
+			}
+			// It is repeated now and then even if nothing has changed, because only a send shows that the stream has ended.
+			sent, sentAt := fleet.Timestamp(0), time.Time{}
+			return supervise.Every(ctx, securedEvery, func(context.Context) error {
+				own := r.spool.Holding()
+				through := r.secured(own)
+				if through == sent && time.Since(sentAt) < holdingEvery {
+					return nil
+				}
+				sent, sentAt = through, time.Now()
+				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(own.Copy), Through: int64(through)}
+				if stream.Send(report) == nil {
+					return nil
+				}
+				_, err := stream.CloseAndRecv()
+				return wire.FromStatus(err)
+			})
+		})
+	})
+}
+
+// reportHolding tells a failover how far the node can catch up, and whether it is stuck.
+//
+// The reach is not raised later: a primary that is still alive keeps sending cuts, and the failover needs a goal that stands
+// still. It is lowered if the spool turns out to be damaged.
+func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
+	var told store.Report
+	applyingAt := time.Now()
+	return supervise.Every(ctx, holdingEvery, func(ctx context.Context) error {
+		own := r.spool.Holding()
+		_, elsewhere := r.peerAhead(own)
+		report := store.Report{Server: r.server.Name}
+		if own.Reign == role.Reign {
+			report.Earliest, report.Reach = own.Copy, max(own.Received, elsewhere)
+		}
+		if told.Reach != 0 {
+			report.Reach = min(report.Reach, told.Reach)
+		}
+		obstacle := r.monitor.obstacle()
+		if obstacle == "" {
+			applyingAt = time.Now()
+		} else if time.Since(applyingAt) > stuckAfter {
+			report.Stuck = obstacle
+		}
+		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") {
+			return nil
+		}
+		told = report
+		return r.store.Report(ctx, role.Epoch, store.Holding, r.server.Node, report)
+	})
+}

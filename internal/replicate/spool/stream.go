@@ -1,0 +1,221 @@
+package spool
+
+import (
+	"context"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// schemaChangeBytes is what a schema change counts for in the size of a batch. Its text is short, but it is slow to replay,
+// and its locks are held until the batch is published. A backlog of them in one batch could overflow the server's lock
+// table, at every attempt.
+const schemaChangeBytes = 256 << 10
+
+// Stream appends the frames of one connection to the twin, or to another server of the node.
+type Stream struct {
+	Lineage Lineage
+	// From is the cut after which the frames must start. Its Resume is 0 if only its U is known, which is not enough for the twin.
+	From fleet.Position
+
+	spool  *Spool
+	opened bool // it has a file
+	begun  bool
+}
+
+// Begin gives a stream that continues from the newest cut, and ends any earlier one. Until its first frame comes, the spool
+// keeps what the earlier one brought beyond that cut: if the primary is lost, it is the only trace of those commits.
+func (s *Spool) Begin() *Stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stream = &Stream{Lineage: s.lineage, From: s.last, spool: s}
+	s.announce()
+	return s.stream
+}
+
+// Append adds a frame, and may change it.
+//
+// It waits while the spool or its disk is full, unless the reader cannot move without more. The limit therefore gives way if a
+// batch's own cut lies behind a large transaction of a later batch. Holding that back would stop the barrier for good.
+func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
+	s := t.spool
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream == t && !t.begun {
+		t.begun = true
+		s.narrow(t.From.U)
+		s.freeSpent()
+	}
+	setWindow(frame, max(fleet.Timestamp(frame.Low), t.From.U+1), fleet.Timestamp(frame.High))
+	if s.full() {
+		s.reader.offerAhead()
+	}
+	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() }); err != nil {
+		return err
+	}
+	if s.full() {
+		s.dropApplied()
+	}
+	defer func() { s.diskFull = false }()
+	for s.stream == t {
+		err := t.write(frame)
+		if err == nil {
+			return nil
+		}
+		if !isDiskFull(err) {
+			return diskTrouble(s.dir, err)
+		}
+		// Room comes from a sync point, which frees frames, or from a reader that has applied part of a large transaction.
+		before := s.freed
+		s.diskFull = true
+		s.freeSpent()
+		s.reader.offerAhead()
+		if err := s.waitUntil(ctx, func() bool { return s.stream != t || s.freed > before || len(s.index) == 0 || s.reader.isStarved() }); err != nil {
+			return err
+		}
+		s.dropApplied()
+		if s.freed == before {
+			return diskTrouble(s.dir, err)
+		}
+	}
+	return ErrRewound
+}
+
+// setWindow says which of a frame's commits count. If none does, the frame loses its records.
+func setWindow(frame *wire.Frame, low, high fleet.Timestamp) {
+	frame.Low, frame.High = int64(low), int64(high)
+	if low > high {
+		frame.Low, frame.High = 0, 0
+		frame.Records, frame.RecordsSize, frame.Remaining, frame.SchemaChanges = nil, 0, 0, 0
+	}
+}
+
+// narrow takes back the commits above a cut, because a new stream is about to bring them again. A frame that is left with
+// none is still kept until the cut is published, since a loss of power may yet erase the new stream.
+func (s *Spool) narrow(cut fleet.Timestamp) {
+	for i := range s.index {
+		s.index[i].high = min(s.index[i].high, cut)
+	}
+	s.highest = min(s.highest, cut)
+	for c := range s.cursors {
+		if c.reach > cut {
+			c.err = ErrRewound
+		}
+	}
+	if s.reader != nil {
+		s.reader.ahead, s.reader.uncut = 0, 0
+	}
+	if n := len(s.segments); n > 0 {
+		s.segments[n-1].full = true
+	}
+}
+
+func (t *Stream) write(frame *wire.Frame) (err error) {
+	s := t.spool
+	var at location
+	if n := len(s.segments); n > 0 && !s.segments[n-1].full {
+		at, err = s.segments[n-1].write(frame, &s.buffer)
+	} else {
+		at, err = t.startSegment(frame)
+	}
+	if err != nil {
+		return err
+	}
+	at.segment.full = at.segment.end >= min(s.limit/4, maxSegmentBytes)
+	s.add(at, frame)
+	s.reader.hear(frame)
+	s.announce()
+	return nil
+}
+
+// startSegment writes a frame to a new file.
+func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
+	s := t.spool
+	header := &wire.SegmentHeader{
+		Lineage: NewLineage(s.lineage), From: wire.NewPosition(s.last), OpensStream: !t.opened, Floor: int64(max(s.highest, s.last.U)),
+	}
+	if n := len(s.segments); n > 0 {
+		header.Previous, header.PreviousSize = s.segments[n-1].number, s.segments[n-1].end
+	}
+	// Open takes a missing first file for one that a sync point has freed, so no file may outlive the one before it.
+	if s.folderDirty || s.syncingFolder {
+		if err := syncFolder(s.dir); err != nil {
+			return location{}, err
+		}
+	}
+	s.created++
+	segment, err := createSegment(s.dir, s.created)
+	if err != nil {
+		return location{}, err
+	}
+	at, err := segment.write(header, &s.buffer)
+	if err == nil {
+		at, err = segment.write(frame, &s.buffer)
+	}
+	if err != nil {
+		segment.remove()
+		return location{}, err
+	}
+	s.segments, s.folderDirty, t.opened = append(s.segments, segment), true, true
+	return at, nil
+}
+
+func (s *Spool) add(at location, frame *wire.Frame) {
+	e := entry{
+		location: at, weight: int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes,
+		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High),
+	}
+	for _, cut := range frame.Cuts {
+		e.cut = cut.GetPosition().Value()
+		e.samples = e.samples || len(cut.Sequences) > 0
+	}
+	s.addEntry(e)
+}
+
+func (s *Spool) addEntry(e entry) {
+	s.index = append(s.index, e)
+	e.segment.live++
+	s.bytes += int64(e.size)
+	s.weight += e.weight
+	s.note(e)
+}
+
+// dropApplied makes room while a transaction that is larger than the spool passes through it. It empties the files that lie
+// wholly after the newest cut and that the reader has finished with. Nothing in them has been called durable.
+func (s *Spool) dropApplied() {
+	if s.reader == nil || !s.reader.starved {
+		return
+	}
+	for end := len(s.index); end > 0 && !s.index[end-1].missing; {
+		segment := s.index[end-1].segment
+		entries := s.index[end-segment.live : end]
+		end -= len(entries)
+		applied := segment.full
+		for _, e := range entries {
+			if e.cut.U != 0 {
+				return
+			}
+			applied = applied && e.spent(s.reader.through)
+		}
+		if !applied {
+			continue
+		}
+		for i := range entries {
+			s.bytes -= int64(entries[i].size)
+			entries[i].size, entries[i].missing = 0, true
+		}
+		segment.empty()
+		s.holes += len(entries)
+		s.freed++
+	}
+}
+
+// NewLineage converts to a message.
+func NewLineage(l Lineage) *wire.Lineage {
+	return &wire.Lineage{Reign: uint64(l.Reign), Copy: int64(l.Copy)}
+}
+
+// LineageOf converts from a message.
+func LineageOf(m *wire.Lineage) Lineage {
+	return Lineage{fleet.Epoch(m.GetReign()), fleet.Timestamp(m.GetCopy())}
+}

@@ -1,0 +1,136 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// forecastTimeout bounds the wait for the standby's agents. It leaves time for a TLS handshake across an ocean.
+const forecastTimeout = 1500 * time.Millisecond
+
+// Forecast is what a failover's catching up is expected to come to.
+type Forecast struct {
+	// Applied is the U of the ledger's head, and Secured the secured watermark.
+	Applied fleet.Timestamp `json:"applied"`
+	Secured fleet.Timestamp `json:"secured"`
+	// Reach is how far the nodes that answered could all apply their spools.
+	Reach fleet.Timestamp `json:"reach"`
+	// TakesMillis is the slowest node's own estimate for that. It goes by bytes, so a schema change can take longer.
+	TakesMillis int64 `json:"takes_ms"`
+	// Delays say which nodes cannot apply at present, for reasons that may pass.
+	Delays []string `json:"delays,omitempty"`
+	// Obstacles say which nodes cannot reach the watermark unless somebody acts.
+	Obstacles []string `json:"obstacles,omitempty"`
+}
+
+// Takes is TakesMillis as a duration.
+func (f Forecast) Takes() time.Duration { return time.Duration(f.TakesMillis) * time.Millisecond }
+
+// Forecast asks the standby's agents what their spools hold. It needs nothing from the primary's region.
+func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error) {
+	now, err := p.Store.Overview(ctx)
+	if err != nil {
+		return Forecast{}, err
+	}
+	statuses := p.askAgents(ctx, p.Config.Cluster(role.Standby))
+	f := Forecast{Applied: now.Head.U, Secured: now.Secured}
+	for _, name := range role.Nodes {
+		var spooled fleet.Timestamp
+		var takes int64
+		silent := false
+		for _, server := range p.Config.Cluster(role.Standby).Node(name).Servers {
+			a := statuses[server.Name].GetApplying()
+			spooled, silent = max(spooled, fleet.Timestamp(a.GetReceived())), silent || a == nil
+			if a.GetReceived() > 0 && (takes == 0 || server.Name == now.Leader(role.Standby, name)) {
+				takes = a.GetCatchUpMs()
+			}
+		}
+		f.TakesMillis = max(f.TakesMillis, takes)
+		if reach := max(spooled, f.Applied); (!silent || spooled != 0) && (f.Reach == 0 || reach < f.Reach) {
+			f.Reach = reach
+		}
+		f.judge(name, statuses[now.Leader(role.Standby, name)], !silent && spooled < f.Secured)
+	}
+	f.Reach = max(f.Reach, f.Applied)
+	return f, nil
+}
+
+// judge notes what stands in one node's way. leader is nil if its agent did not answer.
+func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksFrames bool) {
+	a := leader.GetApplying()
+	switch code := problem.Code(a.GetFailure().GetCode()); {
+	case leader == nil:
+		f.Delays = append(f.Delays, fmt.Sprintf("the agent of %s does not answer", node))
+	case code == problem.Diverged || code == apply.SchemaChangeFailed:
+		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s: %s", node, a.Failure.Fact))
+	case a.GetStage() == string(session.Copying) && a.GetReceived() == 0:
+		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s is being copied", node))
+	case lacksFrames:
+		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s has lost its spool", node))
+	case leader.GetDatabase().GetFailure() != nil || leader.GetDatabase().GetReplica():
+		f.Delays = append(f.Delays, fmt.Sprintf("%s has no leader that answers", node))
+	}
+}
+
+// askAgents gives the statuses of those that answer in time.
+func (p Planner) askAgents(ctx context.Context, cluster config.Cluster) map[fleet.ServerName]*wire.ProcessStatus {
+	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
+	defer cancel()
+	statuses := map[fleet.ServerName]*wire.ProcessStatus{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, server := range cluster.Servers() {
+		asking.Go(func() {
+			conn, err := p.Transport.Shared(server.Address)
+			if err != nil {
+				return
+			}
+			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+			mu.Lock()
+			defer mu.Unlock()
+			statuses[server.Name] = status
+		})
+	}
+	asking.Wait()
+	return statuses
+}
+
+// foresee adds the forecast to the plan of a failover that will catch up, and the loss that it cannot avoid, if there is one.
+func (p Planner) foresee(ctx context.Context, plan *Plan) error {
+	f, err := p.Forecast(ctx, plan.Role)
+	plan.Forecast = &f
+	if err == nil && len(f.Obstacles) > 0 && f.Applied < f.Secured {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
+			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
+	}
+	return err
+}
+
+// Describe says what each choice would lose.
+func (f Forecast) Describe(w io.Writer, standby fleet.ClusterName, now time.Time) {
+	age := func(t fleet.Timestamp) time.Duration { return max(now.Sub(t.Time()), 0).Round(time.Millisecond) }
+	goal := max(f.Reach, f.Secured)
+	if goal > f.Applied {
+		fmt.Fprintf(w, "%s has received %v more, up to %v ago. It applies that first, which should take about %v, and later commits will be lost.\n",
+			standby, goal.Sub(f.Applied).Round(time.Millisecond), age(goal), max(f.Takes(), time.Second).Round(time.Second))
+	} else {
+		fmt.Fprintf(w, "%s has applied all that every node has received. Later commits will be lost.\n", standby)
+	}
+	const most = 3
+	for _, delay := range f.Delays[:min(len(f.Delays), most)] {
+		fmt.Fprintf(w, "Catching up has to wait while %s.\n", delay)
+	}
+	if len(f.Delays) > most {
+		fmt.Fprintf(w, "So it has for %d more nodes.\n", len(f.Delays)-most)
+	}
+}

@@ -1,0 +1,25 @@
+package barrier
+
+import "github.com/tidemark-db/tidemark/internal/fleet"
+
+// Secured says that a node holds all its changes up to Through durably, in its tables or its spool.
+type Secured struct {
+	// Earliest is the lowest target that the node can apply up to exactly. It is 0 unless the node has had an initial copy in
+	// this reign, whose tables come from snapshots of different times.
+	Earliest, Through fleet.Timestamp
+}
+
+// Watermark is the highest timestamp up to which every one of the nodes could apply what it holds, or 0 if there is none.
+func Watermark(nodes []fleet.NodeName, held map[fleet.NodeName]Secured) fleet.Timestamp {
+	var earliest, through fleet.Timestamp
+	for i, node := range nodes {
+		earliest = max(earliest, held[node].Earliest)
+		if i == 0 || held[node].Through < through {
+			through = held[node].Through
+		}
+	}
+	if through < earliest {
+		return 0
+	}
+	return through
+}

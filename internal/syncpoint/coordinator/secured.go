@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// securedEvery bounds how often the secured watermark is written to etcd.
+const securedEvery = 50 * time.Millisecond
+
+// holdings is what the nodes have said that they hold. It is apart from the barrier, because a node goes on receiving while it
+// has no session.
+type holdings struct {
+	mu     sync.Mutex
+	byNode map[fleet.NodeName]barrier.Secured
+}
+
+func (h *holdings) set(node fleet.NodeName, held barrier.Secured) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byNode == nil {
+		h.byNode = map[fleet.NodeName]barrier.Secured{}
+	}
+	h.byNode[node] = held
+}
+
+func (h *holdings) watermark(nodes []fleet.NodeName) fleet.Timestamp {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return barrier.Watermark(nodes, h.byNode)
+}
+
+// Secure implements wire.BarrierServer.
+func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
+	var allowed fleet.NodeName
+	for {
+		report, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if node := fleet.NodeName(report.Node); node != allowed {
+			if err := transport.RequireAgentOf(stream.Context(), node); err != nil {
+				return err
+			}
+			allowed = node
+		}
+		// The agent repeats itself, so a report that comes between two rounds can be dropped.
+		r := c.round.Load()
+		if r != nil && r.authority.Role.Reign == fleet.Epoch(report.Reign) && slices.Contains(r.authority.Role.Nodes, allowed) {
+			r.holdings.set(allowed, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: fleet.Timestamp(report.Through)})
+		}
+	}
+}
+
+// Secured is the watermark that this coordinator last saw in etcd in a reign, or 0.
+func (c *Coordinator) Secured(reign fleet.Epoch) fleet.Timestamp {
+	r := c.last.Load()
+	if r == nil || r.authority.Role.Reign != reign {
+		return 0
+	}
+	return fleet.Timestamp(r.secured.Load())
+}
+
+// keepSecured raises the secured watermark in etcd until ctx ends. While the standby is in step, the sync points themselves are
+// as new, and it writes nothing.
+func (r *round) keepSecured(ctx context.Context) error {
+	return supervise.Retry(ctx, r.log, "storing the secured watermark", func(ctx context.Context) error {
+		stored, err := r.store.Secured(ctx)
+		if err != nil {
+			return err
+		}
+		return supervise.Every(ctx, securedEvery, func(ctx context.Context) (err error) {
+			r.secured.Store(int64(stored.Through))
+			through := r.holdings.watermark(r.authority.Role.Nodes)
+			if through > max(stored.Through, fleet.Timestamp(r.proposed.Load())) {
+				stored, err = r.store.Secure(ctx, r.authority, stored, through)
+			}
+			return err
+		})
+	})
+}
