@@ -52,8 +52,11 @@ extern int64 tm_clock_tick(void);
 /* Is this the replicated database of an enrolled node on the primary side? */
 extern bool tm_is_primary(void);
 
-/* Is this another database of such a server? */
-extern bool tm_is_beside_primary(void);
+/* Is this another database of an enrolled server, on either side? */
+extern bool tm_is_beside_enrolled(void);
+
+/* Raises the fence's error unless the replicated database takes writes now. */
+extern void tm_require_open_primary(void);
 
 /* The secret prefix of our logical messages, or NULL if not enrolled. */
 extern const char *tm_message_prefix(void);

@@ -28,7 +28,6 @@ func TestSchemaRolesAndPasswords(t *testing.T) {
 	elsewhere, err := pgx.Connect(t.Context(), w.primary.Conninfo("postgres")+" dbname=other")
 	pgtest.Must(t, err)
 	defer elsewhere.Close(t.Context())
-	w.refuses(elsewhere, "ALTER ROLE ann PASSWORD 'unseen'")
 	w.exec(elsewhere, "CREATE UNLOGGED TABLE t (); SELECT lo_create(0); ALTER ROLE ann IN DATABASE other RESET ALL")
 	w.exec(w.app, "ALTER ROLE SESSION_USER PASSWORD 'hunter2'")
 	w.read()

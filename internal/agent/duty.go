@@ -211,6 +211,8 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	})
 	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", d.clocks.Run) })
 	d.finish(ctx, group, "the handoff", reign.Acknowledge)
+	d.finish(ctx, group, "logging changes to roles", reign.LogRoleChanges)
+	d.finish(ctx, group, "refreshing materialized views", reign.RefreshViews)
 }
 
 // feedTwin waits for the first lease, which arms the fence. So no sync point exists, and no failover is possible, while

@@ -59,6 +59,9 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		return b, false, fmt.Errorf("could not clear away interrupted schema changes: %w", err)
 	}
+	if err := discardLocalContents(ctx, conn, term); err != nil {
+		return b, false, err
+	}
 	if b, found, err = Newest(ctx, conn, u); !found {
 		return b, false, err
 	}

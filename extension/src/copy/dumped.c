@@ -45,7 +45,7 @@ static bool guarding = false;
 Datum
 tidemark_hold_schema(PG_FUNCTION_ARGS)
 {
-	tm_lock_schema_changes();
+	tm_lock_schema_changes_when_logged();
 	PG_RETURN_VOID();
 }
 

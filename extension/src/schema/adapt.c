@@ -265,7 +265,7 @@ tm_adapt_statement(Node *tree, const char *bound)
 	char	   *database = get_database_name(MyDatabaseId);
 	Oid			relid = target_of(tree);
 
-	/* What these hold here is left over from when this server was the primary. */
+	/* An extension's script may have filled these here, with other rows than the primary has. */
 	if (OidIsValid(relid) && IsA(tree, IndexStmt) && get_rel_relkind(relid) == RELKIND_MATVIEW && ((IndexStmt *) tree)->unique)
 		tm_clear_table(relid);
 	if (OidIsValid(relid) && get_rel_relkind(relid) == RELKIND_RELATION && get_rel_persistence(relid) == RELPERSISTENCE_UNLOGGED)

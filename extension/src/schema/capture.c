@@ -97,15 +97,17 @@ void
 tm_lock_schema_changes(void)
 {
 	LockDatabaseObject(ExtensionRelationId, get_extension_oid("tidemark", false), 1, ExclusiveLock);
+	tm_share_roles();
 }
 
-static void
-unlock_schema_changes(void)
+void
+tm_unlock_schema_changes(void)
 {
 	Oid			extension = get_extension_oid("tidemark", true);
 
 	if (OidIsValid(extension))
 		UnlockDatabaseObject(ExtensionRelationId, extension, 1, ExclusiveLock);
+	tm_unshare_roles();
 }
 
 /* A statement takes its place when it first has an effect. */
@@ -353,6 +355,46 @@ run_concurrent_build(Utility *utility, IndexStmt *index)
 	UnlockRelationIdForSession(&table, ShareUpdateExclusiveLock);
 }
 
+static TmStatement *
+describe_statement(Utility *utility)
+{
+	TmStatement *described = palloc0(sizeof(TmStatement));
+	int			length = utility->plan->stmt_len;
+	const char *sql;
+
+	described->tree = copyObject(utility->plan->utilityStmt);
+	described->location = utility->plan->stmt_location;
+	sql = CleanQuerytext(utility->source, &described->location, &length);
+	described->sql = pnstrdup(sql, length);
+	described->environment = tm_describe_environment(described->sql);
+	return described;
+}
+
+/* For a statement in another database of this server.  See elsewhere.c. */
+static void
+follow_elsewhere(Utility *utility)
+{
+	Node	   *tree = utility->plan->utilityStmt;
+
+	if (IsA(tree, ReassignOwnedStmt) || IsA(tree, DropOwnedStmt))
+	{
+		ItemPointerData before = tm_database_row_version();
+
+		run(utility);
+		tm_check_database_row(before);
+	}
+	else if (tm_changes_shared_objects(tree))
+	{
+		TmStatement *shared = describe_statement(utility);
+
+		tm_begin_change_elsewhere(tree);
+		run(utility);
+		tm_end_change_elsewhere(shared);
+	}
+	else
+		run(utility);
+}
+
 static void
 follow(Utility *utility)
 {
@@ -361,19 +403,13 @@ follow(Utility *utility)
 	bool		builds = IsA(tree, IndexStmt) && tm_is_concurrent(tree);
 	bool		may_replicate = !tm_names_only_local_relations(tree);
 	bool		locks = may_replicate && !builds && !IsA(tree, TruncateStmt);
-	int			length = utility->plan->stmt_len;
-	const char *sql;
 	CommandId	command;
 
-	statement = palloc0(sizeof(TmStatement));
-	statement->tree = copyObject(tree);
-	statement->location = utility->plan->stmt_location;
-	sql = CleanQuerytext(utility->source, &statement->location, &length);
-	statement->sql = pnstrdup(sql, length);
-	statement->environment = tm_describe_environment(statement->sql);
-
+	statement = describe_statement(utility);
 	if (locks)
 		tm_lock_schema_changes();
+	if (may_replicate && !IsA(tree, TruncateStmt))
+		tm_log_role_changes();
 	statement->scope = tm_statement_scope(statement->tree);
 	tm_check_before(statement);
 	if (may_replicate)
@@ -396,7 +432,7 @@ follow(Utility *utility)
 	if (change->logged)
 		return;
 	if (!conclude(GetCurrentCommandId(false) != command) && locks)
-		unlock_schema_changes();
+		tm_unlock_schema_changes();
 }
 
 /* These can rebuild an invalid index, and CLUSTER also marks an index. */
@@ -472,8 +508,6 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	Node	   *tree = plan->utilityStmt;
 	bool		maintains = rebuilds_indexes(tree);
 
-	if (!tm_internal && !tm_in_gate())
-		tm_check_other_database(tree);
 	if (context != PROCESS_UTILITY_SUBCOMMAND && tm_treatment_of(tree) == TM_REFUSE && tm_is_captured())
 		tm_refuse(CreateCommandName(tree), "This release of Tidemark does not know that kind of statement.",
 				  "Upgrade Tidemark. Or run it on this server and on its twin, after SET tidemark.internal = on.");
@@ -489,6 +523,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
 		(XactReadOnly && !maintains))
 		run(&utility);
+	else if (!tm_internal && !tm_in_gate() && tm_is_beside_enrolled())
+		follow_elsewhere(&utility);
 	else if (statement != NULL && creating_extension)
 	{
 		/* The standby runs the whole script as one statement. */

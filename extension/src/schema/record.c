@@ -20,6 +20,7 @@
 #include "commands/tablespace.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/formatting.h"
 #include "utils/guc_tables.h"
@@ -267,6 +268,20 @@ record_text(TmStatement *statement)
 		put_member(json, "default_search_path", GetConfigOptionResetString("search_path"));
 	}
 	return json;
+}
+
+/* For a statement that was made in another database: JSON that holds no secret, and that needs nothing of that database. */
+char *
+tm_note_of_role_change(TmStatement *statement)
+{
+	Node	   *tree = statement->tree;
+	char	   *without_password = with_password(statement, "PASSWORD NULL");
+	StringInfo	json = begin_record(without_password ? without_password : statement->sql, statement->environment);
+
+	if (without_password != NULL)
+		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
+				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
+	return psprintf("{%s}", json->data);
 }
 
 static bool

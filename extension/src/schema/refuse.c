@@ -34,18 +34,6 @@ tm_refuse(const char *what, const char *detail, const char *hint)
 			 errhint("%s", hint)));
 }
 
-/* Roles belong to the whole server, but only one database's log is read. */
-void
-tm_check_other_database(Node *tree)
-{
-	if ((IsA(tree, CreateRoleStmt) || IsA(tree, AlterRoleStmt) || IsA(tree, DropRoleStmt) || IsA(tree, GrantRoleStmt) ||
-		 (IsA(tree, AlterRoleSetStmt) && ((AlterRoleSetStmt *) tree)->database == NULL) ||
-		 (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_ROLE)) && tm_is_beside_primary())
-		tm_refuse("a change to a role that is made in another database",
-				  "The standby would not learn of it.",
-				  psprintf("Connect to database \"%s\" and run it there.", GetConfigOption("tidemark.database", false, false)));
-}
-
 static void
 refuse_mixture(void)
 {

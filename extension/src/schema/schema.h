@@ -9,6 +9,7 @@
  * subscription.c	and one that comes without a statement
  * catalogs.c	and writes to the system catalogs
  * detaching.c	statements that meet a partition which is half detached
+ * elsewhere.c	changes to roles that are made from another database
  * nested.c		functions that change something in the middle of a statement
  * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
@@ -16,6 +17,7 @@
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
  * tablespaces.c	where it puts relations there
+ * contents.c	empties unlogged tables and materialized views on a former primary
  * labels.c		lets a batch use an enum label that it added
  * former.c		reads a table at a sync point without its row type
  * query.c		calls the helpers that are written in SQL
@@ -90,6 +92,7 @@ typedef struct TmChange
 extern bool tm_is_captured(void);
 extern TmStatement *tm_statement_in_progress(void);
 extern void tm_lock_schema_changes(void);
+extern void tm_unlock_schema_changes(void);
 extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql);
 
 /* known.c */
@@ -109,7 +112,6 @@ extern int	tm_name_scope(RangeVar *name);
 extern List *tm_dependencies_of(Oid class, Oid object);
 
 /* refuse.c */
-extern void tm_check_other_database(Node *tree);
 extern void tm_check_before(TmStatement *statement);
 extern void tm_check_after(TmStatement *statement);
 pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);
@@ -126,6 +128,17 @@ extern void tm_refuse_collation_import(void);
 extern List *tm_half_detached_tables(void);
 extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);
 extern void tm_check_half_detached(TmStatement *statement);
+
+/* elsewhere.c */
+extern bool tm_changes_shared_objects(Node *tree);
+extern void tm_begin_change_elsewhere(Node *tree);
+extern void tm_end_change_elsewhere(TmStatement *statement);
+extern ItemPointerData tm_database_row_version(void);
+extern void tm_check_database_row(ItemPointerData before);
+extern void tm_share_roles(void);
+extern void tm_unshare_roles(void);
+extern void tm_log_role_changes(void);
+extern void tm_lock_schema_changes_when_logged(void);
 
 /* nested.c */
 extern void tm_note_nested(TmStatement *statement, const char *deed);
@@ -160,6 +173,7 @@ extern char *tm_describe_environment(const char *sql);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
+extern char *tm_note_of_role_change(TmStatement *statement);
 extern void tm_log_change(TmChange *change);
 
 /* adapt.c */

@@ -25,6 +25,8 @@ const (
 	Failure Level = "failure"
 	// Warning: it works, at a cost that the operator should know of.
 	Warning Level = "warning"
+	// Note: nothing is wrong, but the operator should not learn of it in a failover.
+	Note Level = "note"
 )
 
 // Area groups the checks.
@@ -72,9 +74,9 @@ func Examine(ctx context.Context, cfg *config.Config, t *transport.Transport, ca
 	r.checkEtcd(cfg, s)
 	r.checkProcesses(cfg, s)
 	r.checkServers(cfg, s)
-	order := areas()
+	order, levels := areas(), []Level{Failure, Warning, Note}
 	slices.SortStableFunc(r.Findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(slices.Index(order, a.Area), slices.Index(order, b.Area)), cmp.Compare(a.Level, b.Level))
+		return cmp.Or(cmp.Compare(slices.Index(order, a.Area), slices.Index(order, b.Area)), cmp.Compare(slices.Index(levels, a.Level), slices.Index(levels, b.Level)))
 	})
 	return r
 }

@@ -68,6 +68,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		}
 		c.checkPatroni()
 		c.checkTables()
+		c.noteWhatStaysLocal()
 		for _, twin := range reached {
 			if twin.server.Node == c.server.Node && twin.server.Cluster != c.server.Cluster && !twin.Replica {
 				c.checkAsStandbyOf(twin, all)
@@ -232,9 +233,8 @@ func (c serverCheck) checkTables() {
 		names     []string
 		fact, fix string
 	}{
-		{c.Unlogged, "unlogged tables cannot be replicated", "ALTER TABLE ... SET LOGGED, or move them to a schema in exclude_schemas."},
 		{c.Keyless, "each update or delete scans a table that has no unique index", "Add a primary key, unless they are only inserted into."},
-		{c.Views, "the contents of materialized views are not replicated", "Refresh them after a handoff."},
+		{c.Unrefreshed, "materialized views could not be refreshed after the last handoff", "Mend the cause, and run REFRESH MATERIALIZED VIEW."},
 		{c.Databases, "other databases are not replicated", "Move what must survive the loss of a region into the replicated one."},
 	} {
 		if len(kind.names) > 0 {

@@ -43,18 +43,23 @@ type serverFacts struct {
 	Created   bool              `json:"created"`
 	Settings  map[string]string `json:"settings"`
 	// RequiredIn is the file that sets tidemark.require_enrolment, if one does.
-	RequiredIn   string   `json:"required_in"`
-	OtherSlots   int      `json:"other_slots"`
-	Bytes        int64    `json:"bytes"`
-	Tables       int      `json:"tables"`
-	Unlogged     []string `json:"unlogged"`
-	Keyless      []string `json:"keyless"`
-	Views        []string `json:"views"`
-	LargeObjects bool     `json:"large_objects"`
-	Prepared     []string `json:"prepared"`
-	Databases    []string `json:"databases"`
-	Extensions   []string `json:"extensions"`
-	Installable  []string `json:"installable"`
+	RequiredIn    string   `json:"required_in"`
+	OtherSlots    int      `json:"other_slots"`
+	Bytes         int64    `json:"bytes"`
+	Tables        int      `json:"tables"`
+	Unlogged      []string `json:"unlogged"`
+	Excluded      []string `json:"excluded"`
+	Tablespaces   []string `json:"tablespaces"`
+	Publications  []string `json:"publications"`
+	Subscriptions []string `json:"subscriptions"`
+	Unrefreshed   []string `json:"-"`
+	Keyless       []string `json:"keyless"`
+	Views         []string `json:"views"`
+	LargeObjects  bool     `json:"large_objects"`
+	Prepared      []string `json:"prepared"`
+	Databases     []string `json:"databases"`
+	Extensions    []string `json:"extensions"`
+	Installable   []string `json:"installable"`
 	// Patroni says that it runs the server. Rewinders are the roles that it could give to pg_rewind.
 	Patroni   bool       `json:"patroni"`
 	Rewinders []rewinder `json:"rewinders"`
@@ -110,6 +115,10 @@ SELECT json_build_object(
     'keyless', ARRAY(SELECT oid::regclass::text FROM replicated c WHERE relkind = 'r' AND relpersistence = 'p'
                      AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique) ORDER BY 1),
     'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
+    'excluded', ARRAY(SELECT nspname FROM pg_namespace WHERE nspname = ANY ($1::text[]) ORDER BY 1),
+    'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),
+    'publications', ARRAY(SELECT pubname FROM pg_publication ORDER BY 1),
+    'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN pg_database d ON d.oid = subdbid WHERE datname = current_database() ORDER BY 1),
     'large_objects', EXISTS (SELECT FROM pg_largeobject_metadata),
     'prepared', ARRAY(SELECT gid FROM pg_prepared_xacts WHERE gid NOT LIKE 'tidemark%' ORDER BY 1),
     'databases', ARRAY(SELECT datname FROM pg_database WHERE NOT datistemplate AND datname NOT IN ('postgres', current_database()) ORDER BY 1),
@@ -169,6 +178,9 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
 	}
 	if f.Superuser && f.identity == nil {
+		if err := conn.QueryRow(ctx, unrefreshedSQL).Scan(&f.Unrefreshed); err != nil {
+			return err
+		}
 		if err := conn.QueryRow(ctx, `SELECT row_to_json(s) FROM (SELECT shard_pattern, excluded_schemas, armed FROM tidemark.node) s`).Scan(&f.scope); err != nil {
 			return err
 		}

@@ -69,6 +69,9 @@ func seal(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 		}
 	}
 	started := time.Now()
+	if err := refuseWritesOnceRolesAreLogged(ctx, conn, role.Epoch); err != nil {
+		return err
+	}
 	clock, err := Drain(ctx, conn, role.Epoch)
 	if err != nil {
 		return err

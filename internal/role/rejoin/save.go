@@ -45,6 +45,11 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 		case !found:
 			unread = "its replication slot is gone"
 		}
+		if unread == "" {
+			if err := s.addRoleChanges(ctx); err != nil {
+				return "", "", err
+			}
+		}
 		switch {
 		case unread != "":
 			return "", "", errUnread // what was read so far must not be stored twice
@@ -107,6 +112,17 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 	s.report = append(s.report, []any{int64(s.reign), s.position, int64(r.Commit.Timestamp), int64(r.Commit.LSN), int64(r.Commit.XID), text})
 	s.size += len(r.Raw) + len(text) + changeOverhead
 	return nil
+}
+
+// addRoleChanges takes the changes to roles that were made from another database, and had not reached the log. They have no
+// commit there, so the report files them under the first moment that was lost.
+func (s *saver) addRoleChanges(ctx context.Context) error {
+	rows, _ := s.tx.Query(ctx, `WITH taken AS (DELETE FROM tidemark.role_change_notes RETURNING *) SELECT note FROM taken ORDER BY number`)
+	notes, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
+	for i := 0; err == nil && i < len(notes); i++ {
+		err = s.add(ctx, &change.Record{Kind: change.KindSchema, Commit: change.Commit{Timestamp: s.u}, Schema: notes[i]})
+	}
+	return err
 }
 
 func (s *saver) store(ctx context.Context) error {
