@@ -25,6 +25,15 @@ func commitReplica(t *testing.T, leader *pgtest.Server, admin *pgx.Conn) *pgtest
 	return r
 }
 
+// commitPlainServer gives a server without the library, as the other end of a subscription usually is.
+func commitPlainServer(t *testing.T) *pgtest.Server {
+	s := pgtest.New(t)
+	pgtest.Must(t, s.Init())
+	pgtest.Must(t, s.Configure("wal_level = logical", "shared_buffers = 32MB", "fsync = off"))
+	s.Boot()
+	return s
+}
+
 func TestClockAndMarksNeverGoBackOverAPromotion(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	replica := commitReplica(t, s, admin)
@@ -83,7 +92,7 @@ func TestPreparedTransactionAndRefusalSurviveAPromotion(t *testing.T) {
 // A subscription's worker truncates without running a statement, so the rows would vanish from the primary alone.
 func TestSubscriptionCannotTruncateAReplicatedTable(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
-	source := pgtest.Start(t)
+	source := commitPlainServer(t)
 	source.Exec(`CREATE TABLE moved (a int PRIMARY KEY); INSERT INTO moved VALUES (1); CREATE PUBLICATION p FOR TABLE moved`)
 	s.Exec(`CREATE TABLE moved (a int PRIMARY KEY)`)
 	s.Exec(`CREATE SUBSCRIPTION s CONNECTION '` + source.Conninfo("postgres") + `' PUBLICATION p WITH (disable_on_error)`)
@@ -98,7 +107,7 @@ func TestSubscriptionCannotTruncateAReplicatedTable(t *testing.T) {
 
 func TestSubscriptionsWritesAreStampedAndFenced(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
-	source := pgtest.Start(t)
+	source := commitPlainServer(t)
 	source.Exec(`CREATE TABLE moved (a int PRIMARY KEY); INSERT INTO moved VALUES (1); CREATE PUBLICATION p FOR TABLE moved`)
 	s.Exec(`CREATE TABLE moved (a int PRIMARY KEY)`)
 	s.Exec(`ALTER SYSTEM SET wal_retrieve_retry_interval = '100ms'`)

@@ -128,15 +128,32 @@ func TestOnlyASuperuserChangesOrLocksOurTables(t *testing.T) {
 	for _, attack := range []string{
 		`DELETE FROM tidemark.clock_ceiling`, `UPDATE tidemark.pins SET highest_epoch = 99`, `TRUNCATE tidemark.clock_ceiling`,
 		`INSERT INTO tidemark.decisions VALUES ('tidemark:n0:a', 1)`, `SELECT FROM tidemark.clock_ceiling FOR UPDATE`,
-		`BEGIN; LOCK tidemark.clock_ceiling`,
+		`BEGIN; LOCK tidemark.clock_ceiling`, `BEGIN; CREATE TEMP VIEW v AS TABLE tidemark.clock_ceiling; LOCK v`,
 	} {
 		commitExpect(t, app, attack, "42501", `ROLLBACK`, "")
 	}
 }
 
+func TestAnApplicationGainsNothingByPreparingForTheExtension(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	admin := s.Connect("postgres")
+	const rights = `
+		SELECT (SELECT count(*) FROM pg_proc WHERE pronamespace = 'tidemark'::regnamespace AND has_function_privilege('app', oid, 'EXECUTE'))
+		    || ' ' || has_schema_privilege('app', 'tidemark', 'CREATE') || ' ' || has_schema_privilege('app', 'tidemark', 'USAGE') || ' '
+		    || (SELECT string_agg(relname || ':' || p, ' ' ORDER BY relname, p) FROM pg_class, unnest('{SELECT,UPDATE,TRIGGER}'::text[]) p
+		         WHERE relnamespace = 'tidemark'::regnamespace AND relkind IN ('r', 'v') AND has_table_privilege('app', oid, p))`
+	usual := commitAsk(t, admin, `CREATE ROLE app; `+rights)
+	commitExpect(t, admin, `DROP EXTENSION tidemark; ALTER SCHEMA tidemark OWNER TO app`, "", `CREATE EXTENSION tidemark`, "42501",
+		`DROP SCHEMA tidemark; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app, PUBLIC;
+		 ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO app; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO app, PUBLIC`, "",
+		`CREATE EXTENSION tidemark`, "", rights, usual)
+}
+
 func TestAPublicationOfAllTablesLeavesOursOut(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	s.Exec(`CREATE PUBLICATION p FOR ALL TABLES`)
+	s.Exec(`VACUUM FULL tidemark.history, tidemark.node, tidemark.clock_ceiling`)
 	commitExpect(t, admin, `SELECT string_agg(schemaname || '.' || tablename, ' ') FROM pg_publication_tables`, "public.t",
 		`SELECT true FROM pg_create_logical_replication_slot('everything', 'test_decoding')`, "t")
 	ceiling := commitAsk(t, admin, `SELECT ceiling FROM tidemark.state()`)
@@ -145,8 +162,8 @@ func TestAPublicationOfAllTablesLeavesOursOut(t *testing.T) {
 	// A build with assertions ends pgoutput at the origin in which our timestamps travel.
 	var subscriber *pgtest.Server
 	if commitAsk(t, admin, `SHOW debug_assertions`) == "off" {
-		subscriber = pgtest.Start(t)
-		subscriber.Exec(`DROP EXTENSION tidemark; DROP SCHEMA tidemark; CREATE TABLE t (a int)`)
+		subscriber = commitPlainServer(t)
+		subscriber.Exec(`CREATE TABLE t (a int)`)
 		subscriber.Exec(`CREATE SUBSCRIPTION s CONNECTION '` + s.Conninfo("postgres") + `' PUBLICATION p`)
 		commitAwait(t, subscriber.Connect("postgres"), `bool_and(srsubstate = 'r') FROM pg_subscription_rel`)
 	}
@@ -154,7 +171,7 @@ func TestAPublicationOfAllTablesLeavesOursOut(t *testing.T) {
 		INSERT INTO tidemark.history SELECT 1, 1, 1, string_agg(sha256(n::text::bytea), '') FROM generate_series(1, 1000) n`)
 	s.Exec(`SET tidemark.internal = on; DELETE FROM tidemark.history`)
 	commitExpect(t, app, `INSERT INTO t VALUES (7); SELECT tidemark.decide('tidemark:n0:a', 1)`, "")
-	commitExpect(t, admin, `SELECT string_agg(data, ' ') FROM pg_logical_slot_peek_changes('everything', NULL, NULL) WHERE data LIKE 'table %'`,
+	commitExpect(t, admin, `SELECT string_agg(encode(data, 'escape'), ' ') FROM pg_logical_slot_peek_binary_changes('everything', NULL, NULL) WHERE data LIKE 'table %'`,
 		"table public.t: INSERT: a[integer]:7")
 	if subscriber != nil {
 		commitAwait(t, subscriber.Connect("postgres"), `max(a) = 7 FROM t`)

@@ -99,6 +99,7 @@ const rowsOddSettings = `SET TimeZone = 'Asia/Kathmandu'; SET DateStyle = 'SQL, 
 	SET search_path = public, tidemark`
 
 func TestRowsOfEveryTypeRoundTrip(t *testing.T) {
+	skipUnlessBuiltWith(t, "libxml")
 	t.Parallel()
 	var columns []string
 	for i, sample := range rowsSamples {
@@ -144,6 +145,7 @@ func TestRowsOfEveryTypeRoundTrip(t *testing.T) {
 }
 
 func TestRowsIgnoreTheSessionsSettings(t *testing.T) {
+	skipUnlessBuiltWith(t, "libxml")
 	t.Parallel()
 	w := rowsStartTwins(t, `CREATE TABLE t (id int PRIMARY KEY, a tstzrange, b interval, c bytea, d xml, e text[], f regclass, g date)`)
 	w.primary.run(rowsOddSettings)
@@ -168,6 +170,7 @@ func TestRowsWithToastedValues(t *testing.T) {
 }
 
 func TestRowsOfAHundredMegabytes(t *testing.T) {
+	skipUnlessBuiltWith(t, "lz4")
 	t.Parallel()
 	w := rowsStartTwins(t, `CREATE TABLE t (id int PRIMARY KEY, n int, big text COMPRESSION lz4)`)
 	w.step(`INSERT INTO t VALUES (1, 0, repeat(md5('x'), 100 * 32768))`)

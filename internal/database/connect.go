@@ -52,6 +52,8 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"role":                        "none",
 		"tidemark.epoch":              "0",
 		"standard_conforming_strings": "on",
+		"local_preload_libraries":     "",
+		"plpgsql.extra_errors":        "none",
 		"exit_on_error":               "off",
 		"array_nulls":                 "on",
 		"transform_null_equals":       "off",

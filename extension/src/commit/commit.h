@@ -306,7 +306,7 @@ pg_noreturn extern void tm_stall_refuse(void);
 
 /* own_tables.c */
 extern void tm_own_tables_init(void);
-extern void tm_own_tables_check_lock(const LockStmt *lock);
+extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);

@@ -56,13 +56,29 @@ require_superuser(Oid relid)
 				 errdetail("Only a superuser may change or lock Tidemark's tables.")));
 }
 
-/* Before LOCK TABLE.  The weakest lock is the one that any reader takes. */
+/* Locking a view locks the tables under it, which the statement does not name. */
+static void
+check_locks_held(LOCKMODE mode)
+{
+	LockData   *locks = GetLockStatusData();
+
+	for (int i = 0; i < locks->nelements; i++)
+	{
+		LockInstanceData *lock = &locks->locks[i];
+
+		if (lock->pid == MyProcPid && lock->locktag.locktag_type == LOCKTAG_RELATION &&
+			(lock->holdMask & LOCKBIT_ON(mode)) != 0 && is_own_table(lock->locktag.locktag_field2))
+			require_superuser(lock->locktag.locktag_field2);
+	}
+}
+
+/* Before LOCK TABLE, and again when it is "done".  The weaker modes hold up no reader or writer. */
 void
-tm_own_tables_check_lock(const LockStmt *lock)
+tm_own_tables_check_lock(const LockStmt *lock, bool done)
 {
 	ListCell   *cell;
 
-	if (lock->mode == AccessShareLock)
+	if (lock->mode < ShareLock)
 		return;
 	foreach(cell, lock->relations)
 	{
@@ -70,6 +86,8 @@ tm_own_tables_check_lock(const LockStmt *lock)
 
 		if (OidIsValid(relid) && is_own_table(relid))
 			require_superuser(relid);
+		if (done && get_rel_relkind(relid) == RELKIND_VIEW)
+			check_locks_held(lock->mode);
 	}
 }
 

@@ -296,7 +296,7 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	{
 		begin_statement();
 		if (IsA(node, LockStmt))
-			tm_own_tables_check_lock((LockStmt *) node);
+			tm_own_tables_check_lock((LockStmt *) node, false);
 		kind = context == PROCESS_UTILITY_SUBCOMMAND && outer == WRITES_TEMPORARY ? outer : kind_of(node);
 		if (kind == WRITES)
 			tm_note_write();
@@ -319,6 +319,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	writes.local |= kind == MAINTAINS || kind == WRITES_TEMPORARY;
 	if (finishing)
 		tm_prepared_end_finish();
+	if (IsA(node, LockStmt))
+		tm_own_tables_check_lock((LockStmt *) node, true);
 	if (IsA(node, CallStmt) || IsA(node, DoStmt))
 		tm_nextval_check();		/* PL/pgSQL evaluates a simple expression without the executor */
 }

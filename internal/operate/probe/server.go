@@ -166,8 +166,8 @@ func (s *Server) nameLockHolder(ctx context.Context, timeout error) error {
 	var pid *int
 	if s.conn.QueryRow(ctx, `
 		SELECT c.oid::regclass::text, l.pid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
-		WHERE l.granted AND l.mode = 'AccessExclusiveLock' AND c.relnamespace = 'tidemark'::regnamespace
-		  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) LIMIT 1`).Scan(&table, &pid) != nil {
+		WHERE l.mode = 'AccessExclusiveLock' AND c.relnamespace = 'tidemark'::regnamespace
+		  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) ORDER BY l.granted DESC LIMIT 1`).Scan(&table, &pid) != nil {
 		return timeout
 	}
 	const code problem.Code = "table_locked"
@@ -175,6 +175,6 @@ func (s *Server) nameLockHolder(ctx context.Context, timeout error) error {
 		return problem.New(code, "a prepared transaction holds a lock on %s", table).
 			WithHint("Find it in pg_prepared_xacts, and end it with tidemark.internal on.")
 	}
-	return problem.New(code, "pid %d holds a lock on %s", *pid, table).
+	return problem.New(code, "pid %d holds, or is first in line for, a lock on %s", *pid, table).
 		WithHint("End that transaction on %s: SELECT pg_terminate_backend(%d).", s.server.Name, *pid)
 }
