@@ -53,6 +53,7 @@ type Setup struct {
 func Scenarios() []Scenario {
 	return slices.Concat(
 		randomScenarios(),
+		pairScenarios(),
 		steadyScenarios(),
 		killScenarios(),
 		laggardScenarios(),

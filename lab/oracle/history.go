@@ -184,6 +184,7 @@ func Judge(h History) (Verdict, error) {
 	book.judgeStalls(h.Stalls)
 	if len(points) > 0 { // without Tidemark, transfers have no timestamps
 		book.judgeOrder(h.Probes)
+		judgeTime(&v, h)
 	}
 	for _, report := range h.Losses {
 		book.judgeLosses(report, h.Handoffs)

@@ -232,6 +232,13 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.Amnesias = []Amnesia{{"east-n0-a", 270, 450}}
 		}, []Rule{StrayCommit}},
 
+		"U is a day ahead":              {func(s *story) { s.Sightings = []Sighting{{Point: Point{U: 86400e6}, Seen: 600}} }, []Rule{WrongTime}},
+		"U is a day ahead, and says so": {func(s *story) { s.Sightings = []Sighting{{Point: Point{U: 86400e6}, Seen: 600, ClockAhead: 86400e3}} }, nil},
+		"a commit is dated an hour early": {func(s *story) {
+			s.Sightings = []Sighting{{Point: s.Listings[0].Points[2], Seen: 3601e6}}
+			s.Transfers[after].Sent, s.Transfers[after].Ended = 3600e6, 3600e6+5
+		}, []Rule{WrongTime}},
+
 		"a point is skipped":       {func(s *story) { s.Listings[0].Points = slices.Delete(s.Listings[0].Points, 1, 2) }, []Rule{LostPoint}},
 		"a table lacks its first":  {func(s *story) { s.Listings[1].Points = s.Listings[1].Points[1:] }, []Rule{LostPoint}},
 		"a table lacks its last":   {func(s *story) { s.Listings[1].Points = s.Listings[1].Points[:2] }, []Rule{LostPoint}},
