@@ -61,7 +61,7 @@ type Agent struct {
 func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.Transport, log *slog.Logger) *Agent {
 	lastError := &probe.LastError{}
 	log = lastError.Watch(log)
-	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server)}
+	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server, t.Keyring())}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)

@@ -120,6 +120,9 @@ func byAddress(cfg *config.Config) map[string]identity.Applicant {
 // Who is the holder of this transport. In plain text it is an operator, named after the local user and unproven.
 func (t *Transport) Who() identity.Identity { return t.who }
 
+// Keyring is the holder's credentials, or nil in plain text.
+func (t *Transport) Keyring() *identity.Keyring { return t.keyring }
+
 // Expires is when the holder's certificate does. It is zero in plain text.
 func (t *Transport) Expires() time.Time {
 	if t.keyring == nil {

@@ -230,9 +230,11 @@ func (x *Report) GetStoredMarker() uint64 {
 }
 
 type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	U             int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	U      int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The primary's, for u or a later timestamp.
+	Word          *Word `protobuf:"bytes,3,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Seal) GetU() int64 {
 func (x *Seal) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
+	}
+	return nil
+}
+
+func (x *Seal) GetWord() *Word {
+	if x != nil {
+		return x.Word
 	}
 	return nil
 }
@@ -448,7 +457,7 @@ var File_internal_wire_barrier_proto protoreflect.FileDescriptor
 
 const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\"i\n" +
+	"\x1binternal/wire/barrier.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"i\n" +
 	"\aSecured\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
@@ -463,10 +472,11 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x03R\breceived\x12\x14\n" +
 	"\x05offer\x18\x06 \x01(\x03R\x05offer\x12'\n" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
-	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\",\n" +
+	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\"S\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"p\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
+	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\"p\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
@@ -504,19 +514,21 @@ var file_internal_wire_barrier_proto_goTypes = []any{
 	(*Seal)(nil),        // 3: tidemark.v1.Seal
 	(*Directive)(nil),   // 4: tidemark.v1.Directive
 	(*Marker)(nil),      // 5: tidemark.v1.Marker
+	(*Word)(nil),        // 6: tidemark.v1.Word
 }
 var file_internal_wire_barrier_proto_depIdxs = []int32{
 	3, // 0: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
-	5, // 1: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
-	2, // 2: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
-	0, // 3: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
-	4, // 4: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
-	1, // 5: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: tidemark.v1.Seal.word:type_name -> tidemark.v1.Word
+	5, // 2: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
+	2, // 3: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
+	0, // 4: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
+	4, // 5: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
+	1, // 6: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_barrier_proto_init() }
@@ -524,6 +536,7 @@ func file_internal_wire_barrier_proto_init() {
 	if File_internal_wire_barrier_proto != nil {
 		return
 	}
+	file_internal_wire_feed_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

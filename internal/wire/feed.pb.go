@@ -536,7 +536,9 @@ type Cut struct {
 	// The sequences that have moved, sampled after the cut's commits.
 	Sequences map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The node's clock after that sample.
-	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	// On the last cut of a frame. It is outside the frame's checksum, being its own.
+	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,75 @@ func (x *Cut) GetSampledAt() int64 {
 	return 0
 }
 
+func (x *Cut) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// Word is a primary's agent's signature that its node has sent every commit at or below a timestamp. See package word.
+type Word struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Through   int64                  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The signer's, in DER form.
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Word) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Word) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Word) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_internal_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_feed_proto_rawDesc = "" +
@@ -639,16 +710,21 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
-	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xe8\x01\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\x8f\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
 	"\tsequences\x18\x03 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12\x1d\n" +
 	"\n" +
-	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a<\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12%\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012@\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"`\n" +
+	"\x04Word\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate2@\n" +
 	"\x04Feed\x128\n" +
 	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
@@ -664,7 +740,7 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_feed_proto_goTypes = []any{
 	(*ShipRequest)(nil),  // 0: tidemark.v1.ShipRequest
 	(*Twin)(nil),         // 1: tidemark.v1.Twin
@@ -674,24 +750,26 @@ var file_internal_wire_feed_proto_goTypes = []any{
 	(*CopySnapshot)(nil), // 5: tidemark.v1.CopySnapshot
 	(*Frame)(nil),        // 6: tidemark.v1.Frame
 	(*Cut)(nil),          // 7: tidemark.v1.Cut
-	nil,                  // 8: tidemark.v1.Cut.SequencesEntry
+	(*Word)(nil),         // 8: tidemark.v1.Word
+	nil,                  // 9: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
-	2, // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
-	1, // 1: tidemark.v1.ShipOpen.twin:type_name -> tidemark.v1.Twin
-	3, // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
-	4, // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
-	5, // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
-	7, // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
-	3, // 6: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	8, // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	0, // 8: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	6, // 9: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
+	1,  // 1: tidemark.v1.ShipOpen.twin:type_name -> tidemark.v1.Twin
+	3,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
+	4,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
+	5,  // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
+	7,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
+	3,  // 6: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
+	9,  // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	8,  // 8: tidemark.v1.Cut.word:type_name -> tidemark.v1.Word
+	0,  // 9: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	6,  // 10: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_feed_proto_init() }
@@ -709,7 +787,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/barrier"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -77,11 +78,12 @@ func (a *standIn) session(ctx context.Context, role fleet.Role) error {
 			}
 		}
 	}()
-	return a.apply(ctx, role.Grid, head, stream, directives)
+	return a.apply(ctx, role, head, stream, directives)
 }
 
 // apply sends a report at each cut and each seal.
-func (a *standIn) apply(ctx context.Context, grid fleet.Grid, head fleet.Marker, stream wire.Barrier_AttendClient, directives <-chan *wire.Directive) error {
+func (a *standIn) apply(ctx context.Context, role fleet.Role, head fleet.Marker, stream wire.Barrier_AttendClient, directives <-chan *wire.Directive) error {
+	grid := role.Grid
 	var targets []fleet.Timestamp
 	var received fleet.Timestamp
 	var sealed <-chan time.Time
@@ -97,7 +99,11 @@ func (a *standIn) apply(ctx context.Context, grid fleet.Grid, head fleet.Marker,
 			cut.Reset(time.Until(grid.Ceil(received+1).Time()) + roundTrip/2 + rand.N(cutSpread))
 		case <-sealed:
 			digest := a.journal.seal(a.server.Node, targets[0])
-			report.Seals = []*wire.Seal{{U: int64(targets[0]), Digest: digest[:]}}
+			vouched, err := word.Give(a.twin, role.Reign, targets[0])
+			if err != nil {
+				return err
+			}
+			report.Seals = []*wire.Seal{{U: int64(targets[0]), Digest: digest[:], Word: vouched}}
 			targets, sealed = targets[1:], nil
 		case directive := <-directives:
 			due = false

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
@@ -26,6 +27,7 @@ type standIn struct {
 	store     *store.Store
 	log       *slog.Logger
 	journal   *journal
+	twin      *identity.Keyring // signs what the twin's stream would carry
 
 	// These belong to the duty.
 	leader store.Leader
@@ -38,6 +40,13 @@ func newStandIn(cfg *config.Config, server config.Server, j *journal, log *slog.
 	var err error
 	if a.transport, err = transport.New(cfg, string(server.Name)); err != nil {
 		return nil, err
+	}
+	for _, cluster := range cfg.Clusters {
+		if cluster.Name != server.Cluster && !cfg.TLS.Disabled {
+			if a.twin, err = identity.Open(cfg.TLS.Dir, string(cluster.Node(server.Node).Servers[0].Name)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	a.store, err = store.Open(cfg, server.Cluster, a.transport)
 	return a, err

@@ -84,6 +84,7 @@ type Sealed struct {
 	fleet.Position
 	Digest  fleet.Digest
 	Changes map[string]int64 // rows before folding, by schema
+	Word    *wire.Word       // the primary's, that it has sent everything up to U
 	// Held says that the batch changed the schema and is only prepared. Release must come before the next batch.
 	Held bool
 }

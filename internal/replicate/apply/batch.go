@@ -26,6 +26,7 @@ type batch struct {
 	lastCut   fleet.Timestamp                 // the newest cut that is counted in expected
 	sequences []change.TableID                // those that moved
 	changes   map[string]int64
+	word      *wire.Word // the primary's newest among the frames; the last of them has a cut at or above end
 
 	message []byte         // being put together from frames
 	long    *io.PipeWriter // takes the rest of the message instead, if it is a long row
@@ -59,6 +60,9 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 			for table, tag := range cut.TableTags() {
 				b.expected[table] = b.expected[table].Plus(tag)
 			}
+		}
+		if cut.Word.GetThrough() > b.word.GetThrough() {
+			b.word = cut.Word
 		}
 		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
 		for id, value := range cut.Sequences {

@@ -50,7 +50,7 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 		}
 	}
 	b.state.Position = b.end
-	return Sealed{Position: b.end, Digest: row.Digest, Changes: b.changes, Held: b.inTransaction}, nil
+	return Sealed{Position: b.end, Digest: row.Digest, Word: b.word, Changes: b.changes, Held: b.inTransaction}, nil
 }
 
 // reconcile moves the node's checksums on by what the batch changed, and compares them with the primary's.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -23,14 +24,15 @@ type sender struct {
 	stream     wire.Feed_ShipServer
 	compressor *zstd.Encoder
 	counters   *counters
+	sign       func(through fleet.Timestamp) (*wire.Word, error)
 
 	mu     sync.Mutex
 	number uint64
 }
 
-func newSender(stream wire.Feed_ShipServer, c *counters) (*sender, error) {
+func newSender(stream wire.Feed_ShipServer, c *counters, sign func(fleet.Timestamp) (*wire.Word, error)) (*sender, error) {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(512<<10))
-	return &sender{stream: stream, compressor: compressor, counters: c}, err
+	return &sender{stream: stream, compressor: compressor, counters: c, sign: sign}, err
 }
 
 func (s *sender) send(p parcel) error {
@@ -45,6 +47,12 @@ func (s *sender) send(p parcel) error {
 		if len(p.records) == 0 {
 			n := min(len(p.cuts), cutsPerFrame)
 			frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
+		}
+		if len(frame.Cuts) > 0 {
+			var err error
+			if frame.Cuts[len(frame.Cuts)-1].Word, err = s.sign(frame.LastCut()); err != nil {
+				return err
+			}
 		}
 		if err := s.sendFrame(frame); err != nil {
 			return err

@@ -18,9 +18,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/decode"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -29,6 +31,7 @@ type Service struct {
 	wire.UnimplementedFeedServer
 	config   *config.Config
 	server   config.Server
+	keys     *identity.Keyring // nil in plain text
 	counters counters
 	head     atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
 
@@ -52,8 +55,8 @@ type Progress struct {
 }
 
 // NewService gives the service for one server.
-func NewService(cfg *config.Config, server config.Server) *Service {
-	return &Service{config: cfg, server: server}
+func NewService(cfg *config.Config, server config.Server, keys *identity.Keyring) *Service {
+	return &Service{config: cfg, server: server, keys: keys}
 }
 
 // Register adds the service to a gRPC server.
@@ -126,7 +129,7 @@ func (s *Service) Ship(stream wire.Feed_ShipServer) error {
 	s.counters.streams.Add(1)
 	defer s.counters.streams.Add(-1)
 	// A send that waits for credit ends only when this handler returns, so the work cannot be on its goroutine.
-	go func() { stop(s.ship(ctx, stop, stream, request.GetOpen(), role.Grid)) }()
+	go func() { stop(s.ship(ctx, stop, stream, request.GetOpen(), role)) }()
 	<-ctx.Done()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -135,13 +138,15 @@ func (s *Service) Ship(stream wire.Feed_ShipServer) error {
 	return s.lastErr
 }
 
-func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, grid fleet.Grid) error {
+func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, role fleet.Role) error {
 	from := open.GetFrom().Value()
 	copied, err := parseOverlap(open.GetOverlap())
 	if err != nil {
 		return err
 	}
-	out, err := newSender(stream, &s.counters)
+	out, err := newSender(stream, &s.counters, func(through fleet.Timestamp) (*wire.Word, error) {
+		return word.Give(s.keys, role.Reign, through)
+	})
 	if err != nil {
 		return err
 	}
@@ -166,7 +171,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 
 	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
 	defer overflow.close()
-	intervals := newCutter(grid, from, copied, overflow)
+	intervals := newCutter(role.Grid, from, copied, overflow)
 	sequences := sampler{conn: conn}
 	for {
 		message, long, err := log.Next()

@@ -13,9 +13,11 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -27,6 +29,8 @@ type Coordinator struct {
 	OnPublish func(fleet.Marker)
 	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
 	Now func() time.Time
+	// Keys checks the primary's word. It is nil in plain text.
+	Keys *identity.Keyring
 
 	self  config.Coordinator
 	store *store.Store
@@ -141,8 +145,14 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	r.post(func() { r.join(a) })
 	defer r.post(func() { r.leave(a) })
 	go func() {
+		words := word.Checker{Keys: c.Keys, Role: r.authority.Role, Node: a.node}
 		for {
 			report, err := stream.Recv()
+			for _, seal := range report.GetSeals() {
+				if err == nil {
+					err = words.Require(fleet.Timestamp(seal.U), seal.Word)
+				}
+			}
 			if err != nil {
 				end(err)
 				return

@@ -19,6 +19,8 @@ const (
 	// News of a marker waits for the next target, to share its message. Nothing waits for that news but a read at the
 	// newest D and a held schema change. A small fleet has little to save, so the wait is bounded by this for each node.
 	newsWaitPerNode = 400 * time.Microsecond
+	// maxEarliestAhead is far more than a clock may run ahead.
+	maxEarliestAhead = time.Minute
 	// An agent that lets outboxSize directives pile up loses its session.
 	outboxSize = 64
 	// Reports wait in their streams once inboxSize of them are queued.
@@ -115,6 +117,11 @@ func (r *round) leave(a *attendee) {
 
 func (r *round) report(a *attendee, m *wire.Report) {
 	if r.attendees[a.node] != a || !a.welcomed {
+		return
+	}
+	// Every node would wait for such a target, even once this session had ended.
+	if lead := max(r.head.U.Time().Sub(r.head.Time), 0); r.head.Number != 0 && m.Earliest > r.now().Add(lead+maxEarliestAhead).UnixMicro() {
+		a.end(errors.New("the node says that it can apply only up to a time that lies in the future"))
 		return
 	}
 	r.stored[a.node] = m.StoredMarker

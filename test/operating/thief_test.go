@@ -1,0 +1,139 @@
+package operating
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// thief has the key of the agent of standby node n0, and has stopped that agent.
+type thief struct {
+	*deployment
+	config    *config.Config
+	transport *transport.Transport
+	store     *store.Store
+}
+
+func (d *deployment) steal() *thief {
+	must(d.t, d.Kill(d.t.Context(), "agent:west-n0"))
+	cfg, err := config.Load(d.ConfigPath())
+	must(d.t, err)
+	network, err := transport.New(cfg, "west-n0-a")
+	must(d.t, err)
+	d.t.Cleanup(network.Close)
+	etcd, err := store.Open(cfg, "west", network)
+	must(d.t, err)
+	d.t.Cleanup(etcd.Close)
+	return &thief{d, cfg, network, etcd}
+}
+
+// openFeed takes the twin's stream from the end of its log.
+func (th *thief) openFeed(ctx context.Context) wire.Feed_ShipClient {
+	var end uint64
+	must(th.t, th.connect(th.Leaders("east")[0].AdminConninfo).QueryRow(ctx,
+		`SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&end))
+	conn, err := th.transport.Shared(th.config.Cluster("east").Node("n0").Servers[0].Address)
+	must(th.t, err)
+	feed, err := wire.NewFeedClient(conn).Ship(ctx)
+	must(th.t, err)
+	must(th.t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{Open: &wire.ShipOpen{
+		Twin: &wire.Twin{Deployment: th.config.Deployment, Cluster: "east", Node: "n0", Reign: 1}, From: &wire.Position{Resume: end},
+	}}}))
+	return feed
+}
+
+// claimToApply attends the barrier, and says that it has applied every target. It returns when it is turned away, or when a
+// sync point has been published on its word.
+func (th *thief) claimToApply(wordFor func(u int64) *wire.Word) error {
+	ctx, cancel := context.WithTimeout(th.t.Context(), pgtest.Patience)
+	defer cancel()
+	elected, err := th.store.Coordinator(ctx, "west")
+	must(th.t, err)
+	coordinator, err := th.config.Coordinator(elected.Name)
+	must(th.t, err)
+	conn, err := th.transport.Shared(coordinator.Address)
+	must(th.t, err)
+	barrier, err := wire.NewBarrierClient(conn).Attend(ctx)
+	must(th.t, err)
+	_ = barrier.Send(&wire.Report{Node: "n0", Term: elected.Term})
+	for {
+		directive, err := barrier.Recv()
+		if err != nil || len(directive.Published) > 0 {
+			return wire.FromStatus(err)
+		}
+		report := &wire.Report{Copied: true, Earliest: 1, Received: math.MaxInt64, Offer: math.MaxInt64}
+		for _, u := range directive.Targets {
+			report.Seals = append(report.Seals, &wire.Seal{U: u, Digest: make([]byte, 32), Word: wordFor(u)})
+		}
+		_ = barrier.Send(report)
+	}
+}
+
+func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	d.load()
+	d.awaitPoint()
+	th := d.steal()
+	role, err := th.store.Role(ctx)
+	must(t, err)
+	refused := func(what string, err error) {
+		t.Helper()
+		if !problem.Has(wire.FromStatus(err), problem.Forbidden) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+
+	for _, node := range role.Nodes {
+		in, err := th.store.Incumbent(ctx, role, "east", node)
+		must(t, err)
+		_, err = th.store.Replace(ctx, role, "east", node, in, store.Leader{Server: "east-n0-a", System: in.System, Timeline: 99})
+		refused("fencing a node of the primary", err)
+		_, err = th.store.ReportSeal(ctx, role, node, in.Leader, 1)
+		refused("forging a drain", err)
+
+		conn, err := th.transport.Shared(th.config.Cluster("east").Node(node).Servers[0].Address)
+		must(t, err)
+		_, err = wire.NewGossipClient(conn).Exchange(ctx, &wire.ClockReading{Fastest: time.Now().Add(24 * time.Hour).UnixMicro()})
+		refused("pushing the primary's clock", err)
+	}
+
+	refused("publishing a sync point without the primary", th.claimToApply(func(int64) *wire.Word { return nil }))
+	if t.Failed() {
+		t.FailNow()
+	}
+
+	// The primary moves its slot five times a second, so a few seconds of the stream give it every chance.
+	feeding, stopFeeding := context.WithCancel(ctx)
+	feed := th.openFeed(feeding)
+	var first fleet.Timestamp
+	for last := first; first == 0 || last.Sub(first) < 3*time.Second; {
+		must(t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Confirm{Confirm: math.MaxUint64}}))
+		frame, err := feed.Recv()
+		must(t, err)
+		last = max(last, frame.LastCut())
+		if first == 0 {
+			first = last
+		}
+	}
+	stopFeeding()
+
+	copiedAt := func() (at int64) {
+		must(t, d.connect(d.Leaders("west")[0].AdminConninfo).QueryRow(ctx, `SELECT 'shard_0000.accounts'::regclass::oid::bigint`).Scan(&at))
+		return at
+	}
+	before := copiedAt()
+	must(t, d.Start(ctx, "agent:west-n0"))
+	if r := d.awaitPoint(); r.Marker.ClockAhead() != 0 || copiedAt() != before {
+		t.Errorf("the node was copied again, or the clock is ahead: %+v", r.Marker)
+	}
+	d.tidemark("verify", "--deep")
+}
