@@ -8,6 +8,10 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## The path of a change
 
 - [The commit path](commit-path.md)
+- [Never hanging the primary](never-hanging-the-primary.md)
+- [Staying out of publications](staying-out-of-publications.md)
+- [Three holes in what a reply promises](what-a-reply-promises.md)
+- [Misuse of the protocol across nodes](misusing-the-protocol.md)
 - [The output plugin](output-plugin.md)
 - [Where rows are encoded and hashed](decoding-ceiling.md)
 - [What Tidemark costs the primary](cost-to-the-primary.md)
@@ -42,6 +46,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## Operating
 
 - [Naming the laggard](naming-the-laggard.md)
+- [A status that does not guess](status-does-not-guess.md)
 - [Who may do what](who-may-do-what.md)
 - [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
 

@@ -30,7 +30,7 @@ for another client's identifier, and the resolver would then commit the prepared
 | Make (identifier, role) the key | The stranger's row is then harmless. But a client with different roles on two nodes would have its prepared half rolled back in silence. |
 | **Record the role, and stop on a mismatch** | Chosen. A live client gets 40001 and rolls back. For an abandoned one the resolver cannot tell a stranger from a client with two roles, so it does neither, and says how to do each. |
 
-Any role can therefore still delay sync points, as it can by preparing under a home that does not exist. It can no longer make
+[That choice was later reversed](misusing-the-protocol.md). As it stood, any role could still delay sync points, as it could by preparing under a home that does not exist. It could no longer make
 one wrong.
 
 **Holding a commit between the two checks** needs no replica and no test hook. The decision's row is written after the first

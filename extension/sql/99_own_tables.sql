@@ -34,7 +34,7 @@ BEGIN
                   FROM pg_proc WHERE pronamespace = 'tidemark'::regnamespace
                 UNION ALL
                 SELECT CASE relkind WHEN 'S' THEN 'S' ELSE 'r' END, format('TABLE tidemark.%I', relname),
-                       CASE relkind WHEN 'v' THEN 'INSERT, UPDATE, DELETE, TRIGGER ON' ELSE 'ALL ON' END
+                       CASE WHEN relname IN ('shards', 'sync_points') THEN 'INSERT, UPDATE, DELETE, TRIGGER ON' ELSE 'ALL ON' END
                   FROM pg_class WHERE relnamespace = 'tidemark'::regnamespace AND relkind IN ('r', 'v', 'S')
                ) o (kind, name, from_public) ON o.kind = d.defaclobjtype::text
          WHERE d.defaclrole = (SELECT oid FROM pg_roles WHERE rolname = current_user)
