@@ -36,7 +36,8 @@ CREATE TABLE tidemark.markers (
     time     timestamptz NOT NULL,
     nodes    int         NOT NULL,
     checksum bytea       NOT NULL,
-    previous bytea       NOT NULL
+    previous bytea       NOT NULL,
+    back_to  bigint -- in the record of a fork: the sync point whose rows it has
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 

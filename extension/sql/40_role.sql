@@ -37,7 +37,8 @@ CREATE TABLE tidemark.reigns (
     -- As the standby: the next thing to do before it may follow, and the reason if it has to be copied again.
     todo   text CHECK (todo IN ('save', 'rewind', 'start', 'recopy')),
     recopy text,
-    CHECK (pin IS NULL OR todo IS NULL)
+    -- As the primary: it went on with all its commits after a handoff that got stuck. base_u and pin are then those of before.
+    resumed boolean NOT NULL DEFAULT false
 );
 
 -- What this node had committed beyond the base of a reign that began with a failover, in log order. Tidemark never

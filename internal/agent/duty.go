@@ -124,9 +124,11 @@ func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
 // takeSide does what is left of the node's part in the last handoff.
 func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) error {
 	if side == fleet.Primary {
-		return reign.Open(ctx, d.leaseEnv(), conn, d.role, func(ctx context.Context) error {
-			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
-		})
+		refill := func(ctx context.Context) error { return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log) }
+		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
+			return err
+		}
+		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Flush: d.archiver.Flush})
 	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Publishes() {
 		return err
@@ -175,8 +177,8 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err != nil || incumbent.Ceiling != 0 {
 		return cmp.Or(err, notEnrolled)
 	}
-	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Base); err != nil {
-		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Base.Number).
+	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil {
+		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
 			WithDetail("It is not enrolled.").WithHint("It stays fenced.")
 		return reign.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, reign.Unfillable(lacking, err))
 	}

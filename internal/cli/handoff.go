@@ -63,8 +63,15 @@ cannot be called off. It is safe to repeat.
 It first watches the leases in etcd. If the primary is alive, as when only the link is cut, it is refused unless you pass
 --accept-loss. A dry run says whether that is needed.
 
+It also checks that every node of the standby can reach the point, from its tables or from the archive. If one cannot, it offers
+the newest point that all can, and --accept-loss takes that. --point and --at choose an earlier point, as after a bad DELETE or
+DROP. The ledger then gets a record that names it. The sync points in between stay listed, and can be restored.
+
+If a node cannot open after all, there are two ways out. --to with the old primary returns there, with all that it had committed.
+--to with the new primary, and --point, starts again from an earlier point.
+
 It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage.`,
-		Example: "  tidemark failover --to west",
+		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
 
@@ -81,6 +88,12 @@ type handoffResult struct {
 	Losses []string `json:"losses,omitempty"`
 	// Forecast is what the dry run of a failover expects of the catching up.
 	Forecast *handoff.Forecast `json:"forecast,omitempty"`
+	// Fork is the number of the record that a failover to an earlier point appended to the ledger.
+	Fork   uint64       `json:"fork,omitempty"`
+	Course fleet.Course `json:"course,omitempty"`
+	// Ways and Advice are those of a dry run.
+	Ways   handoff.Ways `json:"ways,omitempty"`
+	Advice string       `json:"advice,omitempty"`
 }
 
 func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cobra.Command {
@@ -91,7 +104,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	var acceptDamage bool
 	var holdFor time.Duration
 	var wish handoff.Wish
+	var at string
 	if kind == fleet.Failover {
+		cmd.Flags().Uint64Var(&wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
+		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
+		cmd.MarkFlagsMutuallyExclusive("point", "at")
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 	} else {
@@ -104,6 +121,13 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if !cmd.Flags().Changed("hold-migrations") {
 			holdFor = *deadline / 2
+		}
+		// An empty variable in a script must not turn a failover to an earlier point into one to the last.
+		if cmd.Flags().Changed("at") || cmd.Flags().Changed("point") && wish.Point == 0 {
+			var err error
+			if wish.At, err = parseTime(at); err != nil {
+				return err
+			}
 		}
 		d, err := o.connect()
 		if err != nil {
@@ -118,14 +142,14 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if kind == fleet.Switchover {
 			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
 		} else {
-			wish.To = fleet.ClusterName(*to)
+			wish.To, wish.Patience = fleet.ClusterName(*to), *deadline/6
 			plan, err = planner.Failover(cmd.Context(), wish)
 		}
 		if err != nil {
 			return err
 		}
 		var damaged []string
-		if !plan.Begun && !plan.Needless {
+		if !plan.Begun && !plan.Needless && plan.Course == fleet.Across {
 			if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
 				return err
 			}
@@ -141,6 +165,10 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
 			now.Losses, now.Forecast = plan.Losses, plan.Forecast
+			now.Ways, now.Advice, now.Course = plan.Ways, plan.Advice, plan.Course
+			if plan.Target.Number != 0 {
+				now.Point, now.SyncPoint = plan.Target.Number, plan.Target
+			}
 			return o.print(now, func(w io.Writer) {
 				for _, loss := range plan.Losses {
 					fmt.Fprintf(w, "Needs --accept-loss: %s\n", loss)
@@ -157,7 +185,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse}
 		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
 		defer hold.Close()
-		if !plan.Begun {
+		if !plan.Begun || plan.Target.Number != 0 {
 			asked := time.Now()
 			if err := c.ask(cmd); err != nil {
 				return err
@@ -169,12 +197,12 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				}
 				left = max(left-time.Since(since), *deadline/2)
 			}
-			if !plan.Begun && time.Since(asked) > time.Second { // a scan may have ended meanwhile
+			if !plan.Begun && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
 				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
 					return err
 				}
 			}
-			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss}
+			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
 		}
@@ -182,7 +210,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
 		}
-		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, plan.Epoch < plan.Role.Epoch, timeout)
+		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, wish, plan.Epoch < plan.Role.Epoch, timeout)
 	}
 	return cmd
 }
@@ -211,6 +239,20 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 	switch role := plan.Role; {
 	case plan.Needless || plan.Epoch < role.Epoch:
 		fmt.Fprintf(w, "%s is the primary already, in epoch %d.\n", role.Primary, role.Epoch)
+		if plan.Advice != "" {
+			fmt.Fprintf(w, "Its handoff is stuck. %s\n", plan.Advice)
+		}
+	case plan.Course == fleet.Back:
+		fmt.Fprintf(w, "Failover back to %s, ending epoch %d, which %s could not open on every node.\n", role.Standby, role.Epoch, role.Primary)
+	case plan.Target.Number != 0:
+		to := role.Standby
+		if plan.Course == fleet.Again {
+			to = role.Primary
+		}
+		fmt.Fprintf(w, "Failover to %s at %s, ending epoch %d. The last is %s.\n", to, handoff.Describe(plan.Target), role.Epoch, handoff.Describe(plan.Head))
+		if refilled := plan.Ways.With(handoff.FromArchive); len(refilled) > 0 {
+			fmt.Fprintf(w, "%s will be restored from the archive, and takes no writes until that is done.\n", handoff.NameNodes(refilled))
+		}
 	case plan.Begun:
 		fmt.Fprintf(w, "A handoff from %s to %s is under way. Joining it.\n", role.Primary, role.Standby)
 	case kind == fleet.Switchover:
@@ -238,7 +280,7 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 const milliseconds = "2006-01-02 15:04:05.000 MST"
 
 // driveHandoff fails unless the handoff does what was asked, or had already swapped the clusters before the asking.
-func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, past bool, patience time.Duration) error {
+func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, wish handoff.Wish, past bool, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
@@ -256,6 +298,11 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 			WithHint(`It may have begun all the same. "tidemark handoffs" will say, once etcd answers.`)
 	case problem.Has(err, problem.Refused):
 		return err
+	case err != nil && h.Step() == fleet.Swapped:
+		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
+			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
+			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again. A node that cannot open leaves two ways out. %s`,
+				h.Kind, h.To, handoff.WaysOut(v.Role))
 	case err != nil:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
 			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
@@ -265,22 +312,34 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	case h.Step() == fleet.Aborted:
 		return problem.New(aborted, "could not switch over within the deadline: %s", h.Reason).
 			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
+	case !wish.Met(h) || wish.To != "" && wish.To != h.To:
+		return problem.New(problem.Superseded, "could not fail over as asked: another handoff ended epoch %d first", h.Epoch).
+			WithDetail("%s is the primary, from sync point %d.", h.To, h.Point.Number).WithHint(`Look at "tidemark handoffs" before you run this again.`)
 	case h.Kind == fleet.Failover && asked == fleet.Switchover && !past:
 		return problem.New(problem.Superseded, "could not switch over: a failover took its place").
 			WithDetail("%s is the primary, from sync point %d. Later commits were lost.", h.To, h.Point.Number).WithHint(`Run "tidemark rejoin".`)
 	}
 	result := handoffResult{Primary: h.To, Epoch: h.Epoch + 1, Point: h.Point.Number, SyncPoint: h.Point, Kind: h.Kind, Timeline: h.Timeline}
+	result.Fork, result.Course = h.Fork, h.Course
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
+		if h.Course == fleet.Back {
+			fmt.Fprintf(w, "%s is the primary again, in epoch %d, with all that it had committed.\n", h.To, result.Epoch)
+			fmt.Fprintf(w, "%s is fenced. \"tidemark rejoin\" lists what it committed, and makes it the standby.\n", h.From)
+			return
+		}
 		fmt.Fprintf(w, "%s is the primary in epoch %d, from sync point %d:\n", h.To, result.Epoch, p.Number)
 		fmt.Fprintf(w, "  U          %v  (%s)\n  D          %v\n  checksum   %v\n  published  %s\n",
 			p.U, p.U.Time().Format(milliseconds), p.D, p.Checksum, p.Time.Format(milliseconds))
+		if h.Fork != 0 {
+			fmt.Fprintf(w, "Sync point %d records the fork. \"tidemark lost-writes FILE\" lists what %s undid.\n", h.Fork, h.To)
+		}
 		if h.Kind == fleet.Failover {
 			if p.U < h.Secured {
 				fmt.Fprintf(w, "That is %v below the secured watermark.\n", h.Secured.Sub(p.U).Round(time.Millisecond))
 			}
 			fmt.Fprintf(w, "\"tidemark unapplied\" lists what %s had received after U.\n", h.To)
-			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", h.From)
+			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", v.Role.Standby)
 		}
 	})
 }
@@ -301,7 +360,7 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 	case fleet.Closed:
 		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)
 	case fleet.Swapped:
-		meaning = fmt.Sprintf("%s cannot write; epoch %d belongs to %s", h.From, h.Epoch+1, h.To)
+		meaning = fmt.Sprintf("%s cannot write in epoch %d; epoch %d belongs to %s", h.From, h.Epoch, h.Epoch+1, h.To)
 	case fleet.Done:
 		meaning = fmt.Sprintf("every node of %s takes writes", h.To)
 	case fleet.Aborting:
@@ -367,6 +426,9 @@ func handoffsCommand(o *options) *cobra.Command {
 				fmt.Fprintf(w, "Epoch %d: %s from %s to %s, begun by %s at %s\n", h.Epoch, h.Kind, h.From, h.To, h.Timeline[0].By, h.Timeline[0].At.Format(milliseconds))
 				for i := range h.Timeline {
 					printStep(w, h, i)
+				}
+				if h.Fork != 0 {
+					fmt.Fprintf(w, "  it went back to sync point %d, and sync point %d records that\n", h.Point.Number, h.Fork)
 				}
 				for _, table := range h.Damaged {
 					fmt.Fprintf(w, "  %s was promoted although it was known to be damaged\n", table)

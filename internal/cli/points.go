@@ -73,7 +73,11 @@ func (o *options) listPoints(ctx context.Context, cursor *ledger.Cursor, head fl
 		const row = "%10v  %5v  %-24v  %-16v  %-16v  %v\n"
 		fmt.Fprintf(o.out, row, "POINT", "EPOCH", "PUBLISHED", "U", "D", "CHECKSUM")
 		each = func(m fleet.Marker) error {
-			_, err := fmt.Fprintf(o.out, row, m.Number, m.Epoch, m.Time.UTC().Format("2006-01-02T15:04:05.000Z"), m.U, m.D, m.Checksum.Short()+clockNote(m))
+			checksum := m.Checksum.Short() + clockNote(m)
+			if m.BackTo != 0 {
+				checksum += fmt.Sprintf("  (a failover went back to %d)", m.BackTo)
+			}
+			_, err := fmt.Fprintf(o.out, row, m.Number, m.Epoch, m.Time.UTC().Format("2006-01-02T15:04:05.000Z"), m.U, m.D, checksum)
 			return err
 		}
 	}

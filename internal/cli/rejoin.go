@@ -65,7 +65,11 @@ file each time. If it is stopped, the agents carry on.`,
 		if role.Reign == 1 || role.Phase == fleet.Revoked {
 			return problem.New(problem.Refused, "cannot rejoin: no handoff has ended, so there is no old primary").WithHint(`"tidemark handoffs" lists them.`)
 		}
-		result := rejoinResult{Standby: role.Standby, Point: role.Base.Number, SyncPoint: role.Base, DryRun: c.dryRun}
+		if err := requireOpened(cmd.Context(), d, role); err != nil {
+			return err
+		}
+		origin := role.Origin()
+		result := rejoinResult{Standby: role.Standby, Point: origin.Number, SyncPoint: origin, DryRun: c.dryRun}
 		reports, err := d.store.Reports(cmd.Context(), role.Reign, store.Following)
 		if err != nil {
 			return err
@@ -75,7 +79,7 @@ file each time. If it is stopped, the agents carry on.`,
 			fmt.Fprintf(o.commentary(), "%s follows %s already.\n", role.Standby, role.Primary)
 		} else {
 			fmt.Fprintf(o.commentary(), "Rejoin of %s. %d nodes will save, and then undo, what they committed after sync point %d (%s).\n",
-				role.Standby, len(missing), role.Base.Number, role.Base.U.Time().Format(milliseconds))
+				role.Standby, len(missing), origin.Number, origin.U.Time().Format(milliseconds))
 		}
 		if c.dryRun {
 			return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
@@ -85,7 +89,7 @@ file each time. If it is stopped, the agents carry on.`,
 			if err := c.ask(cmd); err != nil {
 				return err
 			}
-			if asked, err = d.store.RequestRejoin(cmd.Context(), role.Reign, store.Rejoin{By: d.transport.Who().Name, Discard: *discard}); err != nil {
+			if asked, err = d.store.RequestRejoin(cmd.Context(), role, store.Rejoin{By: d.transport.Who().Name, Discard: *discard}); err != nil {
 				return err
 			}
 		}
@@ -94,6 +98,21 @@ file each time. If it is stopped, the agents carry on.`,
 		return o.followRejoin(ctx, d, role, asked, *file, result)
 	}
 	return cmd
+}
+
+// requireOpened keeps the old primary as it is for as long as it may be the only way out of a failover that is stuck.
+func requireOpened(ctx context.Context, d *deployment, role fleet.Role) error {
+	head, err := d.store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	unopened, err := handoff.Unopened(ctx, d.store, role, head)
+	if err != nil || len(unopened) == 0 {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot rejoin %q yet: %s of %q has not opened", role.Standby, handoff.NameNodes(unopened), role.Primary).
+		WithDetail("Until every node has, the old primary may be the only whole copy. Nothing was changed.").
+		WithHint(`"tidemark status" says what that node waits for. %s`, handoff.WaysOut(role))
 }
 
 func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Role, asked int64, file string, result rejoinResult) error {
@@ -112,13 +131,14 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 			step("copying", "%s is copied again: %s", node, why)
 		}
 	}
-	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), role.Base.Number)
+	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)
 
 	var nodes []config.Node
 	for _, name := range role.Nodes {
 		nodes = append(nodes, d.config.Cluster(role.Standby).Node(name))
 	}
-	if result.LostTransactions, err = saveLostWrites(ctx, file, nodes, role.Reign); err != nil {
+	result.LostTransactions, err = saveLostWrites(file, func(w io.Writer) (int, error) { return rejoin.WriteReport(ctx, w, nodes, role.Reign) })
+	if err != nil {
 		return err
 	}
 	step("reported", "%d transactions were lost", result.LostTransactions)
@@ -169,16 +189,16 @@ func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.
 }
 
 // saveLostWrites counts them, and writes them to a file if one is named. The file appears only when it is whole.
-func saveLostWrites(ctx context.Context, file string, nodes []config.Node, reign fleet.Epoch) (int, error) {
+func saveLostWrites(file string, write func(io.Writer) (int, error)) (int, error) {
 	if file == "" {
-		return rejoin.WriteReport(ctx, io.Discard, nodes, reign)
+		return write(io.Discard)
 	}
 	partial, err := os.OpenFile(file+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // it holds customers' rows
 	if err != nil {
 		return 0, problem.New(problem.BadConfig, "cannot write the lost writes: %w", err).WithHint("Run this again with another file. The nodes keep the report.")
 	}
 	defer os.Remove(partial.Name())
-	count, err := rejoin.WriteReport(ctx, partial, nodes, reign)
+	count, err := write(partial)
 	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
 		return 0, err
 	}

@@ -40,8 +40,13 @@ type Handoff struct {
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
 	Secured Timestamp `json:"secured,omitempty"`
-	// Point is the sync point from which the new reign started.
+	// Course and Target are what the operator of a failover chose. Without a Target it promotes the last sync point.
+	Course Course `json:"course,omitempty"`
+	Target Marker `json:"target,omitzero"`
+	// Point is the sync point from whose rows the new reign started.
 	Point Marker `json:"point,omitzero"`
+	// Fork is the number of the record that the failover appended to the ledger, if it went back.
+	Fork uint64 `json:"fork,omitempty"`
 	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.
 	Damaged []string `json:"damaged,omitempty"`
 	// Reason says why a switchover was aborted.

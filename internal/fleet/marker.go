@@ -50,6 +50,8 @@ type Marker struct {
 	Nodes    int       `json:"nodes"` // the checksum covers their names
 	Checksum Digest    `json:"checksum"`
 	Previous Digest    `json:"previous"`
+	// BackTo is set in the record of a fork. The rows are again those of the sync point with this number.
+	BackTo uint64 `json:"back_to,omitempty"`
 }
 
 // Hash covers every field, and through Previous the whole ledger before it.
@@ -61,7 +63,11 @@ func (m Marker) Hash() Digest {
 	for _, n := range []uint64{m.Number, uint64(m.Epoch), uint64(m.U), uint64(m.D), uint64(m.Time.UnixMicro()), uint64(m.Nodes)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	return blake3.Sum256(append(append(b, m.Checksum[:]...), m.Previous[:]...))
+	b = append(append(b, m.Checksum[:]...), m.Previous[:]...)
+	if m.BackTo != 0 {
+		b = binary.BigEndian.AppendUint64(b, m.BackTo)
+	}
+	return blake3.Sum256(b)
 }
 
 // Next builds the marker that follows m. D is the standby's clock, held above U and above the previous D.

@@ -47,6 +47,10 @@ type Role struct {
 	Reign Epoch `json:"reign"`
 	// Base is the sync point from which the reign started, or zero for the first.
 	Base Marker `json:"base"`
+	// Fork is set if the reign started from the rows of an earlier sync point. See Origin.
+	Fork Fork `json:"fork,omitzero"`
+	// Course is that of the failover that began the reign.
+	Course Course `json:"course,omitempty"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby

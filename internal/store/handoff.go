@@ -67,6 +67,8 @@ type Move struct {
 	ChangesRole bool
 	// Forget drops the leases and reports of the epochs before this one.
 	Forget fleet.Epoch
+	// Appends says that Role.Base is the record of a fork, which this move adds to the ledger.
+	Appends bool
 }
 
 // Standing reads the role record, the head, and the record of the handoff that ends an epoch.
@@ -83,8 +85,15 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	if m.ChangesRole {
 		writes = append(writes, put(s.roleKey(), m.Role))
 	}
-	if m.ChangesRole && m.Role.Reign > m.Handoff.Epoch {
-		when = append(when, s.headIs(m.Role.Base.Number))
+	switch base := m.Role.Base; {
+	case m.Appends:
+		when = append(when, s.headIs(base.Number-1))
+		writes = append(writes, put(s.headKey(), Tip{Marker: base, Under: m.Role.Revision}), put(s.markerKey(base.Number), base))
+	case m.ChangesRole && m.Role.Reign > m.Handoff.Epoch:
+		when = append(when, s.headIs(base.Number))
+	case m.Handoff.Course == fleet.Back && m.Handoff.Revision == 0:
+		// The old primary is to go on with all its commits, so none of its nodes may have been allowed to undo them.
+		when = append(when, unchanged(s.rejoinKey(m.Role.Reign), 0))
 	}
 	if m.Forget != 0 {
 		writes = append(writes, clientv3.OpDelete(s.epochPrefix(0), clientv3.WithRange(s.epochPrefix(m.Forget))))
@@ -133,11 +142,16 @@ type Rejoin struct {
 
 func (s *Store) rejoinKey(reign fleet.Epoch) string { return s.epochPrefix(reign) + "rejoin" }
 
-// RequestRejoin gives that consent, and the revision at which it was given. Giving it twice does no harm.
-func (s *Store) RequestRejoin(ctx context.Context, reign fleet.Epoch, r Rejoin) (int64, error) {
-	reply, err := s.txn(ctx, nil, []clientv3.Op{put(s.rejoinKey(reign), r)})
+// RequestRejoin gives that consent, and the revision at which it was given. Giving it twice does no harm. It is refused
+// once the role record has changed, since a failover may be returning to the very commits that it would undo.
+func (s *Store) RequestRejoin(ctx context.Context, role fleet.Role, r Rejoin) (int64, error) {
+	reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(s.roleKey(), role.Revision)}, []clientv3.Op{put(s.rejoinKey(role.Reign), r)})
 	if err != nil {
 		return 0, err
+	}
+	if !reply.Succeeded {
+		return 0, problem.New(problem.Superseded, "could not begin the rejoin: the role record changed meanwhile").
+			WithHint(`Look at "tidemark status", and run this again.`)
 	}
 	return reply.Header.Revision, nil
 }

@@ -21,19 +21,167 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AbandonedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	// The first reign after the caller's own.
+	Since         uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedRequest) Reset() {
+	*x = AbandonedRequest{}
+	mi := &file_internal_wire_role_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedRequest) ProtoMessage() {}
+
+func (x *AbandonedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_role_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedRequest.ProtoReflect.Descriptor instead.
+func (*AbandonedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_role_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AbandonedRequest) GetTwin() *Twin {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
+}
+
+func (x *AbandonedRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// The first part is a reign.Extent. Each later one is a step of history, or with "more" a piece of one.
+type AbandonedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       int64                  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Unbroken      bool                   `protobuf:"varint,2,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
+	U             int64                  `protobuf:"varint,3,opt,name=u,proto3" json:"u,omitempty"`
+	Step          int32                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
+	Table         int64                  `protobuf:"varint,5,opt,name=table,proto3" json:"table,omitempty"`
+	Delta         []byte                 `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
+	More          bool                   `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedPart) Reset() {
+	*x = AbandonedPart{}
+	mi := &file_internal_wire_role_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedPart) ProtoMessage() {}
+
+func (x *AbandonedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_role_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedPart.ProtoReflect.Descriptor instead.
+func (*AbandonedPart) Descriptor() ([]byte, []int) {
+	return file_internal_wire_role_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AbandonedPart) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *AbandonedPart) GetUnbroken() bool {
+	if x != nil {
+		return x.Unbroken
+	}
+	return false
+}
+
+func (x *AbandonedPart) GetU() int64 {
+	if x != nil {
+		return x.U
+	}
+	return 0
+}
+
+func (x *AbandonedPart) GetStep() int32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *AbandonedPart) GetTable() int64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *AbandonedPart) GetDelta() []byte {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
+func (x *AbandonedPart) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // The first part has the position and the summary. All may have sums.
 type BasePart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Summary       []byte                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	Sums          map[int64][]byte       `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Summary  []byte                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	Sums     map[int64][]byte       `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node went on with its own commits, and has no books for the base. This is then the only part.
+	Resumed       bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BasePart) Reset() {
 	*x = BasePart{}
-	mi := &file_internal_wire_role_proto_msgTypes[0]
+	mi := &file_internal_wire_role_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +193,7 @@ func (x *BasePart) String() string {
 func (*BasePart) ProtoMessage() {}
 
 func (x *BasePart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_role_proto_msgTypes[0]
+	mi := &file_internal_wire_role_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +206,7 @@ func (x *BasePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BasePart.ProtoReflect.Descriptor instead.
 func (*BasePart) Descriptor() ([]byte, []int) {
-	return file_internal_wire_role_proto_rawDescGZIP(), []int{0}
+	return file_internal_wire_role_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BasePart) GetPosition() *Position {
@@ -82,6 +230,13 @@ func (x *BasePart) GetSums() map[int64][]byte {
 	return nil
 }
 
+func (x *BasePart) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
+}
+
 // ClockReading is the fastest clock in the cluster, as far as the sender knows.
 type ClockReading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -92,7 +247,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_wire_role_proto_msgTypes[1]
+	mi := &file_internal_wire_role_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +259,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_role_proto_msgTypes[1]
+	mi := &file_internal_wire_role_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +272,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_wire_role_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_role_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockReading) GetFastest() int64 {
@@ -131,18 +286,31 @@ var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/role.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"\xc5\x01\n" +
+	"\x18internal/wire/role.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"O\n" +
+	"\x10AbandonedRequest\x12%\n" +
+	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xa7\x01\n" +
+	"\rAbandonedPart\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1a\n" +
+	"\bunbroken\x18\x02 \x01(\bR\bunbroken\x12\f\n" +
+	"\x01u\x18\x03 \x01(\x03R\x01u\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\x03R\x05table\x12\x14\n" +
+	"\x05delta\x18\x06 \x01(\fR\x05delta\x12\x12\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"\xdf\x01\n" +
 	"\bBasePart\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\x123\n" +
-	"\x04sums\x18\x03 \x03(\v2\x1f.tidemark.v1.BasePart.SumsEntryR\x04sums\x1a7\n" +
+	"\x04sums\x18\x03 \x03(\v2\x1f.tidemark.v1.BasePart.SumsEntryR\x04sums\x12\x18\n" +
+	"\aresumed\x18\x04 \x01(\bR\aresumed\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"(\n" +
 	"\fClockReading\x12\x18\n" +
-	"\afastest\x18\x01 \x01(\x03R\afastest2;\n" +
+	"\afastest\x18\x01 \x01(\x03R\afastest2\x85\x01\n" +
 	"\x05Reign\x122\n" +
-	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x012J\n" +
+	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
+	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +
 	"\x06Gossip\x12@\n" +
 	"\bExchange\x12\x19.tidemark.v1.ClockReading\x1a\x19.tidemark.v1.ClockReadingB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
@@ -158,26 +326,31 @@ func file_internal_wire_role_proto_rawDescGZIP() []byte {
 	return file_internal_wire_role_proto_rawDescData
 }
 
-var file_internal_wire_role_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_role_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_role_proto_goTypes = []any{
-	(*BasePart)(nil),     // 0: tidemark.v1.BasePart
-	(*ClockReading)(nil), // 1: tidemark.v1.ClockReading
-	nil,                  // 2: tidemark.v1.BasePart.SumsEntry
-	(*Position)(nil),     // 3: tidemark.v1.Position
-	(*Twin)(nil),         // 4: tidemark.v1.Twin
+	(*AbandonedRequest)(nil), // 0: tidemark.v1.AbandonedRequest
+	(*AbandonedPart)(nil),    // 1: tidemark.v1.AbandonedPart
+	(*BasePart)(nil),         // 2: tidemark.v1.BasePart
+	(*ClockReading)(nil),     // 3: tidemark.v1.ClockReading
+	nil,                      // 4: tidemark.v1.BasePart.SumsEntry
+	(*Twin)(nil),             // 5: tidemark.v1.Twin
+	(*Position)(nil),         // 6: tidemark.v1.Position
 }
 var file_internal_wire_role_proto_depIdxs = []int32{
-	3, // 0: tidemark.v1.BasePart.position:type_name -> tidemark.v1.Position
-	2, // 1: tidemark.v1.BasePart.sums:type_name -> tidemark.v1.BasePart.SumsEntry
-	4, // 2: tidemark.v1.Reign.Base:input_type -> tidemark.v1.Twin
-	1, // 3: tidemark.v1.Gossip.Exchange:input_type -> tidemark.v1.ClockReading
-	0, // 4: tidemark.v1.Reign.Base:output_type -> tidemark.v1.BasePart
-	1, // 5: tidemark.v1.Gossip.Exchange:output_type -> tidemark.v1.ClockReading
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: tidemark.v1.AbandonedRequest.twin:type_name -> tidemark.v1.Twin
+	6, // 1: tidemark.v1.BasePart.position:type_name -> tidemark.v1.Position
+	4, // 2: tidemark.v1.BasePart.sums:type_name -> tidemark.v1.BasePart.SumsEntry
+	5, // 3: tidemark.v1.Reign.Base:input_type -> tidemark.v1.Twin
+	0, // 4: tidemark.v1.Reign.Abandoned:input_type -> tidemark.v1.AbandonedRequest
+	3, // 5: tidemark.v1.Gossip.Exchange:input_type -> tidemark.v1.ClockReading
+	2, // 6: tidemark.v1.Reign.Base:output_type -> tidemark.v1.BasePart
+	1, // 7: tidemark.v1.Reign.Abandoned:output_type -> tidemark.v1.AbandonedPart
+	3, // 8: tidemark.v1.Gossip.Exchange:output_type -> tidemark.v1.ClockReading
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_role_proto_init() }
@@ -192,7 +365,7 @@ func file_internal_wire_role_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_role_proto_rawDesc), len(file_internal_wire_role_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Reign_Base_FullMethodName = "/tidemark.v1.Reign/Base"
+	Reign_Base_FullMethodName      = "/tidemark.v1.Reign/Base"
+	Reign_Abandoned_FullMethodName = "/tidemark.v1.Reign/Abandoned"
 )
 
 // ReignClient is the client API for Reign service.
@@ -30,6 +31,8 @@ const (
 type ReignClient interface {
 	// Base gives what the node held when the reign began, and where the reign starts in its log.
 	Base(ctx context.Context, in *Twin, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BasePart], error)
+	// Abandoned gives the published history that the node undid when it went back to an earlier sync point.
+	Abandoned(ctx context.Context, in *AbandonedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AbandonedPart], error)
 }
 
 type reignClient struct {
@@ -59,6 +62,25 @@ func (c *reignClient) Base(ctx context.Context, in *Twin, opts ...grpc.CallOptio
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Reign_BaseClient = grpc.ServerStreamingClient[BasePart]
 
+func (c *reignClient) Abandoned(ctx context.Context, in *AbandonedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[AbandonedPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Reign_ServiceDesc.Streams[1], Reign_Abandoned_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[AbandonedRequest, AbandonedPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Reign_AbandonedClient = grpc.ServerStreamingClient[AbandonedPart]
+
 // ReignServer is the server API for Reign service.
 // All implementations must embed UnimplementedReignServer
 // for forward compatibility.
@@ -67,6 +89,8 @@ type Reign_BaseClient = grpc.ServerStreamingClient[BasePart]
 type ReignServer interface {
 	// Base gives what the node held when the reign began, and where the reign starts in its log.
 	Base(*Twin, grpc.ServerStreamingServer[BasePart]) error
+	// Abandoned gives the published history that the node undid when it went back to an earlier sync point.
+	Abandoned(*AbandonedRequest, grpc.ServerStreamingServer[AbandonedPart]) error
 	mustEmbedUnimplementedReignServer()
 }
 
@@ -79,6 +103,9 @@ type UnimplementedReignServer struct{}
 
 func (UnimplementedReignServer) Base(*Twin, grpc.ServerStreamingServer[BasePart]) error {
 	return status.Error(codes.Unimplemented, "method Base not implemented")
+}
+func (UnimplementedReignServer) Abandoned(*AbandonedRequest, grpc.ServerStreamingServer[AbandonedPart]) error {
+	return status.Error(codes.Unimplemented, "method Abandoned not implemented")
 }
 func (UnimplementedReignServer) mustEmbedUnimplementedReignServer() {}
 func (UnimplementedReignServer) testEmbeddedByValue()               {}
@@ -112,6 +139,17 @@ func _Reign_Base_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Reign_BaseServer = grpc.ServerStreamingServer[BasePart]
 
+func _Reign_Abandoned_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(AbandonedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReignServer).Abandoned(m, &grpc.GenericServerStream[AbandonedRequest, AbandonedPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Reign_AbandonedServer = grpc.ServerStreamingServer[AbandonedPart]
+
 // Reign_ServiceDesc is the grpc.ServiceDesc for Reign service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -123,6 +161,11 @@ var Reign_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Base",
 			Handler:       _Reign_Base_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Abandoned",
+			Handler:       _Reign_Abandoned_Handler,
 			ServerStreams: true,
 		},
 	},

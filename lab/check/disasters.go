@@ -20,6 +20,26 @@ func disasterScenarios() []Scenario {
 		Name: "lost-or-cut", Summary: "status tells a cut link from a lost primary at every site, and failover leaves only the lost one unasked",
 		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
 		Play: repeat(lostOrCut),
+	}, {
+		Name: "bad-delete", Summary: "a failover to the time before a DELETE; the old primary rejoins with no copy, and both sides of the fork can be restored",
+		Full: Extent{Faults: 3}, Short: once, Setup: lightly,
+		Play: repeat(func(ctx context.Context, r *Run) error { return undoMistake(ctx, r, "DELETE FROM") }),
+	}, {
+		Name: "bad-drop", Summary: "a failover to the sync point before a DROP TABLE, for which that node is restored from the archive",
+		Full: Extent{Faults: 3}, Short: once, Setup: lightly,
+		Play: repeat(func(ctx context.Context, r *Run) error { return undoMistake(ctx, r, "DROP TABLE") }),
+	}, {
+		Name: "unreachable-point", Summary: "a standby node loses its disk and then the primary dies; failover offers the newest point that all nodes can reach",
+		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
+		Play: repeat(unreachablePoint),
+	}, {
+		Name: "stuck-failover-back", Summary: "a node cannot open after a failover, and the old primary, back intact, goes on with all its commits",
+		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
+		Play: repeat(stuckThenBack),
+	}, {
+		Name: "stuck-failover-again", Summary: "a node cannot open after a failover, and the same side starts again from an earlier point",
+		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
+		Play: repeat(stuckThenAgain),
 	}}
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,10 +43,16 @@ func handoffFaults() []Fault {
 // Handoff runs "switchover" or "failover" from the standby's site until it succeeds, and tells the oracle what it reported.
 // A refusal is allowed, because a handoff may be delayed; one that is refused for good is not.
 func (r *Run) Handoff(ctx context.Context, command string, flags ...string) (oracle.Handoff, error) {
-	handoff, to := oracle.Handoff{Planned: command == "switchover", Started: trial.Now()}, r.Standby()
+	return r.handoffTo(ctx, r.Standby(), command, flags...)
+}
+
+func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string) (oracle.Handoff, error) {
+	handoff := oracle.Handoff{Planned: command == "switchover", Started: trial.Now()}
 	var told struct {
 		Primary      string
 		Epoch, Point int64
+		Fork         int64
+		Course       string
 	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		err := r.Tidemark(ctx, to, &told, append([]string{command, "--yes", "--to", to}, flags...)...)
@@ -57,6 +64,7 @@ func (r *Run) Handoff(ctx context.Context, command string, flags ...string) (ora
 		return handoff, err
 	}
 	handoff.Primary, handoff.Epoch, handoff.Point, handoff.Finished = told.Primary, told.Epoch, told.Point, trial.Now()
+	handoff.Fork, handoff.Back, handoff.Accepted = told.Fork, told.Course == "back", slices.Contains(flags, "--accept-loss")
 	r.AddHandoff(handoff)
 	r.Logf("%s is the primary in epoch %d, from sync point %d, after %.1f s", told.Primary, told.Epoch, told.Point, float64(handoff.Finished-handoff.Started)/1e6)
 	if told.Primary != to {

@@ -96,7 +96,7 @@ func (s *sampler) watchLandings(ctx context.Context) {
 
 // readable reports whether a sync point is of this reign and of every node's copy. Live history serves no other.
 func (s *sampler) readable(point oracle.Sighting) bool {
-	return point.Number > s.trial.Reign().Point && point.Number >= s.oldest.Load()
+	return point.Number > max(s.trial.Reign().Point, s.trial.Reign().Fork) && point.Number >= s.oldest.Load()
 }
 
 // skipBefore is for a node whose new copy starts at this sync point.

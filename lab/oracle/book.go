@@ -121,7 +121,7 @@ func (b *book) belongs(t *payments.Transfer, legs uint8, s *Snapshot, this *samp
 		b.judgeUnknown(t, present, s, this)
 		return present
 	}
-	kept := b.kept(t)
+	kept := b.kept(t) || b.abandonedAt(t, s.U)
 	wanted := kept && t.Timestamp <= s.U
 	switch {
 	case wanted && !present:
@@ -134,10 +134,14 @@ func (b *book) belongs(t *payments.Transfer, legs uint8, s *Snapshot, this *samp
 	return wanted
 }
 
-// judgeUnknown holds a transfer of unknown outcome to one story. A handoff starts from the newest sync point, so what
-// any sync point holds must stay for good, even across reigns.
+// judgeUnknown holds a transfer of unknown outcome to one story. What any sync point holds must stay for good, even
+// across reigns, unless a failover went back to before that point.
 func (b *book) judgeUnknown(t *payments.Transfer, present bool, s *Snapshot, this *sample) {
 	held, lacked := b.presentAt[t.ID], b.absentAt[t.ID]
+	if held != nil && b.abandonedAt(t, held.u) && !b.abandonedAt(t, s.U) {
+		held = nil
+		delete(b.presentAt, t.ID)
+	}
 	if !present {
 		if held != nil {
 			b.verdict.Add(UnstableWrite, "%s has %s, but %s does not", held.name, t, s.Name)
@@ -145,7 +149,9 @@ func (b *book) judgeUnknown(t *payments.Transfer, present bool, s *Snapshot, thi
 		b.absentAt[t.ID] = this
 		return
 	}
-	b.presentAt[t.ID] = this
+	if held == nil || !b.abandonedAt(t, s.U) { // a kept point that held it must not be forgotten for one that was given up
+		b.presentAt[t.ID] = this
+	}
 	switch n := b.reigns.of(t); {
 	case held != nil:
 	case s.Existed != 0 && s.Existed < t.Sent:
@@ -155,7 +161,7 @@ func (b *book) judgeUnknown(t *payments.Transfer, present bool, s *Snapshot, thi
 	case lacked == nil:
 	case lacked.u == s.U:
 		b.verdict.Add(UnstableWrite, "%s has %s, but %s does not", s.Name, t, lacked.name)
-	case lacked.u >= b.reigns[n].keptThrough && lacked.u != math.MaxInt64:
+	case lacked.u >= b.reigns[n].keptThrough && lacked.u != math.MaxInt64 && !b.abandonedAt(t, s.U):
 		b.verdict.Add(RevivedWrite, "%s has %s, which %s lacked when its reign was over", s.Name, t, lacked.name)
 	}
 }

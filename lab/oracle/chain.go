@@ -14,6 +14,7 @@ type Link struct {
 	Time     int64  `json:"time"` // in microseconds since 1970
 	Nodes    int64  `json:"nodes"`
 	Previous string `json:"previous"`
+	BackTo   int64  `json:"back_to,omitempty"`
 }
 
 func markerHash(p Point, link Link) string {
@@ -22,6 +23,9 @@ func markerHash(p Point, link Link) string {
 		text = binary.BigEndian.AppendUint64(text, uint64(n))
 	}
 	text, _ = hex.AppendDecode(text, []byte(p.Checksum+link.Previous)) // what is not hexadecimal gives a wrong hash
+	if link.BackTo != 0 {
+		text = binary.BigEndian.AppendUint64(text, uint64(link.BackTo))
+	}
 	hash := blake3.Sum256(text)
 	return hex.EncodeToString(hash[:])
 }

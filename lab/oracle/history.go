@@ -51,6 +51,10 @@ type Handoff struct {
 	Point    int64  `json:"point"`    // the number of the sync point that the new primary started from
 	Started  int64  `json:"started"`  // before the first command for it was run
 	Finished int64  `json:"finished"` // after a command reported success
+	// Fork is the number of the record that it appended to the ledger, if Point was not the last.
+	Fork int64 `json:"fork,omitempty"`
+	// Back says that the handoff before it got stuck, and that this one returned to the old primary and all its commits.
+	Back bool `json:"back,omitempty"`
 	// Accepted says that the operator consented to a point below the secured watermark.
 	Accepted bool `json:"accepted,omitempty"`
 }

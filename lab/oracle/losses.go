@@ -3,6 +3,7 @@ package oracle
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -20,8 +21,10 @@ type LossReport struct {
 // LostTransaction is one line of a report, less what is not payments data.
 type LostTransaction struct {
 	Timestamp int64
-	Entries   []LostEntry
-	Moves     []Move
+	// Folded marks the net change of all a node's transactions in one batch, which a failover to an earlier point undid.
+	Folded  bool
+	Entries []LostEntry
+	Moves   []Move
 }
 
 // LostEntry is a ledger row that was inserted.
@@ -48,6 +51,7 @@ func ReadLostWrites(path string) ([]LostTransaction, error) {
 	for lines := json.NewDecoder(file); lines.More(); {
 		var line struct {
 			Timestamp int64 `json:"timestamp,string"`
+			Folded    bool
 			Changes   []struct {
 				Op, Table     string
 				Before, After map[string]string
@@ -56,7 +60,7 @@ func ReadLostWrites(path string) ([]LostTransaction, error) {
 		if err := lines.Decode(&line); err != nil {
 			return nil, fmt.Errorf("cannot read %s: %w", path, err)
 		}
-		lost := LostTransaction{Timestamp: line.Timestamp}
+		lost := LostTransaction{Timestamp: line.Timestamp, Folded: line.Folded}
 		// A migration that rewrites a ledger deletes each row and inserts it again. That is no new entry.
 		rewritten := map[LostEntry]int{}
 		for _, c := range line.Changes {
@@ -81,6 +85,22 @@ func ReadLostWrites(path string) ([]LostTransaction, error) {
 	return all, nil
 }
 
+// balances reports whether each account's balance moves by the sum of the transfers that the line has ledger rows of.
+func (b *book) balances(l LostTransaction) bool {
+	left := map[int64]int64{}
+	for _, entry := range l.Entries {
+		left[entry.Account] += entry.Amount
+		// A transfer within one node has one ledger row for both accounts.
+		if i, known := b.index[payments.TransferOf(entry.ID)]; known && !b.transfers[i].Cross {
+			left[b.transfers[i].Credit] -= entry.Amount
+		}
+	}
+	for _, move := range l.Moves {
+		left[move.Account] -= move.By
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(left)), func(rest int64) bool { return rest != 0 })
+}
+
 // judgeLosses checks a report both ways: it has all of every acknowledged transfer that was lost, and nothing but whole
 // transfers that were or may have been.
 func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
@@ -100,7 +120,14 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 		Move
 	}
 	moves, entries, stamps := map[stamped]bool{}, map[LostEntry]int{}, map[int64]int64{}
+	folded := map[int64]bool{} // by timestamp
 	for i, line := range report.Lines {
+		if line.Folded {
+			folded[line.Timestamp] = true
+			if !b.balances(line) {
+				wrong("has a batch at %d whose changes of balance are not those of its ledger rows", line.Timestamp)
+			}
+		}
 		if line.Timestamp <= b.reigns[n].keptThrough {
 			wrong("has a transaction at %d, which the failover kept", line.Timestamp)
 		}
@@ -132,12 +159,12 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 			continue
 		}
 		b.verdict.Tried["lost_transfers"]++
-		whole := moves[stamped{stamp, Move{t.Debit, -t.Amount}}] && moves[stamped{stamp, Move{t.Credit, t.Amount}}]
+		whole := folded[stamp] || moves[stamped{stamp, Move{t.Debit, -t.Amount}}] && moves[stamped{stamp, Move{t.Credit, t.Amount}}]
 		for _, entry := range t.Entries() {
 			whole = whole && entries[LostEntry{entry.ID, entry.Account, entry.Amount}] == 1
 		}
 		switch {
-		case t.Outcome != payments.Unknown && (!lost || stamp != t.Timestamp):
+		case t.Outcome != payments.Unknown && (!lost || stamp < t.Timestamp || stamp > t.Timestamp && !folded[stamp]):
 			wrong("has, at %d, %s", stamp, t)
 		case !whole:
 			wrong("does not have each change of %s once", t)

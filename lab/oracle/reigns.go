@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/lab/payments"
 )
@@ -13,6 +14,9 @@ type reign struct {
 	base    int64 // the U that it started from
 	// keptThrough is the U that the next reign started from. Later commits of this reign are gone.
 	keptThrough int64
+	// publishedThrough is above keptThrough if a failover went back to an earlier sync point. The sync points up to it were
+	// published, and hold the commits that the later ones lack.
+	publishedThrough int64
 	// over is the earliest time at which a later reign was known to be open. Nothing sent after it may succeed here.
 	over          int64
 	endsAsPlanned bool
@@ -28,18 +32,27 @@ func judgeHandoffs(v *Verdict, h History, points map[int64]Point) reigns {
 	rs := reigns{{cluster: h.FirstPrimary, keptThrough: math.MaxInt64, over: math.MaxInt64}}
 	for _, handoff := range h.Handoffs {
 		base, ok := points[handoff.Point]
-		next, followed := points[handoff.Point+1]
+		last := max(handoff.Point, handoff.Fork)
+		next, followed := points[last+1]
 		switch {
 		case !ok:
 			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, which nobody lists", handoff.Epoch, handoff.Point)
 		case base.Epoch >= handoff.Epoch:
 			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, of epoch %d", handoff.Epoch, base.Number, base.Epoch)
-		case followed && next.Epoch < handoff.Epoch:
+		// If a handoff gets stuck, the next record may be the fork of the failover that takes its place.
+		case followed && next.Epoch < handoff.Epoch && !slices.ContainsFunc(h.Handoffs, func(later Handoff) bool { return later.Fork == next.Number }):
 			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, but epoch %d also published %d",
 				handoff.Epoch, base.Number, next.Epoch, next.Number)
 		}
 		old := &rs[len(rs)-1]
 		old.keptThrough, old.over, old.endsAsPlanned = base.U, handoff.Finished, handoff.Planned
+		if handoff.Fork != 0 {
+			rs.fork(v, h, handoff, points)
+			base = points[handoff.Fork]
+		}
+		if handoff.Back && len(rs) > 1 {
+			rs[len(rs)-2].keptThrough = math.MaxInt64
+		}
 		rs = append(rs, reign{cluster: handoff.Primary, started: handoff.Started, base: base.U, keptThrough: math.MaxInt64, over: math.MaxInt64})
 	}
 	return rs

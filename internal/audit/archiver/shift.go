@@ -171,7 +171,8 @@ func (s *shift) review(ctx context.Context) {
 	}
 
 	if s.choreDone == nil && time.Now().After(s.choreAfter) {
-		twinOwes := found && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
+		// No segment leads to the record of a fork, so after one there is nothing to wait for.
+		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:

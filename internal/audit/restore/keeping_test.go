@@ -1,7 +1,6 @@
 package restore_test
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -169,11 +168,12 @@ func TestANodeThatTheArchiveCannotRefillSaysWhy(t *testing.T) {
 	s.fresh()
 	s.note("never archived")
 	pgtest.Must(t, s.Kill(ctx, "east"))
+	// A failover would not go to a point that the node is known to lack. So the node is away then, and comes back empty.
+	pgtest.Must(t, s.Kill(ctx, "server:west-n0"))
+	if _, err := s.Output(ctx, "failover", "--yes", "--accept-loss", "--deadline", "1s"); err == nil || !strings.Contains(err.Error(), "(unfinished)") {
+		t.Fatalf("the failover gave %v", err)
+	}
 	pgtest.Must(t, s.EmptyDisk(ctx, "server:west-n0"))
-	failing, stop := context.WithCancel(ctx)
-	failover := s.Tidemark(failing, "failover", "--yes")
-	pgtest.Must(t, failover.Start())
-	defer func() { stop(); _ = failover.Wait() }()
 	s.awaitStatus("cannot be refilled from the archive")
 	pgtest.Eventually(t, "the other node opens", func() bool { return ask[bool](s, s.Leaders("west")[1], `SELECT writable FROM tidemark.state()`) })
 	if log := s.LogTail("agent:"+s.Leaders("west")[0].Name, 1<<20); !strings.Contains(log, `node \"n0\" has reached`) {

@@ -17,11 +17,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 )
 
-// Refill restores the base of a reign into a node of the new primary that lacks it, and opens the node's books there.
+// Refill restores the origin of a reign into a node of the new primary that lacks it, and opens the node's books there.
 // The node can then be promoted like the others. It gives up what the node has only once the archive's rows have been
 // found to add up, and it goes on where it stopped after an error.
 func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, role fleet.Role, log *slog.Logger) error {
-	a, it, err := Reach(ctx, cfg, server.Node, role.Base)
+	a, it, err := Reach(ctx, cfg, server.Node, role.Origin())
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 			return err
 		}
 	}
-	log.Warn("refilling the node from the archive", "point", role.Base.Number, "base", it.Base.At.Number, "segments", len(it.Legs))
+	log.Warn("refilling the node from the archive", "point", role.Origin().Number, "base", it.Base.At.Number, "segments", len(it.Legs))
 	defer n.closeWorkers()
 	if err := n.connectWorkers(ctx); err != nil {
 		return err
@@ -61,14 +61,14 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	if err := refillMarkers(ctx, a, conn, role.Base, cfg.Retention.History); err != nil {
+	if err := refillMarkers(ctx, a, conn, role.Origin(), cfg.Retention.History); err != nil {
 		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
 	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if err := history.Start(ctx, tx, n.term, history.State{Position: fleet.Position{U: role.Base.U}, Contents: n.Contents, Sums: sums}); err != nil {
+		if err := history.Start(ctx, tx, n.term, history.State{Position: fleet.Position{U: role.Origin().U}, Contents: n.Contents, Sums: sums}); err != nil {
 			return err
 		}
-		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{role.Base}); err != nil {
+		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{role.Origin()}); err != nil {
 			return err
 		}
 		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -115,6 +116,9 @@ func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() 
 // findHoldups looks for one cause that is common to all nodes first, because it makes every node look stuck.
 func (d *diagnosis) findHoldups() {
 	r := d.report
+	if r.HoldingBack = append(r.HoldingBack, d.stuckNodes()...); len(r.HoldingBack) > 0 {
+		return
+	}
 	if h, found := d.regionHoldup(); found {
 		r.HoldingBack = append(r.HoldingBack, h)
 		return
@@ -234,6 +238,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Unknown, "neither etcd nor any process that knows the role record answers"
 	case d.Role.Epoch == 0:
 		return Uninitialised, `run "tidemark init"`
+	case first.Code == string(reign.NotAtBase):
+		return Stuck, fmt.Sprintf("%s of %s cannot open, and takes no writes", d.culprits(), d.Role.Primary)
 	case first.Code == codePrimaryLost:
 		return Lost, fmt.Sprintf("%s has stopped renewing its leases, and nothing takes writes", d.Role.Primary)
 	case first.Code == string(problem.Diverged):

@@ -9,7 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -154,4 +156,17 @@ func (d *diagnosis) linkIsCut() bool {
 	}
 	// A stream that has only just broken is starting again, and has not been silent for long.
 	return holdups[0].Region != "" || len(holdups) == len(d.pairs) && d.At.Sub(d.Head.Time) > LateAfter(d.Role)
+}
+
+// stuckNodes finds the nodes of a new primary that have neither the promoted point nor a way to it. The advice to rejoin, which
+// would otherwise follow a failover, would be wrong then.
+func (d *diagnosis) stuckNodes() (holdups []Holdup) {
+	for _, p := range d.pairs {
+		if f := p.primary.Status.GetDutyFailure(); f.GetCode() == string(reign.NotAtBase) && d.Role.Phase == fleet.Open {
+			h := p.failed(p.primary, StageMark, f)
+			h.Hint = "Give it back its disk, a replica that holds the point, or the archive. Or else: " + handoff.WaysOut(d.Role)
+			holdups = append(holdups, h)
+		}
+	}
+	return holdups
 }

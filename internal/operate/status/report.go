@@ -17,6 +17,7 @@ const (
 	Lost          Verdict = "primary lost"    // no server of the primary answers, and none renews its lease
 	Diverged      Verdict = "diverged"        // the standby's rows are not the primary's
 	HandingOver   Verdict = "handing over"    // a switchover or a failover is under way
+	Stuck         Verdict = "handoff stuck"   // a node of the new primary cannot reach the point that was promoted
 	Fenced        Verdict = "fenced"          // a node of the primary refuses writes
 	NoStandby     Verdict = "no standby"      // the old primary has not rejoined after a failover
 	Copying       Verdict = "copying"         // a node is making its copy

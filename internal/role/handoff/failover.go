@@ -19,8 +19,27 @@ const inFlight = 400 * time.Millisecond
 type Wish struct {
 	// To is the cluster that should be the primary afterwards. It may be empty.
 	To fleet.ClusterName
+	// Point or At names an earlier sync point than the last.
+	Point uint64
+	At    time.Time
 	// AcceptLoss consents to the plan's Losses.
 	AcceptLoss bool
+	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
+	Patience time.Duration
+}
+
+func (w Wish) namesPoint() bool { return w.Point != 0 || !w.At.IsZero() }
+
+// Met reports whether a handoff that promoted a point did what this wish asks for. A time is taken to be met by any choice
+// at or before it, since a repeated command cannot mean to go back further.
+func (w Wish) Met(h fleet.Handoff) bool {
+	switch {
+	case w.Point != 0:
+		return h.Point.Number == w.Point
+	case !w.At.IsZero():
+		return h.Target.Number != 0 && h.Target.U <= fleet.TimestampAt(w.At)
+	}
+	return true
 }
 
 // Failover plans one, or refuses. It needs nothing from the primary's region.
@@ -31,11 +50,40 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
 			WithHint("Bring back the witness, or the link to it. Do not force etcd to form a new cluster.")
 	}
-	if err != nil || plan.Begun || plan.Needless {
+	if plan.Role.Phase == fleet.Revoked {
+		return p.joinFailover(ctx, plan, wish)
+	}
+	if err != nil {
 		return plan, err
 	}
-	if plan.Role.Phase == fleet.Revoked {
-		plan.Begun = true
+	role := plan.Role
+	began, err := p.Store.Standing(ctx, role.Reign-1)
+	if err != nil {
+		return plan, err
+	}
+	unopened, err := Unopened(ctx, p.Store, role, plan.Head)
+	if err != nil {
+		return plan, err
+	}
+	repeated := role.Diverged && wish.namesPoint() && wish.Met(began.Handoff)
+	switch stuck := len(unopened) > 0; {
+	case stuck && wish.To == role.Standby:
+		err = p.planBack(ctx, &plan, wish)
+		return plan, err
+	case stuck && wish.namesPoint() && !repeated:
+		err = p.planAgain(ctx, &plan, wish)
+		return plan, err
+	case stuck:
+		plan.Epoch, plan.Begun = role.Reign-1, true
+		err = p.adviseAgain(ctx, &plan)
+		return plan, err
+	case repeated && wish.To != role.Standby && (wish.Point != 0 || wish.To != "" || plan.Head.Epoch < role.Reign || !wish.At.After(role.Base.Time)):
+		plan.Epoch, plan.Begun = role.Reign-1, true
+		return plan, nil
+	case wish.To == role.Primary && wish.namesPoint():
+		return plan, problem.New(problem.Refused, "cannot take %q back to an earlier sync point: it is the primary", role.Primary).
+			WithHint(`Only the standby keeps the history for that. Pass --to %s, or use "tidemark restore".`, role.Standby)
+	case plan.Begun || plan.Needless:
 		return plan, nil
 	}
 	if err := p.requireFollowing(ctx, &plan, wish); err != nil || plan.Begun {
@@ -44,10 +92,37 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	if err := p.feelPulse(ctx, &plan); err != nil {
 		return plan, err
 	}
-	if err := p.foresee(ctx, &plan); err != nil {
+	if err := refuseRepeat(plan, wish); err != nil {
 		return plan, err
 	}
-	return plan, refuseRepeat(plan, wish)
+	if err := p.choosePoint(ctx, &plan, wish, role.Standby); err != nil || plan.Target.Number != 0 {
+		return plan, err
+	}
+	err = p.foresee(ctx, &plan)
+	return plan, err
+}
+
+// joinFailover follows a handoff that has revoked the epoch. While its standby is catching up, the point can still be chosen.
+func (p Planner) joinFailover(ctx context.Context, plan Plan, wish Wish) (Plan, error) {
+	now, err := p.Store.Standing(ctx, plan.Role.Epoch)
+	if err != nil {
+		return plan, err
+	}
+	if wish.To != "" && wish.To != now.Handoff.To {
+		return plan, problem.New(problem.Refused, "cannot hand over to %q: a handoff to %q is under way", wish.To, now.Handoff.To).
+			WithHint(`Wait for it to end. "tidemark handoffs" shows how far it has come.`)
+	}
+	plan.Epoch, plan.Begun = plan.Role.Epoch, true
+	if !plan.Role.CatchingUp {
+		return plan, nil
+	}
+	if err := p.choosePoint(ctx, &plan, wish, plan.Role.Standby); err != nil {
+		return plan, err
+	}
+	if plan.Target.Number == 0 {
+		plan.Losses = nil // joining changes nothing
+	}
+	return plan, nil
 }
 
 // requireFollowing refuses a standby that holds no sync point. If the head is from an earlier reign, the standby holds it only
@@ -74,7 +149,7 @@ func (p Planner) requireFollowing(ctx context.Context, plan *Plan, wish Wish) er
 	switch {
 	case len(unready) == 0:
 		return nil
-	case role.Diverged && wish.To == "": // the same command again
+	case role.Diverged && wish.To == "" && !wish.namesPoint(): // the same command again
 		plan.Epoch, plan.Begun = role.Reign-1, true
 		return nil
 	}
@@ -100,8 +175,8 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 func refuseRepeat(plan Plan, wish Wish) error {
 	role := plan.Role
 	// A fresh sync point also shows that the primary is well, while a replica that was just promoted waits for its first lease.
-	well := time.Since(plan.Head.U.Time()) < maxAge || plan.Head.Epoch < role.Reign && plan.Pulse.Alive()
-	if wish.To != "" || !role.Diverged || !well {
+	well := time.Since(plan.Head.TrueU()) < maxAge || plan.Head.Epoch < role.Reign && plan.Pulse.Alive()
+	if wish.To != "" || wish.namesPoint() || !role.Diverged || !well {
 		return nil
 	}
 	return problem.New(problem.Refused, "cannot fail over again without --to: %q became the primary by a failover, and is well", role.Primary).
@@ -116,7 +191,7 @@ func (plan Plan) RequireConsent(wish Wish) error {
 	}
 	refusal := problem.New(problem.Refused, "cannot fail over without --accept-loss: it would lose more than what was in flight").
 		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " "))
-	if plan.Pulse.Alive() {
+	if plan.Pulse.Alive() && plan.Course == fleet.Across && !wish.namesPoint() {
 		return refusal.WithHint(`If only the link is cut, mend it, and nothing is lost. "tidemark switchover" moves a living primary without loss. ` +
 			"If you must leave it now, pass --accept-loss.")
 	}

@@ -126,6 +126,13 @@ func TestANodeThatHasLostThePointStaysFencedAndSaysWhy(t *testing.T) {
 	o.awaitPoint("east")
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	pgtest.Must(t, o.RollBackDisk(ctx, "server:west-n1"))
+	o.expectError("n1 (its newest batch", "failover --yes --to west")
+
+	// The failover cannot know what a server that is down holds, and the operator takes the risk.
+	pgtest.Must(t, o.Kill(ctx, "server:west-n1"))
+	o.expectError("Nothing shows that n1", "failover --yes --to west --deadline 1s")
+	o.expectError("(unfinished)", "failover --yes --to west --deadline 1s --accept-loss")
+	pgtest.Must(t, o.Start(ctx, "server:west-n1"))
 	pgtest.Eventually(t, "the failover names the obstacle", func() bool {
 		_, err := o.Output(ctx, "failover", "--yes", "--to", "west", "--deadline", "4s")
 		if err == nil {

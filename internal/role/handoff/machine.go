@@ -33,6 +33,9 @@ type Request struct {
 	Kind     fleet.HandoffKind
 	Deadline time.Duration
 	Damaged  []string // the tables that the operator of a failover accepts as they are
+	// Course and Target are set if a failover is to lead elsewhere than to the standby's last sync point.
+	Course fleet.Course
+	Target fleet.Marker
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
 	AcceptLoss bool
 }
@@ -74,6 +77,7 @@ type steps = []fleet.Step
 
 // moves is the whole protocol. The first row that fits is taken.
 var moves = []move{
+	{"choose", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing, fleet.CatchingUp}, fleet.Closed, chosen, choose},
 	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.CatchingUp, requested(fleet.Failover), revoke},
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, keptAll, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
@@ -230,13 +234,16 @@ func reopen(s situation, m *store.Move) {
 
 // swap takes the head that it has heard of as the base. etcd refuses the move if that is not the last.
 func swap(s situation, m *store.Move) {
-	m.Handoff.Point, m.Forget = s.Head.Marker, s.Role.Reign
 	r := &m.Role
 	r.Epoch, r.Reign, r.Phase = s.Epoch+1, s.Epoch+1, fleet.Open
-	r.Primary, r.Standby = r.Standby, r.Primary
+	r.Primary, r.Standby = s.Handoff.To, s.Role.Primary
+	if s.Handoff.Course == fleet.Again {
+		r.Standby = s.Role.Standby
+	}
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
+	setOrigin(s, m)
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
-	for _, node := range s.Role.Uncovered(r.Base, s.Head.Under) {
+	for _, node := range s.Role.Uncovered(s.Head.Marker, s.Head.Under) {
 		*r = r.Abandon(node)
 	}
 }

@@ -62,6 +62,13 @@ type Plan struct {
 
 	// Pulse says whether the primary is alive.
 	Pulse lease.Pulse
+	// Course and Target go into the Request.
+	Course fleet.Course
+	Target fleet.Marker
+	// Ways says how each node would reach the point.
+	Ways Ways
+	// Advice names the ways out, if the handoff that has begun is stuck.
+	Advice string
 	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
 	Losses []string
 }

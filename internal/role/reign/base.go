@@ -40,18 +40,31 @@ func NewService(cfg *config.Config, server config.Server) *Service {
 // Register adds the service to a gRPC server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterReignServer(server, s) }
 
-// Base implements wire.ReignServer.
-func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
-	ctx := stream.Context()
-	if twin.Deployment != s.config.Deployment || twin.Cluster != string(s.server.Cluster) || twin.Node != string(s.server.Node) {
+// ErrResumed says that the twin went on with its own commits, and so has no books for the base.
+var ErrResumed = errors.New("the twin has resumed")
+
+func (s *Service) admit(ctx context.Context, twin *wire.Twin) error {
+	if twin.GetDeployment() != s.config.Deployment || twin.GetCluster() != string(s.server.Cluster) || twin.GetNode() != string(s.server.Node) {
 		return problem.New(problem.WrongPeer, "cannot take the base from %q: it is the wrong twin", s.server.Name).
 			WithHint("Correct the twin's address in the caller's configuration.")
 	}
-	if err := transport.RequireAgentOf(ctx, s.server.Node); err != nil {
+	return transport.RequireAgentOf(ctx, s.server.Node)
+}
+
+func twinID(env lease.Env, role fleet.Role, twin config.Server) *wire.Twin {
+	return &wire.Twin{Deployment: env.Config.Deployment, Cluster: string(twin.Cluster), Node: string(twin.Node), Reign: uint64(role.Reign)}
+}
+
+// Base implements wire.ReignServer.
+func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
+	ctx := stream.Context()
+	if err := s.admit(ctx, twin); err != nil {
 		return err
 	}
 	state, err := s.load(ctx, fleet.Epoch(twin.Reign))
-	if err != nil {
+	if err == ErrResumed {
+		return stream.Send(&wire.BasePart{Resumed: true})
+	} else if err != nil {
 		return err
 	}
 	part := &wire.BasePart{Position: wire.NewPosition(state.Position), Summary: state.FullSummary(), Sums: map[int64][]byte{}}
@@ -75,15 +88,19 @@ func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state history.St
 	defer database.Close(conn)
 	// The twin hears of the new reign when this node does, so it usually asks a moment too early.
 	var start fleet.Position
+	var resumed bool
 	if err := Await(ctx, func() (bool, error) {
-		err := conn.QueryRow(ctx, `SELECT base_u, (pin - '0/0')::bigint FROM tidemark.reigns WHERE reign = $1 AND pin IS NOT NULL`,
-			int64(reign)).Scan(&start.U, &start.Resume)
+		err := conn.QueryRow(ctx, `SELECT base_u, (pin - '0/0')::bigint, resumed FROM tidemark.reigns WHERE reign = $1 AND pin IS NOT NULL`,
+			int64(reign)).Scan(&start.U, &start.Resume, &resumed)
 		if errors.Is(err, pgx.ErrNoRows) {
 			return false, nil
 		}
 		return true, err
 	}); err != nil {
 		return state, err
+	}
+	if resumed {
+		return state, ErrResumed
 	}
 	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
 		state, err = history.Load(ctx, tx, history.Batch{Position: start})
@@ -101,11 +118,13 @@ func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.
 		return state, err
 	}
 	defer conn.Close()
-	stream, err := wire.NewReignClient(conn).Base(ctx,
-		&wire.Twin{Deployment: env.Config.Deployment, Cluster: string(twin.Cluster), Node: string(twin.Node), Reign: uint64(role.Reign)})
+	stream, err := wire.NewReignClient(conn).Base(ctx, twinID(env, role, twin))
 	for err == nil {
 		var part *wire.BasePart
-		if part, err = stream.Recv(); err == nil {
+		part, err = stream.Recv()
+		if part.GetResumed() {
+			return state, ErrResumed
+		} else if err == nil {
 			err = addPart(&state, part)
 		}
 	}

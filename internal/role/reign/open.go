@@ -38,17 +38,25 @@ func Settle(ctx context.Context, env lease.Env, conn *pgx.Conn, revoked fleet.Ro
 	return err
 }
 
-// Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already. If the
-// node lacks the reign's base, refill is asked to bring it there.
-func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
+// Archive is what a promotion needs of the archive.
+type Archive struct {
+	// Refill brings a node that lacks the reign's origin there.
+	Refill func(context.Context) error
+	// Flush waits a little for all that the node has published to be archived.
+	Flush func(context.Context)
+}
+
+// Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already.
+func Open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, archive Archive) error {
 	state, err := database.ReadState(ctx, conn)
 	if err != nil || state.Reign == role.Reign && state.Side == fleet.Primary {
 		return err
 	}
-	err = open(ctx, env, conn, role)
-	if lacking := problem.From(err); problem.Has(err, NotAtBase) {
-		if err = refill(ctx); err == nil {
-			err = open(ctx, env, conn, role)
+	err = open(ctx, env, conn, role, archive)
+	// On the way back the other nodes keep their commits above the base, so this one cannot make do with the base.
+	if lacking := problem.From(err); problem.Has(err, NotAtBase) && role.Course != fleet.Back {
+		if err = archive.Refill(ctx); err == nil {
+			err = open(ctx, env, conn, role, archive)
 		} else {
 			err = Unfillable(lacking, err)
 		}
@@ -63,10 +71,11 @@ func Unfillable(lacking *problem.Error, cause error) error {
 		detail += " Of the archive: " + p.Detail
 	}
 	return problem.New(NotAtBase, "%v, and cannot be refilled from the archive: %v", lacking, cause).WithDetail("%s", detail).
-		WithHint("It stays fenced, and keeps trying. Promote a replica of this node that holds the point, or bring back its disk or the archive.")
+		WithHint("It stays fenced, and keeps trying. Promote a replica of this node that holds the point, or bring back its disk or the archive. " +
+			`"tidemark failover --dry-run" names the other ways out.`)
 }
 
-func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, archive Archive) error {
 	started, base := time.Now(), role.Base
 	// A server that nobody had told the time would start its reign from its own wall clock.
 	if err := env.Time.Tell(ctx, conn); err != nil {
@@ -79,15 +88,34 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	// Only under the term is it certain that no later reign has applied anything for Settle to undo.
 	if state, err := database.ReadState(ctx, conn); err != nil {
 		return err
-	} else if state.Reign > role.Reign {
+	} else if state.Reign >= role.Reign {
 		return problem.New(problem.Superseded, "cannot open reign %d: server %q is in reign %d", role.Reign, env.Server.Name, state.Reign)
 	}
-	batch, found, err := history.Settle(ctx, conn, term, base.U)
+	switch {
+	case role.Course == fleet.Back:
+		intact, why, err := Intact(ctx, env.Store, env.Server, conn, role)
+		if err != nil {
+			return err
+		} else if intact {
+			return resume(ctx, env, conn, term, role)
+		} else if why != "" {
+			return lacks(env, base, "It cannot go on from its last commit: %s.", why)
+		}
+	case role.Forked():
+		if err := goBack(ctx, env, conn, term, role, archive); err != nil {
+			return err
+		}
+	}
+	// Asked before anything is undone, since a new copy may have a batch at that U which was no part of the sync point.
+	reach, err := history.ReachOf(ctx, conn, base.U)
 	if err != nil {
 		return err
 	}
-	if !found || batch.U != base.U {
-		return notAtBase(env, base, batch)
+	if reach.U != base.U {
+		return lacks(env, base, "Its tables cannot be taken there: %s.", reach.Why)
+	}
+	if _, _, err := history.Settle(ctx, conn, term, base.U); err != nil {
+		return err
 	}
 	contents, err := history.ContentsAt(ctx, conn, base.U)
 	if err != nil {
@@ -100,11 +128,18 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	statements := term.Statements()
 	var gap int64
 	if role.Diverged {
-		now, _ := env.Time.Now()
-		gap = sequenceGap(max(now.Sub(base.TrueU()), role.Lease))
+		gap = gapSince(env, role, role.Origin())
 	}
 	contents.NarrowSequences(base.U)
 	contents.QueueSequences(statements, gap)
+	if role.Forked() {
+		// The gap is capped for a short sequence, so it alone might not pass the values in the sync points that are given up.
+		abandoned, err := ContentsBeforeFork(ctx, conn, role.Fork.From.Epoch+1)
+		if err != nil {
+			return err
+		}
+		abandoned.QueueSequences(statements, gapSince(env, role, role.Fork.From))
+	}
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
@@ -119,6 +154,12 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) e
 	return nil
 }
 
+// gapSince is the sequenceGap for all the time since a sync point.
+func gapSince(env lease.Env, role fleet.Role, point fleet.Marker) int64 {
+	now, _ := env.Time.Now()
+	return sequenceGap(max(now.Sub(point.TrueU()), role.Lease))
+}
+
 // sequenceGap is how many values a sequence may have given out in the time that a failover loses. Clients have seen
 // those values, though no sync point has. It allows a million a second.
 func sequenceGap(lost time.Duration) int64 { return lost.Microseconds() }
@@ -131,13 +172,9 @@ func takeTerm(ctx context.Context, conn *pgx.Conn) (history.Term, error) {
 	return history.TakeTerm(ctx, conn)
 }
 
-func notAtBase(env lease.Env, base fleet.Marker, newest history.Batch) error {
-	p := problem.New(NotAtBase, "cannot open server %q: it does not hold sync point %d", env.Server.Name, base.Number).
-		WithHint("It stays fenced until it has been refilled from the archive.")
-	if newest.U == 0 {
-		return p.WithDetail("It has no complete copy.")
-	}
-	return p.WithDetail("Its newest batch is %v before that point.", base.U.Sub(newest.U))
+func lacks(env lease.Env, point fleet.Marker, detail string, args ...any) error {
+	return problem.New(NotAtBase, "cannot open server %q: it does not hold sync point %d", env.Server.Name, point.Number).
+		WithDetail(detail, args...).WithHint(`It stays fenced. "tidemark failover --dry-run" names the ways out.`)
 }
 
 // Explain tells whoever waits for a milestone why this node has not reached it, and gives err back.

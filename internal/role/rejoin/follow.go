@@ -8,6 +8,9 @@
 //	start   open the books at the base, from where the ordinary session takes over
 //	recopy  in place of the last two, if the log cannot take the node back
 //
+// If the failover went back to an earlier sync point, the log no longer has all that must be undone: the slot has moved on with
+// the sync points. The save then starts with the history that the twin saved before it went back.
+//
 // Each stage names the next in the transaction that ends it, so any of them can be interrupted. Nothing is undone before
 // its report is durable, and no row is dropped without a report unless the operator has said so.
 package rejoin
@@ -19,6 +22,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -51,6 +55,11 @@ type follower struct {
 	consent store.Rejoin
 	// consents yields each consent that an operator gives.
 	consents <-chan store.Rejoin
+	// refill takes the place of a new copy on a node that has no twin to copy from. See Retract.
+	refill func(context.Context) error
+
+	// twin is the server that the base came from.
+	twin config.Server
 }
 
 // Follow returns once the leader of a node of role's standby cluster is ready to apply role's reign. If it has to wait
@@ -121,7 +130,7 @@ func (f *follower) needConsent(ctx context.Context) error {
 	if f.consent.Revision != 0 {
 		return nil
 	}
-	f.Log.Warn(`this node may hold writes that the failover lost; it stays fenced until "tidemark rejoin"`, "point", f.role.Base.Number)
+	f.Log.Warn(`this node may hold writes that the failover lost; it stays fenced until "tidemark rejoin"`, "point", f.role.Origin().Number)
 	return f.awaitConsent(ctx)
 }
 
@@ -129,10 +138,21 @@ func (f *follower) run(ctx context.Context) error {
 	if err := f.stepDown(ctx); err != nil {
 		return err
 	}
-	base, err := f.fetchBase(ctx)
+	state, err := f.fetchBase(ctx)
+	start := base{State: state}
+	if err == reign.ErrResumed {
+		// The twin's log goes on as before the handoff, so this node's own books say where to read it from. A node that was
+		// refilled from the archive has no position in that log.
+		start, err = ownBase(ctx, f.conn, f.role.Origin().U)
+		start.unknown = start.unknown || start.Resume == 0
+	}
 	if err != nil {
 		return err
 	}
+	return f.runStages(ctx, start)
+}
+
+func (f *follower) runStages(ctx context.Context, base base) (err error) {
 	if f.term, err = history.TakeTerm(ctx, f.conn); err != nil {
 		return err
 	}
@@ -143,22 +163,44 @@ func (f *follower) run(ctx context.Context) error {
 			return err
 		}
 		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", stage)
-		switch stage {
-		case stageSave:
-			err = f.save(ctx, base)
-		case stageRewind:
-			err = f.rewind(ctx, base)
-		case stageStart:
-			err = f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
-		case stageRecopy:
-			if err = seed.Reset(ctx, f.conn, f.term); err == nil {
-				err = f.moveTo(ctx, stageNone, "")
-			}
+		switch {
+		case stage == stageSave:
+			err = f.save(ctx, base.State)
+		case stage == stageRecopy:
+			err = f.recopy(ctx)
+		case base.unknown:
+			err = f.moveTo(ctx, stageRecopy, "it no longer holds the sync point that its twin went on from")
+		case stage == stageRewind:
+			err = f.rewind(ctx, base.State)
+		case stage == stageStart:
+			err = f.start(ctx, base.State)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (f *follower) start(ctx context.Context, base history.State) error {
+	if f.role.Course == fleet.Back {
+		// A node that never opened may have applied beyond the base.
+		if _, _, err := history.Settle(ctx, f.conn, f.term, base.U); err != nil {
+			return err
+		}
+	}
+	return f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
+}
+
+func (f *follower) recopy(ctx context.Context) (err error) {
+	if f.refill == nil {
+		err = seed.Reset(ctx, f.conn, f.term)
+	} else if err = f.refill(ctx); err == nil {
+		f.term, err = history.TakeTerm(ctx, f.conn) // the refill took one of its own
+	}
+	if err != nil {
+		return err
+	}
+	return f.moveTo(ctx, stageNone, "")
 }
 
 // endStage runs work in a transaction that holds the term, and records there the stage that work names as the next.
@@ -221,5 +263,6 @@ func (f *follower) fetchBase(ctx context.Context) (history.State, error) {
 	if err != nil {
 		return history.State{}, err
 	}
+	f.twin = twin
 	return reign.FetchBase(ctx, f.Env, f.role, twin)
 }

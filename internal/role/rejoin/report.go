@@ -65,8 +65,10 @@ type heading struct {
 	Node      fleet.NodeName  `json:"node"`
 	Timestamp fleet.Timestamp `json:"timestamp"`
 	Time      time.Time       `json:"time"`
-	LSN       string          `json:"lsn"`
-	XID       int64           `json:"xid"`
+	LSN       string          `json:"lsn,omitempty"`
+	XID       int64           `json:"xid,omitempty"`
+	// Folded marks the net change of all the node's transactions since the sync point before, up to Timestamp.
+	Folded bool `json:"folded,omitempty"`
 }
 
 // source is one node's lost changes, by timestamp.
@@ -82,7 +84,10 @@ func (s *source) advance() (bool, error) {
 	}
 	var lsn fleet.LSN
 	err := s.rows.Scan(&s.next.Timestamp, &lsn, &s.next.XID, &s.change)
-	s.next.Time, s.next.LSN = s.next.Timestamp.Time(), lsn.String()
+	s.next.Time, s.next.LSN, s.next.Folded = s.next.Timestamp.Time(), lsn.String(), lsn == 0
+	if s.next.Folded {
+		s.next.LSN = ""
+	}
 	return err == nil, err
 }
 

@@ -23,7 +23,11 @@ func (m mismatch) Error() string { return string(m) }
 // rewind undoes the saved history, and then reads every row. The log alone proves nothing: a slot that was moved or made
 // anew would simply show fewer commits.
 func (f *follower) rewind(ctx context.Context, base history.State) error {
-	err := history.Undo(ctx, f.conn, f.term, base.U)
+	floor, err := f.undoFloor(ctx)
+	if err != nil {
+		return err
+	}
+	err = history.Undo(ctx, f.conn, f.term, floor)
 	if e := database.ServerError(err); e.Code == database.RowDiverged {
 		err = mismatch("its log does not explain its rows: " + e.Message)
 	}
@@ -51,7 +55,7 @@ func (f *follower) compareDefinitions(ctx context.Context, base history.State) e
 			return err
 		}
 		if theirs := missing[own.ID]; theirs.String() != own.String() || !slices.Equal(theirs.Columns, own.Columns) {
-			return mismatch(fmt.Sprintf("%v is not defined as it was at sync point %d", own, f.role.Base.Number))
+			return mismatch(fmt.Sprintf("%v is not defined as it was at sync point %d", own, f.role.Origin().Number))
 		}
 		delete(missing, own.ID)
 		return nil
@@ -91,7 +95,7 @@ func (f *follower) compareRows(ctx context.Context, base history.State) error {
 					want = *theirs
 				}
 				if sum != want {
-					return mismatch(fmt.Sprintf("with its log undone, %v still differs from sync point %d", d, f.role.Base.Number))
+					return mismatch(fmt.Sprintf("with its log undone, %v still differs from sync point %d", d, f.role.Origin().Number))
 				}
 			}
 			return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 )
 
 const (
@@ -33,10 +34,21 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 	if err := f.needConsent(ctx); err != nil {
 		return err
 	}
+	floor, err := f.undoFloor(ctx)
+	if err != nil {
+		return err
+	}
 	var unread string
-	err := f.endStage(ctx, func(tx pgx.Tx) (next, recopy string, err error) {
-		s := &saver{tx: tx, reign: f.role.Reign, u: base.U + 1, definitions: maps.Clone(base.Definitions), pairs: map[change.TableID][]change.Pair{}}
-		found, err := f.readLog(ctx, func(r *change.Record) error { return s.add(ctx, r) })
+	err = f.endStage(ctx, func(tx pgx.Tx) (next, recopy string, err error) {
+		s := &saver{tx: tx, reign: f.role.Reign, definitions: maps.Clone(base.Definitions), pairs: map[change.TableID][]change.Pair{}}
+		above, complete := f.role.Base.U, true
+		if f.role.Forked() && f.role.Course != fleet.Back {
+			if above, complete, err = f.saveAbandoned(ctx, s); err != nil {
+				return "", "", err
+			}
+		}
+		s.u = max(above, floor) + 1
+		found, err := f.readLog(ctx, above, func(r *change.Record) error { return s.add(ctx, r) })
 		switch e := database.ServerError(err); {
 		case e.Code == database.BrokenStream:
 			unread = e.Message
@@ -53,6 +65,13 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 		switch {
 		case unread != "":
 			return "", "", errUnread // what was read so far must not be stored twice
+		case s.schemaChanged && !complete:
+			// Nothing can be undone, and nothing shows that the report is whole. The scan finds the difference, and asks the operator.
+			if err := s.store(ctx); err != nil {
+				return "", "", err
+			}
+			_, err := tx.Exec(ctx, `DELETE FROM tidemark.history WHERE u > $1`, int64(floor))
+			return stageRewind, "", err
 		case s.schemaChanged:
 			return stageRecopy, "a lost transaction changed the schema", s.store(ctx)
 		}
@@ -62,6 +81,40 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 		return f.giveUp(ctx, unread)
 	}
 	return err
+}
+
+// saveAbandoned stores the published changes that the twin undid. It gives the timestamp above which the log must supply the
+// rest, and whether the twin had all of them. If not, the log may still have them, and the scan will tell.
+func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.Timestamp, complete bool, err error) {
+	led, err := lastLed(ctx, s.tx)
+	if err != nil {
+		return 0, false, err
+	}
+	extent, err := reign.FetchAbandoned(ctx, f.Env, f.role, f.twin, led.reign+1, func(a reign.Abandoned) error { return s.addAbandoned(ctx, a) })
+	return max(extent.Through, f.role.Fork.To.U), extent.Unbroken && extent.Through >= f.role.Fork.From.U, err
+}
+
+// addAbandoned files a step under its own batch. Its rows in the report have no transaction, since history has folded those.
+func (s *saver) addAbandoned(ctx context.Context, a reign.Abandoned) error {
+	changes, err := describeStep(a, s.definitions)
+	if err != nil {
+		return err
+	}
+	for _, c := range changes {
+		if err := s.note(c, change.Commit{Timestamp: a.U}); err != nil {
+			return err
+		}
+	}
+	if a.Table == 0 {
+		s.schemaChanged = true
+	} else {
+		s.steps = append(s.steps, []any{int64(a.U), a.Step, int64(a.Table), a.Delta})
+		s.size += len(a.Delta)
+	}
+	if s.size < storeAt {
+		return nil
+	}
+	return s.store(ctx)
 }
 
 // saver turns lost changes into rows of the report and steps of history.
@@ -79,6 +132,7 @@ type saver struct {
 	position, step int64
 	// Not stored yet.
 	report [][]any
+	steps  [][]any
 	pairs  map[change.TableID][]change.Pair
 	size   int
 }
@@ -89,28 +143,29 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 			return err
 		}
 	}
-	var lost Change
+	s.commit = r.Commit
+	s.size += len(r.Raw)
 	if r.Kind == change.KindSchema {
-		statement, err := change.ParseSchemaChange(r.Schema)
+		lost, err := describeSchemaChange(r.Schema, s.definitions)
 		if err != nil {
 			return err
 		}
-		for _, d := range statement.Defined {
-			s.definitions[d.ID] = d
-		}
-		lost, s.schemaChanged = Change{Operation: "schema", SQL: statement.SQL}, true
-	} else {
-		lost = describe(r.Table, s.definitions[r.Table], r.Row)
-		s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+		s.schemaChanged = true
+		return s.note(lost, r.Commit)
 	}
+	s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
+	return s.note(describe(r.Table, s.definitions[r.Table], r.Row), r.Commit)
+}
+
+// note adds a row to the report.
+func (s *saver) note(lost Change, commit change.Commit) error {
 	text, err := json.Marshal(lost)
 	if err != nil {
 		return err
 	}
-	s.commit = r.Commit
 	s.position++
-	s.report = append(s.report, []any{int64(s.reign), s.position, int64(r.Commit.Timestamp), int64(r.Commit.LSN), int64(r.Commit.XID), text})
-	s.size += len(r.Raw) + len(text) + changeOverhead
+	s.report = append(s.report, []any{int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID), text})
+	s.size += len(text) + changeOverhead
 	return nil
 }
 
@@ -131,13 +186,13 @@ func (s *saver) store(ctx context.Context) error {
 		return fmt.Errorf("could not store the lost writes: %w", err)
 	}
 	s.step++
-	var steps [][]any
+	steps := s.steps
 	for table, pairs := range s.pairs {
 		if delta := apply.Fold(pairs); len(delta) > 0 {
 			steps = append(steps, []any{int64(s.u), s.step, int64(table), []byte(delta)})
 		}
 	}
-	s.report, s.size = nil, 0
+	s.report, s.steps, s.size = nil, nil, 0
 	clear(s.pairs)
 	_, err := s.tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "history"}, []string{"u", "step", "table_id", "delta"}, pgx.CopyFromRows(steps))
 	return err

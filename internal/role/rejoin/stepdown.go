@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
@@ -30,6 +31,19 @@ func (f *follower) stepDown(ctx context.Context) error {
 			return err
 		}
 		recopy = ""
+	} else if f.role.Course != fleet.Across {
+		// The last handoff got stuck, so this node may hold a better copy than its twin has been shown to.
+		if err := f.needConsent(ctx); err != nil {
+			return err
+		}
+		reach, err := history.ReachOf(ctx, f.conn, f.role.Origin().U)
+		if err != nil {
+			return err
+		}
+		recopy = "the handoff before this one got stuck"
+		if f.role.Course == fleet.Back && reach.U == f.role.Origin().U {
+			stage, recopy = stageStart, ""
+		}
 	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
@@ -72,16 +86,16 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (string, er
 // committedBeyondBase checks a seal against the log. Only a session that passes the fence could have broken it. With no
 // slot left, the seal has to do.
 func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err error) {
-	_, err = f.readLog(ctx, func(*change.Record) error {
+	_, err = f.readLog(ctx, f.role.Base.U, func(*change.Record) error {
 		beyond = true
 		return nil
 	})
 	return beyond, err
 }
 
-// readLog visits every change that was committed above the base, in log order, without moving the slot. It is false if
+// readLog visits every change that was committed above a timestamp, in log order, without moving the slot. It is false if
 // there is no slot, or one that would skip commits.
-func (f *follower) readLog(ctx context.Context, visit func(*change.Record) error) (found bool, err error) {
+func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(*change.Record) error) (found bool, err error) {
 	conn, err := database.Connect(ctx, f.Server, "rejoin")
 	if err != nil {
 		return false, err
@@ -93,12 +107,16 @@ func (f *follower) readLog(ctx context.Context, visit func(*change.Record) error
 	if err := database.FreeSlot(ctx, conn); err != nil {
 		return false, err
 	}
+	led, err := lastLed(ctx, conn)
+	if err != nil {
+		return false, err
+	}
 	// Unlike a stream, this knows where the log ends.
 	var message []byte
 	rows, _ := conn.Query(ctx, `SELECT data FROM pg_logical_slot_peek_binary_changes($1, NULL, NULL, 'format', '1')`, database.SlotName)
 	_, err = pgx.ForEachRow(rows, []any{&message}, func() error {
 		return change.EachRecord(message, func(r *change.Record) error {
-			if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= f.role.Base.U {
+			if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
 				return nil
 			}
 			return visit(r)
@@ -108,4 +126,25 @@ func (f *follower) readLog(ctx context.Context, visit func(*change.Record) error
 		return false, nil
 	}
 	return true, err
+}
+
+// lead is the last reign in which the node was the primary.
+type lead struct {
+	reign fleet.Epoch
+	baseU fleet.Timestamp
+	// pin is where that reign starts in the log. The commits before it applied the twin's rows, and their timestamps say only when.
+	pin fleet.LSN
+}
+
+func lastLed(ctx context.Context, q database.Querier) (l lead, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce(max(reign), 1), coalesce(max(base_u), 0), coalesce(max(pin) - '0/0', 0)::bigint
+		FROM (SELECT * FROM tidemark.reigns WHERE pin IS NOT NULL ORDER BY reign DESC LIMIT 1) last`).Scan(&l.reign, &l.baseU, &l.pin)
+	return l, err
+}
+
+// undoFloor is the U above which the node's history holds only what the save stored. Older history is from its time as the standby.
+func (f *follower) undoFloor(ctx context.Context) (fleet.Timestamp, error) {
+	led, err := lastLed(ctx, f.conn)
+	return max(f.role.Origin().U, led.baseU), err
 }

@@ -70,7 +70,7 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 	w := &unappliedWriter{node: server.Node, contents: contents, received: max(frames.Unbroken(after), after)}
 	err = writeDurably(path, func(out *bufio.Writer) error {
 		w.out = out
-		w.line(UnappliedHeading{NotForReplay, server.Node, server.Name, role.Base.Number, after, w.received})
+		w.line(UnappliedHeading{NotForReplay, server.Node, server.Name, role.Origin().Number, after, w.received})
 		return w.writeAll(ctx, frames, after)
 	})
 	if err != nil {
@@ -179,7 +179,7 @@ func (w *unappliedWriter) add(commit change.Commit, what any) {
 			heading
 			// Above the last cut, the stream may have ended in the middle of a transaction.
 			MayBePartial bool `json:"may_be_partial,omitempty"`
-		}{heading{w.node, commit.Timestamp, commit.Timestamp.Time(), commit.LSN.String(), int64(commit.XID)}, commit.Timestamp > w.received})
+		}{heading{w.node, commit.Timestamp, commit.Timestamp.Time(), commit.LSN.String(), int64(commit.XID), false}, commit.Timestamp > w.received})
 		w.out.Write(text[:len(text)-1])
 		w.open, separator = commit, `,"changes":[`
 		w.count++

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
+)
+
+func lostWritesCommand(o *options) *cobra.Command {
+	return &cobra.Command{
+		Use:   "lost-writes FILE",
+		Short: "After a failover to an earlier sync point, list what the new primary undid",
+		Long: `After a failover to an earlier sync point, list what the new primary undid, one JSON object a line. It needs nothing from
+the old primary. Once that is back, "tidemark rejoin --lost-writes" lists the same changes, and the later ones too.
+
+History keeps the net change to each row in each batch, so a line with "folded" stands for all the transactions of one node
+between two sync points. If the failover took the place of one that was stuck, the transactions that were committed in between
+follow.`,
+		Example: "  tidemark lost-writes undone.jsonl",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx := cmd.Context()
+			d, err := o.connect()
+			if err != nil {
+				return err
+			}
+			defer d.close()
+			role, err := d.store.Role(ctx)
+			if err != nil {
+				return err
+			}
+			if role.Course == fleet.Back || !role.Forked() && role.Course != fleet.Again {
+				return problem.New(problem.Refused, "cannot list what %q undid: it did not go back to an earlier sync point", role.Primary).
+					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
+			}
+			// Each failover that started again has a reign of its own.
+			since := role.Reign
+			for {
+				previous, err := d.store.Standing(ctx, since-1)
+				if err != nil {
+					return err
+				}
+				if previous.Handoff.Course != fleet.Again {
+					break
+				}
+				since--
+			}
+			var nodes []config.Node
+			for _, name := range role.Nodes {
+				nodes = append(nodes, d.config.Cluster(role.Primary).Node(name))
+			}
+			lines, err := saveLostWrites(args[0], func(w io.Writer) (int, error) {
+				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
+				for reign := since; err == nil && reign < role.Reign; reign++ {
+					var more int
+					more, err = rejoin.WriteReport(ctx, w, nodes, reign)
+					lines += more
+				}
+				return lines, err
+			})
+			if err != nil {
+				return err
+			}
+			result := struct {
+				Point uint64 `json:"point"`
+				Lines int    `json:"lines"`
+			}{role.Origin().Number, lines}
+			return o.print(result, func(w io.Writer) {
+				fmt.Fprintf(w, "%s has %d lines: what %s undid to go back to sync point %d.\n", args[0], lines, role.Primary, result.Point)
+			})
+		},
+	}
+}

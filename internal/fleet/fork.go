@@ -1,0 +1,51 @@
+package fleet
+
+import "time"
+
+// Fork describes a reign that starts from the rows of another sync point than the ledger's head.
+//
+// The ledger is never shortened. A failover that goes back appends one record, made by Marker.Fork, and that record is the
+// reign's base. The sync points in between stay listed, and the archive still restores what they held.
+type Fork struct {
+	// To is the sync point whose rows the reign starts from.
+	To Marker `json:"to"`
+	// From is the last sync point that the old primary's commits led to.
+	From Marker `json:"from"`
+}
+
+// Course says where a failover leads, if the handoff before it could not open every node.
+type Course string
+
+// The courses.
+const (
+	// Across is the ordinary one: the standby becomes the primary.
+	Across Course = ""
+	// Back returns to the old primary, which goes on with all that it had committed.
+	Back Course = "back"
+	// Again keeps the same primary, and starts it anew from an earlier sync point.
+	Again Course = "again"
+)
+
+// Forked reports whether the reign starts from other rows than those of the sync point before its base.
+func (r Role) Forked() bool { return r.Fork.To.Number != 0 }
+
+// Origin is the sync point whose rows both clusters must hold when the reign starts.
+func (r Role) Origin() Marker {
+	if r.Forked() {
+		return r.Fork.To
+	}
+	return r.Base
+}
+
+// Fork builds the record that follows m, and that says that the rows are again those of an earlier sync point. It reads as a
+// sync point after one transaction that undid all since then. Its U and D lie just above m's and come from no wall clock,
+// because the new primary's clock starts above them.
+func (m Marker) Fork(to Marker, grid Grid, now time.Time) Marker {
+	u := grid.Ceil(m.U + 1)
+	if now.Before(m.Time) {
+		now = m.Time // the driver may be an operator's machine, whose clock has not been checked
+	}
+	next := m.Next(m.Epoch, u, to.Nodes, to.Checksum, now)
+	next.D, next.BackTo = max(m.D, u)+1, to.Number
+	return next
+}

@@ -1,0 +1,115 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// Describe names a sync point for a person who has to choose one.
+func Describe(m fleet.Marker) string {
+	return fmt.Sprintf("sync point %d (%s)", m.Number, m.TrueU().Format("2006-01-02 15:04:05.000 MST"))
+}
+
+// choosePoint checks that every node of a cluster can reach the point that the failover would promote. If the operator named
+// none and some node cannot reach the head, it takes the newest that all can. Nothing has been revoked yet, so a refusal here
+// leaves the old primary as it is.
+func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster fleet.ClusterName) error {
+	s, err := p.newScout(ctx, plan.Role, cluster)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	plan.Head = s.head
+	wanted, err := s.wanted(ctx, wish)
+	if err != nil {
+		return err
+	}
+	ways := s.ways(ctx, wanted)
+	for giveUp := time.Now().Add(wish.Patience); len(ways.With(Unheard)) > 0 && !wish.AcceptLoss && time.Now().Before(giveUp); {
+		if err := supervise.Pause(ctx, 5*lookEvery); err != nil {
+			return err
+		}
+		ways = s.ways(ctx, wanted)
+	}
+
+	point := wanted
+	if len(ways.With(Nowhere)) > 0 {
+		lacking := fmt.Sprintf("%s cannot reach %s.", ways.explain(Nowhere), Describe(wanted))
+		if point, ways, err = s.newestCommon(ctx, wanted, ways); err != nil {
+			return err
+		}
+		refusal := problem.New(problem.Refused, "cannot fail over to sync point %d: not every node of %q can reach it", wanted.Number, cluster)
+		switch {
+		case point.Number == 0:
+			return refusal.WithDetail("%s Nor is there an earlier one that all can. Nothing was changed.", lacking).
+				WithHint("Bring back the old primary. Or give that node what it lacks: its disk, a replica that holds the point, or the archive.")
+		case wish.namesPoint():
+			return refusal.WithDetail("%s The newest before it that all can reach is %s. Nothing was changed.", lacking, Describe(point)).
+				WithHint("Pass --point %d for that one.", point.Number)
+		}
+		plan.Losses = append(plan.Losses, fmt.Sprintf("%s The newest that every node can reach is sync point %d. "+
+			"Nothing would be lost if the old primary came back, or that node's disk, or a replica of it.", lacking, point.Number))
+	}
+	if point.Number < s.head.Number && !ways.addUpTo(point) {
+		return problem.New(problem.Refused, "cannot fail over to sync point %d: the nodes do not add up to its checksum", point.Number).
+			WithDetail("It covers %d nodes, and there are %d now. Nothing was changed.", point.Nodes, len(ways)).
+			WithHint(`If a node has been added or retired since, choose a later point, or use "tidemark restore".`)
+	}
+	if len(ways.With(Unheard)) > 0 {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("Nothing shows that %s can reach sync point %d. It stays closed until it is back. If it comes back "+
+			"without that point, the others must go back further, and lose what they have taken meanwhile. Start it first if you can.", ways.explain(Unheard), point.Number))
+	}
+	plan.Ways = ways
+	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
+	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
+		plan.Target = point
+		return p.countLoss(ctx, plan)
+	}
+	return nil
+}
+
+func (ws Ways) needRefill() bool {
+	for _, w := range ws {
+		if w.Source == FromArchive && !w.silent {
+			return true
+		}
+	}
+	return false
+}
+
+// countLoss says what a chosen point gives up of the commits that had crossed the link.
+func (p Planner) countLoss(ctx context.Context, plan *Plan) error {
+	now, err := p.Store.Standing(ctx, plan.Role.Epoch)
+	if err != nil || now.Secured.Through <= plan.Target.U {
+		return err
+	}
+	plan.Losses = append(plan.Losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %d published sync points.",
+		Describe(plan.Target), now.Secured.Through.Sub(plan.Target.U).Round(time.Millisecond), now.Head.Number-plan.Target.Number))
+	return nil
+}
+
+// wanted finds the sync point that the operator named, or else gives the head.
+func (s *scout) wanted(ctx context.Context, wish Wish) (m fleet.Marker, err error) {
+	const hint = `"tidemark points --last 10" lists the newest sync points, and "tidemark archive list" the oldest that are kept.`
+	switch {
+	case wish.Point != 0:
+		if m = s.firstFrom(ctx, wish.Point); m.Number != wish.Point || m.Number > s.head.Number {
+			return m, problem.New(problem.NoSuchPoint, "cannot find sync point %d: the newest is %d", wish.Point, s.head.Number).WithHint(hint)
+		}
+	case !wish.At.IsZero():
+		if m, err = s.markerAt(ctx, fleet.TimestampAt(wish.At)); err == nil && m.Number == 0 {
+			err = problem.New(problem.NoSuchPoint, "cannot find a sync point at or before %s", wish.At.UTC().Format(time.RFC3339Nano)).WithHint(hint)
+		} else if err == nil && (m.ClockAhead() > 0 || s.firstFrom(ctx, m.Number+1).ClockAhead() > 0) {
+			err = problem.New(problem.Refused, "cannot tell which sync point that time means: the timestamps ran ahead of the true time then").
+				WithHint(`"tidemark points" says when each was published. Choose one, and pass --point.`)
+		}
+	default:
+		m = s.head
+	}
+	return m, err
+}

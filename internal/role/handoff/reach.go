@@ -1,0 +1,322 @@
+package handoff
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	// reachTimeout bounds a node's answer about an earlier point, for which it looks through the history since.
+	reachTimeout = time.Minute
+	// archiveTimeout bounds one node's way through the archive's indexes.
+	archiveTimeout = 2 * time.Minute
+	// mostCandidates bounds the search for a common point. Each step goes back to the newest that the worst node offers, so
+	// only points that the archive passed over cost one each.
+	mostCandidates = 500
+	// recentMarkers is how many of etcd's are looked through. The nodes' tables have the others.
+	recentMarkers = 2000
+)
+
+// Source says from where a node would get a sync point.
+type Source string
+
+// The sources. Changes above the ledger's head come from the spools, in a failover's catching up.
+const (
+	FromTables  Source = "tables"
+	FromArchive Source = "archive"
+	// Nowhere: the node answered, and cannot reach the point.
+	Nowhere Source = "nowhere"
+	// Unheard: its server does not answer, and the archive could not stand in for it.
+	Unheard Source = "unheard"
+)
+
+// Way is how one node would reach a sync point.
+type Way struct {
+	Node   fleet.NodeName `json:"node"`
+	Source Source         `json:"source"`
+	// Why says what keeps its tables from the point.
+	Why string `json:"why,omitempty"`
+
+	silent  bool            // its server did not answer
+	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
+	digest  fleet.Digest
+}
+
+// Ways has a Way for each node.
+type Ways []Way
+
+// With lists the nodes that have one source.
+func (ws Ways) With(source Source) (nodes []fleet.NodeName) {
+	for _, w := range ws {
+		if w.Source == source {
+			nodes = append(nodes, w.Node)
+		}
+	}
+	return nodes
+}
+
+// explain names the nodes that have one source, and gives the reason of the first.
+func (ws Ways) explain(source Source) string {
+	first := ws[slices.IndexFunc(ws, func(w Way) bool { return w.Source == source })]
+	return fmt.Sprintf("%s (%s)", NameNodes(ws.With(source)), first.Why)
+}
+
+// addUpTo reports whether the nodes' digests give a sync point's checksum, as far as they are known. That proves that these
+// are the nodes that it covered, and that the record is the published one.
+func (ws Ways) addUpTo(m fleet.Marker) bool {
+	var parts []checksum.Part
+	for _, w := range ws {
+		if w.digest == (fleet.Digest{}) {
+			return len(ws) == m.Nodes
+		}
+		parts = append(parts, checksum.Part{Name: string(w.Node), Digest: w.digest})
+	}
+	return checksum.RollUp(checksum.Fleet, parts) == m.Checksum
+}
+
+// scout finds out which sync points the nodes of one cluster can reach. It changes nothing.
+type scout struct {
+	Planner
+	head  fleet.Marker
+	nodes []*scouted
+	// view lists the archive, once, and only if some node's tables fall short.
+	view func() (*archive.View, error)
+}
+
+type scouted struct {
+	node   config.Node
+	leader fleet.ServerName
+	conn   *pgx.Conn
+}
+
+// newScout is for the nodes that the ledger's head covers. The caller must close it.
+func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.ClusterName) (*scout, error) {
+	admitted, err := p.Store.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := p.Store.Standing(ctx, role.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	s := &scout{Planner: p, head: now.Head.Marker}
+	uncovered := role.Uncovered(s.head, now.Head.Under)
+	for _, name := range role.Nodes {
+		if !slices.Contains(uncovered, name) {
+			node := p.Config.Cluster(cluster).Node(name)
+			node.Name = name // the configuration may not list it
+			s.nodes = append(s.nodes, &scouted{node: node, leader: admitted.Leader(cluster, name)})
+		}
+	}
+	s.view = sync.OnceValues(func() (*archive.View, error) {
+		if p.Config.Archive.URL == "" {
+			return nil, fmt.Errorf("there is none")
+		}
+		ctx, cancel := context.WithTimeout(ctx, 5*checkTimeout)
+		defer cancel()
+		a, err := archive.Open(p.Config)
+		if err != nil {
+			return nil, err
+		}
+		return a.View(ctx)
+	})
+	return s, nil
+}
+
+func (s *scout) close() {
+	for _, n := range s.nodes {
+		if n.conn != nil {
+			database.Close(n.conn)
+		}
+	}
+}
+
+// connect prefers the admitted leader, since a deposed one may still be up. A replica that has been promoted since will do too.
+func (s *scout) connect(ctx context.Context, n *scouted) (err error) {
+	if n.conn != nil && !n.conn.IsClosed() {
+		return nil
+	}
+	try := func(node config.Node) {
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		n.conn, _, err = database.ConnectLeader(ctx, node, "failover")
+	}
+	if len(n.node.Servers) == 0 {
+		return fmt.Errorf("the configuration does not list it")
+	}
+	if server, unlisted := s.Config.Server(n.leader); unlisted == nil && len(n.node.Servers) > 1 {
+		try(config.Node{Name: n.node.Name, Servers: []config.Server{server}})
+		if err == nil {
+			return nil
+		}
+	}
+	try(n.node)
+	return err
+}
+
+// ways asks every node at once.
+func (s *scout) ways(ctx context.Context, m fleet.Marker) Ways {
+	ways := make(Ways, len(s.nodes))
+	var asking sync.WaitGroup
+	for i, n := range s.nodes {
+		asking.Go(func() {
+			w := s.byTables(ctx, n, m)
+			if w.Source != FromTables {
+				s.byArchive(ctx, &w, m)
+			}
+			ways[i] = w
+		})
+	}
+	asking.Wait()
+	return ways
+}
+
+func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
+	// A silent node is taken to hold the point, so that its silence never makes a search go further back.
+	w := Way{Node: n.node.Name, Source: Unheard, Why: "its server does not answer", silent: true, nearest: m.U}
+	if s.connect(ctx, n) != nil {
+		return w
+	}
+	limit := checkTimeout
+	if m.Number < s.head.Number {
+		limit = reachTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	reach, err := history.ReachOf(ctx, n.conn, m.U)
+	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
+		reach.Why = "its server is empty"
+	} else if err != nil {
+		return w
+	}
+	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U}
+	if reach.U == m.U {
+		w.Source, w.digest = FromTables, reach.Digest
+	}
+	return w
+}
+
+func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
+	view, err := s.view()
+	if err != nil {
+		w.Why += "; of the archive: " + err.Error()
+		return
+	}
+	catalog := &archive.Catalog{Node: w.Node}
+	if i := slices.IndexFunc(view.Catalogs, func(c *archive.Catalog) bool { return c.Node == w.Node }); i >= 0 {
+		catalog = view.Catalogs[i]
+	}
+	var newest archive.Point
+	for _, run := range catalog.Restorable() {
+		if run.Has(m.Number) {
+			newest = archive.PointOf(m)
+		} else if run.To.Number < m.Number {
+			newest = run.To
+		}
+	}
+	if newest.Number != m.Number {
+		w.nearest = max(w.nearest, newest.U)
+		w.Why += "; the archive lacks that point for it"
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	it, err := view.Itinerary(ctx, catalog, m)
+	if err == nil {
+		w.Source, w.nearest, w.digest = FromArchive, m.U, it.Contents.Digest()
+		return
+	}
+	if problem.Has(err, archive.Gap) {
+		w.nearest = max(w.nearest, m.U-1)
+	}
+	w.Why += "; of the archive: " + err.Error()
+}
+
+// newestCommon gives the newest sync point, from m back, that no node is known to lack. It is zero if there is none. The points
+// that a node can reach have holes, so the worst node's newest is only the next to try.
+func (s *scout) newestCommon(ctx context.Context, m fleet.Marker, ways Ways) (fleet.Marker, Ways, error) {
+	for range mostCandidates {
+		if len(ways.With(Nowhere)) == 0 {
+			return m, ways, nil
+		}
+		bound := slices.MinFunc(ways, func(a, b Way) int { return cmp.Compare(a.nearest, b.nearest) }).nearest
+		if bound == 0 {
+			break
+		}
+		var err error
+		if m, err = s.markerAt(ctx, bound); err != nil || m.Number == 0 {
+			return fleet.Marker{}, nil, err
+		}
+		ways = s.ways(ctx, m)
+	}
+	return fleet.Marker{}, nil, ctx.Err()
+}
+
+// markerAt gives the newest sync point whose U is at or below u, or zero. It asks nothing of the other cluster. Each source
+// may have gaps, so an answer counts only with the sync point after it.
+func (s *scout) markerAt(ctx context.Context, u fleet.Timestamp) (fleet.Marker, error) {
+	if u >= s.head.U {
+		return s.head, nil
+	}
+	recent, err := s.Store.Markers(ctx, s.head.Number-min(s.head.Number, recentMarkers), recentMarkers+1)
+	if err != nil {
+		return fleet.Marker{}, err
+	}
+	if i := slices.IndexFunc(recent, func(m fleet.Marker) bool { return m.U > u }); i > 0 {
+		return recent[i-1], nil
+	}
+	isNewest := func(m fleet.Marker) bool {
+		next := s.firstFrom(ctx, m.Number+1)
+		return m.Number != 0 && next.Follows(m) && next.U > u
+	}
+	for _, n := range s.nodes {
+		if n.conn == nil {
+			continue
+		}
+		if m, err := history.MarkerAt(ctx, n.conn, u); err == nil && isNewest(m) {
+			return m, nil
+		}
+	}
+	if view, err := s.view(); err == nil {
+		if m, _, err := view.MarkerAt(ctx, u.Time()); err == nil && isNewest(m) {
+			return m, nil
+		}
+	}
+	return fleet.Marker{}, nil
+}
+
+// firstFrom gives the sync point with a number, or else the first after it that can be found, or zero.
+func (s *scout) firstFrom(ctx context.Context, number uint64) (first fleet.Marker) {
+	found := func(markers []fleet.Marker, _ error) bool {
+		if len(markers) > 0 && (first.Number == 0 || markers[0].Number < first.Number) {
+			first = markers[0]
+		}
+		return first.Number == number
+	}
+	if found(s.Store.Markers(ctx, number, 1)) {
+		return first
+	}
+	for _, n := range s.nodes {
+		if n.conn != nil && found(history.Markers(ctx, n.conn, number, 1)) {
+			return first
+		}
+	}
+	if view, err := s.view(); err == nil {
+		found(view.Markers(ctx, number, 1))
+	}
+	return first
+}

@@ -1,0 +1,139 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// A handoff is stuck if the clusters have been swapped, and some node of the new primary cannot open. There are two ways
+// out, and each is a failover of its own, so that the nodes that did open are fenced first: fleet.Back and fleet.Again.
+
+// Unopened lists the nodes of the primary that have not opened since the last handoff.
+func Unopened(ctx context.Context, s *store.Store, role fleet.Role, head fleet.Marker) ([]fleet.NodeName, error) {
+	if role.Reign == 1 || role.Epoch != role.Reign || head.Epoch >= role.Reign {
+		return nil, nil
+	}
+	opened, err := s.Reports(ctx, role.Reign, store.Opened)
+	if err != nil {
+		return nil, err
+	}
+	return opened.Missing(role.Nodes), nil
+}
+
+// WaysOut is the hint for a handoff that is stuck.
+func WaysOut(role fleet.Role) string {
+	return fmt.Sprintf(`If %s is back, "tidemark failover --to %s" returns to it, with all that it had committed. If not, `+
+		`"tidemark failover --to %s --dry-run" names the newest sync point that every node can reach.`, role.Standby, role.Standby, role.Primary)
+}
+
+// planAgain starts the same primary anew, from the point that the operator named.
+func (p Planner) planAgain(ctx context.Context, plan *Plan, wish Wish) error {
+	plan.Epoch, plan.Begun, plan.Course = plan.Role.Epoch, false, fleet.Again
+	if err := p.feelPulse(ctx, plan); err != nil {
+		return err
+	}
+	plan.Losses = []string{fmt.Sprintf(`The nodes of %s that have opened would undo what they have committed since. "tidemark lost-writes" then lists it, `+
+		"as far as their logs show it.", plan.Role.Primary)}
+	return p.choosePoint(ctx, plan, wish, plan.Role.Primary)
+}
+
+// adviseAgain finds the point that planAgain could start from, if some node is known to lack the present one.
+func (p Planner) adviseAgain(ctx context.Context, plan *Plan) error {
+	s, err := p.newScout(ctx, plan.Role, plan.Role.Primary)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	origin := plan.Role.Origin()
+	opened, err := p.Store.Reports(ctx, plan.Role.Reign, store.Opened)
+	if err != nil {
+		return err
+	}
+	ways := s.ways(ctx, origin)
+	lacking := false
+	for _, w := range ways {
+		lacking = lacking || w.Source == Nowhere && len(opened.Missing([]fleet.NodeName{w.Node})) > 0
+	}
+	if !lacking {
+		return nil
+	}
+	plan.Advice = fmt.Sprintf(`It cannot finish as things are: %s cannot reach sync point %d. If %s is back, "tidemark failover --to %s" returns to it.`,
+		ways.explain(Nowhere), origin.Number, plan.Role.Standby, plan.Role.Standby)
+	common, _, err := s.newestCommon(ctx, origin, ways)
+	if common.Number != 0 {
+		plan.Advice += fmt.Sprintf(` If not, "tidemark failover --to %s --point %d" starts again from the newest point that every node can reach, which is %v older.`,
+			plan.Role.Primary, common.Number, origin.U.Sub(common.U))
+	}
+	return err
+}
+
+// planBack returns to the old primary. Every node of it must hold all that it committed, or a transaction across nodes could
+// be left with one leg.
+func (p Planner) planBack(ctx context.Context, plan *Plan, wish Wish) error {
+	role := plan.Role
+	refusal := problem.New(problem.Refused, "cannot return to %q", role.Standby).
+		WithHint(`Bring back what is missing. Or stay with %q: "tidemark failover --to %s --dry-run" names a point that it can reach.`, role.Primary, role.Primary)
+	if wish.namesPoint() {
+		return refusal.WithDetail("It would go on from its last commit, so --point and --at cannot be used.")
+	}
+	if role.Course == fleet.Back {
+		return refusal.WithDetail("The last failover returned from there, and some of its nodes may never have held the base.")
+	}
+	s, err := p.newScout(ctx, role, role.Standby)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	ways := make(Ways, len(s.nodes))
+	var asking sync.WaitGroup
+	for i, n := range s.nodes {
+		asking.Go(func() {
+			ways[i] = Way{Node: n.node.Name, Source: FromTables}
+			if why := s.whyNotBack(ctx, n, role); why != "" {
+				ways[i].Source, ways[i].Why = Nowhere, why
+			}
+		})
+	}
+	asking.Wait()
+	if len(ways.With(Nowhere)) > 0 {
+		return refusal.WithDetail("Not every node is as it was: %s. Nothing was changed.", ways.explain(Nowhere))
+	}
+	plan.Epoch, plan.Begun, plan.Course = role.Epoch, false, fleet.Back
+	if err := p.feelPulse(ctx, plan); err != nil {
+		return err
+	}
+	plan.Losses = []string{fmt.Sprintf(`What the nodes of %s that have opened have committed since would be lost. "tidemark rejoin" then lists it, `+
+		"and copies the nodes that could not open.", role.Primary)}
+	return nil
+}
+
+func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role) string {
+	if s.connect(ctx, n) != nil {
+		return "its server does not answer"
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	server := n.node.Servers[0] // only its cluster and node are used
+	intact, why, err := reign.Intact(ctx, s.Store, server, n.conn, role)
+	switch {
+	case err != nil:
+		return err.Error()
+	case intact || why != "":
+		return why
+	case role.Diverged:
+		return "it has undone its commits, or has a new disk"
+	}
+	// After a switchover no node has commits above the base, so one that follows its twin already is as good.
+	reach, err := history.ReachOf(ctx, n.conn, role.Base.U)
+	if err != nil {
+		return err.Error()
+	}
+	return reach.Why
+}
