@@ -25,6 +25,8 @@ func TestSchemaUnloggedRelationsExistOnBothSides(t *testing.T) {
 		"CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE UNLOGGED TABLE p1 PARTITION OF p DEFAULT; INSERT INTO p VALUES (1)")
 	w.expect(w.reader, "SELECT (SELECT count(*) FROM s.leader) + (SELECT count(*) FROM s.p)", "0")
 	w.logs("UPDATE leader SET t = 2", 0, 0)
+	w.exec(w.app, "ALTER TABLE p ADD PRIMARY KEY (i); CREATE UNLOGGED TABLE beside (i int REFERENCES p)")
+	w.refuses(w.app, "ALTER TABLE t ADD FOREIGN KEY (id) REFERENCES p NOT VALID")
 
 	w.replicates("ALTER TABLE leader SET LOGGED; ALTER SEQUENCE tickets SET LOGGED; UPDATE leader SET t = 1")
 	w.expect(w.reader, "SELECT t FROM s.leader", "1")
@@ -106,7 +108,8 @@ func TestSchemaExtensionUpdateThatWritesRowsAndUsesTemporaryTables(t *testing.T)
 		"1": "CREATE TABLE rates (code text PRIMARY KEY, rate float8); INSERT INTO rates VALUES ('EUR', random()); CREATE TABLE untouched (i int)",
 		"1--2": `CREATE TEMP TABLE former AS TABLE rates; ALTER TABLE rates ADD noted timestamptz; DELETE FROM rates WHERE code = 'XXX';
 				UPDATE rates SET rate = random(), noted = clock_timestamp(); ALTER TABLE rates ADD UNIQUE (rate), ADD n int DEFAULT 1;
-				INSERT INTO rates SELECT code || '2', random() FROM former; DROP TABLE former`,
+				INSERT INTO rates SELECT code || '2', random() FROM former; DROP TABLE former;
+				DO $$DECLARE c text; BEGIN FOR c IN SELECT code FROM rates LOOP EXECUTE format('CREATE VIEW %I AS SELECT', c); END LOOP; END$$`,
 		"2--leaves": "CREATE TEMP TABLE forgotten ()",
 		"2--names":  "CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION pg_temp.f",
 	})
@@ -117,6 +120,13 @@ func TestSchemaExtensionUpdateThatWritesRowsAndUsesTemporaryTables(t *testing.T)
 	w.expect(w.reader, "SELECT string_agg(code, ' ' ORDER BY code) FROM s.rates", "EUR USD USD2 XXX2")
 	w.refuses(w.admin, "ALTER EXTENSION ledger UPDATE TO leaves")
 	w.refuses(w.admin, "ALTER EXTENSION ledger UPDATE TO names")
+
+	// The standby does not run the script of an extension in an excluded schema, so what that writes travels as rows.
+	w.installExtension("aside", map[string]string{"1": "CREATE TABLE own (); INSERT INTO s.untouched VALUES (2)", "1--2": "CREATE TABLE s.planted ()"})
+	w.exec(w.admin, "CREATE EXTENSION aside VERSION '1' SCHEMA scratch", "INSERT INTO s.untouched VALUES (3)")
+	w.refuses(w.admin, "ALTER EXTENSION aside UPDATE TO '2'")
+	w.exec(w.admin, "DROP EXTENSION aside")
+	w.replicates()
 }
 
 func TestSchemaTablespaceThatTheStandbyLacks(t *testing.T) {
@@ -131,6 +141,7 @@ func TestSchemaTablespaceThatTheStandbyLacks(t *testing.T) {
 		"CREATE SCHEMA shard_1 CREATE TABLE c () TABLESPACE cold; ALTER TABLE b SET TABLESPACE fast; CREATE TABLE d (); ALTER TABLE d SET TABLESPACE cold",
 		"SET default_tablespace = cold; CREATE TABLE e (); ALTER INDEX ALL IN TABLESPACE cold SET TABLESPACE pg_default")
 	w.exec(w.admin, "CREATE TABLE s.p (i int) PARTITION BY LIST (i) TABLESPACE cold",
+		"SET default_tablespace = pg_default; CREATE TABLE s.q (i int) PARTITION BY LIST (i) TABLESPACE cold",
 		"SET default_tablespace = pg_global; CREATE TABLE s.p1 PARTITION OF s.p DEFAULT")
 	w.ship()
 	w.expect(w.reader, "SELECT string_agg(relname, ' ') FROM pg_class WHERE reltablespace <> 0 AND oid >= 16384", "b")

@@ -80,26 +80,6 @@ tm_copy_init(void)
 }
 
 /*
- * A foreign key is taken on trust.  The primary enforces it, and two tables
- * that were copied under different snapshots need not satisfy it yet.
- */
-static void
-trust_foreign_keys(Node *tree)
-{
-	ListCell   *cell;
-
-	if (!IsA(tree, AlterTableStmt))
-		return;
-	foreach(cell, ((AlterTableStmt *) tree)->cmds)
-	{
-		Node	   *def = lfirst_node(AlterTableCmd, cell)->def;
-
-		if (def != NULL && IsA(def, Constraint) && ((Constraint *) def)->contype == CONSTR_FOREIGN)
-			((Constraint *) def)->skip_validation = true;
-	}
-}
-
-/*
  * pg_dump's names are meant for an empty search path, and the functions of an
  * index for its owner's.  So the names are looked up before the path changes.
  */
@@ -135,7 +115,8 @@ run_statements(const char *sql)
 		Query	   *query;
 		PlannedStmt *statement;
 
-		trust_foreign_keys(raw->stmt);
+		/* Two tables that were copied under different snapshots need not satisfy a key yet. */
+		tm_trust_foreign_keys(raw->stmt);
 		PushActiveSnapshot(GetTransactionSnapshot());
 
 		/* CREATE MATERIALIZED VIEW gets its columns from parse analysis. */

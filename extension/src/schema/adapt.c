@@ -145,6 +145,23 @@ tm_take_copied_indexes(TmStatement *statement)
 	return indexes;
 }
 
+/* Has ALTER TABLE add its foreign keys as valid without reading any rows.  The primary enforces them. */
+void
+tm_trust_foreign_keys(Node *tree)
+{
+	ListCell   *cell;
+
+	if (!IsA(tree, AlterTableStmt))
+		return;
+	foreach(cell, ((AlterTableStmt *) tree)->cmds)
+	{
+		Node	   *def = lfirst_node(AlterTableCmd, cell)->def;
+
+		if (def != NULL && IsA(def, Constraint) && ((Constraint *) def)->contype == CONSTR_FOREIGN)
+			((Constraint *) def)->skip_validation = true;
+	}
+}
+
 static PartitionBoundSpec *
 parse_bound(const char *bound)
 {

@@ -245,7 +245,7 @@ check_write(Oid relid)
 			ereport(ERROR,
 					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 					 errmsg("an extension's script writes to \"%s\" here, which it did not on the primary", get_rel_name(table))));
-		if (creating_extension)
+		if (creating_extension && !tm_is_local_script())
 			tm_images_before_script_write(change, table);
 		else if (list_member_oid(change->touched, table) || list_member_oid(change->emptied, table))
 			tm_refuse(psprintf("a write to \"%s\" from inside a statement that changes it", get_rel_name(table)),

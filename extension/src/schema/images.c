@@ -24,6 +24,7 @@
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
+#include "commands/extension.h"
 #include "commands/tablecmds.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
@@ -163,6 +164,8 @@ empty_table(TmChange *change, Oid relid)
 	remember(change, &change->emptied, relid);
 	change->newest_subxact = GetCurrentSubTransactionId();
 	tm_log_rows(relid, true);
+	if (creating_extension)
+		tm_keep_rows_for_script(change, relid);
 }
 
 static void
@@ -504,6 +507,8 @@ after_new_constraint(TmChange *change, Oid oid)
 	if (constraint == NULL || !OidIsValid(constraint->conrelid))
 		return;
 	tm_touch(change, constraint->conrelid);
+	if (constraint->contype == CONSTRAINT_FOREIGN)
+		tm_check_foreign_key(constraint->conrelid, constraint->confrelid);
 	if (constraint->contype == CONSTRAINT_FOREIGN && list_member_oid(change->emptied, constraint->confrelid))
 		foreach(cell, find_all_inheritors(constraint->conrelid, NoLock, NULL))
 			empty_table(change, lfirst_oid(cell));

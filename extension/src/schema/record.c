@@ -593,6 +593,7 @@ log_records(TmChange *change, List *records, List **filled)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
 	put_emptied(&json, change);
+	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);
 
 	initStringInfo(&message);
@@ -622,6 +623,8 @@ tm_log_change(TmChange *change)
 		records = list_concat(records, ((TmStatement *) lfirst(cell))->records);
 	if (records != NIL)
 		log_records(change, records, &filled);
+	else if (change->retired != NIL)
+		elog(ERROR, "a table lost its identity in a statement that is not replicated");
 	foreach(cell, filled)
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
 			tm_log_rows(lfirst_oid(cell), false);

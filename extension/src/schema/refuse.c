@@ -13,6 +13,7 @@
 #include "catalog/pg_attrdef.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_depend.h"
+#include "catalog/pg_extension.h"
 #include "catalog/pg_inherits.h"
 #include "commands/extension.h"
 #include "commands/trigger.h"
@@ -127,6 +128,25 @@ check_signature(CreateFunctionStmt *create)
 			refuse_mixture();
 }
 
+/* PostgreSQL forbids a key from a logged table to an unlogged one, but overlooks it where either is a partition. */
+void
+tm_check_foreign_key(Oid referring, Oid referred)
+{
+	ListCell   *from;
+	ListCell   *to;
+
+	foreach(to, get_rel_relkind(referred) == RELKIND_RELATION ? list_make1_oid(referred) : find_all_inheritors(referred, NoLock, NULL))
+	{
+		if (get_rel_relkind(lfirst_oid(to)) != RELKIND_RELATION || get_rel_persistence(lfirst_oid(to)) != RELPERSISTENCE_UNLOGGED)
+			continue;
+		foreach(from, get_rel_relkind(referring) == RELKIND_RELATION ? list_make1_oid(referring) : find_all_inheritors(referring, NoLock, NULL))
+			if (tm_in_scope(lfirst_oid(from)))
+				tm_refuse(psprintf("a foreign key from \"%s\" to the unlogged table \"%s\"", get_rel_name(lfirst_oid(from)), get_rel_name(lfirst_oid(to))),
+						  "That table is empty on the standby, so the key would not hold there.",
+						  "Make both tables logged, or both unlogged.");
+	}
+}
+
 /* Settles the statement's scope, now that its objects are visible. */
 void
 tm_check_after(TmStatement *statement)
@@ -155,6 +175,10 @@ tm_check_after(TmStatement *statement)
 		ObjectAddress *address = lfirst(cell);
 		Oid			relid = address->objectId;
 
+		/* Its script has changed replicated objects, and the standby lacks the extension. */
+		if (address->classId == ExtensionRelationId && tm_scripted_extension(statement->tree) != NULL &&
+			tm_object_scope(ExtensionRelationId, address->objectId) == TM_LOCAL)
+			refuse_mixture();
 		check_dependencies(address);
 		if (address->classId != RelationRelationId)
 			continue;

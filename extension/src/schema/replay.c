@@ -119,8 +119,8 @@ take_settings(JsonbContainer *record)
 	{
 		if (token == WJB_KEY)
 			name = string_of(&value, "settings");
-		else if (token == WJB_VALUE && strcmp(name, "default_tablespace") == 0 && !tm_can_use_tablespace(string_of(&value, name)))
-			set_locally(name, "", PGC_USERSET);
+		else if (token == WJB_VALUE && strcmp(name, "default_tablespace") == 0)
+			set_locally(name, tm_default_tablespace(string_of(&value, name)), PGC_USERSET);
 		else if (token == WJB_VALUE)
 			set_locally(name, string_of(&value, name), PGC_USERSET);
 	}
@@ -405,7 +405,14 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (!PG_ARGISNULL(1))
 		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
 
-	/* First, because an extension's script may write only to tables that have lost their identity. */
+	foreach(cell, elements(&change->root, "script_rows"))
+	{
+		JsonbContainer *rows = container_of(lfirst(cell), "script_rows");
+
+		tm_load_script_rows(pg_strtoint64(string_of(member(rows, "id"), "id")), string_of(member(rows, "delta"), "delta"));
+	}
+
+	/* Before the statements, because an extension's script may write only to tables without an identity. */
 	foreach(cell, elements(&change->root, "dropped"))
 		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
 

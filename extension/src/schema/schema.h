@@ -81,6 +81,7 @@ typedef struct TmChange
 	List	   *touched;		/* relations whose definition may have changed */
 	List	   *emptied;		/* tables whose rows were logged as deleted */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
+	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
@@ -113,6 +114,7 @@ extern List *tm_dependencies_of(Oid class, Oid object);
 
 /* refuse.c */
 extern void tm_check_before(TmStatement *statement);
+extern void tm_check_foreign_key(Oid referring, Oid referred);
 extern void tm_check_after(TmStatement *statement);
 pg_noreturn extern void tm_refuse(const char *what, const char *detail, const char *hint);
 
@@ -150,12 +152,16 @@ extern const char *tm_scripted_extension(Node *tree);
 extern void tm_adapt_script_statement(Node *tree);
 extern void tm_check_script_statement(Node *tree);
 extern void tm_check_script_relation(Oid relid);
+extern bool tm_is_local_script(void);
+extern void tm_keep_rows_for_script(TmChange *change, Oid relid);
+extern void tm_put_script_rows(StringInfo json, TmChange *change);
+extern void tm_load_script_rows(int64 id, const char *base64);
 extern char *tm_extension_version(const char *name);
 extern void tm_adopt_extension_version(const char *name, const char *version);
 extern char *tm_swap_default_search_path(const char *path);
 
 /* tablespaces.c */
-extern bool tm_can_use_tablespace(const char *name);
+extern const char *tm_default_tablespace(const char *name);
 extern void tm_adapt_tablespaces(Node *tree);
 
 /* images.c */
@@ -179,6 +185,7 @@ extern void tm_log_change(TmChange *change);
 /* adapt.c */
 extern List *tm_adapt_statement(Node *tree, const char *bound);
 extern List *tm_take_copied_indexes(TmStatement *statement);
+extern void tm_trust_foreign_keys(Node *tree);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
 

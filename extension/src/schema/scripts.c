@@ -8,16 +8,30 @@
  */
 #include "postgres.h"
 
+#include "access/table.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_extension.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
+#include "common/base64.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
+#include "utils/snapmgr.h"
 
+#include "rows/history.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
+
+#define MAX_SCRIPT_ROWS_BYTES (1024 * 1024)
+
+typedef struct ScriptRows
+{
+	Oid			relid;
+	int64		id;				/* that the table had */
+	StringInfoData delta;
+} ScriptRows;
 
 /* The name of the extension whose script this statement runs, or NULL. */
 const char *
@@ -53,6 +67,9 @@ tm_adapt_script_statement(Node *tree)
 
 	if (relation != NULL && relation->relpersistence == RELPERSISTENCE_TEMP)
 		relation->relpersistence = RELPERSISTENCE_PERMANENT;
+
+	/* The primary has validated it, and one of the two tables may be empty here. */
+	tm_trust_foreign_keys(tree);
 	if (IsA(tree, CreateStmt))
 		((CreateStmt *) tree)->oncommit = ONCOMMIT_NOOP;
 	if (IsA(tree, CreateTableAsStmt))
@@ -84,6 +101,83 @@ tm_check_script_relation(Oid relid)
 {
 	if (get_rel_persistence(relid) == RELPERSISTENCE_TEMP)
 		refuse_temporary_object(psprintf("an extension script that leaves the temporary relation \"%s\" behind", get_rel_name(relid)));
+}
+
+/* Is the script that is running that of an extension in an excluded schema?  The standby does not run those. */
+bool
+tm_is_local_script(void)
+{
+	return creating_extension && tm_object_scope(ExtensionRelationId, CurrentExtensionObject) == TM_LOCAL;
+}
+
+static void
+gather_delta(const char *delta, int length, void *rows)
+{
+	if (((StringInfo) rows)->len <= MAX_SCRIPT_ROWS_BYTES)
+		appendBinaryStringInfo(rows, delta, Min(length, MAX_SCRIPT_ROWS_BYTES + 1));
+}
+
+/*
+ * A table that a script writes to is logged as emptied before the script.  But a
+ * script may also read it, as when it makes a trigger for each row of the
+ * extension's configuration.  So the rows of a small table travel in the change
+ * itself, and the standby lends them to the script.
+ */
+void
+tm_keep_rows_for_script(TmChange *change, Oid relid)
+{
+	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	Relation	rel = table_open(relid, NoLock);
+	ScriptRows *rows = palloc(sizeof(ScriptRows));
+
+	rows->relid = relid;
+	rows->id = tm_table_id(relid);
+	initStringInfo(&rows->delta);
+	tm_scan_deltas(rel, GetLatestSnapshot(), false, gather_delta, &rows->delta);
+	if (rows->delta.len <= MAX_SCRIPT_ROWS_BYTES)
+		change->script_rows = lappend(change->script_rows, rows);
+	table_close(rel, NoLock);
+	MemoryContextSwitchTo(caller);
+}
+
+/* Only those of tables that have lost their identity, since the standby discards nothing from the others. */
+void
+tm_put_script_rows(StringInfo json, TmChange *change)
+{
+	int			count = 0;
+	ListCell   *cell;
+
+	foreach(cell, change->script_rows)
+	{
+		ScriptRows *rows = lfirst(cell);
+		int			room = pg_b64_enc_len(rows->delta.len);
+
+		if (tm_table_id(rows->relid) != 0)
+			continue;
+		appendStringInfo(json, "%s{\"id\":\"" INT64_FORMAT "\",\"delta\":\"", count++ == 0 ? ",\"script_rows\":[" : ",", rows->id);
+		enlargeStringInfo(json, room);
+		json->len += pg_b64_encode((void *) rows->delta.data, rows->delta.len, json->data + json->len, room);
+		appendStringInfoString(json, "\"}");
+	}
+	if (count > 0)
+		appendStringInfoChar(json, ']');
+}
+
+/* On the standby, while the table still has that identity.  In a restore it may hold what an earlier script wrote. */
+void
+tm_load_script_rows(int64 id, const char *base64)
+{
+	int			room = pg_b64_dec_len(strlen(base64));
+	char	   *delta = palloc(room);
+	int			length = pg_b64_decode(base64, strlen(base64), (void *) delta, room);
+	int			level;
+
+	if (length < 0 || !OidIsValid(tm_table_relid(id)))
+		ereport(ERROR, (errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("schema change has no valid \"script_rows\"")));
+	tm_clear_table(tm_table_relid(id));
+	level = tm_fix_settings();
+	tm_apply_delta(id, (TmBytes) {delta, length}, TM_APPLY);
+	tm_restore_settings(level);
 }
 
 /* The installed version of an extension, or NULL. */

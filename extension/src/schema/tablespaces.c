@@ -16,8 +16,8 @@
 #include "schema/schema.h"
 
 /* pg_global takes no table.  It can be the default on the primary, where the table took its parent's tablespace instead. */
-bool
-tm_can_use_tablespace(const char *name)
+static bool
+is_usable(const char *name)
 {
 	Oid			tablespace = get_tablespace_oid(name, true);
 
@@ -25,10 +25,17 @@ tm_can_use_tablespace(const char *name)
 		(OidIsValid(tablespace) && tablespace != GLOBALTABLESPACE_OID && tm_tablespace_aclcheck(tablespace, ACL_CREATE) == ACLCHECK_OK);
 }
 
+/* The value for default_tablespace here.  Naming the database's own would mean the same, but fails for a partitioned table. */
+const char *
+tm_default_tablespace(const char *name)
+{
+	return is_usable(name) && get_tablespace_oid(name, true) != MyDatabaseTableSpace ? name : "";
+}
+
 static void
 forget_if_unusable(char **name)
 {
-	if (*name == NULL || tm_can_use_tablespace(*name))
+	if (*name == NULL || is_usable(*name))
 		return;
 	ereport(WARNING, (errmsg("tablespace \"%s\" cannot be used here, so the database's own takes its place", *name)));
 	*name = NULL;

@@ -131,7 +131,7 @@ func isInTheWay(ctx context.Context, tx pgx.Tx) (inTheWay bool, err error) {
 	statements.Queue(`
 		WITH RECURSIVE waiting AS MATERIALIZED (
 			SELECT pid, pg_blocking_pids(pid) AS blockers,
-			       locktype = 'virtualxid' OR mode = 'ShareUpdateExclusiveLock' OR (classid = 'pg_extension'::regclass) IS TRUE AS migrating
+			       locktype = 'virtualxid' OR mode = 'ShareUpdateExclusiveLock' OR (classid IN ('pg_extension'::regclass, 'pg_authid'::regclass)) IS TRUE AS migrating
 			FROM pg_locks WHERE NOT granted AND waitstart < clock_timestamp() - interval '20ms'
 		), behind (pid, migrating) AS (
 			SELECT pg_backend_pid(), true

@@ -29,13 +29,13 @@ func LogRoleChanges(ctx context.Context, env lease.Env, _ fleet.Role) error {
 }
 
 // refuseWritesOnceRolesAreLogged begins to drain an epoch at a moment when no change to a role is waiting to be logged, since
-// none can be afterwards. A transaction that is still making one is ended, as it could never commit in time.
+// none can be afterwards. A session that is making one, or waiting to, is ended as an open writer is.
 func refuseWritesOnceRolesAreLogged(ctx context.Context, conn *pgx.Conn, epoch fleet.Epoch) error {
 	return Await(ctx, func() (began bool, err error) {
 		err = conn.QueryRow(ctx, `
 			SELECT CASE WHEN tidemark.hold_roles() THEN coalesce(tidemark.drain($1), 0) >= 0 ELSE 0 > (
 				SELECT count(pg_terminate_backend(pid)) FROM pg_locks
-				WHERE locktype = 'object' AND classid = 'pg_authid'::regclass AND objid = 0 AND mode = 'ExclusiveLock' AND granted) END`,
+				WHERE locktype = 'object' AND classid = 'pg_authid'::regclass AND objid = 0 AND mode = 'ExclusiveLock') END`,
 			int64(epoch)).Scan(&began)
 		return began, err
 	})
