@@ -10,7 +10,7 @@ shards: "shard_*"
 # Optional. Schemas that are not replicated. By default there are none. This and shards are fixed by "tidemark init".
 exclude_schemas: [scratch]
 
-# Optional. Where each process keeps its spool, its etcd data and its reports.
+# Optional. Where each process keeps its spool, its etcd data and its reports. It must survive a restart of the machine.
 state_dir: /var/lib/tidemark
 
 # Optional. The least time between two sync points. Shorter keeps the standby fresher, and costs more work.
@@ -24,7 +24,7 @@ lease: 6s
 # Optional. What each agent may use.
 agent:
   memory_mib: 512  # for changes in flight; what does not fit waits in the spool
-  spool_mib: 4096  # on disk; what does not fit waits in the primary's WAL, unless a sync point needs it
+  spool_mib: 4096  # on disk, on each server; what does not fit waits in the primary's WAL, where a failover loses it
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
   reader_patience: 2s # then a session on the standby that holds up a schema change is ended

@@ -21,6 +21,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [The barrier and the interval](barrier-and-interval.md)
 - [The marker's commit point](marker-commit-point.md)
 - [One way to recover](one-way-to-recover.md)
+- [Keeping the spool, and a failover with two fences](keeping-the-spool.md)
 - [Bounded memory](bounded-memory.md)
 - [Replicating schema changes](schema-changes.md)
 - [Orders that the two sides do not share](index-order.md)

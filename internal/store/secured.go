@@ -12,8 +12,9 @@ func (s *Store) securedKey() string { return s.prefix + "secured" }
 
 // securedRecord is what etcd holds. It is written only while the watermark is ahead of the ledger, so it is usually old.
 type securedRecord struct {
-	Reign   fleet.Epoch     `json:"reign"`
-	Through fleet.Timestamp `json:"through"`
+	Reign    fleet.Epoch     `json:"reign"`
+	Through  fleet.Timestamp `json:"through"`
+	Stranded bool            `json:"stranded,omitempty"`
 }
 
 // Secured is the secured watermark: every standby node holds all changes up to it durably, in its tables or its spool.
@@ -23,6 +24,8 @@ type securedRecord struct {
 type Secured struct {
 	// Through is never below the U of the ledger's head.
 	Through fleet.Timestamp
+	// Stranded says that no sync point will be published at Through, because some node has to be copied first.
+	Stranded bool
 	// Under is the revision that the role record had when this was read.
 	Under int64
 
@@ -35,6 +38,7 @@ func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fle
 	secured := Secured{Through: head.U, Under: role.Revision, revision: revision}
 	if record.Reign == role.Reign {
 		secured.Through = max(secured.Through, record.Through)
+		secured.Stranded = record.Stranded && record.Through > head.U
 	}
 	return secured, err
 }
@@ -47,11 +51,11 @@ func (s *Store) Secured(ctx context.Context) (Secured, error) {
 
 // Secure raises the watermark if the authority holds and the watermark is still the one that the caller last read. The
 // second comparison keeps a late copy of an earlier request from taking it back. It gives the watermark as it then stands.
-func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through fleet.Timestamp) (Secured, error) {
+func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through fleet.Timestamp, stranded bool) (Secured, error) {
 	if a.Role.Phase == fleet.Revoked {
 		return last, lapsed(a)
 	}
 	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
-		[]clientv3.Op{put(s.securedKey(), securedRecord{a.Role.Reign, max(through, last.Through)})})
+		[]clientv3.Op{put(s.securedKey(), securedRecord{a.Role.Reign, max(through, last.Through), stranded})})
 	return now.Secured, err
 }

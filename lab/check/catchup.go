@@ -52,6 +52,10 @@ func catchUpScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Tune, s.Load.Rate = func(c *config.Config) { c.Agent.SpoolMiB = 8 }, 200 },
 		Play:  repeat(failoverAmidBulk),
 	}, {
+		Name: "held-apply-gap", Summary: "a node whose slot is lost keeps its tables until what is secured has been published",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 3},
+		Play: repeat(gapWhileHeld),
+	}, {
 		Name: "falling-short", Summary: "a failover that cannot catch up needs consent, and then reports what had crossed the link",
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 2},
 		Play: inTurn(fallShort(true), fallShort(false)),
@@ -282,6 +286,51 @@ func failoverAmidBulk(ctx context.Context, r *Run) error {
 		return errors.New("the report does not show the start of the large transaction as partial")
 	}
 	return r.Rejoin(ctx, oracle.Handoff{Primary: result.Primary, Epoch: result.Epoch, Point: result.SyncPoint.Number})
+}
+
+// gapWhileHeld loses one node's slot while another node's apply is held, and then the region. A new copy of the first node would
+// have thrown away its share of what was secured.
+func gapWhileHeld(ctx context.Context, r *Run) error {
+	defer r.HoldReads()()
+	lost, heirs := r.Primary(), r.Lab.Leaders(r.Standby())
+	r.Fault("hold-apply", heirs[1].Name)
+	release, err := r.lockApply(ctx, heirs[1].Node)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := r.expectCommits(ctx); err != nil {
+		return err
+	}
+	secured, err := r.awaitSecured(ctx)
+	if err != nil {
+		return err
+	}
+	source := r.Lab.Leaders(lost)[0].Name
+	r.Fault("drop-slot", source)
+	if err := r.awaitComplaint(ctx, heirs[0], "its slot is missing", func() error { return r.Lab.DropSlot(ctx, source) }); err != nil {
+		return err
+	}
+	// Long enough for a copy to have begun.
+	if err := trial.Sleep(ctx, 4*time.Second); err != nil {
+		return err
+	}
+	r.Fault("region-loss", lost)
+	if err := r.Lab.Kill(ctx, lost); err != nil {
+		return err
+	}
+	result, err := r.handOver(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	if result.SyncPoint.U < secured {
+		return fmt.Errorf("status had shown %d as secured, but the failover promoted %d", secured, result.SyncPoint.U)
+	}
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	_, err = r.rejoinWithReport(ctx, "--discard-unreported")
+	return err
 }
 
 // fallShort keeps the standby from catching up: with a statement that fails there, which is known beforehand, or with a

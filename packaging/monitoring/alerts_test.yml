@@ -14,8 +14,6 @@ tests:
       - {series: 'tidemark_retained_wal_limit_bytes{deployment="d"}', values: 0x70}
       - {series: 'tidemark_etcd_members{deployment="d"}', values: 3x70}
       - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 3x70}
-      - {series: 'tidemark_wrong_clock{deployment="d",clock="e"}', values: 1x70}
-      - {series: 'tidemark_warnings{deployment="d",code="clock_ahead"}', values: 1x70}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 9000000x70}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 16m, exp_samples: []}
@@ -91,6 +89,8 @@ tests:
       - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 2x70}
       - {series: 'up{job="tidemark"}', values: 0x70}
       - {series: 'tidemark_warnings{deployment="d",code="shard_owned_twice"}', values: 1x70}
+      - {series: 'tidemark_wrong_clock{deployment="d",clock="e"}', values: 1x70}
+      - {series: 'tidemark_warnings{deployment="d",code="clock_ahead"}', values: 1x70}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 90000x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

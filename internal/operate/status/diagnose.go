@@ -119,6 +119,10 @@ func (d *diagnosis) findHoldups() {
 	if r.HoldingBack = append(r.HoldingBack, d.stuckNodes()...); len(r.HoldingBack) > 0 {
 		return
 	}
+	if d.Role.CatchingUp && d.EtcdErr == nil {
+		r.HoldingBack = d.catchUpHoldups()
+		return
+	}
 	if h, found := d.regionHoldup(); found {
 		r.HoldingBack = append(r.HoldingBack, h)
 		return

@@ -1,9 +1,12 @@
 package status
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 )
 
 // unsharedAfter is how far a leader's spool may be ahead of its replicas' before that is worth a warning.
@@ -38,4 +41,33 @@ func (d *diagnosis) describeSecured() {
 				"Start or resume the agent of one of that node's replicas, and check the room in its state_dir.")
 		}
 	}
+}
+
+// catchUpHoldups says what a failover waits for between its two fences. Only the standby matters then.
+func (d *diagnosis) catchUpHoldups() []Holdup {
+	follow := fmt.Sprintf(`"tidemark failover --to %s" follows it.`, d.Role.Standby)
+	first := Holdup{
+		Shards: []string{}, Stage: StageApply, Code: "catching_up",
+		Cause: fmt.Sprintf("nothing takes writes until %s has applied what it has received", d.Role.Standby),
+		Hint:  "The failover then ends by itself. " + follow,
+	}
+	holdups := []Holdup{first}
+	if d.report.Coordinator == "" {
+		holdups = append(holdups, Holdup{
+			Server: d.Config.Cluster(d.Role.Standby).Coordinators[0].Name, Shards: []string{}, Stage: StagePublish, Code: "no_coordinator",
+			Cause: fmt.Sprintf("no coordinator of %s is publishing", d.Role.Standby), Hint: "Start one, and check that it can reach a quorum of etcd.",
+		})
+	}
+	for _, p := range d.pairs {
+		f := p.progress().GetFailure()
+		h, stuck := p.down(p.standby, StageApply, StageApply)
+		if code := problem.Code(f.GetCode()); code == problem.Diverged || code == apply.SchemaChangeFailed {
+			h, stuck = p.failed(p.standby, StageApply, f), true
+			h.Hint += fmt.Sprintf(` To go without what it has not applied, run "tidemark failover --to %s --accept-loss".`, d.Role.Standby)
+		}
+		if stuck {
+			holdups = append(holdups, h)
+		}
+	}
+	return holdups
 }

@@ -136,9 +136,6 @@ func (m *Monitor) streamEnded(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.streaming, m.streamErr = false, err
-	if errors.Is(err, context.Canceled) {
-		m.streamErr = nil
-	}
 }
 
 func (m *Monitor) update(change func(*Progress)) {

@@ -137,23 +137,16 @@ func (r *Receiver) mirror(ctx context.Context, cfg *config.Config, leader fleet.
 			return err
 		}
 	}
-	return r.receiveFromPeer(ctx, cfg, leader, func() bool { return false })
+	return r.receiveFromPeer(ctx, cfg, leader, endOfTime)
 }
 
-// pull fills the leader's spool from a peer's, up to a cut that the peer holds.
-func (r *Receiver) pull(ctx context.Context, cfg *config.Config, peer fleet.ServerName, through fleet.Timestamp) error {
+// receiveFromPeer runs one stream from a peer's spool, until it has brought a cut. Unless that is the end of time, the peer has said
+// that it holds the cut, and so must not be silent.
+func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name fleet.ServerName, through fleet.Timestamp) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(silenceTimeout, cancel)
 	defer silence.Stop()
-	return r.receiveFromPeer(ctx, cfg, peer, func() bool {
-		silence.Reset(silenceTimeout)
-		return r.spool.Holding().Received >= through
-	})
-}
-
-// receiveFromPeer asks enough before each frame.
-func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name fleet.ServerName, enough func() bool) error {
 	peer, err := cfg.Server(name)
 	if err != nil {
 		return err
@@ -169,8 +162,13 @@ func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name
 		return streamError(ctx, string(name), err)
 	}
 	return r.pour(ctx, string(name), into, func() (*wire.Frame, error) {
-		if enough() {
+		if r.spool.Holding().Received >= through {
 			return nil, errEnough
+		}
+		silence.Stop()
+		if through != endOfTime {
+			silence.Reset(silenceTimeout)
+			defer silence.Stop()
 		}
 		return stream.Recv()
 	})

@@ -152,6 +152,9 @@ func (r *Receiver) lead(ctx context.Context, cfg *config.Config, role fleet.Role
 	group.Go(func() error {
 		return supervise.Retry(ctx, r.log, "replication", func(ctx context.Context) error {
 			err := r.fetch(ctx, cfg, role)
+			if errors.Is(err, context.Canceled) {
+				err = nil // it was hung up on, in order to start elsewhere
+			}
 			r.monitor.streamEnded(err)
 			return err
 		})
@@ -174,9 +177,9 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 	for {
 		own := r.spool.Holding()
 		if name, ahead := r.peerAhead(own); ahead > own.Received {
-			if err := r.pull(ctx, cfg, name, ahead); err != nil {
+			if err := r.receiveFromPeer(ctx, cfg, name, ahead); err != nil {
 				r.forgetPeer(name) // until it answers again, so that the twin gets its turn
-				r.log.Warn("could not take frames from the spool of another server", "server", name, "error", err)
+				r.log.Debug("could not take frames from the spool of another server", "server", name, "error", err)
 			}
 		}
 		r.mu.Lock()
@@ -186,6 +189,7 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 		}
 		ready := !r.paused && into.Lineage.Reign == role.Reign && into.From.Resume != 0 && (r.checked || into.From.U >= into.Lineage.Copy)
 		r.hangUp = cancel
+		changed := r.spool.Changed()
 		r.mu.Unlock()
 		if ready {
 			err := r.receiveFromTwin(ctx, cfg, role, into, overlap)
@@ -199,8 +203,11 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 			}
 			return err
 		}
-		if err := supervise.Pause(ctx, 10*time.Millisecond); err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-changed:
+		case <-time.After(holdingEvery): // a peer may have answered
 		}
 	}
 }
@@ -274,4 +281,11 @@ func (r *Receiver) discard() {
 		r.spool.Release(spool.Lineage{}, fleet.Position{})
 		r.hangUp()
 	}
+}
+
+// discarded reports whether the node has had no tables since discard.
+func (r *Receiver) discarded() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checked && r.spool.Holding().Reign == 0
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -19,6 +20,15 @@ const (
 	// stuckAfter outlasts the election of a coordinator, and the restart of a healthy server.
 	stuckAfter = 5 * time.Second
 )
+
+// earliestTarget is the lowest timestamp at which the node could be part of a new sync point. A new copy first advances alone,
+// in batches that are final at once, so nobody can tell beforehand where it will stop.
+func earliestTarget(own spool.Holding) fleet.Timestamp {
+	if own.Final < own.Copy {
+		return endOfTime
+	}
+	return own.Final + 1
+}
 
 // reportSecured keeps the elected coordinator told how far the node holds its changes durably.
 func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role fleet.Role) error {
@@ -44,12 +54,15 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 			sent, sentAt := fleet.Timestamp(0), time.Time{}
 			return supervise.Every(ctx, securedEvery, func(context.Context) error {
 				own := r.spool.Holding()
-				through := r.secured(own)
+				through, earliest := r.secured(own), earliestTarget(own)
+				if r.discarded() {
+					earliest = endOfTime
+				}
 				if through == sent && time.Since(sentAt) < holdingEvery {
 					return nil
 				}
 				sent, sentAt = through, time.Now()
-				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(own.Copy), Through: int64(through)}
+				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(earliest), Through: int64(through)}
 				if stream.Send(report) == nil {
 					return nil
 				}
@@ -72,7 +85,7 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		_, elsewhere := r.peerAhead(own)
 		report := store.Report{Server: r.server.Name}
 		if own.Reign == role.Reign {
-			report.Earliest, report.Reach = own.Copy, max(own.Received, elsewhere)
+			report.Earliest, report.Reach = earliestTarget(own), max(own.Received, elsewhere)
 		}
 		if told.Reach != 0 {
 			report.Reach = min(report.Reach, told.Reach)

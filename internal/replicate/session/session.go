@@ -33,8 +33,9 @@ const (
 	endOfTime = fleet.Timestamp(math.MaxInt64)
 	// withdrawPatience is how long a new copy waits for a coordinator, for the archive's sake.
 	withdrawPatience = 10 * time.Second
-	// drainTimeout is how long a node whose stream has a gap waits for the next sync point.
-	drainTimeout = 2 * time.Second
+	// drainEvery is how often a node whose stream has a gap looks at the secured watermark. It outlasts the time that the
+	// watermark needs to count the last frames.
+	drainEvery = 500 * time.Millisecond
 )
 
 // Env is what a session needs from its agent.
@@ -260,8 +261,8 @@ func (s *session) follow(ctx context.Context) error {
 	return group.Wait()
 }
 
-// awaitGap returns the twin's word that its log does not continue from the spool. A new copy follows, so what is secured should
-// be published first. That is waited for as long as sync points keep coming.
+// awaitGap returns the twin's word that its log does not continue from the spool. A new copy follows, which would lose what is
+// secured. So it first waits until that is published, however long another node holds it up, unless that can never be.
 func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
 	var gap error
 	for gap == nil || s.role.CatchingUp {
@@ -271,17 +272,17 @@ func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
 		case gap = <-gaps:
 		}
 	}
-	for last := fleet.Timestamp(-1); ; {
+	for {
+		if err := supervise.Pause(ctx, drainEvery); err != nil {
+			return err
+		}
 		now, err := s.Store.Standing(ctx, s.role.Epoch)
 		if err != nil {
 			return err
 		}
-		if now.Head.U >= now.Secured.Through || now.Head.U == last {
+		held, secured := s.Receiver.spool.Holding(), now.Secured
+		if now.Head.U >= secured.Through || secured.Stranded || held.Received < secured.Through {
 			return gap
-		}
-		last = now.Head.U
-		if err := supervise.Pause(ctx, drainTimeout); err != nil {
-			return err
 		}
 	}
 }

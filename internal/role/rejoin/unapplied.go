@@ -10,6 +10,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -18,14 +20,19 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/spool"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // NotForReplay opens every report of unapplied changes.
 const NotForReplay = "NOT FOR REPLAY. These changes had reached the standby, but lie above the sync point that was promoted. Other " +
 	"nodes had received less, so a transaction across nodes may be here in part: half a transfer. Use this to reconcile by hand."
+
+// roomPerByte is about twice the size of a report, for each byte of records. The report names every column, and the records do not.
+const roomPerByte = 6
 
 // UnappliedHeading is the first line of one server's report.
 type UnappliedHeading struct {
@@ -50,6 +57,12 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 		return err
 	}
 	defer frames.Close()
+	// The disk may be the new primary's own, so the report must never fill it.
+	var disk syscall.Statfs_t
+	if need := roomPerByte * frames.Holding().Weight; syscall.Statfs(dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < uint64(need) {
+		return errors.Join(problem.New(spool.DiskTrouble, "cannot write the report of unapplied changes: it may need %d MiB", need>>20+1).
+			WithHint("Make room in state_dir. Until then the changes are kept in %s.", dir), supervise.Pause(ctx, time.Minute))
+	}
 	conn, err := database.Connect(ctx, server, "unapplied")
 	if err != nil {
 		return err

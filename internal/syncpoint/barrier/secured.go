@@ -4,8 +4,8 @@ import "github.com/tidemark-db/tidemark/internal/fleet"
 
 // Secured says that a node holds all its changes up to Through durably, in its tables or its spool.
 type Secured struct {
-	// Earliest is the lowest target that the node can apply up to exactly. It is 0 unless the node has had an initial copy in
-	// this reign, whose tables come from snapshots of different times.
+	// Earliest is the lowest target that the node can apply up to exactly. It is just above the ledger's head, except after an
+	// initial copy, which leaves the node somewhere beyond. Until that place is known, it is the end of time.
 	Earliest, Through fleet.Timestamp
 }
 

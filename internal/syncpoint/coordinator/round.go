@@ -71,6 +71,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
+	r.proposed.Store(int64(head.U))
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	return r
 }

@@ -32,10 +32,12 @@ func (h *holdings) set(node fleet.NodeName, held barrier.Secured) {
 	h.byNode[node] = held
 }
 
-func (h *holdings) watermark(nodes []fleet.NodeName) fleet.Timestamp {
+// judge gives the watermark that the nodes' reports come to, and whether some node can no longer apply up to the stored one.
+func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp) (watermark fleet.Timestamp, stranded bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return barrier.Watermark(nodes, h.byNode)
+	watermark = barrier.Watermark(nodes, h.byNode)
+	return watermark, slices.ContainsFunc(nodes, func(node fleet.NodeName) bool { return h.byNode[node].Earliest > max(stored, watermark) })
 }
 
 // Secure implements wire.BarrierServer.
@@ -79,9 +81,10 @@ func (r *round) keepSecured(ctx context.Context) error {
 		}
 		return supervise.Every(ctx, securedEvery, func(ctx context.Context) (err error) {
 			r.secured.Store(int64(stored.Through))
-			through := r.holdings.watermark(r.authority.Role.Nodes)
-			if through > max(stored.Through, fleet.Timestamp(r.proposed.Load())) {
-				stored, err = r.store.Secure(ctx, r.authority, stored, through)
+			through, stranded := r.holdings.judge(r.authority.Role.Nodes, stored.Through)
+			proposed := fleet.Timestamp(r.proposed.Load())
+			if through > max(stored.Through, proposed) || stranded && !stored.Stranded && stored.Through > proposed {
+				stored, err = r.store.Secure(ctx, r.authority, stored, through, stranded)
 			}
 			return err
 		})

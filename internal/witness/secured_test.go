@@ -1,0 +1,62 @@
+package witness
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
+	t.Parallel()
+	cfg, ctx := newConfig(t), t.Context()
+	cfg.Etcd = cfg.Etcd[:1]
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = Run(ctx, cfg, cfg.Etcd[0], false, slog.New(slog.DiscardHandler)) })
+	s := openStore(t, cfg, "coordinator")
+	var authority store.Authority
+	pgtest.Eventually(t, "the role record is written", func() (ok bool) {
+		var err error
+		authority.Role, err = s.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
+		return err == nil
+	})
+	terms := make(chan int64, 1)
+	running.Go(func() {
+		_ = s.Campaign(ctx, "east", "coordinator", func(ctx context.Context, term int64) error {
+			terms <- term
+			<-ctx.Done()
+			return nil
+		})
+	})
+	authority.Term = <-terms
+	secure := func(last store.Secured, through, want fleet.Timestamp) store.Secured {
+		t.Helper()
+		now, err := s.Secure(ctx, authority, last, through, false)
+		if err != nil || now.Through != want {
+			t.Fatalf("after a request for %v the watermark is %v (%v), not %v", through, now.Through, err, want)
+		}
+		return now
+	}
+	first := secure(store.Secured{}, 100, 100)
+	second := secure(first, 300, 300)
+	secure(first, 200, 300) // a late copy of an earlier request
+	last := secure(second, 250, 300)
+
+	fenced := authority.Role
+	fenced.Phase, fenced.CatchingUp = fleet.Revoked, true
+	fenced, err := s.SwapRole(ctx, fenced)
+	pgtest.Must(t, err)
+	secure(last, 400, 300) // from a coordinator that has not heard of the fence
+
+	fenced.Epoch, fenced.Reign = 2, 2
+	_, err = s.SwapRole(ctx, fenced)
+	pgtest.Must(t, err)
+	if now, err := s.Secured(ctx); err != nil || now.Through != 0 {
+		t.Fatalf("the next primary inherits the watermark %v (%v)", now.Through, err)
+	}
+}

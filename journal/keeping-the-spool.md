@@ -1,0 +1,94 @@
+# Keeping the spool, and a failover with two fences
+
+2027-01-04
+
+## The problem
+
+The spool was a buffer that ended with its session, and a failover closed the ledger in its first step. So a lost region cost the
+whole age of the last sync point, although the changes were on the standby's disks.
+
+A stall of apply is the common kind: a lock, a migration, a server that restarts. Only a stall of the link should cost data.
+
+## What has to be true
+
+1. The frames survive whatever ends a session, and a loss of power, and the loss of the leader's machine.
+2. There is a number that says how far that is so, and it never goes back.
+3. A failover reaches that number, or asks.
+
+## Checksums that do not count from the start of a stream
+
+This was the first obstacle. A cut carried a hash of all changes to a table *since the stream opened*, and the applier kept the same
+running total. That worked because a stream and a session began together. Now a session begins in the middle of a stream, and one
+batch can span several. These were compared on paper:
+
+| Option | Why not |
+|---|---|
+| Store the totals at each stream's start | A stream starts at the spool's end, where nothing has been applied yet. The totals would have to be found later, stored, and copied to the replicas. |
+| Start each new stream at the head, and have the primary hash again what it need not send | It needs the standby's server to be up, to give the totals. And the primary hashes the whole backlog again after each break. |
+| Restart the totals every second | The applier could no longer fold across seconds, which is what makes a backlog cheap. |
+| **A tag that adds up** | Chosen. |
+
+LtHash is linear, so its first eight lanes and its row count are a linear function of the changes too. A cut now carries that for its
+own interval, and the applier adds up the cuts of a batch. Both sides lost their running totals, and the primary no longer hashes
+2 KiB for each table in each interval. A tag is 20 bytes where it was 16.
+
+The price is that 128 linear bits catch faults, and do not resist a forger. The tag never was what an auditor relies on: that is the
+full LtHash in the sync point.
+
+## Streams overlap
+
+The log is not in timestamp order, so the frames before a stream's last cut can hold commits above it. The next stream sends those again.
+Cutting the file back does not remove them, and rewriting frames would mean decompressing them. So the index has a window of timestamps
+for each frame, and a new stream narrows the windows before it. The same rule lets a replica receive from its leader's spool as if that
+were the twin, and a new leader from a replica's.
+
+## Where the watermark lives
+
+| Option | |
+|---|---|
+| `status` takes the least of what the agents say | It is lost with any one agent, just when a failover needs it. It can go back. |
+| Each node writes its own to etcd | 60 nodes at 20 writes a second. |
+| The coordinator tells the primary directly | Quickest. But a primary that still has a lease can then hear of a watermark above the one that the failover stopped at, so each node would have to stop acknowledging, durably, first. |
+| **The coordinator writes it to etcd, under the role record's revision** | Chosen. The first fence changes that record, so it freezes the watermark in the same step. |
+
+Holding a commit's reply until it is secured can be built on this key as it is, at the price of one commit in etcd for each wait.
+
+The nodes also report to the failover how far they really are. That is for the case of no coordinator: the watermark then stands
+still while the spools grow, and a failover that stopped at the watermark would lose what it could have had.
+
+## A transaction larger than the spool
+
+Freeing frames only at publication would make the spool as large as the largest transaction. So frames that lie after the newest cut are
+still dropped once applied, if the spool is full. That leaves a *hole*, which the watermark does not pass until the transaction is published.
+Damage found at a restart is the same kind of hole, so there is one mechanism for both. During a failover no node offers a target ahead of
+its last cut, since the rest of that transaction may never come.
+
+## What the random test found
+
+`TestNoFaultRepeatsOrLosesACommit` breaks streams, restarts sessions, moves the leader, and cuts the power by shortening each file
+anywhere after its last sync. It found two mistakes within its first hundred cases. Killing processes in the lab could have shown neither.
+
+- At a restart, a missing first file was taken for one that a sync point had freed. But an unsynced file can vanish while the next one
+  stays, and the spool then claimed changes that it never held durably. The folder is now synced before a second file is created.
+- A new stream made some old frames worthless, and their file was removed at once. A loss of power then erased the new stream's header,
+  which was the only record of why. The spool looked broken, and dropped a cut that it had called durable. Such frames are now kept
+  until the cut is published.
+
+## Wrong guesses, found by reading
+
+- A gap in the stream first waited only while sync points kept coming. With another node's apply held, the new copy would then have
+  thrown away secured changes. It now waits until they are published, or until the coordinator notes that they never can be.
+- We took the end of a new copy's last snapshot for the lowest target that the node can meet. But the node advances alone past that, by
+  a whole batch, and cannot go back. A watermark in between could not have been reached.
+- After a loss of power the spool can end before the primary's slot does. The primary calls that a gap, and a gap means a new copy. So a gap
+  counts only on a stream that began where a session had put it.
+
+## What it costs, and what is left
+
+- A failover that has anything to catch up needs a coordinator in the standby, and every node. Before, it needed only etcd.
+- The first fence cannot be taken back. If the standby then cannot catch up, nothing takes writes until an operator mends it or consents.
+- The slot is still confirmed only at publication. A stream that starts again behind a long stall makes the primary read its WAL from
+  the slot's position, and the watermark waits for that.
+- A frame that passes its checksum but holds a wrong row, as from bad memory on the primary, used to be cured by the next stream. Now it
+  stays in the spool, and the node stays `diverged` until it is copied again. We preferred that to dropping secured changes on a guess.
+- The time that catching up will take is estimated from bytes. It knows nothing of an index that has to be built.
