@@ -40,6 +40,10 @@ second for each flush would never pass it, although commits get through. It is n
 - `synchronous_standby_names = 'ANY 1 (*)'` cost the lease, because our stream would have counted as the replica. Each WAL sender works out
   its priority from its own copy of the setting, so ours overrides its copy, and the refusal is gone.
 
+We then looked for more on a running pair, and found none in: `VACUUM FULL`, `CLUSTER` and three kinds of `REINDEX` of everything; ending every
+session and worker; an event trigger that refuses all DDL; publications that name our schema or the ceiling's table; and 119 settings that
+a database's owner may change, all at their lowest and then all at their highest.
+
 ## A full pool
 
 A pool that took every connection kept a restarted agent out: PostgreSQL reserves 3, and an agent needs up to 28. We considered reserving
@@ -52,7 +56,7 @@ enough, and the guide raises both settings in the restart that it needs anyway. 
 Built on 15.20, the library needs `heap_datum_check` and `DatumGetHeapTupleHeader`, which Debian's 15.18 does not export (by `nm`).
 Both come from inline functions in the headers. Avoiding these two would last until the next release, so the package depends on the release
 that it was built with. The guide and `doctor` also try `LOAD 'tidemark'` before anything is preloaded: it resolves every symbol, and
-then fails harmlessly in `_PG_init`.
+then fails harmlessly in `_PG_init`. On Debian's 15.18 the guide's line stopped with `undefined symbol: heap_datum_check`.
 
 ## Cost
 

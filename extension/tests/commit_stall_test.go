@@ -154,8 +154,8 @@ func TestAPublicationOfAllTablesLeavesOursOut(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	s.Exec(`CREATE PUBLICATION p FOR ALL TABLES`)
 	s.Exec(`VACUUM FULL tidemark.history, tidemark.node, tidemark.clock_ceiling`)
-	commitExpect(t, admin, `SELECT string_agg(schemaname || '.' || tablename, ' ') FROM pg_publication_tables`, "public.t",
-		`SELECT true FROM pg_create_logical_replication_slot('everything', 'test_decoding')`, "t")
+	commitExpect(t, app, `SELECT string_agg(schemaname || '.' || tablename, ' ') FROM pg_publication_tables`, "public.t")
+	commitExpect(t, admin, `SELECT true FROM pg_create_logical_replication_slot('everything', 'test_decoding')`, "t")
 	ceiling := commitAsk(t, admin, `SELECT ceiling FROM tidemark.state()`)
 	commitAwait(t, admin, `ceiling > `+ceiling+` FROM tidemark.state()`)
 

@@ -14,19 +14,20 @@
  */
 #include "postgres.h"
 
+#include "access/genam.h"
 #include "access/relation.h"
+#include "access/stratnum.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_publication.h"
 #include "catalog/pg_type.h"
 #include "executor/executor.h"
-#include "fmgr.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "optimizer/paths.h"
 #include "optimizer/restrictinfo.h"
-#include "parser/parse_func.h"
+#include "utils/array.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -139,11 +140,32 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 		next_object_access(access, class, object, sub_id, arg);
 }
 
-PG_FUNCTION_INFO_V1(tm_may_publish);
-Datum
-tm_may_publish(PG_FUNCTION_ARGS)
+/* The condition "relid <> ALL (our tables)".  It calls nothing that could have been revoked from the reader. */
+static Expr *
+is_none_of_ours(Var *relid)
 {
-	PG_RETURN_BOOL(!is_own_table(PG_GETARG_OID(0)));
+	Relation	classes = relation_open(RelationRelationId, AccessShareLock);
+	ArrayBuildState *ours = initArrayResult(OIDOID, CurrentMemoryContext, false);
+	ScalarArrayOpExpr *condition = makeNode(ScalarArrayOpExpr);
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	row;
+
+	ScanKeyInit(&key, Anum_pg_class_relnamespace, BTEqualStrategyNumber, F_OIDEQ,
+				ObjectIdGetDatum(get_namespace_oid("tidemark", false)));
+	scan = systable_beginscan(classes, InvalidOid, false, NULL, 1, &key);
+	while ((row = systable_getnext(scan)) != NULL)
+		accumArrayResult(ours, ObjectIdGetDatum(((Form_pg_class) GETSTRUCT(row))->oid), false, OIDOID, CurrentMemoryContext);
+	systable_endscan(scan);
+	relation_close(classes, AccessShareLock);
+
+	condition->opno = OpernameGetOprid(list_make2(makeString("pg_catalog"), makeString("<>")), OIDOID, OIDOID);
+	condition->opfuncid = F_OIDNE;
+	condition->useOr = false;
+	condition->args = list_make2(relid, makeConst(OIDARRAYOID, -1, InvalidOid, -1,
+												  makeArrayResult(ours, CurrentMemoryContext), false, false));
+	condition->location = -1;
+	return (Expr *) condition;
 }
 
 static bool
@@ -160,19 +182,16 @@ lists_published_tables(const RangeTblEntry *entry)
 /*
  * Subscribers and change-capture tools learn what to copy from the view
  * pg_publication_tables, which scans pg_get_publication_tables().  That scan
- * gets the condition tidemark.may_publish(relid).
+ * gets one more condition.
  */
 static void
 on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index index, RangeTblEntry *entry)
 {
 	if (lists_published_tables(entry) && OidIsValid(tm_own_table("node")))
 	{
-		Oid			argument_type = OIDOID;
-		Oid			filter = LookupFuncName(list_make2(makeString("tidemark"), makeString("may_publish")), 1, &argument_type, false);
 		Var		   *relid = makeVar(index, TM_PUBLISHED_RELID_COLUMN, OIDOID, -1, InvalidOid, 0);
-		FuncExpr   *condition = makeFuncExpr(filter, BOOLOID, list_make1(relid), InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
 
-		rel->baserestrictinfo = lappend(rel->baserestrictinfo, make_simple_restrictinfo(root, (Expr *) condition));
+		rel->baserestrictinfo = lappend(rel->baserestrictinfo, make_simple_restrictinfo(root, is_none_of_ours(relid)));
 	}
 	if (next_set_pathlist)
 		next_set_pathlist(root, rel, index, entry);

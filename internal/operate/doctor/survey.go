@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -208,14 +209,14 @@ func (f *serverFacts) readClock(ctx context.Context, conn *pgx.Conn) error {
 func (f *serverFacts) gatherLibrary(ctx context.Context, conn *pgx.Conn) error {
 	if _, loaded := f.Settings["tidemark.database"]; loaded && f.Created {
 		return conn.QueryRow(ctx, `SELECT coalesce(tidemark.write_stall(), ''), coalesce(tidemark.mark_stall(), '')`).Scan(&f.writeStall, &f.markStall)
-	} else if loaded || !f.Available {
+	} else if loaded {
 		return nil
 	}
 	const mustBePreloaded = "55000"
 	_, err := conn.Exec(ctx, `LOAD 'tidemark'`)
 	if refusal := database.ServerError(err); refusal.Code == "" {
 		return err
-	} else if refusal.Code != mustBePreloaded {
+	} else if refusal.Code != mustBePreloaded && (f.Available || strings.Contains(refusal.Message, "symbol")) {
 		f.unloadable = refusal.Message
 	}
 	return nil
