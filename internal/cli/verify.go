@@ -24,6 +24,7 @@ const defaultScanMiB = 64
 type scanFlags struct {
 	shard   string
 	rateMiB int64
+	schemas bool // in place of the rows
 }
 
 func (s *scanFlags) addFlags(cmd *cobra.Command) {
@@ -41,7 +42,7 @@ func (s scanFlags) run(ctx context.Context, d *deployment, point uint64, deep bo
 		return verify.Report{}, err
 	}
 	told := time.Now()
-	return d.fleet().Run(ctx, verify.Options{Point: point, Deep: deep, Shard: s.shard, BytesPerSecond: s.rateMiB << 20,
+	return d.fleet().Run(ctx, verify.Options{Point: point, Deep: deep, Schemas: s.schemas, Shard: s.shard, BytesPerSecond: s.rateMiB << 20,
 		Progress: func(rows, bytes int64) {
 			if time.Since(told) > 5*time.Second {
 				told = time.Now()
@@ -62,6 +63,9 @@ func verifyCommand(o *options) *cobra.Command {
 It checks the chain of markers, reads every table of the standby at the sync point, and hashes the rows. With --deep it
 scans the rows that both clusters store, and all of the standby's history, and names the rows that differ. Neither stops
 writes or replication. The exit code is 6 if anything differs.
+
+--deep also compares the two clusters' schemas and roles, and names the objects that differ. --schemas does only that,
+which takes seconds whatever the size of the tables.
 
 With --archive it hashes the archive's rows instead, which reaches every sync point that is kept. The part of a node that
 has been retired is always read from there.`,
@@ -84,7 +88,15 @@ has been retired is always read from there.`,
 			if err != nil {
 				return err
 			}
-			if err := o.print(report, func(w io.Writer) { printReport(w, report) }); err != nil || report.OK {
+			if nodes := slices.Sorted(maps.Keys(report.Uncompared)); scan.schemas && report.OK && len(nodes) > 0 {
+				return problem.New(verify.Interrupted, "could not compare the schemas of node %q: %s", nodes[0], report.Uncompared[nodes[0]]).
+					WithHint("Try again when sync points flow and no migration is running.")
+			}
+			print := printReport
+			if scan.schemas {
+				print = printSchemaReport
+			}
+			if err := o.print(report, func(w io.Writer) { print(w, report) }); err != nil || report.OK {
 				return err
 			}
 			return unproven(report)
@@ -93,7 +105,11 @@ has been retired is always read from there.`,
 	cmd.Flags().Uint64Var(&point, "point", 0, "the sync point's `number` (default: the newest)")
 	cmd.Flags().BoolVar(&deep, "deep", false, "also scan the primary's stored rows, and the history")
 	cmd.Flags().BoolVar(&archived, "archive", false, "read the archive's rows, not the standby's")
+	cmd.Flags().BoolVar(&scan.schemas, "schemas", false, "compare the clusters' schemas and roles, and read no rows")
 	scan.addFlags(cmd)
+	for _, other := range []string{"point", "deep", "archive", "shard", "rate"} {
+		cmd.MarkFlagsMutuallyExclusive("schemas", other)
+	}
 	for _, other := range []string{"deep", "shard", "rate"} {
 		cmd.MarkFlagsMutuallyExclusive("archive", other)
 	}
@@ -122,7 +138,24 @@ func printReport(w io.Writer, r verify.Report) {
 	}
 	fmt.Fprintf(w, "Sync point %d: %s\nRead %s rows%s of %d tables on %s of %s in %v\n", r.Point, verdict,
 		humanize.Comma(r.Rows), size, r.Tables, english.Plural(r.Nodes, "node", ""), sides, time.Duration(r.ElapsedMS)*time.Millisecond)
+	printUncompared(w, r)
 	printMismatches(w, r.Mismatches)
+}
+
+func printSchemaReport(w io.Writer, r verify.Report) {
+	verdict := "OK"
+	if !r.OK {
+		verdict = "FAILED, " + mismatches(len(r.Mismatches))
+	}
+	fmt.Fprintf(w, "Schemas and roles of %s: %s\n", english.Plural(r.Nodes, "node", ""), verdict)
+	printUncompared(w, r)
+	printMismatches(w, r.Mismatches)
+}
+
+func printUncompared(w io.Writer, r verify.Report) {
+	for _, node := range slices.Sorted(maps.Keys(r.Uncompared)) {
+		fmt.Fprintf(w, "The schemas and roles of node %s were NOT compared: %s\n", node, r.Uncompared[node])
+	}
 }
 
 func printMismatches(w io.Writer, found []verify.Mismatch) {

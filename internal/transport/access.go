@@ -43,7 +43,7 @@ func audienceOf(method string) audience {
 		return everyone
 	case service == "Barrier", service == "Gossip":
 		return agents
-	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && call == "Scan", service == "Spool" && call != "Unapplied":
+	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"), service == "Spool" && call != "Unapplied":
 		return twins
 	}
 	return operators

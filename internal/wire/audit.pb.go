@@ -33,8 +33,10 @@ type CheckRequest struct {
 	Shard string `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// 0 for no bound.
 	BytesPerSecond int64 `protobuf:"varint,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Compare the twins' schemas and roles. A deep check of the whole node does that anyway.
+	Schemas       bool `protobuf:"varint,7,opt,name=schemas,proto3" json:"schemas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
@@ -107,6 +109,13 @@ func (x *CheckRequest) GetBytesPerSecond() int64 {
 		return x.BytesPerSecond
 	}
 	return 0
+}
+
+func (x *CheckRequest) GetSchemas() bool {
+	if x != nil {
+		return x.Schemas
+	}
+	return false
 }
 
 type MendRequest struct {
@@ -187,7 +196,9 @@ type CheckReply struct {
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Tables int64  `protobuf:"varint,4,opt,name=tables,proto3" json:"tables,omitempty"`
 	// A JSON array of verify.Mismatch, or empty in a reply that only gives progress.
-	Mismatches    []byte `protobuf:"bytes,5,opt,name=mismatches,proto3" json:"mismatches,omitempty"`
+	Mismatches []byte `protobuf:"bytes,5,opt,name=mismatches,proto3" json:"mismatches,omitempty"`
+	// Why the schemas could not be compared, if they were to be.
+	Uncompared    string `protobuf:"bytes,6,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +266,13 @@ func (x *CheckReply) GetMismatches() []byte {
 		return x.Mismatches
 	}
 	return nil
+}
+
+func (x *CheckReply) GetUncompared() string {
+	if x != nil {
+		return x.Uncompared
+	}
+	return ""
 }
 
 type ScanRequest struct {
@@ -447,6 +465,197 @@ func (x *ScanReply) GetUntracked() []*TableName {
 	return nil
 }
 
+type InventoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	// The caller's own roles, which are left out.
+	OwnRoles      []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryRequest) Reset() {
+	*x = InventoryRequest{}
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryRequest) ProtoMessage() {}
+
+func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
+func (*InventoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InventoryRequest) GetTwin() *Twin {
+	if x != nil {
+		return x.Twin
+	}
+	return nil
+}
+
+func (x *InventoryRequest) GetOwnRoles() []string {
+	if x != nil {
+		return x.OwnRoles
+	}
+	return nil
+}
+
+type InventoryReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The own roles of both twins.
+	OwnRoles []string `protobuf:"bytes,1,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
+	// The dump has every schema change up to the first of these timestamps, and none after the second.
+	From          int64              `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64              `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Objects       []*InventoryObject `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryReply) Reset() {
+	*x = InventoryReply{}
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryReply) ProtoMessage() {}
+
+func (x *InventoryReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
+func (*InventoryReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InventoryReply) GetOwnRoles() []string {
+	if x != nil {
+		return x.OwnRoles
+	}
+	return nil
+}
+
+func (x *InventoryReply) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *InventoryReply) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *InventoryReply) GetObjects() []*InventoryObject {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+type InventoryObject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Schema        string                 `protobuf:"bytes,2,opt,name=schema,proto3" json:"schema,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryObject) Reset() {
+	*x = InventoryObject{}
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryObject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryObject) ProtoMessage() {}
+
+func (x *InventoryObject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_audit_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryObject.ProtoReflect.Descriptor instead.
+func (*InventoryObject) Descriptor() ([]byte, []int) {
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *InventoryObject) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *InventoryObject) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
+func (x *InventoryObject) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InventoryObject) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type TableName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schema        string                 `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
@@ -457,7 +666,7 @@ type TableName struct {
 
 func (x *TableName) Reset() {
 	*x = TableName{}
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +678,7 @@ func (x *TableName) String() string {
 func (*TableName) ProtoMessage() {}
 
 func (x *TableName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_audit_proto_msgTypes[5]
+	mi := &file_internal_wire_audit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +691,7 @@ func (x *TableName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableName.ProtoReflect.Descriptor instead.
 func (*TableName) Descriptor() ([]byte, []int) {
-	return file_internal_wire_audit_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_audit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableName) GetSchema() string {
@@ -503,19 +712,20 @@ var File_internal_wire_audit_proto protoreflect.FileDescriptor
 
 const file_internal_wire_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"\xc8\x01\n" +
+	"\x19internal/wire/audit.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\x1a\x18internal/wire/feed.proto\"\xe2\x01\n" +
 	"\fCheckRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04node\x12)\n" +
 	"\x05point\x18\x02 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x12\n" +
 	"\x04read\x18\x03 \x01(\bR\x04read\x12\x12\n" +
 	"\x04deep\x18\x04 \x01(\bR\x04deep\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\tR\x05shard\x12(\n" +
-	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\"\x9d\x01\n" +
+	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12\x18\n" +
+	"\aschemas\x18\a \x01(\bR\aschemas\"\x9d\x01\n" +
 	"\vMendRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04node\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x03R\x06tables\x12%\n" +
 	"\x0efollow_primary\x18\x03 \x01(\bR\rfollowPrimary\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\"\x86\x01\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\"\xa6\x01\n" +
 	"\n" +
 	"CheckReply\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12\x14\n" +
@@ -524,7 +734,10 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\x06tables\x18\x04 \x01(\x03R\x06tables\x12\x1e\n" +
 	"\n" +
 	"mismatches\x18\x05 \x01(\fR\n" +
-	"mismatches\"\xb8\x01\n" +
+	"mismatches\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\x06 \x01(\tR\n" +
+	"uncompared\"\xb8\x01\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x03R\x06tables\x12(\n" +
@@ -543,14 +756,28 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +
+	"\x10InventoryRequest\x12%\n" +
+	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
+	"\town_roles\x18\x02 \x03(\tR\bownRoles\"\x93\x01\n" +
+	"\x0eInventoryReply\x12\x1b\n" +
+	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x126\n" +
+	"\aobjects\x18\x04 \x03(\v2\x1c.tidemark.v1.InventoryObjectR\aobjects\"i\n" +
+	"\x0fInventoryObject\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06schema\x18\x02 \x01(\tR\x06schema\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"7\n" +
 	"\tTableName\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2\xbd\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name2\x88\x02\n" +
 	"\x05Audit\x12=\n" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x17.tidemark.v1.CheckReply0\x01\x129\n" +
 	"\x04Mend\x12\x18.tidemark.v1.MendRequest\x1a\x17.tidemark.v1.CheckReply\x12:\n" +
-	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x16.tidemark.v1.ScanReply0\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x16.tidemark.v1.ScanReply0\x01\x12I\n" +
+	"\tInventory\x12\x1d.tidemark.v1.InventoryRequest\x1a\x1b.tidemark.v1.InventoryReply0\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_audit_proto_rawDescOnce sync.Once
@@ -564,36 +791,43 @@ func file_internal_wire_audit_proto_rawDescGZIP() []byte {
 	return file_internal_wire_audit_proto_rawDescData
 }
 
-var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_audit_proto_goTypes = []any{
-	(*CheckRequest)(nil), // 0: tidemark.v1.CheckRequest
-	(*MendRequest)(nil),  // 1: tidemark.v1.MendRequest
-	(*CheckReply)(nil),   // 2: tidemark.v1.CheckReply
-	(*ScanRequest)(nil),  // 3: tidemark.v1.ScanRequest
-	(*ScanReply)(nil),    // 4: tidemark.v1.ScanReply
-	(*TableName)(nil),    // 5: tidemark.v1.TableName
-	nil,                  // 6: tidemark.v1.ScanReply.ImagesEntry
-	(*Twin)(nil),         // 7: tidemark.v1.Twin
-	(*Marker)(nil),       // 8: tidemark.v1.Marker
+	(*CheckRequest)(nil),     // 0: tidemark.v1.CheckRequest
+	(*MendRequest)(nil),      // 1: tidemark.v1.MendRequest
+	(*CheckReply)(nil),       // 2: tidemark.v1.CheckReply
+	(*ScanRequest)(nil),      // 3: tidemark.v1.ScanRequest
+	(*ScanReply)(nil),        // 4: tidemark.v1.ScanReply
+	(*InventoryRequest)(nil), // 5: tidemark.v1.InventoryRequest
+	(*InventoryReply)(nil),   // 6: tidemark.v1.InventoryReply
+	(*InventoryObject)(nil),  // 7: tidemark.v1.InventoryObject
+	(*TableName)(nil),        // 8: tidemark.v1.TableName
+	nil,                      // 9: tidemark.v1.ScanReply.ImagesEntry
+	(*Twin)(nil),             // 10: tidemark.v1.Twin
+	(*Marker)(nil),           // 11: tidemark.v1.Marker
 }
 var file_internal_wire_audit_proto_depIdxs = []int32{
-	7, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
-	8, // 1: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
-	7, // 2: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
-	7, // 3: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
-	6, // 4: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
-	5, // 5: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
-	0, // 6: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
-	1, // 7: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
-	3, // 8: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
-	2, // 9: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
-	2, // 10: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
-	4, // 11: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: tidemark.v1.CheckRequest.node:type_name -> tidemark.v1.Twin
+	11, // 1: tidemark.v1.CheckRequest.point:type_name -> tidemark.v1.Marker
+	10, // 2: tidemark.v1.MendRequest.node:type_name -> tidemark.v1.Twin
+	10, // 3: tidemark.v1.ScanRequest.twin:type_name -> tidemark.v1.Twin
+	9,  // 4: tidemark.v1.ScanReply.images:type_name -> tidemark.v1.ScanReply.ImagesEntry
+	8,  // 5: tidemark.v1.ScanReply.untracked:type_name -> tidemark.v1.TableName
+	10, // 6: tidemark.v1.InventoryRequest.twin:type_name -> tidemark.v1.Twin
+	7,  // 7: tidemark.v1.InventoryReply.objects:type_name -> tidemark.v1.InventoryObject
+	0,  // 8: tidemark.v1.Audit.Check:input_type -> tidemark.v1.CheckRequest
+	1,  // 9: tidemark.v1.Audit.Mend:input_type -> tidemark.v1.MendRequest
+	3,  // 10: tidemark.v1.Audit.Scan:input_type -> tidemark.v1.ScanRequest
+	5,  // 11: tidemark.v1.Audit.Inventory:input_type -> tidemark.v1.InventoryRequest
+	2,  // 12: tidemark.v1.Audit.Check:output_type -> tidemark.v1.CheckReply
+	2,  // 13: tidemark.v1.Audit.Mend:output_type -> tidemark.v1.CheckReply
+	4,  // 14: tidemark.v1.Audit.Scan:output_type -> tidemark.v1.ScanReply
+	6,  // 15: tidemark.v1.Audit.Inventory:output_type -> tidemark.v1.InventoryReply
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_audit_proto_init() }
@@ -609,7 +843,7 @@ func file_internal_wire_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_audit_proto_rawDesc), len(file_internal_wire_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

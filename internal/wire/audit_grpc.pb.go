@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Audit_Check_FullMethodName = "/tidemark.v1.Audit/Check"
-	Audit_Mend_FullMethodName  = "/tidemark.v1.Audit/Mend"
-	Audit_Scan_FullMethodName  = "/tidemark.v1.Audit/Scan"
+	Audit_Check_FullMethodName     = "/tidemark.v1.Audit/Check"
+	Audit_Mend_FullMethodName      = "/tidemark.v1.Audit/Mend"
+	Audit_Scan_FullMethodName      = "/tidemark.v1.Audit/Scan"
+	Audit_Inventory_FullMethodName = "/tidemark.v1.Audit/Inventory"
 )
 
 // AuditClient is the client API for Audit service.
@@ -37,6 +38,8 @@ type AuditClient interface {
 	// Scan has a primary node tally its stored rows as they were at the ledger's head. The first reply names that U,
 	// and the second has the tally.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanReply], error)
+	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
+	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InventoryReply], error)
 }
 
 type auditClient struct {
@@ -95,6 +98,25 @@ func (c *auditClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Audit_ScanClient = grpc.ServerStreamingClient[ScanReply]
 
+func (c *auditClient) Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[InventoryReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Audit_ServiceDesc.Streams[2], Audit_Inventory_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[InventoryRequest, InventoryReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Audit_InventoryClient = grpc.ServerStreamingClient[InventoryReply]
+
 // AuditServer is the server API for Audit service.
 // All implementations must embed UnimplementedAuditServer
 // for forward compatibility.
@@ -108,6 +130,8 @@ type AuditServer interface {
 	// Scan has a primary node tally its stored rows as they were at the ledger's head. The first reply names that U,
 	// and the second has the tally.
 	Scan(*ScanRequest, grpc.ServerStreamingServer[ScanReply]) error
+	// Inventory has a primary node dump its schema and roles, and give a digest of each object.
+	Inventory(*InventoryRequest, grpc.ServerStreamingServer[InventoryReply]) error
 	mustEmbedUnimplementedAuditServer()
 }
 
@@ -126,6 +150,9 @@ func (UnimplementedAuditServer) Mend(context.Context, *MendRequest) (*CheckReply
 }
 func (UnimplementedAuditServer) Scan(*ScanRequest, grpc.ServerStreamingServer[ScanReply]) error {
 	return status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedAuditServer) Inventory(*InventoryRequest, grpc.ServerStreamingServer[InventoryReply]) error {
+	return status.Error(codes.Unimplemented, "method Inventory not implemented")
 }
 func (UnimplementedAuditServer) mustEmbedUnimplementedAuditServer() {}
 func (UnimplementedAuditServer) testEmbeddedByValue()               {}
@@ -188,6 +215,17 @@ func _Audit_Scan_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Audit_ScanServer = grpc.ServerStreamingServer[ScanReply]
 
+func _Audit_Inventory_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(InventoryRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AuditServer).Inventory(m, &grpc.GenericServerStream[InventoryRequest, InventoryReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Audit_InventoryServer = grpc.ServerStreamingServer[InventoryReply]
+
 // Audit_ServiceDesc is the grpc.ServiceDesc for Audit service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -209,6 +247,11 @@ var Audit_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Scan",
 			Handler:       _Audit_Scan_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Inventory",
+			Handler:       _Audit_Inventory_Handler,
 			ServerStreams: true,
 		},
 	},

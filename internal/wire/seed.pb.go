@@ -537,6 +537,7 @@ type CopyStep struct {
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Sql           string                 `protobuf:"bytes,4,opt,name=sql,proto3" json:"sql,omitempty"`
 	KeyChoices    string                 `protobuf:"bytes,5,opt,name=key_choices,json=keyChoices,proto3" json:"key_choices,omitempty"` // for a foreign key: what tidemark.key_choices gave, if anything
+	Schema        string                 `protobuf:"bytes,6,opt,name=schema,proto3" json:"schema,omitempty"`                           // which the name starts with, if the object is in one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +607,13 @@ func (x *CopyStep) GetKeyChoices() string {
 	return ""
 }
 
+func (x *CopyStep) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
 var File_internal_wire_seed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_seed_proto_rawDesc = "" +
@@ -654,14 +662,15 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\n" +
 	"has_public\x18\x02 \x01(\bR\thasPublic\x12+\n" +
 	"\x05steps\x18\x03 \x03(\v2\x15.tidemark.v1.CopyStepR\x05steps\x12 \n" +
-	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\"{\n" +
+	"\vdefinitions\x18\x04 \x03(\fR\vdefinitions\"\x93\x01\n" +
 	"\bCopyStep\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03sql\x18\x04 \x01(\tR\x03sql\x12\x1f\n" +
 	"\vkey_choices\x18\x05 \x01(\tR\n" +
-	"keyChoices2\xb2\x01\n" +
+	"keyChoices\x12\x16\n" +
+	"\x06schema\x18\x06 \x01(\tR\x06schema2\xb2\x01\n" +
 	"\x04Seed\x124\n" +
 	"\x04Open\x12\x15.tidemark.v1.SeedOpen\x1a\x13.tidemark.v1.Parcel0\x01\x124\n" +
 	"\x04Read\x12\x15.tidemark.v1.SeedRead\x1a\x13.tidemark.v1.Parcel0\x01\x12>\n" +

@@ -166,6 +166,7 @@ func (s *site) standbyMustEqualPrimary(after string) {
 	s.awaitSyncPoint()
 	s.mustEqualPrimary(s.server(s.standby), after)
 	s.tidemark("verify", "--deep", "--rate", "0")
+	s.tidemark("verify", "--schemas") // which fails if it cannot compare them
 	s.primaryMustBeUnharmed()
 }
 
@@ -201,12 +202,6 @@ func (s *site) mustEqualPrimary(other rig.Server, after string) {
 	}
 }
 
-// PostgreSQL prints "varchar_column IN ('a', 'b')" in one way, and in another once it has read that text back.
-var (
-	castOfArray   = regexp.MustCompile(`\((ARRAY\[[^]]*\])\)::text\[\]`)
-	castOfElement = regexp.MustCompile(`\(('[^']*'::character varying)\)::text`)
-)
-
 func (s *site) describe(server rig.Server) []string {
 	s.Helper()
 	conn, err := pgx.Connect(s.Context(), server.AdminConninfo)
@@ -214,9 +209,6 @@ func (s *site) describe(server rig.Server) []string {
 	defer conn.Close(s.Context())
 	lines, err := migrate.Describe(s.Context(), conn, "")
 	pgtest.Must(s.T, err)
-	for i, line := range lines {
-		lines[i] = castOfElement.ReplaceAllString(castOfArray.ReplaceAllString(line, "$1"), "$1")
-	}
 	// The archive has no passwords.
 	roles, err := s.postgres.Command("pg_dumpall", "--roles-only", "--no-role-passwords", "--dbname", server.AdminConninfo).Output()
 	pgtest.Must(s.T, err)

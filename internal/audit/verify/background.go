@@ -76,9 +76,12 @@ func (s *Service) scanSlowly(ctx context.Context, settings config.Verify, newAud
 
 // record keeps the outcome of a deep verification of the whole node. It began when point was the head, or later.
 func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
+	if a.uncompared != "" {
+		s.Log.Warn("verification could not compare the schemas and roles", "reason", a.uncompared)
+	}
 	found := []Mismatch{}
 	for _, m := range a.found {
-		s.Log.Error("verification found damage", "in", m.In, "shard", m.Shard, "table", m.Table, "detail", m.Detail, "hint", m.Hint())
+		s.Log.Error("verification found damage", "in", m.In, "shard", m.Shard, "table", m.Table, "object", m.Object, "detail", m.Detail, "hint", m.Hint())
 		m.Rows = nil // those who may see the status may not see rows
 		found = append(found, m)
 	}

@@ -56,7 +56,7 @@ func (a *audit) compare(ctx context.Context, request *wire.ScanRequest) (c compa
 
 // compareOnce has both twins scan at the same time, at the U that the primary chooses.
 func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c comparison, err error) {
-	request.Twin = &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
+	request.Twin = a.primaryID()
 	request.BytesPerSecond = a.meter.bytesPerSecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -86,6 +86,10 @@ func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c c
 	a.meter.rows.Add(c.primary.Rows)
 	a.meter.bytes.Add(c.primary.Bytes)
 	return c, nil
+}
+
+func (a *audit) primaryID() *wire.Twin {
+	return &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
 }
 
 func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {

@@ -9,5 +9,7 @@
 // the snapshot holds: the standby from its history, the primary from its log. That works because everything that is
 // computed from the rows is a sum, in which a row can be counted and uncounted in any order.
 //
+// A deep verification also compares the twins' schemas and roles, as they are now, by the digests of pg_dump's statements.
+//
 // Run and Repair are the commands' side. Service is the agents'. Only digests cross the link, until one differs.
 package verify

@@ -18,16 +18,19 @@ const (
 	InHistory Place = "history" // the standby's rows are right, and earlier sync points read wrongly
 	InRecords Place = "records" // the standby's own summaries or checksums
 	InMarkers Place = "markers" // the standby's copy of the ledger
-	InSchema  Place = "schema"  // a table's name or columns, or a table that is not replicated
+	InSchema  Place = "schema"  // an object's definition, or a table that is not replicated
+	InRoles   Place = "roles"   // a role, or its password, memberships, settings or privileges on the database
 )
 
 // Mismatch is one finding.
 type Mismatch struct {
-	Node   fleet.NodeName `json:"node"`
-	Shard  string         `json:"shard"`
-	Table  string         `json:"table"`
-	In     Place          `json:"in"`
-	Detail string         `json:"detail"`
+	Node  fleet.NodeName `json:"node"`
+	Shard string         `json:"shard"`
+	Table string         `json:"table"`
+	// Object names anything but a table, as in "view shard_0017.totals" or "password app".
+	Object string `json:"object,omitempty"`
+	In     Place  `json:"in"`
+	Detail string `json:"detail"`
 	// First and Last are the markers that are wrong or missing, or the sync point whose history is.
 	First uint64 `json:"first_point,omitempty"`
 	Last  uint64 `json:"last_point,omitempty"`
@@ -53,6 +56,8 @@ func (m Mismatch) Subject() string {
 	switch {
 	case m.Node == "":
 		return "the ledger"
+	case m.Object != "":
+		return fmt.Sprintf("%s on node %s", m.Object, m.Node)
 	case m.Table == "":
 		return fmt.Sprintf("the %s of node %s", m.In, m.Node)
 	}
@@ -71,6 +76,10 @@ func (m Mismatch) Hint() string {
 		return `Run "tidemark repair".`
 	case m.In == InPrimary:
 		return `The standby may have the only good copy of these rows. Save them, then run "tidemark repair" to follow the primary.`
+	case m.In == InRoles:
+		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`
+	case m.Object != "":
+		return `Make the standby's like the primary's, in a session with tidemark.internal on. If that cannot be done, run ` + recopy + `.`
 	case m.In == InHistory:
 		return `Later sync points are right. Read earlier ones with "tidemark restore". The damage ends with retention.history, or ` + recopy + `.`
 	}

@@ -37,6 +37,8 @@ type audit struct {
 	patience time.Duration // for which one step may go on failing
 	meter    meter
 	found    []Mismatch
+	// uncompared says why the schemas could not be compared, if they were to be.
+	uncompared string
 
 	quarantine *quarantine
 }
@@ -48,7 +50,7 @@ func (a *audit) aside() *audit {
 
 func (a *audit) report(m Mismatch) {
 	if m.Node = a.Server.Node; !slices.ContainsFunc(a.found, func(f Mismatch) bool {
-		return f.Shard == m.Shard && f.Table == m.Table && f.In == m.In && f.First == m.First
+		return f.Shard == m.Shard && f.Table == m.Table && f.Object == m.Object && f.In == m.In && f.First == m.First
 	}) {
 		a.found = append(a.found, m)
 	}
@@ -161,6 +163,9 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.checkHistory(ctx, conn, request.Shard) })
 	} else if quietly := a.aside(); err == nil && unexplained {
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return quietly.checkHistory(ctx, conn, request.Shard) })
+	}
+	if err == nil && (request.Schemas || request.Deep && request.Shard == "") {
+		err = a.checkSchemas(ctx)
 	}
 	if p := problem.From(err); p != nil && p.Code == problem.Corrupt {
 		a.report(Mismatch{In: InRecords, Detail: err.Error()})

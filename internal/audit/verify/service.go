@@ -45,6 +45,7 @@ type Service struct {
 	wire.UnimplementedAuditServer
 	Env
 	mending chan struct{} // holds a token during a Mend
+	dumping chan struct{} // and during an Inventory
 
 	quarantine *quarantine
 
@@ -57,7 +58,7 @@ type Service struct {
 
 // NewService gives a service that scans for its twin whenever Admit allows, and checks its node while Serve runs.
 func NewService(env Env) *Service {
-	return &Service{Env: env, mending: make(chan struct{}, 1), quarantine: newQuarantine()}
+	return &Service{Env: env, mending: make(chan struct{}, 1), dumping: make(chan struct{}, 1), quarantine: newQuarantine()}
 }
 
 // Register adds the service to a gRPC server.
@@ -130,7 +131,7 @@ func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingS
 
 func (a *audit) reply() *wire.CheckReply {
 	found, _ := json.Marshal(append([]Mismatch{}, a.found...)) // it has nothing that can fail to encode
-	return &wire.CheckReply{Rows: a.meter.rows.Load(), Bytes: a.meter.bytes.Load(), Mismatches: found}
+	return &wire.CheckReply{Rows: a.meter.rows.Load(), Bytes: a.meter.bytes.Load(), Mismatches: found, Uncompared: a.uncompared}
 }
 
 // Mend implements wire.AuditServer. The reply has what still differs afterwards, in these tables and in the markers.

@@ -33,6 +33,7 @@ type Fleet struct {
 type Options struct {
 	Point          uint64 // 0 for the newest
 	Deep           bool
+	Schemas        bool   // compare the schemas and roles, and read no rows
 	Shard          string // only this one's tables, if set
 	BytesPerSecond int64  // for each server; 0 for no bound
 	// Progress, if set, is told the totals now and then, by one goroutine at a time.
@@ -51,6 +52,8 @@ type Report struct {
 	Bytes      int64        `json:"bytes"`
 	ElapsedMS  int64        `json:"elapsed_ms"`
 	Mismatches []Mismatch   `json:"mismatches"`
+	// Uncompared says for each node whose schemas and roles were to be compared, and could not be, why not.
+	Uncompared map[fleet.NodeName]string `json:"schemas_not_compared,omitempty"`
 	// Archived are the nodes whose rows were read from the archive. Bytes does not count those.
 	Archived []fleet.NodeName `json:"archived,omitempty"`
 }
@@ -90,10 +93,10 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{Deep: o.Deep, Mismatches: []Mismatch{}}
+	report := Report{Deep: o.Deep, Mismatches: []Mismatch{}, Uncompared: map[fleet.NodeName]string{}}
 	point, err := f.Point(ctx, role, o.Point, nil)
 	report.Point, report.Checksum = cmp.Or(o.Point, point.Number), point.Checksum
-	request := wire.CheckRequest{Read: !o.Deep || o.Point != 0, Deep: o.Deep}
+	request := wire.CheckRequest{Read: !o.Schemas && (!o.Deep || o.Point != 0), Deep: o.Deep}
 	if problem.Has(err, problem.Corrupt) {
 		// There is no marker to trust. The nodes can still say whose copy of the ledger is at fault.
 		report.Mismatches = append(report.Mismatches, Mismatch{In: InMarkers, Detail: err.Error() + "."})
@@ -112,12 +115,15 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 		group.Go(func() error {
 			before := &wire.CheckReply{}
 			err := f.check(groupCtx, role, node, &wire.CheckRequest{
-				Point: wire.NewMarker(point), Read: request.Read, Deep: request.Deep, Shard: o.Shard, BytesPerSecond: o.BytesPerSecond,
+				Point: wire.NewMarker(point), Read: request.Read, Deep: request.Deep, Schemas: o.Schemas, Shard: o.Shard, BytesPerSecond: o.BytesPerSecond,
 			}, func(reply *wire.CheckReply, found []Mismatch) {
 				mu.Lock()
 				defer mu.Unlock()
 				report.Rows, report.Bytes, before = report.Rows+reply.Rows-before.Rows, report.Bytes+reply.Bytes-before.Bytes, reply
 				report.Tables, report.Mismatches = report.Tables+reply.Tables, append(report.Mismatches, found...)
+				if reply.Uncompared != "" {
+					report.Uncompared[node] = reply.Uncompared
+				}
 				if len(reply.Digest) > 0 {
 					parts = append(parts, checksum.Part{Name: string(node), Digest: fleet.DigestFrom(reply.Digest)})
 				}
@@ -166,7 +172,8 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 		})
 	}
 	slices.SortFunc(report.Mismatches, func(a, b Mismatch) int {
-		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Table, b.Table), cmp.Compare(a.First, b.First))
+		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Object, b.Object),
+			cmp.Compare(a.First, b.First))
 	})
 	report.OK, report.ElapsedMS = len(report.Mismatches) == 0, time.Since(started).Milliseconds()
 	return report, nil

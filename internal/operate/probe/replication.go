@@ -54,6 +54,9 @@ func Scanning(s verify.Scans) *wire.Chore {
 	} else if len(s.Mismatches) > 0 {
 		m := s.Mismatches[0]
 		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: m.Subject() + " is damaged", Hint: m.Hint(), Shard: m.Shard, Table: m.Table}
+		if m.Object != "" {
+			chore.Failure.Fact = m.Subject() + " differs between the clusters"
+		}
 	}
 	return chore
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -121,6 +122,10 @@ func (p pair) broken() (Holdup, bool) {
 	// A primary that we cannot reach, but that its twin still hears, holds nothing back.
 	if h, down := p.down(p.primary, StageShip, StageMark); down && (a.GetStage() != string(session.Streaming) || p.receiveLag() > p.late/4 || p.primary.Err != nil && !p.heardLately()) {
 		return h, true
+	}
+	// After a copy has failed, the primary puts off the next snapshot, and most of the time is spent waiting for it.
+	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(seed.DumpFailed) {
+		return p.failed(p.standby, StageCopy, f), true
 	}
 	if c := a.GetCopy(); c != nil && (c.Stage != "" || a.GetFailure() == nil) {
 		cause := fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent())

@@ -87,6 +87,9 @@ func faults() []fault {
 		{StageLink, "link_slow", "", func(_, s *Answer) { s.Status.Applying.Received = ago(stall) }},
 		{StageLink, "link_down", "", func(p, s *Answer) { starve(p, s); s.Status.Applying.Stage = "connecting" }},
 		{StageCopy, "copying", "", func(_, s *Answer) { s.Status.Applying.Copy = &wire.Copy{Stage: "rows", Done: 1, Total: 2} }},
+		{StageCopy, "dump_failed", "", func(_, s *Answer) {
+			s.Status.Applying.Copy, s.Status.Applying.Failure = &wire.Copy{Stage: "snapshot"}, &wire.Failure{Code: "dump_failed"}
+		}},
 		{StageApply, "lock_wait", "x", func(_, s *Answer) { s.Status.Database.Blocker = &wire.Hold{Shards: []string{"x"}} }},
 		{StageApply, "apply_slow", "", func(_, s *Answer) { s.Status.Applying.BatchMs = 8000 }},
 		{StageApply, "hot_shard", "x", func(_, s *Answer) {

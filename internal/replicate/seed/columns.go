@@ -82,6 +82,25 @@ func keepDepartures(ctx context.Context, q database.Querier, steps []*wire.CopyS
 	return err
 }
 
+// keepAccessMethods names the access method in the step of each table that has an unusual one. pg_dump sets it between steps.
+func keepAccessMethods(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	settings := map[string]string{}
+	var name, set string
+	rows, _ := q.Query(ctx, `
+		SELECT nspname || '.' || relname, format('SET default_table_access_method = %I;', amname)
+		FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_am a ON a.oid = relam WHERE amtype = 't' AND amname <> 'heap'`)
+	_, err := pgx.ForEachRow(rows, []any{&name, &set}, func() error {
+		settings[name] = set
+		return nil
+	})
+	for _, step := range steps {
+		if set := settings[step.Name]; set != "" && (step.Kind == "TABLE" || step.Kind == "MATERIALIZED VIEW") {
+			step.Sql = set + "\n" + step.Sql
+		}
+	}
+	return err
+}
+
 func tableSteps(steps []*wire.CopyStep) map[string]*wire.CopyStep {
 	tables := map[string]*wire.CopyStep{}
 	for _, step := range steps {

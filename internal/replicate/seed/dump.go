@@ -47,10 +47,11 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 			return nil, err
 		}
 	}
+	keepExpressions(steps)
 	return keepIndexOrder(ctx, q, steps)
 }
 
-// PlainDump is DumpSchema without the statements that make up for pg_dump's flaws.
+// PlainDump is DumpSchema without the statements that only steer how the objects are created.
 func PlainDump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
 	var binDir string
 	var excluded, localExtensions []string
@@ -89,6 +90,9 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	steps, err := splitScript(string(script))
 	if err == nil {
 		err = keepExtensions(ctx, q, steps)
+	}
+	if err == nil {
+		err = keepAccessMethods(ctx, q, steps)
 	}
 	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {

@@ -14,3 +14,5 @@ func (s *Service) SetIdleTimeout(d time.Duration) { s.idleTimeout = d }
 func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, error) {
 	return (&copier{client: client}).open(ctx, "")
 }
+
+var SplitScript = splitScript

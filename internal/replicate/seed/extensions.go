@@ -33,8 +33,25 @@ func keepExtensions(ctx context.Context, q database.Querier, steps []*wire.CopyS
 }
 
 // createExtension runs the script as the extension's owner, so that its objects belong to whom they do on the primary.
-func (c *copier) createExtension(ctx context.Context, conn *pgx.Conn, s step) error {
-	err := c.attempt(ctx, conn, s, &s.Owner)
+//
+// PostGIS's scripts go back to the search path that their session started with, and expect to find the extensions that they
+// require there. So each script has a session of its own that started with such a path.
+func (c *copier) createExtension(ctx context.Context, worker *pgx.Conn, s step) error {
+	var path string
+	if err := worker.QueryRow(ctx, `
+		SELECT concat_ws(', ', 'pg_catalog', string_agg(DISTINCT extnamespace::regnamespace::text, ', ')) FROM pg_extension
+		WHERE extname IN (SELECT unnest(requires) FROM pg_available_extension_versions WHERE name = $1)`, s.Name).Scan(&path); err != nil {
+		return err
+	}
+	conn, err := connectWithPath(ctx, c.Server, "copy", path)
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog`); err != nil {
+		return err
+	}
+	err = c.attempt(ctx, conn, s, &s.Owner)
 	// Packages often keep no script that installs an old version, although a server that has it goes on working.
 	if at := clauseAt(s.SQL, versionClause); at >= 0 && database.ServerError(err).Code == invalidParameterValue {
 		c.Log.Warn("the primary's version of an extension cannot be installed here, so the default one is", "extension", s.Name, "error", err)

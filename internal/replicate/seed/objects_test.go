@@ -47,6 +47,9 @@ func TestEveryKindOfObjectIsCopiedAndCopiedAgain(t *testing.T) {
 		"unlogged tables and views on information_schema": `
 			CREATE UNLOGGED TABLE leader (id serial PRIMARY KEY, name text);
 			CREATE VIEW names AS SELECT table_name FROM information_schema.tables`,
+		"access methods": `
+			CREATE ACCESS METHOD heap2 TYPE TABLE HANDLER heap_tableam_handler;
+			CREATE TABLE a USING heap2 AS SELECT 1 n; CREATE TABLE b (); CREATE MATERIALIZED VIEW c USING heap2 AS SELECT 1`,
 		"parents that disagree": `
 			CREATE TABLE a (n int DEFAULT 1, body text COMPRESSION pglz, id serial);
 			CREATE TABLE b (n int DEFAULT 1, body text COMPRESSION pglz);

@@ -30,14 +30,18 @@ type step struct {
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
-// they are durable. Its search_path stays pg_catalog, and is not empty like pg_dump's: extensions' scripts build on that text.
+// they are durable.
 func ConnectWorker(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	return connectWithPath(ctx, server, purpose, "pg_catalog")
+}
+
+func connectWithPath(ctx context.Context, server config.Server, purpose, searchPath string) (*pgx.Conn, error) {
 	settings, err := database.Settings(server, purpose)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(settings.RuntimeParams, map[string]string{
-		"standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
+		"search_path": searchPath, "standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
 		"array_nulls": "on", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "lc_monetary": "C",
 		"default_table_access_method": "heap", "session_replication_role": "replica", "client_min_messages": "error",
 		// The transaction that ends the copy waits for all of these to be durable.

@@ -95,7 +95,7 @@ func parseHeading(heading string) (*wire.CopyStep, error) {
 	}
 	step := &wire.CopyStep{Name: fields[0], Kind: fields[1], Owner: rest}
 	if fields[2] != "-" {
-		step.Name = fields[2] + "." + step.Name
+		step.Schema, step.Name = fields[2], fields[2]+"."+step.Name
 	}
 	if step.Owner == "-" {
 		step.Owner = ""

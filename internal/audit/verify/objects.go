@@ -1,0 +1,177 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	dumpPurpose = "verify dump"
+	// A migration waits about this long for a dump, and so do the queries behind it.
+	dumpYieldEvery = 50 * time.Millisecond
+)
+
+// object names one thing in a schema, or one aspect of a role, by pg_dump's word for its kind where there is one.
+type object struct{ kind, schema, name string }
+
+// inventory is what one server has besides rows.
+type inventory struct {
+	digests  map[object]fleet.Digest
+	ownRoles []string // which are left out, with the privileges that they have
+	// Every schema change up to from is in it, and none after through.
+	from, through fleet.Timestamp
+}
+
+// readRoles describes the roles and what else pg_dump leaves out, apart from the roles named in $1.
+//
+// A role that the primary has dropped stays on the standby if it owns something local there, but cannot log in. So a role that
+// is in use and cannot log in is marked, and is not missed on a server that lacks it.
+const readRoles = `
+	WITH roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^pg_' AND rolname <> ALL ($1)),
+	here AS (SELECT * FROM pg_database WHERE datname = current_database()),
+	grants AS (
+		SELECT 'DATABASE' AS kind, '' AS name, a.* FROM here, aclexplode(coalesce(datacl, acldefault('d', datdba))) a
+		UNION ALL SELECT 'PARAMETER', parname, a.* FROM pg_parameter_acl, aclexplode(paracl) a)
+	SELECT CASE WHEN NOT rolcanlogin AND oid IN (SELECT refobjid FROM pg_shdepend) THEN '` + kindGroupInUse + `' ELSE '` + kindRole + `' END, rolname::text,
+	       (rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit,
+	        coalesce(rolvaliduntil, 'infinity') AT TIME ZONE 'UTC', shobj_description(oid, 'pg_authid'))::text
+	FROM roles
+	UNION ALL
+	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
+	UNION ALL
+	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole), admin_option::text FROM pg_auth_members JOIN roles r ON r.oid = member
+	UNION ALL
+	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
+	FROM pg_db_role_setting LEFT JOIN roles r ON r.oid = setrole, unnest(setconfig) setting
+	WHERE (setdatabase = 0 OR setdatabase IN (SELECT oid FROM here)) AND (setrole = 0 OR rolname IS NOT NULL)
+	UNION ALL
+	SELECT 'PRIVILEGE', format('%s on the %s of %s', privilege_type, rtrim(lower(kind) || ' ' || name), coalesce(rolname, 'PUBLIC')), bool_or(is_grantable)::text
+	FROM grants LEFT JOIN roles r ON r.oid = grantee WHERE grantee = 0 OR rolname IS NOT NULL GROUP BY 2
+	UNION ALL
+	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
+
+const (
+	kindRole       = "ROLE"
+	kindGroupInUse = "GROUP IN USE"
+)
+
+// takeInventory dumps a server's schema, and gives way to any statement that waits for the dump's locks. It leaves out the
+// server's own roles, and the others that are named.
+func takeInventory(ctx context.Context, server config.Server, ownRoles []string) (inventory, error) {
+	conn, err := database.Connect(ctx, server, dumpPurpose)
+	if err != nil {
+		return inventory{}, err
+	}
+	defer database.Close(conn)
+	ctx, stop := context.WithCancelCause(ctx)
+	yielded := make(chan struct{})
+	go func() {
+		defer close(yielded)
+		stop(yieldDump(ctx, server))
+	}()
+	found, err := readInventory(ctx, server, conn, ownRoles)
+	if cause := context.Cause(ctx); err != nil && cause != nil {
+		err = cause
+	}
+	stop(nil)
+	<-yielded
+	return found, err
+}
+
+// yieldDump ends the dump as soon as another session waits for it. It returns only with an error.
+func yieldDump(ctx context.Context, server config.Server) error {
+	conn, err := database.Connect(ctx, server, "verify")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, dumpYieldEvery, func(ctx context.Context) error {
+		tag, err := conn.Exec(ctx, `
+			SELECT pg_terminate_backend(dump.pid) FROM pg_stat_activity waiter, pg_stat_activity dump
+			WHERE dump.application_name = $1 AND CASE WHEN waiter.wait_event = 'relation' THEN dump.pid = ANY (pg_blocking_pids(waiter.pid)) END
+			  AND waiter.application_name <> $1`, "tidemark "+dumpPurpose)
+		if err == nil && tag.RowsAffected() > 0 {
+			return problem.New(Interrupted, "could not dump the schema of server %q: a schema change was waiting for it", server.Name).WithHint(afterMigration)
+		}
+		return err
+	})
+}
+
+func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ownRoles []string) (inventory, error) {
+	found := inventory{digests: map[object]fleet.Digest{}}
+	if err := conn.QueryRow(ctx, `SELECT coalesce(resolved, 0) FROM tidemark.state()`).Scan(&found.from); err != nil {
+		return found, err
+	}
+	texts := map[object][]string{}
+	err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+		var export string
+		var quotedRoles []string
+		var detaching bool
+		if err := tx.QueryRow(ctx, `
+			SELECT pg_export_snapshot(), array_agg(name), array_agg(quote_ident(name)), EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending)
+			FROM (SELECT pg_get_userbyid(tidemark.own_roles())::text UNION SELECT unnest($1::text[])) own (name)`, ownRoles).
+			Scan(&export, &found.ownRoles, &quotedRoles, &detaching); err != nil {
+			return err
+		}
+		if detaching { // The standby has detached it already, and pg_dump shows it as attached.
+			return errors.New("a partition is being detached")
+		}
+		var o object
+		var text string
+		rows, _ := tx.Query(ctx, readRoles, found.ownRoles)
+		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
+			texts[o] = []string{text}
+			return nil
+		}); err != nil {
+			return err
+		}
+		steps, err := seed.PlainDump(ctx, server, tx, export, dumpPurpose)
+		for _, step := range steps {
+			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}
+			if comparable := comparableTexts(step, quotedRoles); len(comparable) > 0 {
+				texts[o] = append(texts[o], comparable...) // overloaded operators share a name
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return found, err
+	}
+	for o, list := range texts {
+		slices.Sort(list)
+		found.digests[o] = blake3.Sum256([]byte(strings.Join(list, "\x00")))
+	}
+	return found, conn.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&found.through)
+}
+
+// clusterOn is what CLUSTER leaves behind. Like VACUUM, it is not replicated.
+var clusterOn = regexp.MustCompile(`(?m)^ALTER (TABLE|MATERIALIZED VIEW) .* CLUSTER ON .*;$`)
+
+// comparableTexts gives the parts of a step that must be the same on both twins, in any order.
+func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
+	if step.Kind != "ACL" && step.Kind != "DEFAULT ACL" {
+		return []string{seed.Canonical(strings.TrimSpace(clusterOn.ReplaceAllString(step.Sql, "")))}
+	}
+	// Privileges are listed in the order in which they were granted, which a copy does not keep.
+	return slices.DeleteFunc(strings.Split(step.Sql, "\n"), func(line string) bool {
+		line = strings.Replace(line, " WITH GRANT OPTION;", ";", 1)
+		return strings.Contains(line, "SESSION AUTHORIZATION") || slices.ContainsFunc(quotedOwnRoles, func(role string) bool {
+			return strings.HasSuffix(line, " TO "+role+";") || strings.HasSuffix(line, " FROM "+role+";")
+		})
+	})
+}

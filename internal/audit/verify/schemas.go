@@ -1,0 +1,256 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	// schemaRounds bounds the dumps that one comparison asks of each twin.
+	schemaRounds = 5
+	// catchUpTimeout is how long a round waits for the standby to apply what the primary's dump saw.
+	catchUpTimeout = 5 * time.Second
+	// confirmAfter separates the rounds that must agree on a difference. A role that is changed from another database
+	// reaches the log a moment after the primary's catalog.
+	confirmAfter    = time.Second
+	objectsPerReply = 2000
+	shownObjects    = 50
+)
+
+// Inventory implements wire.AuditServer.
+func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerStreamingServer[wire.InventoryReply]) error {
+	if err := s.Admit(request.Twin); err != nil {
+		return err
+	}
+	select {
+	case s.dumping <- struct{}{}:
+		defer func() { <-s.dumping }()
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
+	found, err := takeInventory(stream.Context(), s.Server, request.OwnRoles)
+	if err != nil {
+		return err
+	}
+	reply := &wire.InventoryReply{OwnRoles: found.ownRoles, From: int64(found.from), Through: int64(found.through)}
+	for o, digest := range found.digests {
+		reply.Objects = append(reply.Objects, &wire.InventoryObject{Kind: o.kind, Schema: o.schema, Name: o.name, Digest: digest[:]})
+		if len(reply.Objects) == objectsPerReply {
+			if err := stream.Send(reply); err != nil {
+				return err
+			}
+			reply = &wire.InventoryReply{From: reply.From, Through: reply.Through}
+		}
+	}
+	return stream.Send(reply)
+}
+
+// checkSchemas compares the twins' schemas and roles. If it cannot tell whether they agree, a.uncompared says why.
+//
+// A dump shows the present and not a sync point, so a migration can make the two dumps differ although nothing is wrong. An
+// object is cleared as soon as the twins agree on it in any round. It is reported only if they disagree in every round, and if
+// in two rounds no schema change fell between the two dumps.
+func (a *audit) checkSchemas(ctx context.Context) error {
+	var suspects map[object]string // nil until a round has succeeded
+	var obstacle error
+	quietRounds := 0
+	for round := 0; round < schemaRounds && quietRounds < 2; round++ {
+		if round > 0 && supervise.Pause(ctx, confirmAfter) != nil {
+			return context.Cause(ctx)
+		}
+		differences, unsettled, err := a.compareSchemas(ctx)
+		obstacle = cmp.Or(err, unsettled, obstacle)
+		if err != nil {
+			continue
+		}
+		if suspects != nil {
+			maps.DeleteFunc(differences, func(o object, _ string) bool { return suspects[o] == "" })
+		}
+		suspects = differences
+		if len(suspects) == 0 {
+			return nil
+		}
+		if unsettled == nil {
+			quietRounds++
+		}
+	}
+	names := slices.SortedFunc(maps.Keys(suspects), func(x, y object) int {
+		// Tables and roles first, since the list is cut short.
+		return cmp.Or(cmp.Compare(kindRank(x.kind), kindRank(y.kind)), cmp.Compare(x.schema, y.schema), cmp.Compare(x.name, y.name), cmp.Compare(x.kind, y.kind))
+	})
+	if quietRounds < 2 {
+		a.uncompared = obstacle.Error()
+		if len(names) > 0 {
+			a.uncompared += fmt.Sprintf("; %d objects never agreed, such as %s", len(names), names[0])
+		}
+		return context.Cause(ctx)
+	}
+	for _, o := range names[:min(len(names), shownObjects)] {
+		a.report(o.mismatch(suspects[o]))
+	}
+	if len(names) > shownObjects {
+		a.report(Mismatch{In: InSchema, Detail: fmt.Sprintf("%d more objects differ.", len(names)-shownObjects)})
+	}
+	return nil
+}
+
+func kindRank(kind string) int {
+	if kind == "TABLE" || kind == kindRole {
+		return 0
+	}
+	return 1
+}
+
+func (o object) String() string {
+	if o.schema == "" {
+		return strings.ToLower(o.kind) + " " + o.name
+	}
+	return fmt.Sprintf("%s %s.%s", strings.ToLower(o.kind), o.schema, o.name)
+}
+
+func (o object) mismatch(detail string) Mismatch {
+	m := Mismatch{In: InSchema, Shard: o.schema, Object: o.String(), Detail: detail}
+	switch o.kind {
+	case "TABLE":
+		m.Table, m.Object = o.name, ""
+	case kindRole, "PASSWORD", "MEMBERSHIP", "SETTING", "PRIVILEGE", "OWNER":
+		m.In = InRoles
+	}
+	return m
+}
+
+// compareSchemas is one round. unsettled says why the differences may mean nothing, if there are any and they may.
+func (a *audit) compareSchemas(ctx context.Context) (differences map[object]string, unsettled, err error) {
+	conn, err := database.Connect(ctx, a.Server, "verify")
+	if err != nil {
+		return nil, nil, err
+	}
+	defer database.Close(conn)
+	var ownRoles []string
+	if err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&ownRoles); err != nil {
+		return nil, nil, err
+	}
+	primary, err := a.primaryInventory(ctx, ownRoles)
+	if err != nil {
+		return nil, nil, fmt.Errorf("could not read the primary's schema: %w", err)
+	}
+	applied, err := appliedThrough(ctx, conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	standby, err := takeInventory(ctx, a.Server, primary.ownRoles)
+	if err != nil {
+		return nil, nil, err
+	}
+	if differences = primary.differences(standby); len(differences) == 0 {
+		return differences, nil, nil
+	}
+	// Both dumps have every schema change up to the earlier of "applied" and "from". Once the standby has applied all that
+	// the primary's dump can have seen, its history has every later change that either dump may have.
+	if unsettled = awaitApplied(ctx, conn, primary.through); unsettled != nil {
+		return differences, unsettled, nil
+	}
+	var migrated bool
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.history WHERE u > $1 AND table_id = 0)`, int64(min(primary.from, applied))).
+		Scan(&migrated); err != nil {
+		return nil, nil, err
+	}
+	if migrated {
+		unsettled = errors.New("the schema kept changing")
+	}
+	return differences, unsettled, nil
+}
+
+func awaitApplied(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) error {
+	for giveUp := time.Now().Add(catchUpTimeout); time.Now().Before(giveUp); {
+		applied, err := appliedThrough(ctx, conn)
+		if err != nil || applied >= u {
+			return err
+		}
+		if err := supervise.Pause(ctx, 20*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return errors.New("the standby did not catch up with the primary")
+}
+
+func appliedThrough(ctx context.Context, q database.Querier) (fleet.Timestamp, error) {
+	batch, _, err := history.Newest(ctx, q, math.MaxInt64)
+	return batch.U, err
+}
+
+func (a *audit) primaryInventory(ctx context.Context, ownRoles []string) (inventory, error) {
+	found := inventory{digests: map[object]fleet.Digest{}}
+	twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
+	if err != nil {
+		return found, err
+	}
+	defer twin.Close()
+	stream, err := wire.NewAuditClient(twin).Inventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), OwnRoles: ownRoles})
+	for err == nil {
+		var reply *wire.InventoryReply
+		if reply, err = stream.Recv(); err == io.EOF {
+			return found, nil
+		} else if err != nil {
+			break
+		}
+		found.from, found.through = fleet.Timestamp(reply.From), fleet.Timestamp(reply.Through)
+		found.ownRoles = append(found.ownRoles, reply.OwnRoles...)
+		for _, o := range reply.Objects {
+			found.digests[object{o.Kind, o.Schema, o.Name}] = fleet.DigestFrom(o.Digest)
+		}
+	}
+	return found, wire.FromStatus(err)
+}
+
+// differences says of each object that the two do not agree on what is wrong with it.
+func (primary inventory) differences(standby inventory) map[object]string {
+	ours, theirs := primary.withGroupsThat(standby), standby.withGroupsThat(primary)
+	differences := map[object]string{}
+	for o, digest := range ours {
+		if other, found := theirs[o]; !found {
+			differences[o] = "The primary has it, and the standby does not."
+		} else if other != digest {
+			differences[o] = "The standby has it otherwise than the primary."
+		}
+	}
+	for o := range theirs {
+		if _, found := ours[o]; !found {
+			differences[o] = "The standby has it, and the primary does not."
+		}
+	}
+	return differences
+}
+
+// withGroupsThat gives the digests, with each group that is in use as an ordinary role if the other server has it too.
+func (i inventory) withGroupsThat(other inventory) map[object]fleet.Digest {
+	digests := map[object]fleet.Digest{}
+	for o, digest := range i.digests {
+		if o.kind == kindGroupInUse {
+			_, inUse := other.digests[o]
+			o.kind = kindRole
+			if _, plain := other.digests[o]; !plain && !inUse {
+				continue
+			}
+		}
+		digests[o] = digest
+	}
+	return digests
+}

@@ -1,0 +1,94 @@
+package verify_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// expectObjects verifies deeply, and fails unless exactly these objects differ.
+func (s site) expectObjects(want ...string) {
+	s.Helper()
+	var report verify.Report
+	s.run(&report, "verify", "--deep")
+	var got []string
+	for _, m := range report.Mismatches {
+		got = append(got, fmt.Sprintf("%s: %s%s", m.In, m.Object, m.Table))
+	}
+	slices.Sort(got)
+	if !slices.Equal(got, want) || len(report.Uncompared) > 0 {
+		s.Fatalf("verify should find %q, and found %q: %+v", want, got, report)
+	}
+}
+
+func TestVerifyComparesSchemasAndRoles(t *testing.T) {
+	t.Parallel()
+	reprinted, err := os.ReadFile("../../replicate/seed/testdata/reprinted.sql")
+	pgtest.Must(t, err)
+	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Populate: func(ctx context.Context, lab *rig.Lab) error {
+		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, string(reprinted), `
+			CREATE ROLE readers; CREATE ROLE clerk LOGIN PASSWORD 'hush' IN ROLE readers; CREATE ROLE hoarder LOGIN;
+			CREATE TABLE accounts (id int PRIMARY KEY, cents int DEFAULT 0); CREATE INDEX by_cents ON accounts (cents);
+			GRANT SELECT ON accounts TO readers; GRANT UPDATE ON accounts TO clerk;
+			CREATE MATERIALIZED VIEW totals AS SELECT sum(cents) FROM accounts`)
+	}})}
+	admin := func(sql string) { pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("east")[0].AdminConninfo, sql)) }
+
+	// None of this is damage.
+	s.tamper(`CREATE ROLE monitor LOGIN; INSERT INTO tidemark.local_roles VALUES ('monitor'); GRANT SELECT ON accounts TO monitor;
+		GRANT CONNECT ON DATABASE template1 TO hoarder`)
+	admin(`DROP ROLE hoarder`)
+	admin(`CLUSTER accounts USING by_cents`)
+	admin(`CREATE PUBLICATION changes FOR TABLE accounts; CREATE TEMP TABLE passing ()`)
+	s.fresh()
+	s.expectObjects()
+
+	// Nor is a migration that the standby has yet to replay.
+	ctx, stop := context.WithCancel(t.Context())
+	var migrating sync.WaitGroup
+	migrating.Go(func() {
+		for n := 0; ctx.Err() == nil; n++ {
+			err := trial.Exec(ctx, s.Leaders("east")[0].Conninfo, fmt.Sprintf(`CREATE OR REPLACE FUNCTION moving() RETURNS int RETURN %d`, n))
+			if err != nil && ctx.Err() == nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	var report verify.Report
+	s.run(&report, "verify", "--deep")
+	stop()
+	migrating.Wait()
+	if !report.OK {
+		t.Fatalf("amid migrations, verify gave %+v", report)
+	}
+
+	s.fresh()
+	s.tamper(`
+		DROP MATERIALIZED VIEW totals; CREATE VIEW totals AS SELECT; DROP INDEX by_cents; ALTER TABLE accounts ALTER cents SET DEFAULT 1;
+		GRANT DELETE ON accounts TO clerk; ALTER POLICY p ON t USING (true); CREATE OR REPLACE FUNCTION g() RETURNS text RETURN 'other';
+		CREATE ROLE leaver LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
+		ALTER ROLE clerk SET work_mem = '1GB'; GRANT SET ON PARAMETER log_statement TO clerk`)
+	s.expectObjects(
+		"roles: membership clerk in pg_read_all_data", "roles: password clerk", "roles: privilege SET on the parameter log_statement of clerk",
+		"roles: role leaver", "roles: role readers", "roles: setting work_mem for clerk",
+		"schema: accounts", "schema: acl public.TABLE accounts", "schema: function public.g()", "schema: index public.by_cents",
+		"schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
+
+	_, err = s.Output(t.Context(), "recopy", "--node", "n0", "--yes")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the copy is done", func() bool {
+		return ask[bool](s, "west", `SELECT stage = 'done' AND wanted_in IS NULL FROM tidemark.copy`)
+	})
+	s.fresh()
+	s.expectObjects()
+}
