@@ -27,6 +27,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
 - [The first copy](first-copy.md)
+- [Copying everything that the stream carries](copying-every-object.md)
 - [A slot that skips commits](copied-slots.md)
 
 ## The path of a handoff
@@ -41,6 +42,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 
 - [Reading a table at D](reading-the-past.md)
 - [Verifying stored rows](deep-verification.md)
+- [Comparing schemas and roles](comparing-schemas.md)
 - [The archive](archive.md)
 - [Restoring without replaying](restoring.md)
 
@@ -66,5 +68,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [An oracle that can be trusted](oracle.md)
 - [Migrations amid the random faults](migrations-amid-faults.md)
 - [Judging machines that really fail](real-faults.md)
+- [A suite of real tools](real-tools.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)

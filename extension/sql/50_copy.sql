@@ -98,16 +98,6 @@ BEGIN
     END;
 END $$;
 
--- PostgreSQL has no ALTER EXTENSION ... OWNER TO.
-CREATE FUNCTION tidemark.give_extension(extension name, owner name) RETURNS void
-    LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    DELETE FROM pg_shdepend USING pg_database d, pg_extension e
-    WHERE datname = current_database() AND extname = extension AND (dbid, classid, objid, deptype) = (d.oid, e.tableoid, e.oid, 'o');
-    INSERT INTO pg_shdepend SELECT d.oid, e.tableoid, e.oid, 0, r.tableoid, r.oid, 'o' FROM pg_database d, pg_extension e, pg_authid r
-    WHERE datname = current_database() AND extname = extension AND rolname = owner AND r.oid >= 16384;
-    UPDATE pg_extension SET extowner = r.oid FROM pg_authid r WHERE extname = extension AND rolname = owner;
-$$;
-
 -- The roles that belong to this server, and not to the replicated database: those of Patroni or of monitoring, say. A copy
 -- neither changes nor drops them, and a verification does not compare them. Enrolment fills it, and an operator may add to it.
 CREATE TABLE tidemark.local_roles (role regrole PRIMARY KEY);
@@ -129,5 +119,5 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
-    tidemark.run_dumped_key, tidemark.give_extension, tidemark.own_roles, tidemark.note_local_roles,
+    tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles,
     tidemark.clear_table, tidemark.hold_schema FROM PUBLIC;

@@ -51,6 +51,7 @@ tm_check_before(TmStatement *statement)
 
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
+	tm_check_extension_members(tree);
 	if (allowSystemTableMods)
 		foreach(cell, tm_target_relations(tree))
 			tm_check_system_relation(RangeVarGetRelid(lfirst(cell), NoLock, true));

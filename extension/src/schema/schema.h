@@ -8,6 +8,7 @@
  * refuse.c		those that the standby could not repeat exactly
  * subscription.c	and one that comes without a statement
  * catalogs.c	and writes to the system catalogs
+ * members.c	and changes to the objects of an extension
  * detaching.c	statements that meet a partition which is half detached
  * elsewhere.c	changes to roles that are made from another database
  * nested.c		functions that change something in the middle of a statement
@@ -125,6 +126,9 @@ extern void tm_subscription_init(void);
 extern void tm_check_catalog_writes(List *accesses);
 extern void tm_check_system_relation(Oid relid);
 extern void tm_refuse_collation_import(void);
+
+/* members.c */
+extern void tm_check_extension_members(Node *tree);
 
 /* detaching.c */
 extern List *tm_half_detached_tables(void);

@@ -94,6 +94,9 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	if err == nil {
 		err = keepAccessMethods(ctx, q, steps)
 	}
+	if err == nil {
+		steps, err = keepMembers(ctx, q, steps)
+	}
 	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")

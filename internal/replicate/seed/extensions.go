@@ -2,6 +2,7 @@ package seed
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -51,18 +52,87 @@ func (c *copier) createExtension(ctx context.Context, worker *pgx.Conn, s step) 
 	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog`); err != nil {
 		return err
 	}
-	err = c.attempt(ctx, conn, s, &s.Owner)
+	err = c.runScript(ctx, conn, s)
 	// Packages often keep no script that installs an old version, although a server that has it goes on working.
 	if at := clauseAt(s.SQL, versionClause); at >= 0 && database.ServerError(err).Code == invalidParameterValue {
 		c.Log.Warn("the primary's version of an extension cannot be installed here, so the default one is", "extension", s.Name, "error", err)
 		s.SQL = s.SQL[:at]
-		err = c.attempt(ctx, conn, s, &s.Owner)
+		err = c.runScript(ctx, conn, s)
 	}
-	if database.ServerError(err).Code != insufficientPrivilege {
+	return err
+}
+
+// runScript lends the owner the least of the rights that it has lost since it created the extension. The loan begins and ends
+// within one transaction, so no other session sees it. The script is the operator's, and may run as a superuser.
+func (c *copier) runScript(ctx context.Context, conn *pgx.Conn, s step) (err error) {
+	var databaseName string
+	if err := conn.QueryRow(ctx, `SELECT quote_ident(current_database())`).Scan(&databaseName); err != nil {
 		return err
 	}
-	// The owner has lost the rights that it had then. The script is the operator's, so a superuser may run it.
-	statements := c.stepStatements(s, &conn.Config().User)
-	statements.Queue(`SELECT tidemark.give_extension($1, $2)`, s.Name, s.Owner)
-	return conn.SendBatch(ctx, statements).Close()
+	owner := pgx.Identifier{s.Owner}.Sanitize()
+	for _, loan := range []struct{ lend, takeBack string }{
+		{`SELECT`, `SELECT`},
+		{`GRANT CREATE ON DATABASE ` + databaseName + ` TO ` + owner, `REVOKE CREATE ON DATABASE ` + databaseName + ` FROM ` + owner},
+		{`ALTER ROLE ` + owner + ` SUPERUSER`, `ALTER ROLE ` + owner + ` NOSUPERUSER`},
+	} {
+		statements := c.Term.Statements()
+		statements.Queue(loan.lend)
+		s.queueOnce(statements, &s.Owner)
+		statements.Queue(loan.takeBack)
+		err = conn.SendBatch(ctx, statements).Close()
+		if database.ServerError(err).Code != insufficientPrivilege {
+			break
+		}
+	}
+	return err
+}
+
+// memberStatements gives what may have been done to an extension's objects since its script ran. Each statement is harmless if
+// the script has had the same effect. Tables come before sequences, which follow their table's owner.
+const memberStatements = `
+	WITH members AS (
+		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + localExtension + `
+	), tables AS (
+		SELECT c.oid, nspname, relname, pg_get_userbyid(relowner) AS owner
+		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')
+	SELECT kind, schema, name, owner, sql FROM (
+		SELECT 'MEMBER OWNER', '', o.identity, '', format('ALTER %s %s OWNER TO %I;', o.type, o.identity, rolname), o.type = 'sequence'
+		FROM members m JOIN pg_shdepend s USING (classid, objid) JOIN pg_authid r ON r.oid = refobjid, pg_identify_object(classid, objid, 0) o
+		WHERE deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND NOT rolsuper
+		  AND o.type IN ('table', 'view', 'materialized view', 'sequence', 'function', 'procedure', 'type', 'schema')
+		UNION ALL
+		SELECT 'INDEX', nspname, format('%s.%s', nspname, i.relname), owner,
+		       regexp_replace(pg_get_indexdef(indexrelid), 'INDEX', 'INDEX IF NOT EXISTS') || ';', false
+		FROM tables t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
+		WHERE indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND contype <> 'f')
+		UNION ALL
+		SELECT 'TRIGGER', nspname, format('%s.%s %s', nspname, relname, tgname), owner,
+		       regexp_replace(pg_get_triggerdef(g.oid), 'CREATE', 'CREATE OR REPLACE') || ';' || CASE WHEN tgenabled <> 'O' THEN
+		           format(' ALTER TABLE %s %s TRIGGER %I;', t.oid::regclass,
+		                  CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, tgname) ELSE '' END, false
+		FROM tables t JOIN pg_trigger g ON tgrelid = t.oid WHERE tgconstraint = 0 AND tgparentid = 0
+	) statements (kind, schema, name, owner, sql, late) ORDER BY kind, late, name`
+
+// keepMembers adds the owners, indexes and triggers of extensions' objects, all of which pg_dump leaves to the script.
+// extension/src/schema/members.c refuses the changes to their tables that this could not make up for.
+func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
+	var owners, parts []*wire.CopyStep
+	var kind, schema, name, owner, sql string
+	rows, _ := q.Query(ctx, memberStatements)
+	_, err := pgx.ForEachRow(rows, []any{&kind, &schema, &name, &owner, &sql}, func() error {
+		step := &wire.CopyStep{Kind: kind, Schema: schema, Name: name, Owner: owner, Sql: sql}
+		if kind == "MEMBER OWNER" {
+			owners = append(owners, step)
+		} else {
+			parts = append(parts, step)
+		}
+		return nil
+	})
+	// pg_dump puts foreign keys, which may rest on such an index, and privileges after all that an index or a trigger can need.
+	late := slices.IndexFunc(steps, func(s *wire.CopyStep) bool { return s.Kind == "FK CONSTRAINT" || s.Kind == "ACL" })
+	if late < 0 {
+		late = len(steps)
+	}
+	return slices.Concat(steps[:late], owners, parts, steps[late:]), err
 }

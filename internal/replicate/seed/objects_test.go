@@ -63,7 +63,7 @@ func TestEveryKindOfObjectIsCopiedAndCopiedAgain(t *testing.T) {
 			CREATE ROLE app; CREATE ROLE former_admin SUPERUSER; GRANT CREATE ON DATABASE postgres TO app;
 			SET ROLE app; CREATE EXTENSION citext VERSION '1.4' SCHEMA public;
 			SET ROLE former_admin; CREATE EXTENSION pg_buffercache SCHEMA public;
-			RESET ROLE; ALTER ROLE former_admin NOSUPERUSER`,
+			RESET ROLE; ALTER ROLE former_admin NOSUPERUSER; REVOKE CREATE ON DATABASE postgres FROM app`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -72,6 +72,8 @@ func TestEveryKindOfObjectIsCopiedAndCopiedAgain(t *testing.T) {
 				run()
 				w.mustBeEqual()
 				w.mustAgree(`SELECT array_agg((extname, extversion, extowner::regrole) ORDER BY extname) FROM pg_extension`)
+				w.mustAgree(`SELECT (count(*) FILTER (WHERE proowner <> 10), (SELECT count(*) FROM pg_roles WHERE has_database_privilege(oid, 'postgres', 'CREATE')))
+					FROM pg_proc`)
 			}
 		})
 	}
@@ -106,6 +108,37 @@ func TestWhatThePrimaryGaveUpDoesNotSurviveACopy(t *testing.T) {
 	w.mustBeEqual()
 	w.mustAgree(`SELECT (has_database_privilege('app', 'postgres', 'CREATE'), shobj_description(oid, 'pg_database'),
 		(SELECT count(*) FROM pg_db_role_setting)) FROM pg_database WHERE datname = 'postgres'`)
+}
+
+func TestWhatWasAddedToAnExtensionsTableIsCopied(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE EXTENSION postgis SCHEMA public; CREATE ROLE mapper;
+		ALTER TABLE spatial_ref_sys OWNER TO mapper; ALTER FUNCTION postgis_version OWNER TO mapper;
+		INSERT INTO spatial_ref_sys (srid, auth_name, proj4text) VALUES (990001, 'ours', '+proj=merc +datum=WGS84 +units=km');
+		CREATE UNIQUE INDEX by_authority ON spatial_ref_sys (auth_name, auth_srid);
+		CREATE TRIGGER same BEFORE UPDATE ON spatial_ref_sys FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		ALTER TABLE spatial_ref_sys DISABLE TRIGGER same;
+		CREATE TABLE a (name text, number int, FOREIGN KEY (name, number) REFERENCES spatial_ref_sys (auth_name, auth_srid),
+			place geometry(Point, 4326), surveyed geography(Point, 4269));
+		INSERT INTO a VALUES ('EPSG', 4326, ST_Point(1, 2, 4326), ST_Point(1, 2, 4269));
+		CREATE INDEX ON a USING gist (ST_Transform(place, 990001));
+		CREATE EXTENSION postgis_topology`)
+	w.finish()
+	w.mustBeEqual()
+	w.mustAgree(`SELECT (relowner::regrole, (SELECT proowner::regrole FROM pg_proc WHERE proname = 'postgis_version'),
+		(SELECT count(*) FROM pg_index WHERE indrelid = c.oid), (SELECT tgenabled FROM pg_trigger WHERE tgname = 'same'),
+		(SELECT array_agg(setconfig::text) FROM pg_db_role_setting)) FROM pg_class c WHERE relname = 'spatial_ref_sys'`)
+
+	conn := w.primary.Connect(pgserver.Superuser)
+	for _, sql := range []string{
+		`ALTER TABLE spatial_ref_sys ADD note text`, `ALTER TABLE spatial_ref_sys RENAME srtext TO wkt`,
+		`ALTER EXTENSION postgis ADD TABLE a`, `ALTER EXTENSION postgis DROP TABLE spatial_ref_sys`,
+	} {
+		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "cannot replicate a change to the objects of extension") {
+			t.Errorf("%s, which no copy could reproduce, gave %v", sql, err)
+		}
+	}
 }
 
 func TestAServersOwnRolesSurviveACopy(t *testing.T) {

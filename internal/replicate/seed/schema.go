@@ -196,15 +196,15 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 }
 
 func (c *copier) attempt(ctx context.Context, conn *pgx.Conn, s step, owner *string) error {
-	return conn.SendBatch(ctx, c.stepStatements(s, owner)).Close()
+	statements := c.Term.Statements()
+	s.queueOnce(statements, owner)
+	return conn.SendBatch(ctx, statements).Close()
 }
 
-// stepStatements run a step and strike it off, in one transaction.
-func (c *copier) stepStatements(s step, owner *string) *pgx.Batch {
-	statements := c.Term.Statements()
+// queueOnce runs the step and strikes it off the list, in one transaction.
+func (s step) queueOnce(statements *pgx.Batch, owner *string) {
 	s.queue(statements, owner)
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
-	return statements
 }
 
 // bind gives the new tables and sequences the primary's identities, and ends the stage.
