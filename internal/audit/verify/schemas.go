@@ -26,13 +26,16 @@ const (
 	// schemaRounds bounds the dumps that one comparison asks of each twin.
 	schemaRounds = 5
 	// catchUpTimeout is how long a round waits for the standby to apply what the primary's dump saw.
-	catchUpTimeout = 5 * time.Second
+	catchUpTimeout = 10 * time.Second
 	// confirmAfter separates the rounds that must agree on a difference. A role that is changed from another database
 	// reaches the log a moment after the primary's catalog.
 	confirmAfter    = time.Second
 	objectsPerReply = 2000
 	shownObjects    = 50
 )
+
+// errBehind ends a comparison, since further rounds would only wait for a stream that has stopped.
+var errBehind = errors.New("the standby did not catch up with the primary")
 
 // Inventory implements wire.AuditServer.
 func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerStreamingServer[wire.InventoryReply]) error {
@@ -71,8 +74,8 @@ func (a *audit) checkSchemas(ctx context.Context) error {
 	var suspects map[object]string // nil until a round has succeeded
 	var obstacle error
 	quietRounds := 0
-	for round := 0; round < schemaRounds && quietRounds < 2; round++ {
-		if round > 0 && supervise.Pause(ctx, confirmAfter) != nil {
+	for round := 0; round < schemaRounds && quietRounds < 2 && obstacle != errBehind; round++ {
+		if quietRounds > 0 && supervise.Pause(ctx, confirmAfter) != nil {
 			return context.Cause(ctx)
 		}
 		differences, unsettled, err := a.compareSchemas(ctx)
@@ -188,7 +191,7 @@ func awaitApplied(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) error 
 			return err
 		}
 	}
-	return errors.New("the standby did not catch up with the primary")
+	return errBehind
 }
 
 func appliedThrough(ctx context.Context, q database.Querier) (fleet.Timestamp, error) {
