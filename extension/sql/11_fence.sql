@@ -122,7 +122,7 @@ LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp S
 DECLARE
     n tidemark.node := tidemark.enrolled_node();
 BEGIN
-    IF n.side <> 'primary' OR epoch < greatest(n.epoch, n.sealed_epoch, n.reign, 1) THEN
+    IF n.side <> 'primary' OR epoch < greatest(n.epoch, n.sealed_epoch, n.reign, 1, (SELECT identity_since FROM tidemark.pins)) THEN
         RETURN false;
     END IF;
     IF NOT tidemark.redeem_token(token, epoch, duration_ms, interval_us) THEN

@@ -37,7 +37,8 @@ CREATE TABLE tidemark.markers (
     nodes    int         NOT NULL,
     checksum bytea       NOT NULL,
     previous bytea       NOT NULL,
-    back_to  bigint -- in the record of a fork: the sync point whose rows it has
+    back_to  bigint, -- in the record of a fork: the sync point whose rows it has
+    skipped  bigint      NOT NULL DEFAULT 0
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 

@@ -1,12 +1,36 @@
 
 -- What this server remembers about the deployment's etcd, so that a restored or rebuilt etcd cannot revive an epoch
--- that has ended.
+-- that has ended. "tidemark rebuild" makes etcd's records anew from "role".
 CREATE TABLE tidemark.pins (
     singleton     boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     etcd_cluster  text,
-    highest_epoch bigint NOT NULL DEFAULT 0
+    -- The newest role record that the server's agent has acted on, and before it the parts by which records are ordered.
+    identity       text   NOT NULL DEFAULT '',
+    identity_since bigint NOT NULL DEFAULT 0,
+    highest_epoch  bigint NOT NULL DEFAULT 0,
+    reign          bigint NOT NULL DEFAULT 0,
+    changes        int    NOT NULL DEFAULT 0,
+    role           jsonb
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
+
+-- A new identity may live in another etcd cluster.
+CREATE FUNCTION tidemark.pin_role(identity text, since bigint, epoch bigint, reign bigint, changes int, role jsonb) RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE tidemark.pins p
+       SET identity = $1, identity_since = $2, highest_epoch = $3, reign = $4, changes = $5, role = $6,
+           etcd_cluster = CASE WHEN p.identity = $1 THEN p.etcd_cluster END
+     WHERE (p.identity_since, p.highest_epoch, p.reign, p.changes) < ($2, $3, $4, $5)
+$$;
+
+-- The newest sync point that this node has both applied and been told of, or 0. A stray row in tidemark.markers has no
+-- batch, and so does not count. The limit bounds the work when no marker has one.
+CREATE FUNCTION tidemark.newest_point() RETURNS bigint
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(max(number), 0) FROM (SELECT number, u FROM tidemark.markers ORDER BY number DESC LIMIT 16) m
+     WHERE (SELECT true FROM tidemark.batches b WHERE b.u = m.u)
+$$;
+REVOKE ALL ON FUNCTION tidemark.pin_role, tidemark.newest_point FROM PUBLIC;
 
 -- A disk's age, for telling a restored one from the node's own. The ceiling itself cannot say, because it catches up
 -- with the time as soon as a server starts. "vouched" follows it only in an incarnation that etcd has allowed a lease.

@@ -50,6 +50,7 @@ type Agent struct {
 	standing  standing
 	renewal   standing // why its own last attempt to renew the lease failed
 	lastError *probe.LastError
+	leases    lease.Memory
 
 	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
 	admitted store.Leader
@@ -105,7 +106,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })
 	group.Go(func() error {
-		return lease.BackUp(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Time: a.time, Log: a.log}, lease.Wards(a.config, a.server))
+		return lease.BackUp(ctx, lease.Env{Config: a.config, Server: a.server, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, lease.Wards(a.config, a.server))
 	})
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })

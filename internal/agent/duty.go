@@ -189,7 +189,7 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 
 func (d duty) leaseEnv() lease.Env {
 	return lease.Env{Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Attempted: d.renewal.set,
-		Time: d.time, OnHead: d.feed.NoteHead}
+		Time: d.time, OnHead: d.feed.NoteHead, Memory: &d.leases}
 }
 
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {

@@ -34,7 +34,7 @@ func exitCode(code problem.Code) int {
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
-	case problem.Refused, problem.Superseded, aborted:
+	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted:
 		return 4
 	case problem.Forbidden:
 		return 5

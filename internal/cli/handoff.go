@@ -84,6 +84,7 @@ type handoffResult struct {
 	Kind      fleet.HandoffKind `json:"kind"`
 	Timeline  []fleet.Entry     `json:"timeline,omitempty"`
 	DryRun    bool              `json:"dry_run,omitempty"`
+	Rebuild   *rebuildResult    `json:"rebuild,omitempty"` // with which a forced failover began
 	// Losses are the reasons for which a failover needs --accept-loss.
 	Losses []string `json:"losses,omitempty"`
 	// Forecast is what the dry run of a failover expects of the catching up.
@@ -321,6 +322,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	}
 	result := handoffResult{Primary: h.To, Epoch: h.Epoch + 1, Point: h.Point.Number, SyncPoint: h.Point, Kind: h.Kind, Timeline: h.Timeline}
 	result.Fork, result.Course = h.Fork, h.Course
+	result.Rebuild = o.forced
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
 		if h.Course == fleet.Back {

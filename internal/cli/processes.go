@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,24 @@ func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.
 	return cmd
 }
 
+// restartOnRebuild starts the program again, under the same process id, once etcd has been rebuilt. Agents and coordinators
+// compare etcd's revisions in many places, and none that they remember means anything afterwards. Both may be killed at any
+// moment, so nothing need be shut down first.
+func (o *options) restartOnRebuild(ctx context.Context, replaced <-chan struct{}) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-replaced:
+	}
+	o.log.Warn("etcd has been rebuilt, so this process starts afresh")
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	o.log.Error("could not start afresh, so that is left to the service manager", "error", err)
+	os.Exit(1)
+}
+
 func agentCommand(o *options) *cobra.Command {
 	return o.process(&cobra.Command{
 		Use:     "agent",
@@ -54,6 +73,7 @@ func agentCommand(o *options) *cobra.Command {
 			return err
 		}
 		defer d.close()
+		go o.restartOnRebuild(ctx, d.store.Replaced())
 		return agent.New(cfg, server, d.store, d.transport, o.log).Run(ctx)
 	})
 }
@@ -74,6 +94,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return err
 		}
 		defer d.close()
+		go o.restartOnRebuild(ctx, d.store.Replaced())
 		// Its work is many tiny wake-ups. With more threads than this, they mostly spin in search of the next.
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
@@ -98,7 +119,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, name, o.log) })
 		group.Go(func() error {
-			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Log: o.log}, cfg.Cluster(self.Cluster).Servers())
+			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}, cfg.Cluster(self.Cluster).Servers())
 		})
 		return group.Wait()
 	})

@@ -33,6 +33,8 @@ type options struct {
 	json       bool
 	out        io.Writer
 	log        *slog.Logger
+	// forced is the rebuild with which "failover --force" began, if it needed one.
+	forced *rebuildResult
 }
 
 // Main runs a command line and gives its exit code.
@@ -95,7 +97,8 @@ func newRoot(o *options) *cobra.Command {
 		}
 	}
 	group("Looking", statusCommand(o), consoleCommand(o), pointsCommand(o), handoffsCommand(o))
-	group("Handing over", switchoverCommand(o), failoverCommand(o), rejoinCommand(o), unappliedCommand(o), lostWritesCommand(o))
+	group("Handing over", switchoverCommand(o), withForce(o, failoverCommand(o)), rejoinCommand(o), unappliedCommand(o), lostWritesCommand(o))
+	group("After a disaster", rebuildCommand(o), unfenceCommand(o))
 	group("Proving and mending", verifyCommand(o), repairCommand(o), replaceCommand(o), recopyCommand(o), proofCommand(o))
 	group("Going back", restoreCommand(o), archiveCommand(o), holdCommand(o))
 	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))

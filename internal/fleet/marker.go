@@ -40,9 +40,9 @@ func DigestFrom(b []byte) Digest {
 
 // Marker records one sync point: the standby read at D equals the primary's snapshot at U.
 //
-// Markers are numbered from 1 with no gaps, across epochs. The zero Marker is the head of an empty ledger.
+// Markers are numbered from 1 across epochs, with no gaps but those that Skipped records. The zero Marker is the head of an empty ledger.
 type Marker struct {
-	Number   uint64    `json:"number"`
+	Number   uint64    `json:"number"` // it must stay the first field: package store compares the start of the JSON
 	Epoch    Epoch     `json:"epoch"`
 	U        Timestamp `json:"u"`
 	D        Timestamp `json:"d"`
@@ -52,6 +52,9 @@ type Marker struct {
 	Previous Digest    `json:"previous"`
 	// BackTo is set in the record of a fork. The rows are again those of the sync point with this number.
 	BackTo uint64 `json:"back_to,omitempty"`
+	// Skipped is how many numbers just below this one the ledger passes over. etcd was rebuilt there, and the lost one may
+	// have published some of them. Hash leaves it out, because Number and Previous already fix it.
+	Skipped uint64 `json:"skipped,omitempty"`
 }
 
 // Hash covers every field, and through Previous the whole ledger before it.
@@ -80,6 +83,23 @@ func (m Marker) Next(epoch Epoch, u Timestamp, nodes int, checksum Digest, now t
 
 // Follows reports whether m continues the ledger directly after previous.
 func (m Marker) Follows(previous Marker) bool {
-	return m.Number == previous.Number+1 && m.Previous == previous.Hash() &&
+	return m.Predecessor() == previous.Number && m.Previous == previous.Hash() &&
 		m.Epoch >= previous.Epoch && m.U > previous.U && m.D > previous.D
+}
+
+// NumberedFrom gives a marker that Next has just built, with its number raised to first if it is below that.
+func (m Marker) NumberedFrom(first uint64) Marker {
+	if m.Number < first {
+		m.Skipped = first - m.Number
+		m.Number = first
+	}
+	return m
+}
+
+// Predecessor is the number of the marker before this one.
+func (m Marker) Predecessor() uint64 { return m.Number - m.Skipped - 1 }
+
+// IsFirstFrom reports whether the ledger has no other marker from this number up to m.
+func (m Marker) IsFirstFrom(number uint64) bool {
+	return m.Predecessor() < number && number <= m.Number
 }

@@ -71,6 +71,11 @@ type Role struct {
 	Grid Grid `json:"grid_ns"`
 	// Lease is the longest lease that any server may be granted, and so what a successor must wait out.
 	Lease time.Duration `json:"lease_ns"`
+	// Identity changes only when etcd's records are made anew.
+	Identity Identity `json:"identity,omitzero"`
+	// FirstNumber is the lowest number that a new sync point may take. A rebuild sets it above every number that a lost
+	// etcd may have published.
+	FirstNumber uint64 `json:"first_number,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`

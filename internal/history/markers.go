@@ -19,16 +19,18 @@ func SaveMarkers(ctx context.Context, q database.Querier, markers []fleet.Marker
 	statements := &pgx.Batch{}
 	for _, m := range markers {
 		statements.Queue(`
-			INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous, back_to)
-			VALUES ($1, $2, $3, $4, $5, $6, $7, $8, nullif($9::bigint, 0)) ON CONFLICT DO NOTHING`,
-			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:], int64(m.BackTo))
+			INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous, back_to, skipped)
+			VALUES ($1, $2, $3, $4, $5, $6, $7, $8, nullif($9::bigint, 0), $10) ON CONFLICT DO NOTHING`,
+			int64(m.Number), int64(m.Epoch), int64(m.U), int64(m.D), m.Time, m.Nodes, m.Checksum[:], m.Previous[:], int64(m.BackTo), int64(m.Skipped))
 	}
 	statements.Queue(`
 		WITH closed AS (
 			DELETE FROM tidemark.marker_gaps
-			WHERE (SELECT true FROM tidemark.markers WHERE number = below - 1) OR (SELECT true FROM tidemark.markers WHERE number = below) IS NULL)
+			WHERE (SELECT true FROM tidemark.markers WHERE number = (SELECT below - 1 - skipped FROM tidemark.markers WHERE number = below))
+			   OR (SELECT true FROM tidemark.markers WHERE number = below) IS NULL)
 		INSERT INTO tidemark.marker_gaps SELECT $1::bigint
-		WHERE $1 > 1 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = $1 - 1) ON CONFLICT DO NOTHING`, int64(markers[0].Number))
+		WHERE $2::bigint > 0 AND NOT EXISTS (SELECT FROM tidemark.markers WHERE number = $2) ON CONFLICT DO NOTHING`,
+		int64(markers[0].Number), int64(markers[0].Predecessor()))
 	return q.SendBatch(ctx, statements).Close()
 }
 
@@ -43,11 +45,11 @@ func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err
 // Markers reads up to limit of the node's markers, from number from on.
 func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0) FROM tidemark.markers
+		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped FROM tidemark.markers
 		WHERE number >= $1 ORDER BY number LIMIT $2`, int64(from), limit)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
 		var checksum, previous []byte
-		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo)
+		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped)
 		m.Time, m.Checksum, m.Previous = m.Time.In(time.UTC), fleet.DigestFrom(checksum), fleet.DigestFrom(previous)
 		return m, err
 	})

@@ -57,13 +57,29 @@ func (fs *feeds) follow(ctx context.Context, key string, r reader) {
 }
 
 func (fs *feeds) start(key string) *feed {
-	ctx, stop := context.WithCancel(fs.life)
-	f := &feed{stop: stop, readers: map[*reader]struct{}{}, revision: -1}
+	f := &feed{readers: map[*reader]struct{}{}}
 	fs.byKey[key] = f
+	fs.listen(key, f)
+	return f
+}
+
+// restart makes every feed forget its revisions, which mean nothing in a rebuilt etcd.
+func (fs *feeds) restart() {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for key, f := range fs.byKey {
+		f.stop()
+		fs.listen(key, f)
+	}
+}
+
+func (fs *feeds) listen(key string, f *feed) {
+	ctx, stop := context.WithCancel(fs.life)
+	f.stop, f.asOf, f.revision = stop, 0, -1
 	fs.source(ctx, key, func(storeRevision, keyRevision int64, text []byte) {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
-		if storeRevision < f.asOf {
+		if storeRevision < f.asOf || ctx.Err() != nil {
 			return
 		}
 		if f.asOf = storeRevision; keyRevision != f.revision {
@@ -73,7 +89,6 @@ func (fs *feeds) start(key string) *feed {
 			}
 		}
 	})
-	return f
 }
 
 func (fs *feeds) stopIfIdle(key string, f *feed) {

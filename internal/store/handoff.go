@@ -80,17 +80,17 @@ func (s *Store) Standing(ctx context.Context, epoch fleet.Epoch) (Standing, erro
 // starts a reign is made only if its base is the ledger's head.
 func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	key := s.handoffKey(m.Handoff.Epoch)
-	when := []clientv3.Cmp{unchanged(s.roleKey(), m.Role.Revision), unchanged(key, m.Handoff.Revision)}
+	when := append(s.roleIs(m.Role), unchanged(key, m.Handoff.Revision))
 	writes := []clientv3.Op{put(key, m.Handoff)}
 	if m.ChangesRole {
 		writes = append(writes, put(s.roleKey(), m.Role))
 	}
 	switch base := m.Role.Base; {
 	case m.Appends:
-		when = append(when, s.headIs(base.Number-1))
+		when = append(when, s.headIs(base.Predecessor())...)
 		writes = append(writes, put(s.headKey(), Tip{Marker: base, Under: m.Role.Revision}), put(s.markerKey(base.Number), base))
 	case m.ChangesRole && m.Role.Reign > m.Handoff.Epoch:
-		when = append(when, s.headIs(base.Number))
+		when = append(when, s.headIs(base.Number)...)
 	case m.Handoff.Course == fleet.Back && m.Handoff.Revision == 0:
 		// The old primary is to go on with all its commits, so none of its nodes may have been allowed to undo them.
 		when = append(when, unchanged(s.rejoinKey(m.Role.Reign), 0))

@@ -73,7 +73,7 @@ type Verdict struct {
 // A hedged copy that lands late may lower the recorded ceiling until the next renewal. That refuses nobody wrongly.
 func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	cluster, holderKey := r.Role.Primary, s.holderKey(r.Role.Reign, r.Node)
-	when := []clientv3.Cmp{unchanged(s.roleKey(), r.Role.Revision), s.leads(cluster, r.Node, r.Leader), unchanged(holderKey, r.Holder.Revision)}
+	when := append(s.roleIs(r.Role), s.leads(cluster, r.Node, r.Leader), unchanged(holderKey, r.Holder.Revision))
 	if !r.Sealed {
 		when = append(when, unchanged(s.sealKey(r.Role.Epoch, r.Node), 0))
 	}
@@ -88,8 +88,8 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	allowed, refused := append(writes, reads...), append([]clientv3.Op{clientv3.OpGet(s.roleKey())}, reads...)
 	reply, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
 		reply, err := c.Txn(ctx).If(when...).Then(allowed...).Else(refused...).Commit()
-		if err != nil {
-			return nil, err
+		if err != nil || r.Role.Identity.Forced {
+			return reply, err
 		}
 		return reply, s.countMembers(ctx, c, raftTerm{reply.Header.ClusterId, reply.Header.RaftTerm})
 	})

@@ -41,7 +41,7 @@ type Authority struct {
 }
 
 func (s *Store) holds(a Authority) []clientv3.Cmp {
-	return []clientv3.Cmp{unchanged(s.roleKey(), a.Role.Revision), unchanged(s.coordinatorKey(a.Role.Standby), a.Term)}
+	return append(s.roleIs(a.Role), unchanged(s.coordinatorKey(a.Role.Standby), a.Term))
 }
 
 func lapsed(a Authority) error {
@@ -50,9 +50,17 @@ func lapsed(a Authority) error {
 		WithHint("Nothing needs doing: the work starts again under the new one.")
 }
 
-// headIs compares by version, which counts the writes to the key, because each marker writes it exactly once.
-func (s *Store) headIs(number uint64) clientv3.Cmp {
-	return clientv3.Compare(clientv3.Version(s.headKey()), "=", int64(number))
+// headIs compares the start of the head's JSON, in which the number comes first and a comma follows it. etcd can only order
+// values, so this asks for one between that text and the next text of the same length.
+func (s *Store) headIs(number uint64) []clientv3.Cmp {
+	if number == 0 {
+		return []clientv3.Cmp{unchanged(s.headKey(), 0)}
+	}
+	start := fmt.Sprintf(`{"number":%d,`, number)
+	return []clientv3.Cmp{
+		clientv3.Compare(clientv3.Value(s.headKey()), ">", start),
+		clientv3.Compare(clientv3.Value(s.headKey()), "<", clientv3.GetPrefixRangeEnd(start)),
+	}
 }
 
 // Append publishes a marker. This is the commit point of a sync point. It is safe to repeat.
@@ -60,7 +68,7 @@ func (s *Store) Append(ctx context.Context, a Authority, m fleet.Marker) error {
 	if !a.Role.Publishes() {
 		return lapsed(a) // nodes are already undoing what lies beyond the head
 	}
-	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Number-1)),
+	reply, err := s.txn(ctx, append(s.holds(a), s.headIs(m.Predecessor())...),
 		[]clientv3.Op{put(s.headKey(), Tip{Marker: m, Under: a.Role.Revision}), put(s.markerKey(m.Number), m)}, clientv3.OpGet(s.markerKey(m.Number)))
 	if err != nil || reply.Succeeded {
 		return err

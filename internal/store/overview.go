@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strconv"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,6 +15,10 @@ import (
 type Overview struct {
 	Role fleet.Role // zero before "tidemark init"
 	Head fleet.Marker
+	// Cluster is the id of the etcd cluster that answered.
+	Cluster string
+	// Removed says that "tidemark remove" has erased the deployment.
+	Removed bool
 	// Secured is the secured watermark. It is never below the head's U.
 	Secured fleet.Timestamp
 	// Leaders has the admitted leader of each node, by cluster and node.
@@ -31,10 +36,13 @@ func (s *Store) Overview(ctx context.Context) (o Overview, err error) {
 		clientv3.OpGet(s.roleKey()), clientv3.OpGet(s.headKey()), clientv3.OpGet(leaders, clientv3.WithPrefix()), s.readLastPoints(),
 		clientv3.OpGet(s.securedKey()),
 		clientv3.OpGet(s.coordinatorKey(""), clientv3.WithPrefix(), clientv3.WithKeysOnly()),
+		clientv3.OpGet(s.removalKey(), clientv3.WithCountOnly()), // the last
 	})
 	if err != nil {
 		return o, err
 	}
+	o.Cluster = strconv.FormatUint(reply.Header.ClusterId, 16)
+	o.Removed = reply.Responses[len(reply.Responses)-1].GetResponseRange().GetCount() > 0
 	if o.Role.Revision, err = decodeReply(reply, 0, &o.Role); err != nil {
 		return o, err
 	}

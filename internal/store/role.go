@@ -18,7 +18,8 @@ func (s *Store) roleKey() string { return s.prefix + "role" }
 func (s *Store) Role(ctx context.Context) (role fleet.Role, err error) {
 	role.Revision, err = s.get(ctx, s.roleKey(), &role)
 	if err == nil && role.Revision == 0 {
-		err = problem.New(NotInitialised, "cannot find this deployment in etcd").WithHint(`Run "tidemark init" first.`)
+		err = problem.New(NotInitialised, "cannot find this deployment in etcd").
+			WithHint(`Run "tidemark init" first. If it was running, and etcd has lost its data, run "tidemark rebuild" instead.`)
 	}
 	return role, err
 }
@@ -40,10 +41,10 @@ func (s *Store) SwapRole(ctx context.Context, next fleet.Role) (role fleet.Role,
 	return role, err
 }
 
-// Erase removes all that etcd has of the deployment, if the role record is still at this revision.
-func (s *Store) Erase(ctx context.Context, revision int64) error {
-	reply, err := s.txn(ctx, []clientv3.Cmp{unchanged(s.roleKey(), revision)},
-		[]clientv3.Op{clientv3.OpDelete(s.prefix, clientv3.WithPrefix())}, clientv3.OpGet(s.roleKey()))
+// Erase replaces all that etcd has of the deployment by a Removal, if the role record is still this one.
+func (s *Store) Erase(ctx context.Context, role fleet.Role, head fleet.Marker) error {
+	reply, err := s.txn(ctx, s.roleIs(role),
+		[]clientv3.Op{clientv3.OpDelete(s.prefix, clientv3.WithPrefix()), put(s.removalKey(), Removal{role, head})}, clientv3.OpGet(s.roleKey()))
 	if err == nil && !reply.Succeeded && len(reply.Responses[0].GetResponseRange().GetKvs()) > 0 {
 		err = problem.New(problem.Superseded, "could not erase the deployment: the role record changed meanwhile").
 			WithHint(`Look at "tidemark status", and run this again.`)

@@ -41,6 +41,7 @@ type Store struct {
 	prefix  string
 	members []member // nearest first
 	feeds   feeds
+	bound   binding
 	end     context.CancelFunc
 	detour  atomic.Pointer[detour]
 	counted atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
@@ -60,6 +61,7 @@ type detour struct {
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
 	s := &Store{prefix: keyPrefix(cfg.Deployment)}
 	s.feeds = feeds{source: s.watchMembers, byKey: map[string]*feed{}}
+	s.bound.replaced = make(chan struct{})
 	s.feeds.life, s.end = context.WithCancel(context.Background())
 	for _, m := range cfg.Etcd {
 		security, err := t.EtcdTLS(m)
@@ -72,6 +74,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 			DialOptions: []grpc.DialOption{
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
+				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept),
 			},
 		})
 		if err != nil {
@@ -91,6 +94,9 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 		return 2
 	}
 	slices.SortStableFunc(s.members, func(a, b member) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, m := range s.members {
+		go s.pollIdentity(s.feeds.life, m)
+	}
 	return s, nil
 }
 

@@ -68,6 +68,9 @@ func watchMember(ctx context.Context, c *clientv3.Client, key string, offer offe
 		offer(now.Header.Revision, now.Kvs[0].ModRevision, now.Kvs[0].Value)
 	}
 	for reply := range c.Watch(ctx, key, clientv3.WithRev(now.Header.Revision+1)) {
+		if len(reply.Events) > 0 && reply.Header.ClusterId != now.Header.ClusterId {
+			return // the client has resumed the watch on a member of another cluster
+		}
 		for _, event := range reply.Events {
 			if event.Type == clientv3.EventTypeDelete {
 				offer(event.Kv.ModRevision, 0, nil)

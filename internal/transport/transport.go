@@ -82,6 +82,19 @@ func Reconnect() grpc.DialOption {
 	})
 }
 
+// FollowEtcdMember makes a connection look the member's address up in the configuration whenever it connects. So a member can
+// move to another machine with no restart of the processes that use it.
+func (t *Transport) FollowEtcdMember(member config.EtcdMember) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if fresh, err := t.config.Reload(); err == nil && fresh != t.config {
+			if now, err := fresh.EtcdMember(member.Name); err == nil && now.Client != member.Client {
+				address = now.Client
+			}
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+}
+
 // Dial gives a connection of its own, which the caller closes. A long stream should have one: after a silent partition
 // a fresh connection works at once, while an old one sits out TCP's back-off.
 func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {

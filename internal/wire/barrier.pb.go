@@ -363,6 +363,7 @@ type Marker struct {
 	Nodes         uint32                 `protobuf:"varint,6,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Checksum      []byte                 `protobuf:"bytes,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Previous      []byte                 `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
+	Skipped       uint64                 `protobuf:"varint,20,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	BackTo        uint64                 `protobuf:"varint,21,opt,name=back_to,json=backTo,proto3" json:"back_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -454,6 +455,13 @@ func (x *Marker) GetPrevious() []byte {
 	return nil
 }
 
+func (x *Marker) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
 func (x *Marker) GetBackTo() uint64 {
 	if x != nil {
 		return x.BackTo
@@ -488,7 +496,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
-	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\"\xd2\x01\n" +
+	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\"\xec\x01\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +
@@ -497,7 +505,8 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12\x14\n" +
 	"\x05nodes\x18\x06 \x01(\rR\x05nodes\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\fR\bchecksum\x12\x1a\n" +
-	"\bprevious\x18\b \x01(\fR\bprevious\x12\x17\n" +
+	"\bprevious\x18\b \x01(\fR\bprevious\x12\x18\n" +
+	"\askipped\x18\x14 \x01(\x04R\askipped\x12\x17\n" +
 	"\aback_to\x18\x15 \x01(\x04R\x06backTo2\x80\x01\n" +
 	"\aBarrier\x129\n" +
 	"\x06Attend\x12\x13.tidemark.v1.Report\x1a\x16.tidemark.v1.Directive(\x010\x01\x12:\n" +

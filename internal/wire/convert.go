@@ -19,7 +19,7 @@ func (p *Position) Value() fleet.Position {
 func NewMarker(m fleet.Marker) *Marker {
 	return &Marker{
 		Number: m.Number, Epoch: uint64(m.Epoch), U: int64(m.U), D: int64(m.D), TimeUs: m.Time.UnixMicro(),
-		Nodes: uint32(m.Nodes), Checksum: m.Checksum[:], Previous: m.Previous[:], BackTo: m.BackTo,
+		Nodes: uint32(m.Nodes), Checksum: m.Checksum[:], Previous: m.Previous[:], BackTo: m.BackTo, Skipped: m.Skipped,
 	}
 }
 
@@ -28,6 +28,14 @@ func (m *Marker) Value() fleet.Marker {
 	return fleet.Marker{
 		Number: m.GetNumber(), Epoch: fleet.Epoch(m.GetEpoch()), U: fleet.Timestamp(m.GetU()), D: fleet.Timestamp(m.GetD()),
 		Time: fleet.Timestamp(m.GetTimeUs()).Time(), Nodes: int(m.GetNodes()),
-		Checksum: fleet.DigestFrom(m.GetChecksum()), Previous: fleet.DigestFrom(m.GetPrevious()), BackTo: m.GetBackTo(),
+		Checksum: fleet.DigestFrom(m.GetChecksum()), Previous: fleet.DigestFrom(m.GetPrevious()), BackTo: m.GetBackTo(), Skipped: m.GetSkipped(),
+	}
+}
+
+// Version converts from a message.
+func (p *Pins) Version() fleet.RoleVersion {
+	return fleet.RoleVersion{
+		Identity: p.GetIdentity(), Since: fleet.Epoch(p.GetIdentitySince()), Epoch: fleet.Epoch(p.GetHighestEpoch()),
+		Reign: fleet.Epoch(p.GetReign()), Changes: int(p.GetChanges()),
 	}
 }

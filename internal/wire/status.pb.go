@@ -487,6 +487,7 @@ type Database struct {
 	MarkStall  string `protobuf:"bytes,41,opt,name=mark_stall,json=markStall,proto3" json:"mark_stall,omitempty"`
 	// The applier's statement that has run longest, if that is long. The name is what it waits for, or empty if it is running.
 	Applier       *Hold `protobuf:"bytes,42,opt,name=applier,proto3" json:"applier,omitempty"`
+	Pins          *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +655,106 @@ func (x *Database) GetApplier() *Hold {
 	return nil
 }
 
+func (x *Database) GetPins() *Pins {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+// Pins is database.Pins: what the server remembers of etcd.
+type Pins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	IdentitySince uint64                 `protobuf:"varint,2,opt,name=identity_since,json=identitySince,proto3" json:"identity_since,omitempty"`
+	HighestEpoch  uint64                 `protobuf:"varint,3,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
+	Reign         uint64                 `protobuf:"varint,4,opt,name=reign,proto3" json:"reign,omitempty"`
+	Changes       int32                  `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
+	EtcdCluster   string                 `protobuf:"bytes,6,opt,name=etcd_cluster,json=etcdCluster,proto3" json:"etcd_cluster,omitempty"`
+	Point         uint64                 `protobuf:"varint,7,opt,name=point,proto3" json:"point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pins) Reset() {
+	*x = Pins{}
+	mi := &file_internal_wire_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pins) ProtoMessage() {}
+
+func (x *Pins) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pins.ProtoReflect.Descriptor instead.
+func (*Pins) Descriptor() ([]byte, []int) {
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pins) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Pins) GetIdentitySince() uint64 {
+	if x != nil {
+		return x.IdentitySince
+	}
+	return 0
+}
+
+func (x *Pins) GetHighestEpoch() uint64 {
+	if x != nil {
+		return x.HighestEpoch
+	}
+	return 0
+}
+
+func (x *Pins) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *Pins) GetChanges() int32 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *Pins) GetEtcdCluster() string {
+	if x != nil {
+		return x.EtcdCluster
+	}
+	return ""
+}
+
+func (x *Pins) GetPoint() uint64 {
+	if x != nil {
+		return x.Point
+	}
+	return 0
+}
+
 // Hold is something in the database that is in the way.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +769,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_status_proto_msgTypes[6]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +781,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[6]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +794,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hold) GetName() string {
@@ -746,7 +847,7 @@ type Shipping struct {
 
 func (x *Shipping) Reset() {
 	*x = Shipping{}
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +859,7 @@ func (x *Shipping) String() string {
 func (*Shipping) ProtoMessage() {}
 
 func (x *Shipping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +872,7 @@ func (x *Shipping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipping.ProtoReflect.Descriptor instead.
 func (*Shipping) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shipping) GetConnected() bool {
@@ -843,7 +944,7 @@ type Applying struct {
 
 func (x *Applying) Reset() {
 	*x = Applying{}
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +956,7 @@ func (x *Applying) String() string {
 func (*Applying) ProtoMessage() {}
 
 func (x *Applying) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +969,7 @@ func (x *Applying) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applying.ProtoReflect.Descriptor instead.
 func (*Applying) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Applying) GetStage() string {
@@ -1019,7 +1120,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1132,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1145,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Copy) GetStage() string {
@@ -1139,7 +1240,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xba\x05\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xe1\x05\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1162,7 +1263,16 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"writeStall\x12\x1d\n" +
 	"\n" +
 	"mark_stall\x18) \x01(\tR\tmarkStall\x12+\n" +
-	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\"q\n" +
+	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x12%\n" +
+	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\xd7\x01\n" +
+	"\x04Pins\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
+	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
+	"\rhighest_epoch\x18\x03 \x01(\x04R\fhighestEpoch\x12\x14\n" +
+	"\x05reign\x18\x04 \x01(\x04R\x05reign\x12\x18\n" +
+	"\achanges\x18\x05 \x01(\x05R\achanges\x12!\n" +
+	"\fetcd_cluster\x18\x06 \x01(\tR\vetcdCluster\x12\x14\n" +
+	"\x05point\x18\a \x01(\x04R\x05point\"q\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +
@@ -1224,7 +1334,7 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: tidemark.v1.StatusRequest
 	(*ProcessStatus)(nil), // 1: tidemark.v1.ProcessStatus
@@ -1232,41 +1342,43 @@ var file_internal_wire_status_proto_goTypes = []any{
 	(*Disk)(nil),          // 3: tidemark.v1.Disk
 	(*Chore)(nil),         // 4: tidemark.v1.Chore
 	(*Database)(nil),      // 5: tidemark.v1.Database
-	(*Hold)(nil),          // 6: tidemark.v1.Hold
-	(*Shipping)(nil),      // 7: tidemark.v1.Shipping
-	(*Applying)(nil),      // 8: tidemark.v1.Applying
-	(*Copy)(nil),          // 9: tidemark.v1.Copy
-	nil,                   // 10: tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	nil,                   // 11: tidemark.v1.Applying.ChangesEntry
-	(*Marker)(nil),        // 12: tidemark.v1.Marker
+	(*Pins)(nil),          // 6: tidemark.v1.Pins
+	(*Hold)(nil),          // 7: tidemark.v1.Hold
+	(*Shipping)(nil),      // 8: tidemark.v1.Shipping
+	(*Applying)(nil),      // 9: tidemark.v1.Applying
+	(*Copy)(nil),          // 10: tidemark.v1.Copy
+	nil,                   // 11: tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	nil,                   // 12: tidemark.v1.Applying.ChangesEntry
+	(*Marker)(nil),        // 13: tidemark.v1.Marker
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	12, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
-	10, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	13, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
+	11, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
 	5,  // 2: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
 	2,  // 3: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
-	7,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
-	8,  // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
+	8,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
+	9,  // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
 	3,  // 6: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
 	3,  // 7: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
 	2,  // 10: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
 	2,  // 11: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	6,  // 12: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	6,  // 13: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	6,  // 14: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	2,  // 15: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 16: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	9,  // 17: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	11, // 18: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 19: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 20: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 12: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 13: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 14: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	6,  // 15: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	2,  // 16: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 17: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 18: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 19: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	0,  // 20: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 21: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1281,7 +1393,7 @@ func file_internal_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,7 +78,11 @@ type PulseReply struct {
 	// The highest count that the caller has ever told of.
 	Heard uint64 `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
 	// The id that etcd has for the caller, or 0.
-	MemberId      uint64 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	MemberId uint64 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// The etcd cluster that this member belongs to, unless its disk is empty and none has been founded yet.
+	Founding *Founding `protobuf:"bytes,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Where etcd sends Raft's messages for the caller, if it knows the caller.
+	PeerUrl       string `protobuf:"bytes,4,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,165 @@ func (x *PulseReply) GetMemberId() uint64 {
 	return 0
 }
 
+func (x *PulseReply) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *PulseReply) GetPeerUrl() string {
+	if x != nil {
+		return x.PeerUrl
+	}
+	return ""
+}
+
+// Founding identifies one etcd cluster. Of two, the later one replaces the earlier.
+type Founding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. etcd derives its cluster's id from it.
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Seconds since 1970, and always above that of the founding which it replaces.
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// It began with one member, so the others have to be added.
+	Forced        bool `protobuf:"varint,3,opt,name=forced,proto3" json:"forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Founding) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Founding) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Founding) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
+}
+
+type FoundRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only say whether it would be done.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundRequest) Reset() {
+	*x = FoundRequest{}
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundRequest) ProtoMessage() {}
+
+func (x *FoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
+func (*FoundRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FoundRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type FoundReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundReply) Reset() {
+	*x = FoundReply{}
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundReply) ProtoMessage() {}
+
+func (x *FoundReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundReply.ProtoReflect.Descriptor instead.
+func (*FoundReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
+}
+
 type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -136,7 +299,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +311,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[2]
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +324,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogRequest) GetMember() string {
@@ -185,7 +348,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +360,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[3]
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +373,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogReply) GetTerm() uint64 {
@@ -245,14 +408,16 @@ type ReadmitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	// From a PulseReply. A request that comes late must not remove a later member.
-	MemberId      uint64 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	MemberId uint64 `protobuf:"varint,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// The caller's address for Raft, which is a new one if it has moved.
+	PeerUrl       string `protobuf:"bytes,3,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadmitRequest) Reset() {
 	*x = ReadmitRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +429,7 @@ func (x *ReadmitRequest) String() string {
 func (*ReadmitRequest) ProtoMessage() {}
 
 func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[4]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +442,7 @@ func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitRequest.ProtoReflect.Descriptor instead.
 func (*ReadmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadmitRequest) GetMember() string {
@@ -294,6 +459,13 @@ func (x *ReadmitRequest) GetMemberId() uint64 {
 	return 0
 }
 
+func (x *ReadmitRequest) GetPeerUrl() string {
+	if x != nil {
+		return x.PeerUrl
+	}
+	return ""
+}
+
 type ReadmitReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The others' peer URLs. Fewer than are configured, if one of them is being readmitted too.
@@ -304,7 +476,7 @@ type ReadmitReply struct {
 
 func (x *ReadmitReply) Reset() {
 	*x = ReadmitReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +488,7 @@ func (x *ReadmitReply) String() string {
 func (*ReadmitReply) ProtoMessage() {}
 
 func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +501,7 @@ func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitReply.ProtoReflect.Descriptor instead.
 func (*ReadmitReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadmitReply) GetPeers() []string {
@@ -346,11 +518,21 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\x1binternal/wire/witness.proto\x12\vtidemark.v1\"<\n" +
 	"\fPulseRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"?\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8d\x01\n" +
 	"\n" +
 	"PulseReply\x12\x14\n" +
 	"\x05heard\x18\x01 \x01(\x04R\x05heard\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"$\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x121\n" +
+	"\bfounding\x18\x03 \x01(\v2\x15.tidemark.v1.FoundingR\bfounding\x12\x19\n" +
+	"\bpeer_url\x18\x04 \x01(\tR\apeerUrl\"H\n" +
+	"\bFounding\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
+	"\x06forced\x18\x03 \x01(\bR\x06forced\"'\n" +
+	"\fFoundRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\f\n" +
+	"\n" +
+	"FoundReply\"$\n" +
 	"\n" +
 	"LogRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\"{\n" +
@@ -358,16 +540,18 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\fleading_term\x18\x03 \x01(\x04R\vleadingTerm\x12\"\n" +
-	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\"E\n" +
+	"\facknowledged\x18\x04 \x01(\x04R\facknowledged\"`\n" +
 	"\x0eReadmitRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"$\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
+	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\"$\n" +
 	"\fReadmitReply\x12\x14\n" +
-	"\x05peers\x18\x01 \x03(\tR\x05peers2\xc0\x01\n" +
+	"\x05peers\x18\x01 \x03(\tR\x05peers2\xfd\x01\n" +
 	"\aWitness\x12;\n" +
 	"\x05Pulse\x12\x19.tidemark.v1.PulseRequest\x1a\x17.tidemark.v1.PulseReply\x125\n" +
 	"\x03Log\x12\x17.tidemark.v1.LogRequest\x1a\x15.tidemark.v1.LogReply\x12A\n" +
-	"\aReadmit\x12\x1b.tidemark.v1.ReadmitRequest\x1a\x19.tidemark.v1.ReadmitReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\aReadmit\x12\x1b.tidemark.v1.ReadmitRequest\x1a\x19.tidemark.v1.ReadmitReply\x12;\n" +
+	"\x05Found\x12\x19.tidemark.v1.FoundRequest\x1a\x17.tidemark.v1.FoundReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_witness_proto_rawDescOnce sync.Once
@@ -381,27 +565,33 @@ func file_internal_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_wire_witness_proto_rawDescData
 }
 
-var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_witness_proto_goTypes = []any{
 	(*PulseRequest)(nil),   // 0: tidemark.v1.PulseRequest
 	(*PulseReply)(nil),     // 1: tidemark.v1.PulseReply
-	(*LogRequest)(nil),     // 2: tidemark.v1.LogRequest
-	(*LogReply)(nil),       // 3: tidemark.v1.LogReply
-	(*ReadmitRequest)(nil), // 4: tidemark.v1.ReadmitRequest
-	(*ReadmitReply)(nil),   // 5: tidemark.v1.ReadmitReply
+	(*Founding)(nil),       // 2: tidemark.v1.Founding
+	(*FoundRequest)(nil),   // 3: tidemark.v1.FoundRequest
+	(*FoundReply)(nil),     // 4: tidemark.v1.FoundReply
+	(*LogRequest)(nil),     // 5: tidemark.v1.LogRequest
+	(*LogReply)(nil),       // 6: tidemark.v1.LogReply
+	(*ReadmitRequest)(nil), // 7: tidemark.v1.ReadmitRequest
+	(*ReadmitReply)(nil),   // 8: tidemark.v1.ReadmitReply
 }
 var file_internal_wire_witness_proto_depIdxs = []int32{
-	0, // 0: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
-	2, // 1: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
-	4, // 2: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
-	1, // 3: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
-	3, // 4: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
-	5, // 5: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tidemark.v1.PulseReply.founding:type_name -> tidemark.v1.Founding
+	0, // 1: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
+	5, // 2: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
+	7, // 3: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
+	3, // 4: tidemark.v1.Witness.Found:input_type -> tidemark.v1.FoundRequest
+	1, // 5: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
+	6, // 6: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
+	8, // 7: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
+	4, // 8: tidemark.v1.Witness.Found:output_type -> tidemark.v1.FoundReply
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_witness_proto_init() }
@@ -415,7 +605,7 @@ func file_internal_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_witness_proto_rawDesc), len(file_internal_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Witness_Pulse_FullMethodName   = "/tidemark.v1.Witness/Pulse"
 	Witness_Log_FullMethodName     = "/tidemark.v1.Witness/Log"
 	Witness_Readmit_FullMethodName = "/tidemark.v1.Witness/Readmit"
+	Witness_Found_FullMethodName   = "/tidemark.v1.Witness/Found"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -36,6 +37,8 @@ type WitnessClient interface {
 	Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*LogReply, error)
 	// Readmit removes the caller from etcd, and adds it again as a learner.
 	Readmit(ctx context.Context, in *ReadmitRequest, opts ...grpc.CallOption) (*ReadmitReply, error)
+	// Found is for an operator. A member that has no quorum sets its data aside, and starts a new etcd by itself.
+	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReply, error)
 }
 
 type witnessClient struct {
@@ -76,6 +79,16 @@ func (c *witnessClient) Readmit(ctx context.Context, in *ReadmitRequest, opts ..
 	return out, nil
 }
 
+func (c *witnessClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundReply)
+	err := c.cc.Invoke(ctx, Witness_Found_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WitnessServer is the server API for Witness service.
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type WitnessServer interface {
 	Log(context.Context, *LogRequest) (*LogReply, error)
 	// Readmit removes the caller from etcd, and adds it again as a learner.
 	Readmit(context.Context, *ReadmitRequest) (*ReadmitReply, error)
+	// Found is for an operator. A member that has no quorum sets its data aside, and starts a new etcd by itself.
+	Found(context.Context, *FoundRequest) (*FoundReply, error)
 	mustEmbedUnimplementedWitnessServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedWitnessServer) Log(context.Context, *LogRequest) (*LogReply, 
 }
 func (UnimplementedWitnessServer) Readmit(context.Context, *ReadmitRequest) (*ReadmitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Readmit not implemented")
+}
+func (UnimplementedWitnessServer) Found(context.Context, *FoundRequest) (*FoundReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
 }
 func (UnimplementedWitnessServer) mustEmbedUnimplementedWitnessServer() {}
 func (UnimplementedWitnessServer) testEmbeddedByValue()                 {}
@@ -182,6 +200,24 @@ func _Witness_Readmit_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Found(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Found_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Found(ctx, req.(*FoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Readmit",
 			Handler:    _Witness_Readmit_Handler,
+		},
+		{
+			MethodName: "Found",
+			Handler:    _Witness_Found_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

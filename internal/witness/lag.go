@@ -80,7 +80,7 @@ func (m *process) overcome(ctx context.Context, running service, l lag, cut map[
 		if _, holder := l.goal(); round%40 == 0 {
 			m.log.Warn("this member does not vote before it has caught up with a peer's log; if that peer is gone for good, restart this member", "peer", holder)
 		}
-		answers := m.others.survey(ctx)
+		answers := m.others.survey(ctx, m.pulses.read().Founding)
 		own, err := readLogEnd(m.dir)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,12 +41,19 @@ type peers struct {
 	log     *slog.Logger
 	// heard is the highest count of ours that any of them has told of.
 	heard atomic.Uint64
+	// ownURL is where this member takes Raft's messages. moved says that etcd sends them elsewhere.
+	ownURL string
+	moved  atomic.Bool
+
+	mu     sync.Mutex
+	newest founding // that any of them has told of
 }
 
 func dialPeers(cfg *config.Config, self string, t *transport.Transport, log *slog.Logger) (*peers, error) {
 	p := &peers{self: self, log: log}
 	for _, m := range cfg.Etcd {
 		if m.Name == self {
+			p.ownURL = peerURL(cfg, m.Peer).String()
 			continue
 		}
 		security := insecure.NewCredentials()
@@ -55,7 +63,7 @@ func dialPeers(cfg *config.Config, self string, t *transport.Transport, log *slo
 		}
 		var conn *grpc.ClientConn
 		if err == nil {
-			conn, err = grpc.NewClient("passthrough:///"+m.Client, grpc.WithTransportCredentials(security), transport.Reconnect(),
+			conn, err = grpc.NewClient("passthrough:///"+m.Client, grpc.WithTransportCredentials(security), transport.Reconnect(), t.FollowEtcdMember(m),
 				grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}))
 		}
 		if err != nil {
@@ -83,7 +91,22 @@ func (p *peers) pulse(ctx context.Context, conn *grpc.ClientConn, count uint64) 
 	for seen := p.heard.Load(); seen < reply.GetHeard() && !p.heard.CompareAndSwap(seen, reply.Heard); {
 		seen = p.heard.Load()
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	theirs := foundingOf(reply.GetFounding())
+	if theirs.after(p.newest) {
+		p.newest = theirs
+	}
+	if url := reply.GetPeerUrl(); url != "" && theirs == p.newest {
+		p.moved.Store(url != p.ownURL)
+	}
 	return reply, err
+}
+
+func (p *peers) latest() founding {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.newest
 }
 
 // answer is what a peer tells a member that is starting.
@@ -92,15 +115,16 @@ type answer struct {
 	log   *wire.LogReply // nil from a plain etcd
 }
 
-// survey asks every peer once, and gives the answers by name.
-func (p *peers) survey(ctx context.Context) map[string]answer {
+// survey asks every peer once, and gives the answers by name. It leaves out a peer that is still in an earlier etcd than own,
+// whose log and counts say nothing about this one.
+func (p *peers) survey(ctx context.Context, own founding) map[string]answer {
 	var mu sync.Mutex
 	answers := map[string]answer{}
 	var calls sync.WaitGroup
 	for i, conn := range p.conns {
 		calls.Go(func() {
 			pulse, err := p.pulse(ctx, conn, 0)
-			if err != nil {
+			if theirs := foundingOf(pulse.GetFounding()); err != nil || theirs.Token != "" && own.after(theirs) {
 				return
 			}
 			ctx, cancel := context.WithTimeout(ctx, logPatience)
@@ -117,41 +141,61 @@ func (p *peers) survey(ctx context.Context) map[string]answer {
 	return answers
 }
 
-// judge asks until the peers' answers settle whether a disk with this count and this log is the member's latest.
-func (p *peers) judge(ctx context.Context, own uint64, end position, waitForAll bool) (verdict, map[string]answer, error) {
+// judge asks until the peers' answers settle whether a disk with these counts and this log is the member's latest. If it is,
+// judge also gives the etcd that the member is to run.
+func (p *peers) judge(ctx context.Context, disk counts, end position, waitForAll bool) (verdict, founding, map[string]answer, error) {
 	for round, began := 1, time.Now(); ; round++ {
-		answers := p.survey(ctx)
+		answers := p.survey(ctx, disk.Founding)
+		latest := p.latest()
+		if latest.after(disk.Founding) && (disk.Founding.Token != "" || latest.Forced) || p.moved.Load() {
+			return outdated, latest, answers, nil
+		}
 		var heard []uint64
+		plainEtcd := false
 		for _, a := range answers {
 			if end.lacks(a.log) {
-				return outdated, answers, nil
+				return outdated, latest, answers, nil
 			}
 			heard = append(heard, a.heard)
+			plainEtcd = plainEtcd || a.log == nil
 		}
-		if v := judgeDisk(own, heard, len(p.conns), !waitForAll && time.Since(began) >= callPatience); v != undecided {
-			return v, answers, nil
+		patienceOver := (!waitForAll || disk.Alone) && time.Since(began) >= callPatience
+		switch v := judgeDisk(disk.Own, heard, len(p.conns), patienceOver, disk.Alone); {
+		case v == undecided:
+		case v == outdated || disk.Founding.Token != "" || plainEtcd:
+			return v, disk.Founding, answers, nil
+		case latest.Token != "":
+			return v, latest, answers, nil
+		case !slices.ContainsFunc(p.members, func(m config.EtcdMember) bool { return m.Name < p.self }):
+			// Every disk is empty. The member with the first name draws the token, and the others wait for that.
+			return v, newFounding(founding{}, false), answers, nil
+		case disk.Own > 0:
+			return v, disk.Founding, answers, nil
 		}
 		if round%10 == 2 {
 			p.log.Warn("waiting for the other members to confirm that this disk is not an old one", "answered", len(heard), "of", len(p.conns))
 		}
 		if err := supervise.Pause(ctx, pulseEvery); err != nil {
-			return undecided, nil, err
+			return undecided, founding{}, nil, err
 		}
 	}
 }
 
-// readmit has a peer replace this member by a new one, and gives the peer URLs of the rest. That takes a quorum of the rest.
-func (p *peers) readmit(ctx context.Context) ([]string, error) {
+// readmit has a peer replace this member by a new one, and gives the peer URLs of the rest, and their etcd. That takes a
+// quorum of the rest.
+func (p *peers) readmit(ctx context.Context, own founding) ([]string, founding, error) {
 	for round := 0; ; round++ {
 		var failures []error
 		for _, conn := range p.conns {
 			known, err := p.pulse(ctx, conn, 0)
-			if err == nil {
+			theirs := foundingOf(known.GetFounding())
+			if err == nil && !p.latest().after(theirs) && !own.after(theirs) {
 				var reply *wire.ReadmitReply
 				call, cancel := context.WithTimeout(ctx, readmitPatience)
-				reply, err = wire.NewWitnessClient(conn).Readmit(call, &wire.ReadmitRequest{Member: p.self, MemberId: known.MemberId})
+				reply, err = wire.NewWitnessClient(conn).Readmit(call, &wire.ReadmitRequest{Member: p.self, MemberId: known.MemberId, PeerUrl: p.ownURL})
 				if cancel(); err == nil {
-					return reply.Peers, nil
+					p.moved.Store(false)
+					return reply.Peers, theirs, nil
 				}
 			}
 			failures = append(failures, err)
@@ -160,7 +204,7 @@ func (p *peers) readmit(ctx context.Context) ([]string, error) {
 			p.log.Warn("could not be added to etcd again yet; that needs a quorum of the other members", "error", errors.Join(failures...))
 		}
 		if err := supervise.Pause(ctx, pulseEvery); err != nil {
-			return nil, err
+			return nil, founding{}, err
 		}
 	}
 }

@@ -17,6 +17,8 @@ import (
 type pulses struct {
 	path string
 
+	saving sync.Mutex // held from a change until it is durable
+
 	mu     sync.Mutex
 	counts counts
 }
@@ -24,6 +26,11 @@ type pulses struct {
 type counts struct {
 	Own   uint64            `json:"own"`
 	Heard map[string]uint64 `json:"heard"`
+	// Founding is the etcd that the member belongs to, and DataOf the token of the one whose data is in the folder.
+	Founding founding `json:"founding,omitzero"`
+	DataOf   string   `json:"data_of,omitempty"`
+	// Alone says that the member founded that etcd by force, and no other has a vote in it yet.
+	Alone bool `json:"alone,omitempty"`
 }
 
 // loadPulses takes a file that it cannot parse for none, which dates the disk as old.
@@ -39,10 +46,13 @@ func loadPulses(dir string) (*pulses, error) {
 	return p, nil
 }
 
-func (p *pulses) own() uint64 {
+// read gives all but what was heard.
+func (p *pulses) read() counts {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.counts.Own
+	c := p.counts
+	c.Heard = nil
+	return c
 }
 
 // hear notes another member's count, and gives its highest.
@@ -54,31 +64,54 @@ func (p *pulses) hear(member string, count uint64) uint64 {
 }
 
 // beat raises the own count above floor, and gives it once it is durable.
-func (p *pulses) beat(floor uint64) (uint64, error) {
+func (p *pulses) beat(floor uint64) (own uint64, err error) {
+	err = p.change(func(c *counts) {
+		c.Own = max(c.Own, floor) + 1
+		own = c.Own
+	})
+	return own, err
+}
+
+// discard deletes the file or the whole folder, unless an operator's order to found a new etcd has just been stored there.
+func (p *pulses) discard(path string, since founding) error {
+	p.saving.Lock()
+	defer p.saving.Unlock()
+	if p.read().Founding != since {
+		return errStartAgain
+	}
+	return os.RemoveAll(path)
+}
+
+// change returns once the change is durable.
+func (p *pulses) change(edit func(*counts)) error {
+	p.saving.Lock()
+	defer p.saving.Unlock()
 	p.mu.Lock()
-	p.counts.Own = max(p.counts.Own, floor) + 1
-	own := p.counts.Own
+	edit(&p.counts)
 	text, err := json.Marshal(p.counts)
 	p.mu.Unlock()
 	if err != nil {
-		return 0, err
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(p.path), 0o700); err != nil {
+		return err
 	}
 	file, err := os.Create(p.path + ".new")
 	if err != nil {
-		return 0, err
+		return err
 	}
 	_, err = file.Write(text)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, err
+		return err
 	}
 	if err := os.Rename(file.Name(), p.path); err != nil {
-		return 0, err
+		return err
 	}
 	dir, err := os.Open(filepath.Dir(p.path))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return own, errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // verdict is what the peers' answers say of a member's disk.
@@ -94,13 +127,14 @@ const (
 //
 // Enough peers for a quorum must answer, which costs nothing: the member could not serve without them. The rest are given
 // until patience has run out. An empty disk needs all, or two empty ones could found a second cluster behind the third.
-func judgeDisk(own uint64, heard []uint64, peers int, patienceOver bool) verdict {
+// A member that is alone in its etcd is a quorum by itself.
+func judgeDisk(own uint64, heard []uint64, peers int, patienceOver, alone bool) verdict {
 	for _, count := range heard {
 		if count > own {
 			return outdated
 		}
 	}
-	if len(heard) == peers || own > 0 && patienceOver && 2*(len(heard)+1) > peers+1 {
+	if len(heard) == peers || alone && patienceOver || own > 0 && patienceOver && 2*(len(heard)+1) > peers+1 {
 		return current
 	}
 	return undecided

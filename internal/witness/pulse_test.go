@@ -27,7 +27,7 @@ func TestJudgeDisk(t *testing.T) {
 		"the first start":                         {0, []uint64{0, 0}, 2, false, current},
 		"the only member has nobody to ask about": {0, nil, 0, false, current},
 	} {
-		if got := judgeDisk(c.own, c.heard, c.peers, c.late); got != c.want {
+		if got := judgeDisk(c.own, c.heard, c.peers, c.late, false); got != c.want {
 			t.Errorf("%s: verdict %d, not %d", story, got, c.want)
 		}
 	}
@@ -47,7 +47,7 @@ func FuzzLoadPulses(f *testing.F) {
 		pgtest.Must(t, err)
 		again, err := loadPulses(dir)
 		pgtest.Must(t, err)
-		if again.own() != own || again.hear("west", 0) != heard {
+		if again.read().Own != own || again.hear("west", 0) != heard {
 			t.Fatalf("stored %+v, and read %+v", first.counts, again.counts)
 		}
 	})

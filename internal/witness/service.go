@@ -32,14 +32,31 @@ type service struct {
 // errStarting makes a client try another member.
 var errStarting = status.Error(codes.Unavailable, "this member of etcd has not joined the others yet")
 
-// find gives the id under which etcd knows a configured member. One that has never run has no name there.
-func (s service) find(member config.EtcdMember) types.ID {
+// configured reads the file again, because the member may have moved since this one started.
+func (s service) configured(name string) (config.EtcdMember, error) {
+	if fresh, err := s.config.Reload(); err == nil {
+		return fresh.EtcdMember(name)
+	}
+	return s.config.EtcdMember(name)
+}
+
+// lookUp gives etcd's entry for a configured member, or nil. One that has never run has no name there, and one that has moved
+// is there under its old address.
+func (s service) lookUp(member config.EtcdMember) *membership.Member {
 	if s.etcd != nil {
 		for _, m := range s.etcd.Cluster().Members() {
-			if slices.Contains(m.PeerURLs, peerURL(s.config, member.Peer).String()) {
-				return m.ID
+			if m.Name == member.Name || m.Name == "" && slices.Contains(m.PeerURLs, peerURL(s.config, member.Peer).String()) {
+				return m
 			}
 		}
+	}
+	return nil
+}
+
+// find gives the id of that entry, or 0.
+func (s service) find(member config.EtcdMember) types.ID {
+	if m := s.lookUp(member); m != nil {
+		return m.ID
 	}
 	return 0
 }
@@ -50,7 +67,18 @@ func (s service) Pulse(_ context.Context, r *wire.PulseRequest) (*wire.PulseRepl
 	if err != nil {
 		return nil, wire.ToStatus(err)
 	}
-	return &wire.PulseReply{Heard: s.pulses.hear(r.Member, r.Count), MemberId: uint64(s.find(member))}, nil
+	known := s.lookUp(member)
+	if known == nil && s.etcd != nil { // it may have been added at a new address, and not have run yet
+		if member, err = s.configured(r.Member); err != nil {
+			return nil, wire.ToStatus(err)
+		}
+		known = s.lookUp(member)
+	}
+	reply := &wire.PulseReply{Heard: s.pulses.hear(r.Member, r.Count), Founding: s.pulses.read().Founding.message()}
+	if known != nil {
+		reply.MemberId, reply.PeerUrl = uint64(known.ID), known.PeerURLs[0]
+	}
+	return reply, nil
 }
 
 // Log implements wire.WitnessServer.
@@ -70,11 +98,15 @@ func (s service) Log(_ context.Context, r *wire.LogRequest) (*wire.LogReply, err
 // Readmit implements wire.WitnessServer. The new member has a new id, so nobody counts on what the old one promised. It is
 // a learner, and so has no vote until it has caught up.
 func (s service) Readmit(ctx context.Context, r *wire.ReadmitRequest) (*wire.ReadmitReply, error) {
-	member, err := s.config.EtcdMember(r.Member)
+	member, err := s.configured(r.Member)
 	if err != nil {
 		return nil, wire.ToStatus(err)
 	} else if s.etcd == nil {
 		return nil, errStarting
+	}
+	// This also keeps a process at the old address, which still has the old file, from taking its place back.
+	if listed := peerURL(s.config, member.Peer).String(); r.PeerUrl != listed {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is at %s, but %s here has it at %s; give every member the same addresses", r.Member, r.PeerUrl, s.config.Path, listed)
 	}
 	if id := s.find(member); uint64(id) != r.MemberId {
 		return nil, status.Error(codes.Aborted, "the membership has changed")
@@ -83,13 +115,16 @@ func (s service) Readmit(ctx context.Context, r *wire.ReadmitRequest) (*wire.Rea
 			return nil, err
 		}
 	}
+	if err := s.removeAbandoned(ctx); err != nil {
+		return nil, err
+	}
 	now := time.Now()
 	learner := membership.NewMemberAsLearner("", types.URLs{*peerURL(s.config, member.Peer)}, "", &now)
 	members, err := s.etcd.AddMember(ctx, *learner)
 	if err != nil {
 		return nil, err
 	}
-	s.log.Warn("replaced a member that had lost its disk", "member", r.Member)
+	s.log.Warn("replaced a member that had lost its disk or moved", "member", r.Member)
 	reply := &wire.ReadmitReply{}
 	for _, m := range members {
 		if m.ID != learner.ID {
@@ -97,4 +132,20 @@ func (s service) Readmit(ctx context.Context, r *wire.ReadmitRequest) (*wire.Rea
 		}
 	}
 	return reply, nil
+}
+
+// removeAbandoned removes a learner that never ran, at an address that no member has any more. etcd allows only one learner.
+func (s service) removeAbandoned(ctx context.Context) error {
+	for _, m := range s.etcd.Cluster().Members() {
+		wanted := slices.ContainsFunc(s.config.Etcd, func(old config.EtcdMember) bool {
+			now, err := s.configured(old.Name)
+			return err != nil || s.find(now) == m.ID
+		})
+		if m.IsLearner && !wanted {
+			if _, err := s.etcd.RemoveMember(ctx, uint64(m.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -37,6 +37,15 @@ import (
 // etcd is not started before the other members have confirmed that its disk is the latest. If it is not, the member is
 // replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright.
 func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
+	for {
+		if err := live(ctx, cfg, member, replace, log); !errors.Is(err, errStartAgain) {
+			return err
+		}
+		replace = false
+	}
+}
+
+func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
 	t, err := transport.New(cfg, member.Name)
 	if err != nil {
 		return err
@@ -71,6 +80,8 @@ func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, repl
 	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
 	m.serving = serving
 	group, groupCtx := errgroup.WithContext(ctx)
+	began := disk.read()
+	group.Go(func() error { return m.watchStanding(groupCtx, began) })
 	group.Go(func() error { return m.run(groupCtx, group) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -86,6 +97,7 @@ type process struct {
 	others   *peers
 	options  []grpc.ServerOption
 	replace  bool
+	started  atomic.Bool                            // etcd has been
 	serving  *atomic.Pointer[etcdserver.EtcdServer] // for the guard, which reads the role record
 }
 
@@ -113,6 +125,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
 	}
 	defer etcd.Close()
+	m.started.Store(true)
 	running := m.service
 	running.etcd = etcd.Server
 	// First of all, since an election takes only two round trips and a synced write.
@@ -146,36 +159,48 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 
 // checkDisk leaves the settings and the folder ready for etcd. A crash at any step leaves a disk that is outdated still.
 func (m *process) checkDisk(ctx context.Context) (lag, error) {
-	own := m.pulses.own()
+	disk := m.pulses.read()
+	founds := disk.Alone && disk.DataOf != disk.Founding.Token // an operator has just asked for that
+	if founds {
+		return lag{}, m.adopt(disk.Founding)
+	}
 	if _, err := os.Stat(filepath.Join(m.dir, "member")); err != nil {
-		own = 0
+		disk.Own = 0
 	}
 	if !m.replace {
 		end, err := readLogEnd(m.dir)
 		if err != nil {
 			return lag{}, err
 		}
-		if v, answers, err := m.others.judge(ctx, own, end, m.member.WaitForAll); v != outdated {
-			return newLag(end, answers), err
+		v, f, answers, err := m.others.judge(ctx, disk, end, m.member.WaitForAll)
+		if err != nil {
+			return lag{}, err
+		} else if v != outdated {
+			return newLag(end, answers), m.adopt(f)
 		}
 	}
-	m.log.Warn("this member's disk is old or empty, so it will be removed from etcd and added again", "count", own, "heard", m.others.heard.Load())
-	return lag{}, m.startAfresh(ctx)
+	m.log.Warn("this member's disk is old or empty, or the member has moved, so it will be removed from etcd and added again",
+		"count", disk.Own, "heard", m.others.heard.Load())
+	return lag{}, m.startAfresh(ctx, disk.Founding)
 }
 
-func (m *process) startAfresh(ctx context.Context) error {
+func (m *process) startAfresh(ctx context.Context, own founding) error {
 	m.outdated.Store(true)
 	defer m.outdated.Store(false)
 	// A leader's memory may be the only proof, and that will not last. A disk with no count stays an old one.
-	if err := os.RemoveAll(m.pulses.path); err != nil {
+	if err := m.pulses.discard(m.pulses.path, own); err != nil {
 		return err
 	}
-	rest, err := m.others.readmit(ctx)
+	rest, joined, err := m.others.readmit(ctx, own)
 	if err != nil {
 		return err
 	}
 	// Only now is it certain that a quorum has all that is in here.
-	if err := os.RemoveAll(m.dir); err != nil {
+	if err := m.pulses.discard(m.dir, own); err != nil {
+		return err
+	}
+	// The count stays at zero until etcd has made its files.
+	if err := m.pulses.change(func(c *counts) { c.Own, c.Founding, c.DataOf, c.Alone = 0, joined, joined.Token, false }); err != nil {
 		return err
 	}
 	m.settings.ClusterState = embed.ClusterStateFlagExisting

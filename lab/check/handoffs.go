@@ -53,6 +53,7 @@ func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string
 		Epoch, Point int64
 		Fork         int64
 		Course       string
+		Rebuild      *oracle.Rebuild // with which a forced failover began
 	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		err := r.Tidemark(ctx, to, &told, append([]string{command, "--yes", "--to", to}, flags...)...)
@@ -66,6 +67,9 @@ func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string
 	handoff.Primary, handoff.Epoch, handoff.Point, handoff.Finished = told.Primary, told.Epoch, told.Point, trial.Now()
 	handoff.Fork, handoff.Back, handoff.Accepted = told.Fork, told.Course == "back", slices.Contains(flags, "--accept-loss")
 	r.AddHandoff(handoff)
+	if told.Rebuild != nil {
+		r.AddRebuild(*told.Rebuild)
+	}
 	r.Logf("%s is the primary in epoch %d, from sync point %d, after %.1f s", told.Primary, told.Epoch, told.Point, float64(handoff.Finished-handoff.Started)/1e6)
 	if told.Primary != to {
 		return handoff, fmt.Errorf("%s to %s reported that %s is the primary", command, to, told.Primary)

@@ -73,6 +73,7 @@ func Scenarios() []Scenario {
 		patroniScenarios(),
 		diskScenarios(),
 		enrolmentScenarios(),
+		rebuildScenarios(),
 		reshardScenarios(),
 		stormScenarios(),
 		restoreScenarios(),

@@ -71,6 +71,12 @@ func faultCommand() *cobra.Command {
 	f.add("heal", "End every partition", cobra.NoArgs, func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Heal(ctx) })
 	f.add("mend", "Heal, wake what is paused, and start what is down", cobra.NoArgs,
 		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.Mend(ctx) })
+	f.add("lose-etcd", "Restart every member of etcd with an empty disk", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.LoseEtcd(ctx) })
+	f.add("snapshot-etcd", "Save all of etcd at one instant, for roll-back-etcd", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.SnapshotEtcd(ctx) })
+	f.add("roll-back-etcd", "Restart every member of etcd from that snapshot", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.RollBackEtcd(ctx) })
 	f.addPartition()
 	f.addSlowLink()
 	f.addClock()

@@ -34,9 +34,9 @@ func markerHash(p Point, link Link) string {
 func judgeChain(v *Verdict, listing Listing) {
 	for i, link := range listing.Links {
 		want := hex.EncodeToString(new(digest)[:])
-		if p := listing.Points[i]; i > 0 && listing.Points[i-1].Number == p.Number-1 {
+		if p := listing.Points[i]; i > 0 && listing.Points[i-1].Number == p.predecessor() {
 			want = markerHash(listing.Points[i-1], listing.Links[i-1])
-		} else if p.Number != 1 {
+		} else if p.predecessor() != 0 {
 			continue
 		}
 		if v.Tried["links"]++; link.Previous != want {

@@ -20,6 +20,18 @@ type Point struct {
 	U        int64  `json:"u,string"`
 	D        int64  `json:"d,string"`
 	Checksum string `json:"checksum"`
+	// Skipped is how many numbers just below this one the ledger says that it has passed over.
+	Skipped int64 `json:"skipped,omitempty"`
+}
+
+// predecessor is the number of the sync point that this one says it follows.
+func (p Point) predecessor() int64 { return p.Number - 1 - p.Skipped }
+
+// Rebuild is what the operator was told by "tidemark rebuild". Nothing else allows a gap in the numbers.
+type Rebuild struct {
+	Epoch       int64 `json:"epoch"`
+	Point       int64 `json:"point"` // the newest that it found
+	FirstNumber int64 `json:"first_number"`
 }
 
 // Sighting is a sync point, and when an observer learned of it, in microseconds since 1970.
@@ -62,6 +74,7 @@ type Handoff struct {
 // History is all that was seen of a run.
 type History struct {
 	Layout        payments.Layout `json:"layout"`
+	Rebuilds      []Rebuild       `json:"rebuilds,omitempty"`
 	FirstPrimary  string          `json:"first_primary"`
 	Handoffs      []Handoff       `json:"handoffs"`
 	Listings      []Listing       `json:"listings"`
@@ -177,7 +190,7 @@ func Judge(h History) (Verdict, error) {
 	for _, probe := range h.Probes {
 		h.Transfers = append(h.Transfers, probe.Transfer)
 	}
-	points := judgeListings(&v, h.Listings)
+	points := judgeListings(&v, h.Listings, h.Rebuilds)
 	judgeLandings(&v, h.Landings)
 	judgeEpochs(&v, h)
 	reigns := judgeHandoffs(&v, h, points)

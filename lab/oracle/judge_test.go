@@ -36,7 +36,7 @@ func newStory() *story {
 			Due: sent, Sent: sent, Ended: sent + 5, Outcome: outcome, Timestamp: ts, Cluster: cluster,
 		}
 	}
-	points := []Point{{1, 1, 100, 110, "a"}, {2, 1, 200, 210, "b"}, {3, 2, 500, 510, "c"}}
+	points := []Point{{1, 1, 100, 110, "a", 0}, {2, 1, 200, 210, "b", 0}, {3, 2, 500, 510, "c", 0}}
 	s := &story{History: History{
 		Layout: payments.Layout{Nodes: 2, Shards: 2, Accounts: 2}, FirstPrimary: "east",
 		Handoffs: []Handoff{{Primary: "west", Epoch: 2, Point: 2, Started: 300, Finished: 450}},

@@ -1,7 +1,9 @@
 package oracle
 
+import "slices"
+
 // judgeListings checks that every source tells the same unbroken, rising story, and gives that story by number.
-func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
+func judgeListings(v *Verdict, listings []Listing, rebuilds []Rebuild) map[int64]Point {
 	known, firstSource := map[int64]Point{}, map[int64]string{}
 	for _, listing := range listings {
 		judgeChain(v, listing)
@@ -13,7 +15,7 @@ func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
 				v.Add(RepeatedPoint, "%s gave sync point %d twice", listing.Source, p.Number)
 			case p.Number < last:
 				v.Add(BackwardPoint, "%s gave sync point %d after %d", listing.Source, p.Number, last)
-			case p.Number > last+1:
+			case p.predecessor() > last:
 				v.Add(LostPoint, "%s went from sync point %d to %d", listing.Source, last, p.Number)
 			}
 			last = p.Number
@@ -28,11 +30,28 @@ func judgeListings(v *Verdict, listings []Listing) map[int64]Point {
 		}
 	}
 	for _, p := range known {
-		if before, ok := known[p.Number-1]; ok && (p.U <= before.U || p.D <= before.D || p.Epoch < before.Epoch) {
+		if before, ok := known[p.predecessor()]; ok && (p.U <= before.U || p.D <= before.D || p.Epoch < before.Epoch) {
 			v.Add(BackwardPoint, "%+v does not lie after %+v", p, before)
+		}
+		if p.Skipped != 0 {
+			judgeGap(v, p, known, rebuilds)
 		}
 	}
 	return known
+}
+
+// judgeGap allows a gap only where a rebuild reported one. A follower may have seen sync points inside it, which the lost
+// etcd published and no server stored. The ledger must not go back behind those either.
+func judgeGap(v *Verdict, p Point, known map[int64]Point, rebuilds []Rebuild) {
+	v.Tried["gaps"]++
+	if !slices.ContainsFunc(rebuilds, func(r Rebuild) bool { return r.FirstNumber == p.Number && r.Point == p.predecessor() }) {
+		v.Add(LostPoint, "sync point %d skips the numbers after %d, and no rebuild reported that", p.Number, p.predecessor())
+	}
+	for _, inside := range known {
+		if p.predecessor() < inside.Number && inside.Number < p.Number && (p.U < inside.U || p.D <= inside.D || p.Epoch <= inside.Epoch) {
+			v.Add(BackwardPoint, "%+v does not lie after %+v", p, inside)
+		}
+	}
 }
 
 // Landing is how far a standby node had applied, asked after a sync point was seen.

@@ -34,6 +34,11 @@ func judgeHandoffs(v *Verdict, h History, points map[int64]Point) reigns {
 		base, ok := points[handoff.Point]
 		last := max(handoff.Point, handoff.Fork)
 		next, followed := points[last+1]
+		for _, r := range h.Rebuilds {
+			if after, ok := points[r.FirstNumber]; ok && !followed && after.predecessor() == last {
+				next, followed = after, true
+			}
+		}
 		switch {
 		case !ok:
 			v.Add(WrongHandover, "the handoff to epoch %d reported sync point %d, which nobody lists", handoff.Epoch, handoff.Point)

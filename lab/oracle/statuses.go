@@ -98,7 +98,8 @@ func judgeStatuses(v *Verdict, h History, points map[int64]Point) {
 		}
 		for _, node := range s.Nodes {
 			// A handoff closes the nodes, and an aborted one may open them again between two commits.
-			if s.Phase == "open" && node.Writable != nil && !*node.Writable && commits.steady(s.Primary+"-"+node.Name, s) && !h.handsOverDuring(s) {
+			if s.Phase == "open" && node.Writable != nil && !*node.Writable && commits.steady(s.Primary+"-"+node.Name, s) &&
+				!h.handsOverDuring(s) && !h.refusedDuring(s, node.Name) {
 				wrong("said that %s of %s takes no writes, and it was committing all the while", node.Name, s.Primary)
 			}
 		}
@@ -157,4 +158,26 @@ func judgeSecured(v *Verdict, h History, rs reigns) {
 				handoff.Epoch, rs[n].keptThrough, highest.Answered, highest.Secured)
 		}
 	}
+}
+
+// refusedDuring reports whether a node's leader refused a plain write while a status was being taken. A lease can lapse for less
+// than steadyGap, and a status that says so is right. A replica refuses everything, so only a server that has also acknowledged
+// a probe in that time counts.
+func (h History) refusedDuring(s Status, node string) bool {
+	refused, led := map[string]bool{}, map[string]bool{}
+	for _, p := range h.Probes {
+		switch {
+		case !strings.HasPrefix(p.Server, s.Primary+"-"+node+"-"):
+		case p.Outcome == payments.Refused && p.Stated == 0 && p.Ended >= s.Asked && p.Sent <= s.Answered:
+			refused[p.Server] = true
+		case p.Outcome == payments.Acknowledged && p.Ended >= s.Asked-steadyGap && p.Sent <= s.Answered+steadyGap:
+			led[p.Server] = true
+		}
+	}
+	for server := range refused {
+		if led[server] {
+			return true
+		}
+	}
+	return false
 }

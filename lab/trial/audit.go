@@ -21,6 +21,11 @@ func (t *Trial) note(add func(*oracle.History)) {
 	add(&t.audit)
 }
 
+// AddRebuild notes a gap in the numbers of the sync points, as the operator was told of it.
+func (t *Trial) AddRebuild(rebuild oracle.Rebuild) {
+	t.note(func(h *oracle.History) { h.Rebuilds = append(h.Rebuilds, rebuild) })
+}
+
 // AddStall notes that every replica of a cluster was frozen.
 func (t *Trial) AddStall(stall oracle.Stall) {
 	t.note(func(h *oracle.History) { h.Stalls = append(h.Stalls, stall) })

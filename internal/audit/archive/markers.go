@@ -49,7 +49,7 @@ func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Mar
 		} else if len(markers) > 0 && (best == nil || markers[0].Number < best[0].Number) {
 			best = markers[:min(len(markers), limit)]
 		}
-		if best != nil && best[0].Number == from {
+		if best != nil && best[0].IsFirstFrom(from) {
 			return best, nil
 		}
 	}
@@ -68,7 +68,7 @@ func (v *View) markersOf(ctx context.Context, c *Catalog, from uint64) ([]fleet.
 		if err != nil {
 			return nil, err
 		}
-		return index.Markers[from-index.From.Number:], nil
+		return index.from(from), nil
 	}
 	for _, b := range c.Bases {
 		if b.At.Number >= from && (len(later) == 0 || b.At.Number < later[0].From.Number) {
@@ -91,6 +91,9 @@ func (v *View) Marker(ctx context.Context, number uint64) (fleet.Marker, error) 
 	case len(markers) == 0:
 		return fleet.Marker{}, problem.New(NotYet, "could not find sync point %d in the archive, which ends at %d", number, v.Span().To.Number).
 			WithHint(`"tidemark points --last 1" gives the newest sync point, and "tidemark status" says what holds the archive back.`)
+	case markers[0].Number != number && markers[0].IsFirstFrom(number):
+		return fleet.Marker{}, problem.New(problem.NoSuchPoint, "cannot find sync point %d: the ledger skips that number, because etcd was rebuilt", number).
+			WithHint("The sync points on either side are %d and %d.", markers[0].Predecessor(), markers[0].Number)
 	case markers[0].Number != number:
 		return fleet.Marker{}, problem.New(problem.NoSuchPoint, "cannot find sync point %d in the archive: the next that it has is %d", number, markers[0].Number).
 			WithDetail("It is past retention.archive, or was never archived.").
@@ -136,7 +139,7 @@ func (v *View) MarkerAt(ctx context.Context, t time.Time) (m fleet.Marker, certa
 		markers, err := v.Markers(ctx, next, MaxSegmentMarkers)
 		if err != nil || len(markers) == 0 {
 			return m, false, cmp.Or(err, checkClock(m, t))
-		} else if markers[0].Number != next {
+		} else if !markers[0].IsFirstFrom(next) {
 			break
 		}
 		for _, candidate := range markers {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,7 +31,7 @@ func (a *Archive) Index(ctx context.Context, s Segment) (*Index, error) {
 	for i, encoded := range block.Markers {
 		m := encoded.Value()
 		if i > 0 {
-			if previous := index.Markers[i-1]; m.Number != previous.Number+1 {
+			if previous := index.Markers[i-1]; m.Predecessor() != previous.Number {
 				return nil, damaged(s.Key(), "Sync point %d is missing from it.", previous.Number+1)
 			} else if !m.Follows(previous) {
 				return nil, damaged(s.Key(), "Its sync point %d does not follow its %d. One of them was altered.", m.Number, previous.Number)
@@ -44,8 +45,14 @@ func (a *Archive) Index(ctx context.Context, s Segment) (*Index, error) {
 	return index, nil
 }
 
-// Marker gives one of the segment's markers.
-func (i *Index) Marker(number uint64) fleet.Marker { return i.Markers[number-i.From.Number] }
+// Marker gives one of the segment's markers, or the next one if the ledger skips that number.
+func (i *Index) Marker(number uint64) fleet.Marker { return i.from(number)[0] }
+
+// from gives the markers from a number on.
+func (i *Index) from(number uint64) []fleet.Marker {
+	first, _ := slices.BinarySearchFunc(i.Markers, number, func(m fleet.Marker, n uint64) int { return cmp.Compare(m.Number, n) })
+	return i.Markers[first:]
+}
 
 // Stops reports whether the segment's history has a boundary at this marker of its own.
 func (i *Index) Stops(number uint64) bool { return !slices.Contains(i.passedOver, number) }

@@ -95,7 +95,7 @@ func (s *shift) chainFrom(ctx context.Context, tx pgx.Tx, from archive.Point) ([
 		return published, err
 	}
 	// A marker that the next one does not vouch for may be the one that was altered.
-	if n := len(sound); n > 0 && markers[n].Number == sound[n-1].Number+1 {
+	if n := len(sound); n > 0 && markers[n].Predecessor() == sound[n-1].Number {
 		sound = sound[:n-1]
 	}
 	return sound, nil

@@ -27,10 +27,10 @@ type chain struct {
 func (c *chain) add(m fleet.Marker) {
 	switch p := c.previous; {
 	case p.Number == 0:
-	case m.Number > p.Number+1 && (p.Number > c.base || p.Epoch == m.Epoch):
-		c.missing(p.Number+1, m.Number-1)
-	case m.Number > p.Number+1:
-		c.missing(c.base+1, m.Number-1)
+	case m.Predecessor() > p.Number && (p.Number > c.base || p.Epoch == m.Epoch):
+		c.missing(p.Number+1, m.Predecessor())
+	case m.Predecessor() > p.Number:
+		c.missing(c.base+1, m.Predecessor())
 	case !m.Follows(p):
 		c.altered(p.Number)
 	}
@@ -77,13 +77,16 @@ func (a *audit) checkMarkers(ctx context.Context, conn *pgx.Conn) error {
 		markers, err := history.Markers(ctx, conn, from, int(min(markersPerQuery, last+1-from)))
 		if err != nil {
 			return err
-		} else if len(markers) == 0 {
+		} else if len(markers) == 0 || markers[0].Number > last {
 			break
 		}
 		if from == 0 {
-			c.missing(expected, markers[0].Number-1)
+			c.missing(expected, markers[0].Predecessor())
 		}
 		for _, m := range markers {
+			if m.Number > last {
+				break // the page was sized by numbers, and some of those were skipped
+			}
 			c.add(m)
 			if m.Number == anchor.Number && m.Hash() != anchor.Hash() {
 				c.altered(m.Number)
@@ -97,7 +100,7 @@ func (a *audit) checkMarkers(ctx context.Context, conn *pgx.Conn) error {
 	case last >= expected:
 		c.add(anchor)
 	default:
-		c.missing(expected, anchor.Number-1)
+		c.missing(expected, anchor.Predecessor())
 	}
 	// Pruning, which may have gone on meanwhile, leaves a marker at or below the oldest batch.
 	var prunedBelow uint64
@@ -125,7 +128,7 @@ func (a *audit) anchor(ctx context.Context, q database.Querier) (last uint64, an
 		if err != nil || len(recent) == 0 {
 			return last, fleet.Marker{}, err
 		}
-		if anchor = recent[0]; anchor.Number <= last+1 {
+		if anchor = recent[0]; anchor.Predecessor() <= last {
 			return last, anchor, nil
 		}
 	}

@@ -106,7 +106,7 @@ func (c *Console) readRecords(ctx context.Context, head fleet.Marker, into *stat
 func chain(markers []fleet.Marker) (points []point) {
 	var previous fleet.Marker
 	for i, m := range markers {
-		if i > 0 || m.Number == 1 {
+		if i > 0 || m.Predecessor() == 0 {
 			points = append(points, point{m, m.Hash(), m.Follows(previous)})
 		}
 		previous = m

@@ -99,6 +99,8 @@ WITH log AS (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() 
 SELECT json_build_object(
     'shards', ARRAY(SELECT name FROM tidemark.shards ORDER BY name),
     'replica', pg_is_in_recovery(),
+    'pins', (SELECT row_to_json(p) FROM (
+        SELECT identity, identity_since, highest_epoch, reign, changes, etcd_cluster, tidemark.newest_point() AS point FROM tidemark.pins) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
     'applier', (

@@ -127,6 +127,10 @@ func (d *diagnosis) findHoldups() {
 		r.HoldingBack = append(r.HoldingBack, h)
 		return
 	}
+	if records, found := d.recordsHoldup(); found {
+		r.HoldingBack = append(r.HoldingBack, records)
+		return
+	}
 	common, found := d.commonHoldup()
 	if found {
 		r.HoldingBack = append(r.HoldingBack, common)
@@ -179,7 +183,7 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 			return publish("etcd", string(p.Code), p.Error(), p.Hint)
 		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
-			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out.")
+			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out. If a majority is gone for good, see docs/runbooks/lost-etcd.md.")
 	case d.Role.Epoch == 0 || !d.isLate():
 		return Holdup{}, false
 	case d.Role.Phase == fleet.Revoked:
@@ -240,6 +244,12 @@ func (d *diagnosis) conclude() (Verdict, string) {
 	switch {
 	case d.Role.Epoch == 0 && d.EtcdErr != nil:
 		return Unknown, "neither etcd nor any process that knows the role record answers"
+	case d.Contradiction != "":
+		return StaleEtcd, d.Contradiction + `; run "tidemark rebuild"`
+	case first.Code == codeLapsed:
+		return Fenced, fmt.Sprintf("the leases of %s have lapsed, and %s cannot be asked whether it was promoted meanwhile", d.Role.Primary, d.Role.Standby)
+	case d.Role.Epoch == 0 && !d.Removed && d.noAgentAnswers():
+		return Uninitialised, `run "tidemark init", or, if this deployment was running and etcd has lost its data, "tidemark rebuild"`
 	case d.Role.Epoch == 0:
 		return Uninitialised, `run "tidemark init"`
 	case first.Code == string(reign.NotAtBase):

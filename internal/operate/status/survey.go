@@ -61,6 +61,8 @@ type Survey struct {
 	EtcdErr error
 	// OwnClockError is how far this machine's clock is ahead, if it is far off. The survey's times are corrected for it.
 	OwnClockError time.Duration
+	// Contradiction says how a server knows more than etcd does, if one does.
+	Contradiction string
 
 	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
 	Pulse *lease.Pulse
@@ -124,7 +126,8 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 		s.recall()
 	}
 	s.correctOwnClock()
-	if s.showsFreshLease() {
+	s.crossCheck(watching, from.Store, patience)
+	if s.showsFreshLease() || s.Contradiction != "" {
 		stopWatching()
 	}
 	watcher.Wait()

@@ -29,7 +29,7 @@ func (b *books) backfill(ctx context.Context) error {
 			return err
 		}
 		var page []fleet.Marker
-		from = first - min(first-from, markersPage)
+		from = first - min(first-from, known[0].Skipped+markersPage)
 		if err := ledger.NewCursor(b.ledger(), ledger.NewTables(b.Config), from).ReadThrough(ctx, known[0], func(m fleet.Marker) error {
 			page = append(page, m)
 			return nil
@@ -41,7 +41,7 @@ func (b *books) backfill(ctx context.Context) error {
 		if err := history.SaveMarkers(ctx, conn, page); err != nil {
 			return err
 		}
-		if _, err := conn.Exec(ctx, `UPDATE tidemark.copy SET first_point = $1 WHERE first_point = $2`, int64(from), int64(first)); err != nil {
+		if _, err := conn.Exec(ctx, `UPDATE tidemark.copy SET first_point = $1 WHERE first_point = $2`, int64(page[0].Number), int64(first)); err != nil {
 			return err
 		}
 	}

@@ -113,14 +113,6 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		b.Monitor.update(func(m *Progress) { m.Point = last })
 		return nil
 	}
-	if b.head.U < b.readyAt {
-		// If etcd was restored from an old snapshot, a new copy is how the operator accepts its ledger.
-		statements := b.term.Statements()
-		statements.Queue(`DELETE FROM tidemark.markers WHERE number > $1`, int64(b.head.Number))
-		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-			return err
-		}
-	}
 	stored, err := history.LastMarker(ctx, conn)
 	source, limit := ledger.Source(b.Store), markersPage
 	if stored < b.role.Base.Number {

@@ -293,6 +293,9 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	if s.head, err = s.Store.HeadUnder(ctx, authority); err != nil {
 		return state, err
 	}
+	if err := database.RequireCurrent(ctx, s.conn, s.role, s.head); err != nil {
+		return state, err
+	}
 	if s.overlap, err = seed.Overlap(ctx, s.conn); err != nil {
 		return state, err
 	}
@@ -312,7 +315,7 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	}
 	if !found {
 		return state, problem.New(problem.Diverged, "cannot return to sync point %d: this node's history starts after it", s.head.Number).
-			WithHint(`etcd may have been restored from an old snapshot. If the ledger is right, run "tidemark recopy" for this node.`)
+			WithHint(`If etcd was restored from an old snapshot, run "tidemark rebuild". If the ledger is right, run "tidemark recopy" for this node.`)
 	}
 	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
 	return history.Load(ctx, s.conn, batch)

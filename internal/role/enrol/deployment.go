@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -37,12 +40,25 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 				if err := database.CheckReserve(ctx, conn, cfg.Agent, server); err != nil {
 					return err
 				}
+				if role.Revision == 0 {
+					if err := startOver(ctx, conn, cfg, server, role); err != nil {
+						return err
+					}
+				}
 				return Server(ctx, conn, cfg, server, role)
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return role, nil, err
 		}
+	}
+	if role.Revision == 0 {
+		contents := store.Contents{Role: role}
+		if role.Base.Number > 0 {
+			contents.Markers = []fleet.Marker{role.Base}
+		}
+		stored, err := s.Install(ctx, 0, contents)
+		return stored, added, err
 	}
 	stored, err := s.SwapRole(ctx, role)
 	if err == nil && (stored.Primary != role.Primary || !slices.Equal(stored.Nodes, role.Nodes)) {
@@ -54,7 +70,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 // Plan gives the role record that Deployment would store, and the nodes that it would add.
 func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName) (role fleet.Role, added []fleet.NodeName, err error) {
 	if role, err = s.Role(ctx); problem.Has(err, store.NotInitialised) {
-		role, err = firstRole(cfg, cmp.Or(primary, cfg.Clusters[0].Name))
+		role, err = firstRole(ctx, cfg, s, primary)
+	} else if err == nil {
+		err = requireCurrentEtcd(ctx, cfg, s)
 	}
 	if err != nil {
 		return role, nil, err
@@ -73,14 +91,87 @@ func Plan(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet
 	return role.Add(added...), added, nil
 }
 
-func firstRole(cfg *config.Config, primary fleet.ClusterName) (fleet.Role, error) {
+// firstRole begins a deployment, or begins it again after "tidemark remove". Epochs and sync points then go on from where
+// they were, since the standby and the archive still have the earlier ones.
+func firstRole(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName) (fleet.Role, error) {
+	removed, err := s.Removal(ctx)
+	if err != nil {
+		return fleet.Role{}, err
+	}
+	primary = cmp.Or(primary, removed.Role.Primary, cfg.Clusters[0].Name)
 	i := slices.IndexFunc(cfg.Clusters, func(c config.Cluster) bool { return c.Name == primary })
 	if i < 0 {
 		return fleet.Role{}, problem.New(problem.BadConfig, "cannot find cluster %q in %s", primary, cfg.Path).
 			WithHint("Give --primary the name of the cluster that holds the data.")
 	}
+	epoch := removed.Role.Epoch + 1
 	return fleet.Role{
-		Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: primary, Standby: cfg.Clusters[1-i].Name,
-		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease,
-	}, nil
+		Epoch: epoch, Reign: epoch, Phase: fleet.Open, Primary: primary, Standby: cfg.Clusters[1-i].Name,
+		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease, Identity: fleet.NewIdentity(epoch, time.Now()),
+		Base: removed.Head, FirstNumber: removed.Role.FirstNumber, Retired: removed.Role.Retired,
+	}, checkNeverRan(ctx, cfg, removed)
+}
+
+// checkNeverRan keeps a new deployment from being laid over one whose etcd was lost. That would give the first cluster its
+// leases whether or not it was deposed, and would number the sync points from 1 again.
+func checkNeverRan(ctx context.Context, cfg *config.Config, removed store.Removal) error {
+	for _, cluster := range cfg.Clusters {
+		if err := each(cluster.Nodes, func(_ int, node config.Node) error {
+			if slices.Contains(removed.Role.Retired, node.Name) {
+				return nil
+			}
+			conn, server, err := database.ConnectLeader(ctx, node, "init")
+			if err != nil {
+				return err
+			}
+			defer database.Close(conn)
+			pins, err := database.ReadPins(ctx, conn)
+			if code := database.ServerError(err).Code; code == "42P01" || code == "3F000" { // it has no extension
+				return nil
+			} else if err != nil || pins.Role.Epoch <= removed.Role.Epoch {
+				return err
+			}
+			return problem.New(database.StaleEtcd, "cannot begin a new deployment: server %q has been part of one, in epoch %d", server.Name, pins.Role.Epoch).
+				WithDetail("etcd has no record of it, so etcd has lost its data. Nothing was changed.").
+				WithHint(`Run "tidemark rebuild". To start from nothing instead, drop the extension on the primary and empty the standby.`)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startOver prepares a server that is still enrolled from before "tidemark remove". The primary has written since, and no
+// slot has kept that, so such a standby is copied again. It keeps its rows until its twin has answered with a snapshot.
+func startOver(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	if err := database.CheckIdentity(ctx, conn, cfg.Deployment, server); err != nil {
+		return nil // Server enrols it, or refuses it
+	}
+	state, err := database.ReadState(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if side := role.SideOf(server.Cluster); state.Side != side || side == fleet.Primary && state.Reign != role.Reign {
+		return problem.New(problem.Refused, "cannot enrol %q as a %s: it is still enrolled as a %s", server.Name, side, state.Side).
+			WithHint("Check --primary. A new primary must have had its extension dropped, and a new standby must be empty.")
+	}
+	if state.Reign == role.Reign {
+		return nil
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, `SELECT tidemark.take_side('standby', $1)`, int64(role.Reign)); err != nil {
+			return err
+		}
+		return seed.Request(ctx, tx, role.Reign)
+	})
+}
+
+// requireCurrentEtcd refuses to act on the word of an etcd that has gone back.
+func requireCurrentEtcd(ctx context.Context, cfg *config.Config, s *store.Store) error {
+	known := database.NewestPins(ctx, slices.Concat(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()))
+	now, err := s.Standing(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return known.Check(now.Role, now.Head.Marker)
 }

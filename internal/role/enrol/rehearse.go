@@ -37,6 +37,9 @@ func rehearseNode(ctx context.Context, cfg *config.Config, node config.Node, sid
 	}
 	defer database.Close(conn)
 	if err := database.CheckIdentity(ctx, conn, cfg.Deployment, server); !problem.Has(err, database.NotEnrolled) {
+		if side == fleet.Standby {
+			return fmt.Sprintf("finish enrolling %s, and replace any rows that it has by a copy of its twin's", server.Name), err
+		}
 		return fmt.Sprintf("finish enrolling %s", server.Name), err
 	}
 	var loaded bool

@@ -41,6 +41,9 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 	if err != nil {
 		return nil, err
 	}
+	if err := requireCurrentEtcd(ctx, cfg, s); err != nil {
+		return nil, err
+	}
 	if role.Phase != fleet.Open {
 		return nil, problem.New(problem.Refused, "cannot remove Tidemark during a handoff").WithHint("Try again when it has ended.")
 	}
@@ -120,7 +123,7 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 		return head, nil, err
 	}
 	leftovers = each(r.config.Cluster(r.Role.Standby).Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
-	return head, leftovers, r.store.Erase(ctx, now.Revision)
+	return head, leftovers, r.store.Erase(ctx, now, head)
 }
 
 // waiveOnReplicas keeps a replica of the primary from refusing writes once it is promoted. One that is away is left to the

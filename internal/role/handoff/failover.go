@@ -48,7 +48,7 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	if problem.Has(err, problem.Unreachable) {
 		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).
 			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
-			WithHint("Bring back the witness, or the link to it. Do not force etcd to form a new cluster.")
+			WithHint("Bring back the witness, or the link to it. Only if the primary's region and the witness are both certainly down, pass --force with --to.")
 	}
 	if plan.Role.Phase == fleet.Revoked {
 		return p.joinFailover(ctx, plan, wish)

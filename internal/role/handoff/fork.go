@@ -39,7 +39,7 @@ func setOrigin(s situation, m *store.Move) {
 		r.Fork.To = last
 	case h.Target.Number != 0 && h.Target.Number < s.Head.Number:
 		r.Fork = fleet.Fork{To: h.Target, From: last}
-		r.Base = s.Head.Fork(h.Target, r.Grid, s.now)
+		r.Base = s.Head.Fork(h.Target, r.Grid, s.now).NumberedFrom(s.Role.FirstNumber)
 		h.Fork, m.Appends = r.Base.Number, true
 	}
 	r.Course, h.Point = h.Course, r.Origin()

@@ -81,8 +81,13 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 	if plan.Role, err = p.Store.Role(ctx); err != nil {
 		return plan, last, err
 	}
+	// etcd is read after the servers, so it is behind them only if it has gone back.
+	known := database.NewestPins(ctx, p.Config.Cluster(plan.Role.Standby).Servers())
 	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
 	if err != nil {
+		return plan, last, err
+	}
+	if err := known.Check(previous.Role, previous.Head.Marker); err != nil {
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff

@@ -32,6 +32,10 @@ type Env struct {
 	Attempted func(error)
 	// OnHead, if set, is told of the ledger's head, which comes with each renewal at no further cost.
 	OnHead func(fleet.Marker)
+	// Memory is the process's one, for those who renew leases.
+	Memory *Memory
+	// ByOperator says that an operator has given their word that the standby was not promoted.
+	ByOperator bool
 }
 
 // Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.
@@ -51,7 +55,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		if err != nil {
 			return store.Leader{}, err
 		}
-		if err := pinEpoch(ctx, conn, candidate, role); err != nil {
+		if err := pinRole(ctx, conn, candidate, role); err != nil {
 			return store.Leader{}, err
 		}
 		if incumbent.Is(candidate.Leader) {
@@ -79,7 +83,7 @@ func Readmit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role, last
 	if err != nil || !last.Is(o.Leader) {
 		return Admit(ctx, env, conn, role)
 	}
-	return last, pinEpoch(ctx, conn, o, role)
+	return last, pinRole(ctx, conn, o, role)
 }
 
 // Observe asks a server that is out of recovery who it is and what it holds.
@@ -90,20 +94,20 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 	o.Leader = store.Leader{Server: name, Incarnation: o.Incarnation}
 	err = q.QueryRow(ctx, `
 		SELECT system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
-		       coalesce(etcd_cluster, ''), highest_epoch, vouched, coalesce(leased_incarnation::text = $1, false),
-		       tidemark.agreed_time() IS NOT NULL
+		       coalesce(etcd_cluster, ''), identity, identity_since, highest_epoch, reign, changes,
+		       vouched, coalesce(leased_incarnation::text = $1, false), tidemark.agreed_time() IS NOT NULL
 		FROM pg_control_system(), tidemark.pins, tidemark.clock_ceiling`, o.Incarnation).
-		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.HighestEpoch, &o.Vouched, &o.Leased, &o.KnowsTime)
+		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes,
+			&o.Vouched, &o.Leased, &o.KnowsTime)
 	return o, err
 }
 
-// pinEpoch makes the server remember the highest epoch that it has heard of, and refuses a record that is older.
-func pinEpoch(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
-	if role.Epoch <= o.HighestEpoch {
-		return checkEpoch(o, role)
+// pinRole makes the server remember the newest role record that it has heard of, and refuses one that is older.
+func pinRole(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
+	if err := checkRole(o, role); err != nil || role.Version().Compare(o.Known) <= 0 {
+		return err
 	}
-	_, err := q.Exec(ctx, `UPDATE tidemark.pins SET highest_epoch = $1 WHERE highest_epoch < $1`, int64(role.Epoch))
-	return err
+	return database.PinRole(ctx, q, role)
 }
 
 // The reasons for which a server may not lead.

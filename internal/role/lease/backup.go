@@ -66,6 +66,8 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 	if err := k.conn.QueryRow(ctx, `SELECT pg_is_in_recovery()`).Scan(&replica); err != nil || replica {
 		return false
 	}
+	asked := time.Now()
 	state, err := database.ReadState(ctx, k.conn)
+	k.env.Memory.sawLease(asked, state.LeaseLeft)
 	return err == nil && state.LeaseLeft < k.role.Lease*2/3
 }

@@ -101,10 +101,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err := k.conn.QueryRow(ctx, `SELECT tidemark.begin_lease()`).Scan(&token); err != nil {
 		return refused, err
 	}
+	began := time.Now()
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	if err != nil {
 		return refused, err
 	}
+	k.env.Memory.sawLease(began, o.LeaseLeft)
 	// Without the time, the server's commits would carry timestamps from before its restart.
 	if !o.KnowsTime {
 		if err := k.env.Time.Tell(ctx, k.conn); err != nil {
@@ -121,6 +123,13 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
+	// A reign's first leases rest on the handoff that began it, and a failover cannot wait to ask the old primary.
+	first := o.Epoch < k.role.Reign
+	if !first {
+		if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
+			return refused, err
+		}
+	}
 	renewal.ByNeighbour = k.neighbour
 	verdict, err := k.env.Store.Renew(ctx, renewal)
 	if err != nil {
@@ -135,6 +144,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		_, err = Admit(ctx, k.env, k.conn, k.role)
 		return askAnew, err
 	case grant:
+		// Once the reign has a sync point, the standby can be promoted. This node is then only late, or was added.
+		if first && verdict.Head.Epoch >= k.role.Reign {
+			if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
+				return refused, err
+			}
+		}
 		if k.env.OnHead != nil {
 			k.env.OnHead(verdict.Head)
 		}

@@ -20,9 +20,9 @@ const Withheld problem.Code = "lease_withheld"
 // Observation is what a server says of itself.
 type Observation struct {
 	database.State
-	Leader       store.Leader
-	Etcd         string // the etcd cluster that first allowed it a lease, if any has
-	HighestEpoch fleet.Epoch
+	Leader store.Leader
+	Etcd   string            // the etcd cluster that first allowed it a lease, if any has
+	Known  fleet.RoleVersion // of the newest role record that it has acted on
 	// Vouched is the highest clock ceiling that the disk had while its server was allowed a lease. Leased says that this
 	// life of the server has been, so that Vouched is moving.
 	Vouched fleet.Timestamp
@@ -87,7 +87,7 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 	case r.rival.Revision != 0 && now.Before(r.rivalEnds):
 		return withhold("the lease of %q may not have ended", r.rival.Server)
 	}
-	if err := checkEpoch(o, r.role); err != nil {
+	if err := checkRole(o, r.role); err != nil {
 		return store.Renewal{}, err
 	}
 	holder := r.holder
@@ -103,7 +103,7 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 	if o.Etcd != "" && o.Etcd != v.Etcd {
 		return refused, problem.New(store.ForeignEtcd, "cannot renew the lease of server %q: etcd is not the one that it knows", o.Leader.Server).
 			WithDetail("It knows etcd cluster %s, and %s answered. The other region may have taken over through the first.", o.Etcd, v.Etcd).
-			WithHint("If etcd was rebuilt and the other cluster is surely not writable, run: UPDATE tidemark.pins SET etcd_cluster = NULL")
+			WithHint(database.RebuildHint)
 	}
 	if r.learn(v.Role) {
 		return askAnew, nil
@@ -124,10 +124,6 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 	return refused, nil
 }
 
-func checkEpoch(o Observation, role fleet.Role) error {
-	if role.Epoch >= o.HighestEpoch {
-		return nil
-	}
-	return problem.New(store.ForeignEtcd, "could not use the role record of epoch %d: server %q has seen epoch %d", role.Epoch, o.Leader.Server, o.HighestEpoch).
-		WithHint("If this lasts, etcd has been restored from an old snapshot. Bring back its present data.")
+func checkRole(o Observation, role fleet.Role) error {
+	return database.Pins{Role: o.Known}.CheckRole(role)
 }

@@ -32,7 +32,7 @@ func TestTranscripts(t *testing.T) {
 			d.MaybeScanArgs(t, "cluster", &etcd.Etcd)
 			d.MaybeScanArgs(t, "leader", (*string)(&etcd.Leader.Server))
 			d.MaybeScanArgs(t, "own_reign", (*uint64)(&o.Reign))
-			d.MaybeScanArgs(t, "seen", (*uint64)(&o.HighestEpoch))
+			d.MaybeScanArgs(t, "seen", (*uint64)(&o.Known.Epoch))
 			if d.MaybeScanArgs(t, "holder", (*string)(&etcd.Holder.Server)) {
 				etcd.Holder.Revision++
 			}

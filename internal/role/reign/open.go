@@ -34,6 +34,9 @@ func Settle(ctx context.Context, env lease.Env, conn *pgx.Conn, revoked fleet.Ro
 	if err != nil {
 		return err
 	}
+	if err := database.RequireCurrent(ctx, conn, revoked, head); err != nil {
+		return err
+	}
 	_, _, err = history.Settle(ctx, conn, term, head.U)
 	return err
 }
@@ -90,6 +93,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 		return err
 	} else if state.Reign >= role.Reign {
 		return problem.New(problem.Superseded, "cannot open reign %d: server %q is in reign %d", role.Reign, env.Server.Name, state.Reign)
+	}
+	if err := database.RequireCurrent(ctx, conn, role, base); err != nil {
+		return err
 	}
 	switch {
 	case role.Course == fleet.Back:

@@ -153,7 +153,7 @@ func (r *round) step(event barrier.Event) {
 	}
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
-		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now())
+		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(role.FirstNumber)
 		r.proposed.Store(int64(p.U))
 		r.proposals <- r.tail // it has room for every target
 	}

@@ -56,14 +56,19 @@ func (c *Cursor) OrLater() *Cursor {
 func (c *Cursor) ReadThrough(ctx context.Context, head fleet.Marker, each func(fleet.Marker) error) error {
 	for c.next <= head.Number {
 		markers := []fleet.Marker{head}
-		if c.next < head.Number {
+		if !head.IsFirstFrom(c.next) {
 			var err error
 			if markers, err = c.fetch(ctx, int(min(head.Number-c.next, page))); err != nil {
 				return err
 			}
 		}
 		for _, m := range markers {
-			if c.last.Number != 0 && !m.Follows(c.last) {
+			if m.Number > head.Number {
+				break // the page was sized by numbers, and some of those were skipped
+			}
+			// A follower may have seen the last sync points of a lost etcd, which no server stored.
+			skipsLast := m.Predecessor() < c.last.Number && c.last.Number < m.Number
+			if c.last.Number != 0 && !m.Follows(c.last) && !skipsLast {
 				return problem.New(problem.Corrupt, "cannot trust the ledger: sync point %d does not follow %d", m.Number, c.last.Number).
 					WithDetail("It names %s as the hash before it, but that is %s.", m.Previous.Short(), c.last.Hash().Short()).
 					WithHint("Someone other than Tidemark has changed etcd or tidemark.markers. Keep both as evidence.")
@@ -105,13 +110,13 @@ func earlier(a, b []fleet.Marker) []fleet.Marker {
 }
 
 func startsAt(markers []fleet.Marker, number uint64) bool {
-	return len(markers) > 0 && markers[0].Number == number
+	return len(markers) > 0 && markers[0].IsFirstFrom(number)
 }
 
 // unbroken cuts a node's markers at the first gap. Its table has one wherever its cluster was the primary.
 func unbroken(markers []fleet.Marker) []fleet.Marker {
 	for i := 1; i < len(markers); i++ {
-		if markers[i].Number != markers[i-1].Number+1 {
+		if markers[i].Predecessor() != markers[i-1].Number {
 			return markers[:i]
 		}
 	}

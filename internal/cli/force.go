@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// agentsTimeout is how long a forced failover waits for the standby's agents to find the new etcd.
+const agentsTimeout = 30 * time.Second
+
+// withForce gives the failover command its --force. That is a rebuild without the primary, and then the ordinary failover, so
+// a forced one catches up, checks its point and asks for consent just as any other does.
+func withForce(o *options, failover *cobra.Command) *cobra.Command {
+	failover.Long += `
+
+If the primary's region and the witness are both gone, etcd has no quorum. --force then makes a new etcd on the standby's
+member first, on your word that the primary is down. Tidemark cannot check that word: a primary that is only cut off, and
+still reaches the witness, goes on taking writes. One that is down comes back fenced, even together with the old witness.`
+	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, on your word that the primary is down")
+	ordinary := failover.RunE
+	failover.RunE = func(cmd *cobra.Command, args []string) error {
+		if *force {
+			if goOn, err := o.makeQuorum(cmd); err != nil || !goOn {
+				return err
+			}
+		}
+		return ordinary(cmd, args)
+	}
+	return failover
+}
+
+func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
+	ctx := cmd.Context()
+	var c consent
+	c.yes, _ = cmd.Flags().GetBool("yes")
+	c.dryRun, _ = cmd.Flags().GetBool("dry-run")
+	to, _ := cmd.Flags().GetString("to")
+	d, err := o.connect()
+	if err != nil {
+		return false, err
+	}
+	defer d.close()
+	if err := d.transport.RequireOperator("force a failover"); err != nil {
+		return false, err
+	}
+	if d.config.Cluster(fleet.ClusterName(to)).Name == "" {
+		return false, problem.New(problem.BadConfig, "cannot force a failover without --to").WithHint("Give --to the name of the cluster that has survived.")
+	}
+	if _, err := d.store.Role(ctx); !problem.Has(err, problem.Unreachable) {
+		return true, nil // there is nothing to force
+	}
+	lost := d.config.Clusters[0].Name
+	if string(lost) == to {
+		lost = d.config.Clusters[1].Name
+	}
+	builder := o.rebuilder(d, []string{string(lost)})
+	plan, err := builder.Plan(ctx)
+	if err != nil {
+		return false, err
+	}
+	describeRebuild(o.commentary(), plan)
+	if c.dryRun {
+		told := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: fleet.Failover, DryRun: true}
+		return false, o.print(told, func(w io.Writer) { fmt.Fprintf(w, "The failover to %s would follow. Nothing was changed.\n", to) })
+	}
+	if err := c.ask(cmd); err != nil {
+		return false, err
+	}
+	result, err := builder.Run(ctx, plan)
+	if err != nil {
+		return false, err
+	}
+	o.forced = newRebuildResult(plan, result)
+	builder.Say("waiting for the agents of %s to find the new etcd", to)
+	away, err := o.awaitAgents(ctx, result.Role, fleet.ClusterName(to))
+	// The secured watermark went with the old etcd, so only the nodes themselves can say how far there is to catch up.
+	if accepted, _ := cmd.Flags().GetBool("accept-loss"); err == nil && len(away) > 0 && !accepted {
+		return false, problem.New(problem.Refused, "cannot fail over without --accept-loss: the agent of %s in %q is away", handoff.NameNodes(away), to).
+			WithDetail("etcd has been rebuilt. What the standby has received and not applied cannot be caught up without that agent.").
+			WithHint(`Start it, and run "tidemark failover --to %s". Or pass --accept-loss.`, to)
+	}
+	return true, err
+}
+
+// awaitAgents waits until each node of a cluster has been admitted again, which is when its agent is at work. It gives the
+// nodes that were not in time.
+func (o *options) awaitAgents(parent context.Context, role fleet.Role, cluster fleet.ClusterName) ([]fleet.NodeName, error) {
+	d, err := o.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer d.close()
+	ctx, cancel := context.WithTimeout(parent, agentsTimeout)
+	defer cancel()
+	waiting := slices.Clone(role.Nodes)
+	for len(waiting) > 0 && supervise.Pause(ctx, 100*time.Millisecond) == nil {
+		waiting = slices.DeleteFunc(waiting, func(node fleet.NodeName) bool {
+			leader, err := d.store.Leader(ctx, cluster, node)
+			return err == nil && leader.Incarnation != ""
+		})
+	}
+	return waiting, parent.Err()
+}

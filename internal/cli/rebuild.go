@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/rebuild"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
+)
+
+// rebuildResult is the JSON of rebuild.
+type rebuildResult struct {
+	Primary fleet.ClusterName `json:"primary"`
+	Epoch   fleet.Epoch       `json:"epoch"`
+	// Point is the newest sync point that was found. The ledger goes on from FirstNumber.
+	Point       uint64   `json:"point"`
+	FirstNumber uint64   `json:"first_number"`
+	Identity    string   `json:"identity,omitempty"`
+	Unheard     []string `json:"unheard,omitempty"`
+	DryRun      bool     `json:"dry_run,omitempty"`
+}
+
+func newRebuildResult(plan rebuild.Plan, done rebuild.Result) *rebuildResult {
+	role := done.Role
+	return &rebuildResult{
+		Primary: role.Primary, Epoch: role.Epoch, Point: done.Known.Number, FirstNumber: role.FirstNumber, Identity: role.Identity.ID, Unheard: plan.Unheard,
+	}
+}
+
+func rebuildCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rebuild",
+		Short: "Make etcd's contents anew, from the servers' own records",
+		Long: `Run this when etcd has lost its data, was restored from a snapshot, or has lost a majority of its members for good.
+
+It reads the newest role record and sync point from the servers, fences them against every earlier etcd, and writes the
+records again in a new epoch. The primary stays the primary, and the standby keeps its data. The numbers of the sync
+points jump, because the lost etcd may have published some that no server stored. If etcd has no quorum, a new one is made
+on a member that answers, and the others join it when they return. It is safe to repeat.
+
+The leader of every node must answer, in both clusters. --without gives your word that some are down. Tidemark cannot
+check that: if they are only cut off and still have a quorum of the old etcd, they go on taking writes. To promote the
+standby when the primary's region and the witness are both gone, use "tidemark failover --force".`,
+		Example: "  tidemark rebuild --dry-run\n  tidemark rebuild\n  tidemark rebuild --without west",
+		Args:    cobra.NoArgs,
+	}
+	var c consent
+	c.addFlags(cmd)
+	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		d, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		if err := d.transport.RequireOperator("rebuild etcd"); err != nil {
+			return err
+		}
+		builder := o.rebuilder(d, *without)
+		plan, err := builder.Plan(cmd.Context())
+		if err != nil {
+			return err
+		}
+		describeRebuild(o.commentary(), plan)
+		told := rebuildResult{
+			Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, FirstNumber: plan.Role.FirstNumber,
+			Unheard: plan.Unheard, DryRun: c.dryRun,
+		}
+		if c.dryRun {
+			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+		}
+		if err := c.ask(cmd); err != nil {
+			return err
+		}
+		result, err := builder.Run(cmd.Context(), plan)
+		if err != nil {
+			return err
+		}
+		if result.Fenced != nil {
+			o.log.Warn(`some nodes of the primary take no writes yet; "tidemark status" says why`, "error", result.Fenced)
+		}
+		role := result.Role
+		return o.print(newRebuildResult(plan, result), func(w io.Writer) {
+			fmt.Fprintf(w, "etcd is rebuilt. %s is the primary in epoch %d. After sync point %d the ledger goes on with %d.\n",
+				role.Primary, role.Epoch, result.Known.Number, role.FirstNumber)
+			fmt.Fprintln(w, `Agents and coordinators notice by themselves. Check "tidemark status".`)
+		})
+	}
+	return cmd
+}
+
+func (o *options) rebuilder(d *deployment, without []string) rebuild.Rebuilder {
+	started := time.Now()
+	return rebuild.Rebuilder{Config: d.config, Store: d.store, Transport: d.transport, Time: truetime.New(d.config, d.transport), Without: without, Say: func(format string, args ...any) {
+		fmt.Fprintf(o.commentary(), "  %6.2fs  %s\n", time.Since(started).Seconds(), fmt.Sprintf(format, args...))
+	}}
+}
+
+func describeRebuild(w io.Writer, plan rebuild.Plan) {
+	if plan.Finding == "" {
+		fmt.Fprintln(w, "No server contradicts etcd. A rebuild does no harm, but is needed only if you know that etcd was restored.")
+	} else {
+		fmt.Fprintf(w, "Found: %s.\n", plan.Finding)
+	}
+	fmt.Fprintf(w, "By the servers' records %s is the primary, since epoch %d, and the newest sync point is %d.\n", plan.Role.Primary, plan.Role.Reign, plan.Head.Number)
+	if plan.NoQuorum {
+		fmt.Fprintln(w, "A new etcd will be made on one member. Until the others have joined it, the loss of that member stops writes.")
+	}
+	if len(plan.Unheard) > 0 {
+		fmt.Fprintf(w, "These nodes do not answer, and cannot be fenced: %s.\n", strings.Join(plan.Unheard, ", "))
+		fmt.Fprintln(w, "TIDEMARK CANNOT GUARANTEE ONE WRITABLE SIDE. That rests on your word that they are down, and not merely cut off from here.")
+		fmt.Fprintln(w, "If they are running and reach a quorum of the old etcd, they go on taking writes, and those will be lost.")
+		fmt.Fprintln(w, "If they are down, and stay down until this has finished, they come back fenced.")
+	}
+}
+
+func unfenceCommand(o *options) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "unfence",
+		Short: "Let a primary whose leases have lapsed write again, while the standby is away",
+		Long: `Once all of the primary's leases have lapsed for long, as after a loss of power, it asks the standby before it takes
+writes again. The standby may have been promoted by force meanwhile, which the old etcd would not know. If no agent of the
+standby answers, the primary stays fenced, and "tidemark status" shows lease_lapsed.
+
+This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
+It is refused if the standby answers and says so.`,
+		Example: "  tidemark unfence",
+		Args:    cobra.NoArgs,
+	}
+	var c consent
+	c.addFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		d, err := o.connect()
+		if err != nil {
+			return err
+		}
+		defer d.close()
+		if err := d.transport.RequireOperator("unfence the primary"); err != nil {
+			return err
+		}
+		now, err := d.store.Overview(cmd.Context())
+		if err == nil && now.Role.Epoch == 0 {
+			_, err = d.store.Role(cmd.Context()) // for its error
+		}
+		if err != nil {
+			return err
+		}
+		role := now.Role
+		if role.Phase == fleet.Revoked {
+			return problem.New(problem.Refused, "cannot unfence %q: a handoff has revoked its epoch", role.Primary).WithHint(`"tidemark status" shows more.`)
+		}
+		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s by force, both will.\n", role.Primary, role.Epoch, role.Standby)
+		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
+		if c.dryRun {
+			told["dry_run"] = true
+			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
+		}
+		if err := c.ask(cmd); err != nil {
+			return err
+		}
+		var leaders []config.Server
+		for _, node := range role.Nodes {
+			if server, err := d.config.Server(now.Leader(role.Primary, node)); err == nil {
+				leaders = append(leaders, server)
+			}
+		}
+		clock := truetime.New(d.config, d.transport)
+		clock.Ask(cmd.Context())
+		if err := rebuild.Unfence(cmd.Context(), lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock}, role, leaders); err != nil {
+			return err
+		}
+		return o.print(told, func(w io.Writer) { fmt.Fprintf(w, "%s takes writes.\n", role.Primary) })
+	}
+	return cmd
+}

@@ -1,0 +1,104 @@
+package database
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// StaleEtcd is the code for an etcd that knows less than a server does.
+const StaleEtcd problem.Code = "stale_etcd"
+
+// RebuildHint goes with StaleEtcd.
+const RebuildHint = `If this lasts, etcd has lost its data or was restored from an old snapshot. Run "tidemark rebuild".`
+
+// Pins is what a server remembers of etcd. It is how an etcd that has gone back is noticed, and what it is rebuilt from.
+type Pins struct {
+	// Role is the version of the newest role record that the server's agent has acted on.
+	Role fleet.RoleVersion
+	// Cluster is the id of the etcd cluster that first allowed the server a lease under that record's identity, if any has.
+	Cluster string
+	// Point is the newest sync point that the server has both applied and been told of.
+	Point uint64
+}
+
+// ReadPins works on a replica too.
+func ReadPins(ctx context.Context, q Querier) (p Pins, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT identity, identity_since, highest_epoch, reign, changes, coalesce(etcd_cluster, ''), tidemark.newest_point() FROM tidemark.pins`).
+		Scan(&p.Role.Identity, &p.Role.Since, &p.Role.Epoch, &p.Role.Reign, &p.Role.Changes, &p.Cluster, &p.Point)
+	return p, err
+}
+
+// PinRole stores a role record on a leader, unless it has that one or a later one.
+func PinRole(ctx context.Context, q Querier, role fleet.Role) error {
+	v := role.Version()
+	_, err := q.Exec(ctx, `SELECT tidemark.pin_role($1, $2, $3, $4, $5, $6)`, v.Identity, int64(v.Since), int64(v.Epoch), int64(v.Reign), v.Changes, role)
+	return err
+}
+
+// CheckRole refuses a role record that is older than one which the server knows.
+func (p Pins) CheckRole(role fleet.Role) error {
+	if !p.Role.Outdates(role) {
+		return nil
+	}
+	return problem.New(StaleEtcd, "could not use the role record of epoch %d: the server has seen a later one, of epoch %d", role.Epoch, p.Role.Epoch).
+		WithHint(RebuildHint)
+}
+
+// Check also refuses a ledger that lacks a sync point which the server holds. The head must be no older than the pins: it
+// was read after them, or no sync point can have been published since it was.
+func (p Pins) Check(role fleet.Role, head fleet.Marker) error {
+	if err := p.CheckRole(role); err != nil || p.Point <= head.Number {
+		return err
+	}
+	return problem.New(StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and the server holds %d", head.Number, p.Point).
+		WithHint(RebuildHint)
+}
+
+// RequireCurrent must pass before a standby node is rolled back to a head from etcd. Otherwise an etcd that was restored from
+// a snapshot would undo sync points that were published, and then publish their numbers again.
+//
+// The caller holds the apply term. "tidemark rebuild" takes that term after it has pinned a new record, so nothing that
+// passed this under the old one can still change the node.
+func RequireCurrent(ctx context.Context, q Querier, role fleet.Role, head fleet.Marker) error {
+	pins, err := ReadPins(ctx, q)
+	if err != nil {
+		return err
+	}
+	return pins.Check(role, head)
+}
+
+// pinsTimeout is what a server that hangs may cost a handoff.
+const pinsTimeout = 1500 * time.Millisecond
+
+// NewestPins gives the latest role record and sync point that any of these servers knows. It passes over those that do not
+// answer in time. Commands check etcd against the result before they act on what etcd says.
+func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
+	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, server := range servers {
+		all.Go(func() {
+			conn, err := Connect(ctx, server, "pins")
+			if err != nil {
+				return
+			}
+			defer Close(conn)
+			pins, _ := ReadPins(ctx, conn) // a server that is not enrolled knows nothing
+			mu.Lock()
+			defer mu.Unlock()
+			newest.Point = max(newest.Point, pins.Point)
+			if pins.Role.Compare(newest.Role) > 0 {
+				newest.Role = pins.Role
+			}
+		})
+	}
+	all.Wait()
+	return newest
+}

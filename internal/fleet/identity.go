@@ -1,0 +1,58 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/rand"
+	"time"
+)
+
+// Identity names one life of the deployment's records in etcd. "tidemark init" and "tidemark rebuild" each draw a new one.
+//
+// etcd's own revisions cannot do this, because they start again in a new etcd, and repeat in one that was restored.
+type Identity struct {
+	ID string `json:"id"`
+	// Since is the epoch that it began with, which is above that of every earlier identity.
+	Since Epoch     `json:"since"`
+	At    Timestamp `json:"at"`
+	// Forced says that an operator made etcd anew from a minority of its members.
+	Forced bool `json:"forced,omitempty"`
+}
+
+// NewIdentity draws one.
+func NewIdentity(since Epoch, now time.Time) Identity {
+	return Identity{ID: rand.Text(), Since: since, At: TimestampAt(now)}
+}
+
+// RoleVersion orders role records by their contents alone, so that it holds from one etcd to the next. The phase is no part
+// of it. It is zero for no record.
+type RoleVersion struct {
+	Identity string
+	Since    Epoch
+	Epoch    Epoch
+	// Reign decides between two records of one epoch. An etcd that was restored from the middle of a switchover aborts
+	// it, and so reaches the same epoch with the old primary.
+	Reign Epoch
+	// Changes rises whenever a node is added or retired.
+	Changes int
+}
+
+// Version gives the record's place among all that the deployment has had.
+func (r Role) Version() RoleVersion {
+	return RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired)}
+}
+
+// Compare is negative if v is the earlier one.
+func (v RoleVersion) Compare(other RoleVersion) int {
+	return cmp.Or(cmp.Compare(v.Since, other.Since), cmp.Compare(v.Epoch, other.Epoch), cmp.Compare(v.Reign, other.Reign), cmp.Compare(v.Changes, other.Changes))
+}
+
+// Outdates reports whether a server that knows v must not act on a record, because that record may name a deposed primary.
+// A record that merely lists other nodes is harmless.
+func (v RoleVersion) Outdates(role Role) bool {
+	other := role.Version()
+	if v.Identity != other.Identity && v.Since == other.Since {
+		return true
+	}
+	v.Changes = other.Changes
+	return v.Compare(other) > 0
+}

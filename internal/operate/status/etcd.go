@@ -1,0 +1,76 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// codeLapsed is lease.Lapsed.
+const codeLapsed = "lease_lapsed"
+
+// contradiction says how some server knows more than etcd does, if one does.
+func (s *Survey) contradiction() string {
+	if s.EtcdErr != nil || s.Removed {
+		return ""
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Agents)) {
+		pins := s.Agents[name].Status.GetDatabase().GetPins()
+		switch known := pins.Version(); {
+		case known.Epoch == 0:
+		case s.Role.Epoch == 0:
+			return fmt.Sprintf("etcd has no record of this deployment, but %s is in epoch %d", name, known.Epoch)
+		case known.Outdates(s.Role):
+			return fmt.Sprintf("etcd is in epoch %d, but %s has seen a later record, of epoch %d", s.Role.Epoch, name, known.Epoch)
+		case pins.Point > s.Head.Number:
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s holds %d", s.Head.Number, name, pins.Point)
+		case known.Identity == s.Role.Identity.ID && pins.EtcdCluster != "" && pins.EtcdCluster != s.Cluster:
+			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", name)
+		}
+	}
+	return ""
+}
+
+// crossCheck sets Contradiction. A server that answered after etcd did is ahead of it as a matter of course, so only a
+// reading of etcd that began after all answers counts.
+func (s *Survey) crossCheck(ctx context.Context, from *store.Store, patience time.Duration) {
+	if s.contradiction() == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if overview, err := from.Overview(ctx); err == nil {
+		later := *s
+		later.Overview = overview
+		s.Contradiction = later.contradiction()
+	}
+}
+
+// recordsHoldup finds the two states in which etcd's word on who may write is not to be relied on. They come before all else,
+// because each makes the primary look lost, and a failover would be the wrong answer to both.
+func (d *diagnosis) recordsHoldup() (Holdup, bool) {
+	h := Holdup{Server: "etcd", Shards: []string{}, Stage: StagePublish}
+	if d.Contradiction != "" {
+		h.Code, h.Cause = string(database.StaleEtcd), d.Contradiction
+		h.Hint = `etcd has lost its data, or was restored from a snapshot. Run "tidemark rebuild". Nothing is lost meanwhile.`
+		return h, true
+	}
+	for _, server := range d.Config.Cluster(d.Role.Primary).Servers() {
+		said := d.Agents[server.Name].Status
+		if f := said.GetLeaseFailure(); f.GetCode() == codeLapsed && d.EtcdErr == nil && d.Role.Phase != fleet.Revoked && !said.GetDatabase().GetWritable() {
+			h.Code, h.Cause, h.Hint = f.Code, f.Fact, f.Hint
+			return h, true
+		}
+	}
+	return h, false
+}
+
+func (d *diagnosis) noAgentAnswers() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(d.Agents)), func(a Answer) bool { return a.Err == nil })
+}

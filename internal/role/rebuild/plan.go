@@ -1,0 +1,272 @@
+package rebuild
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+const (
+	endOfTime = fleet.Timestamp(math.MaxInt64)
+	// unheardEpochs are passed over if a node does not answer. It may have begun a few that no other server heard of.
+	unheardEpochs = 9
+	// spareNumbers are skipped beyond the most that can have been published.
+	spareNumbers = 1000
+	// clockDoubt is how far the clock of the operator who ran "tidemark init" may have been ahead of the servers'.
+	clockDoubt = time.Hour
+)
+
+// Plan is what a rebuild would write. The functions in this file do no I/O.
+type Plan struct {
+	// Role is the new record: the newest that any server knows, in a new epoch and with a new identity.
+	Role fleet.Role
+	// Head is the newest sync point that is known.
+	Head fleet.Marker
+	// Finding says what is wrong with etcd. It is empty if no server contradicts it.
+	Finding string
+	// Unheard names the nodes that do not answer, and that the operator has vouched for.
+	Unheard []string
+	// NoQuorum says that etcd must first be made anew from a member that answers.
+	NoQuorum bool
+}
+
+// plan decides who is the primary. without names the clusters and servers that the operator says are gone.
+func (e evidence) plan(without []string) (Plan, error) {
+	newest := e.etcd.Role
+	highest := newest.Epoch
+	for _, r := range e.servers {
+		if r.role.Version().Compare(newest.Version()) > 0 {
+			newest = r.role
+		}
+		highest = max(highest, r.role.Epoch, r.state.Epoch, r.state.Reign, r.state.SealedEpoch)
+	}
+	switch {
+	case e.etcd.Removed || newest.Epoch != 0 && len(newest.Nodes) == 0:
+		return Plan{}, problem.New(problem.Refused, "cannot rebuild: Tidemark has been removed from this deployment").
+			WithHint(`Run "tidemark init" to start again, or "tidemark remove" if that was interrupted.`)
+	case newest.Epoch == 0:
+		return Plan{}, problem.New(store.NotInitialised, "cannot rebuild: no server that answers has ever seen a role record").
+			WithHint(`Check the configuration. For a new deployment, run "tidemark init".`)
+	}
+	p := Plan{Finding: e.finding(), NoQuorum: !e.quorum}
+	if p.Finding == "" && newest.Phase != fleet.Open {
+		return p, problem.New(problem.Refused, "cannot rebuild: etcd is well, and a handoff is under way").WithHint(`"tidemark status" shows what it waits for.`)
+	}
+	var err error
+	if p.Unheard, err = e.unheard(newest, without); err != nil {
+		return p, err
+	}
+	if len(p.Unheard) > 0 {
+		highest += unheardEpochs
+	}
+	if chain := e.ledger(newest); len(chain) > 0 {
+		p.Head = chain[len(chain)-1]
+	}
+
+	p.Role = newest
+	role := &p.Role
+	role.Epoch, role.Phase, role.CatchingUp, role.Revision = highest+1, fleet.Open, false, 0
+	role.Identity = fleet.NewIdentity(role.Epoch, e.now)
+	role.Identity.Forced = p.NoQuorum || newest.Identity.Forced && e.etcd.Role.Identity.Forced
+	role.FirstNumber = e.firstNumber(newest, p.Head)
+	role.AddedAfter = nil // these were revisions of the lost etcd
+	// The last sync point of a retired node was noted only in etcd. Without the note, its archive stays as it is.
+	role.Keepers = maps.Clone(role.Keepers)
+	maps.DeleteFunc(role.Keepers, func(node fleet.NodeName, _ fleet.ClusterName) bool {
+		_, noted := e.etcd.LastPoints[node]
+		return !noted
+	})
+	// A failover through an etcd that had gone back names too old a base, and the nodes have refused to open there.
+	if p.Head.Epoch < role.Reign && p.Head.Number > role.Base.Number && !e.anyOpened(role.Reign) {
+		role.Base = p.Head
+	}
+	return p, nil
+}
+
+func (e evidence) anyOpened(reign fleet.Epoch) bool {
+	return slices.ContainsFunc(e.servers, func(r record) bool { return r.state.Side == fleet.Primary && r.state.Reign == reign })
+}
+
+func (e evidence) finding() string {
+	switch {
+	case !e.quorum:
+		return "etcd has no quorum"
+	case e.etcd.Role.Epoch == 0:
+		return "etcd has no record of this deployment"
+	}
+	for _, r := range e.servers {
+		switch {
+		case r.pins.Role.Outdates(e.etcd.Role):
+			return fmt.Sprintf("etcd is in epoch %d, and %s has seen a later record, of epoch %d", e.etcd.Role.Epoch, r.Name, r.pins.Role.Epoch)
+		case r.pins.Point > e.etcd.Head.Number:
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, and %s holds %d", e.etcd.Head.Number, r.Name, r.pins.Point)
+		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:
+			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", r.Name)
+		}
+	}
+	return ""
+}
+
+// unheard requires the leader of every node, on both sides. A majority would not do: the one node that does not answer may
+// be the only one that has opened a later epoch.
+func (e evidence) unheard(role fleet.Role, without []string) (vouchedFor []string, err error) {
+	var missing, toName []string
+	for _, cluster := range []fleet.ClusterName{role.Primary, role.Standby} {
+		var silent []string
+		lost := 0
+		for _, node := range role.Nodes {
+			if _, found := e.leaderOf(cluster, node); found {
+				continue
+			}
+			lost++
+			place, unnamed := fmt.Sprintf("%s-%s", cluster, node), 0
+			for _, r := range e.servers {
+				if r.Cluster == cluster && r.Node == node && r.err != nil && !slices.Contains(without, string(r.Name)) {
+					silent = append(silent, string(r.Name))
+					unnamed++
+				}
+			}
+			listed := slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == cluster && r.Node == node && r.err != nil })
+			if slices.Contains(without, string(cluster)) || listed && unnamed == 0 {
+				vouchedFor = append(vouchedFor, place)
+			} else {
+				missing = append(missing, place)
+			}
+		}
+		if lost == len(role.Nodes) || lost > 0 && len(silent) == 0 {
+			silent = []string{string(cluster)}
+		}
+		toName = append(toName, silent...)
+	}
+	if len(missing) == 0 {
+		return vouchedFor, nil
+	}
+	return nil, problem.New(problem.Refused, "cannot rebuild: no leader of %s answers", some(missing)).
+		WithDetail("It may be the only one that knows of a later handoff, and it cannot be fenced. Nothing was changed.").
+		WithHint(`Bring it back. If it is certainly down, and stays down until this has finished, run "tidemark rebuild --without %s".`, strings.Join(toName, ","))
+}
+
+func some(names []string) string {
+	const most = 4
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+// ledger gives the newest marker that anybody has, after as many of those before it as are known.
+func (e evidence) ledger(role fleet.Role) []fleet.Marker {
+	all := append(slices.Clone(e.others), role.Base, e.etcd.Head)
+	for _, r := range e.servers {
+		all = append(all, r.markers...)
+	}
+	byHash := map[fleet.Digest]fleet.Marker{}
+	for _, m := range all {
+		byHash[m.Hash()] = m
+	}
+	var chain []fleet.Marker
+	m := slices.MaxFunc(all, func(a, b fleet.Marker) int { return cmp.Compare(a.Number, b.Number) })
+	for ; m.Number != 0 && len(chain) < recentMarkers; m = byHash[m.Previous] {
+		chain = append(chain, m)
+	}
+	slices.Reverse(chain)
+	return chain
+}
+
+// firstNumber lies above every number that was published. Servers store markers late and unsynced, so the newest that they
+// have need not be the last. But each sync point takes a line of the grid, so the time since bounds how many there were.
+func (e evidence) firstNumber(role fleet.Role, head fleet.Marker) uint64 {
+	since, until := head.U, fleet.TimestampAt(e.now)
+	if head.Number == 0 {
+		since = role.Identity.At - fleet.Timestamp(clockDoubt.Microseconds())
+	}
+	for _, r := range e.servers {
+		until = max(until, r.state.Clock)
+		for u := range r.sealed {
+			until = max(until, u)
+		}
+	}
+	return max(head.Number, role.FirstNumber) + uint64(max(until.Sub(since), 0)/time.Duration(role.Grid)) + spareNumbers
+}
+
+// furthestCommon gives the highest timestamp above the head that every node of the standby has applied, or 0.
+//
+// The lost etcd may have published it. The primary has then let go of the WAL before it, and a schema change in it cannot be
+// undone, so a node that went back to the head could only be copied again. Whether or not it was published, it may be.
+func (e evidence) furthestCommon(role fleet.Role, head fleet.Marker) (furthest fleet.Timestamp, nodes []record) {
+	for _, node := range role.Nodes {
+		r, found := e.leaderOf(role.Standby, node)
+		if !found || r.state.Side != fleet.Standby || r.state.Reign != role.Reign {
+			return 0, nil
+		}
+		nodes = append(nodes, r)
+	}
+	for _, u := range append(slices.Collect(maps.Keys(nodes[0].sealed)), nodes[0].held...) {
+		if u > max(furthest, head.U) && !slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(u) }) {
+			furthest = u
+		}
+	}
+	return furthest, nodes
+}
+
+// contents gives all that is to be written, for a role record that the servers have been fenced with.
+func (e evidence) contents(role fleet.Role) store.Contents {
+	c := store.Contents{Role: role, Markers: e.ledger(role)}
+	var head fleet.Marker
+	if len(c.Markers) > 0 {
+		head = c.Markers[len(c.Markers)-1]
+	}
+	c.Role.FirstNumber = max(role.FirstNumber, head.Number+spareNumbers)
+	if u, nodes := e.furthestCommon(role, head); u != 0 {
+		var parts []checksum.Part
+		for _, r := range nodes {
+			parts = append(parts, checksum.Part{Name: string(r.Node), Digest: r.sealed[u]})
+		}
+		head = head.Next(role.Epoch, u, len(nodes), checksum.RollUp(checksum.Fleet, parts), e.now).NumberedFrom(c.Role.FirstNumber)
+		c.Markers = append(c.Markers, head)
+	}
+	for _, node := range role.Nodes {
+		c.Incumbents = append(c.Incumbents, e.incumbent(role, role.Primary, node, head), e.incumbent(role, role.Standby, node, head))
+	}
+	return c
+}
+
+// incumbent keeps out a deposed leader of the node, and a primary's disk that lacks what the standby has.
+func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, head fleet.Marker) store.NodeIncumbent {
+	in := store.NodeIncumbent{Cluster: cluster, Node: node, Reign: role.Reign}
+	r, found := e.leaderOf(cluster, node)
+	// With no incarnation, even this very server has to be admitted again, and is judged by the ceiling then.
+	in.Leader = r.state.Leader
+	in.Incarnation = ""
+	neverLeased := r.state.Side == fleet.Primary && r.state.Epoch == 0
+	switch {
+	case cluster != role.Primary && r.state.Side == fleet.Primary && !neverLeased:
+		// An old primary that has not rejoined. A rejoin, or a way back to it, asks whether its disk is its latest.
+		in.Reign, in.Ceiling = r.state.Reign, role.Origin().U
+	case cluster != role.Primary || !found || neverLeased:
+	case head.Epoch >= role.Reign:
+		in.Ceiling = head.U
+	case !r.enrolled || r.state.Epoch >= role.Reign:
+		in.Ceiling = max(r.state.Vouched, 1) // it may have acknowledged commits, so it must not be refilled at the base
+	}
+	return in
+}
+
+// beginning stands in for the lost record of the handoff that began the reign, which a repeat of its command looks for.
+func beginning(role fleet.Role, by string, now time.Time) fleet.Handoff {
+	h := fleet.Handoff{Epoch: role.Reign - 1, Kind: fleet.Switchover, From: role.Standby, To: role.Primary, Point: role.Base}
+	if role.Diverged {
+		h.Kind = fleet.Failover
+	}
+	h.Timeline = []fleet.Entry{{Step: fleet.Done, At: now.Round(0).UTC(), By: "a rebuild by " + by}}
+	return h
+}

@@ -1,0 +1,300 @@
+// Package rebuild makes a deployment's records in etcd anew, from what its servers remember.
+//
+// Every leader keeps the newest role record that its agent has acted on, and the standby's nodes keep the ledger. A rebuild:
+//
+//  1. reads all of them, and takes the newest role record. It never chooses a primary itself.
+//  2. fences each of them with that record in a new epoch and with a new identity. From then on no other etcd, however old
+//     or new, can give them a lease, promote them or roll them back.
+//  3. waits, if some do not answer, until those cannot resume their leases without the others' consent.
+//  4. makes etcd anew from one member, if it has no quorum.
+//  5. writes the records, with a gap in the numbers of the sync points.
+//
+// It can be interrupted anywhere and run again. model/rebuild.pml checks these steps.
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+)
+
+// foundTimeout bounds the wait for an etcd that has been made anew to elect its leader.
+const foundTimeout = time.Minute
+
+// Rebuilder is one run of the command.
+type Rebuilder struct {
+	Config    *config.Config
+	Store     *store.Store
+	Transport *transport.Transport
+	Time      *truetime.Clock
+	// Without names the clusters and servers that the operator says are down.
+	Without []string
+	// Say is told each step as it begins.
+	Say func(format string, args ...any)
+}
+
+// Result is what a rebuild has written.
+type Result struct {
+	Role fleet.Role
+	// Known is the newest sync point that was found. Head is the same, or the one that the rebuild published after the gap.
+	Known, Head fleet.Marker
+	// Fenced says why nodes of the primary that answer take no writes yet.
+	Fenced error
+}
+
+// Plan changes nothing.
+func (b Rebuilder) Plan(ctx context.Context) (Plan, error) {
+	for _, name := range b.Without {
+		if _, err := b.Config.Server(fleet.ServerName(name)); err != nil && b.Config.Cluster(fleet.ClusterName(name)).Name == "" {
+			return Plan{}, problem.New(problem.BadConfig, "cannot find a cluster or a server %q in %s", name, b.Config.Path).WithHint("Correct --without.")
+		}
+	}
+	b.Time.Ask(ctx)
+	e, err := b.gather(ctx, true)
+	if err != nil {
+		return Plan{}, err
+	}
+	plan, err := e.plan(b.Without)
+	if err == nil && plan.NoQuorum {
+		_, err = b.Store.ChooseFounder(ctx, b.Without)
+	}
+	return plan, err
+}
+
+// Run carries out a plan that the operator has seen.
+func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
+	// A person may have taken long to answer.
+	before, err := b.gather(ctx, !shown.NoQuorum)
+	if err != nil {
+		return Result{}, err
+	}
+	plan, err := before.plan(b.Without)
+	if err != nil {
+		return Result{}, err
+	}
+	if plan.Role.Primary != shown.Role.Primary || plan.NoQuorum != shown.NoQuorum {
+		return Result{}, changed()
+	}
+	role := plan.Role
+
+	b.Say("fencing the servers against every earlier etcd")
+	if err := eachLeader(before, role, func(r record) error { return fence(ctx, r, role) }); err != nil {
+		return Result{}, problem.New(problem.Unreachable, "could not fence every server: %w", err).
+			WithHint("Run this again. The servers that were fenced get no leases until it has finished.")
+	}
+	if len(plan.Unheard) > 0 {
+		wait := lease.OutlastLapse(role.Lease)
+		b.Say("waiting %v, after which %s cannot resume any lease unaided", wait.Round(time.Second), some(plan.Unheard))
+		if err := supervise.Pause(ctx, wait); err != nil {
+			return Result{}, err
+		}
+	}
+	after, err := b.settle(ctx, role)
+	if err != nil {
+		return Result{}, err
+	}
+	etcd := b.Store
+	if !after.quorum {
+		if etcd, err = b.found(ctx); err != nil {
+			return Result{}, err
+		}
+		defer etcd.Close()
+	}
+	result, err := b.install(ctx, etcd, after, role)
+	if err != nil {
+		return result, err
+	}
+
+	// Their agents would ask the standby first, which may be among those that are gone.
+	var answering []config.Server
+	for _, node := range role.Nodes {
+		if r, found := after.leaderOf(role.Primary, node); found {
+			answering = append(answering, r.Server)
+		}
+	}
+	result.Fenced = Unfence(ctx, lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}, result.Role, answering)
+	return result, nil
+}
+
+func changed() error {
+	return problem.New(problem.Superseded, "could not rebuild: the deployment changed meanwhile").WithHint("Run this again.")
+}
+
+// eachLeader works on all enrolled leaders of the members at once, and lets every one finish.
+func eachLeader(e evidence, role fleet.Role, work func(record) error) error {
+	var mu sync.Mutex
+	var failures []error
+	var all sync.WaitGroup
+	for _, cluster := range []fleet.ClusterName{role.Primary, role.Standby} {
+		for _, node := range role.Nodes {
+			if r, _ := e.leaderOf(cluster, node); r.enrolled {
+				all.Go(func() {
+					if err := work(r); err != nil {
+						mu.Lock()
+						defer mu.Unlock()
+						failures = append(failures, fmt.Errorf("%s: %w", r.Name, err))
+					}
+				})
+			}
+		}
+	}
+	all.Wait()
+	return errors.Join(failures...)
+}
+
+// fence is durable, on the node's replica too, before it returns.
+func fence(ctx context.Context, r record, role fleet.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := database.PinRole(ctx, conn, role); err != nil {
+		return err
+	}
+	if r.Cluster != role.Primary {
+		// An etcd that had gone back may have given it a lease. This also voids the tokens of renewals in flight.
+		if _, err := conn.Exec(ctx, `SELECT tidemark.void_lease(true)`); err != nil {
+			return err
+		}
+	}
+	if r.state.Side == fleet.Standby {
+		_, err = history.TakeTerm(ctx, conn) // see database.RequireCurrent
+	}
+	return err
+}
+
+// settle reads the servers again, now that the standby's nodes stand still.
+func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error) {
+	e, err := b.gather(ctx, true)
+	if err != nil {
+		return e, err
+	}
+	if _, err := e.unheard(role, b.Without); err != nil {
+		return e, err
+	}
+	if slices.ContainsFunc(e.servers, func(r record) bool { return r.role.Version().Compare(role.Version()) > 0 }) {
+		return e, changed()
+	}
+	if !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == role.Standby && r.pins.Point > 0 }) {
+		e.readArchive(ctx, b.Config)
+	}
+	var head fleet.Marker
+	if chain := e.ledger(role); len(chain) > 0 {
+		head = chain[len(chain)-1]
+	}
+	// The digest of a prepared batch cannot be read. It is about to be published, so it may be committed.
+	u, nodes := e.furthestCommon(role, head)
+	for _, r := range nodes {
+		if slices.Contains(r.held, u) {
+			i := slices.IndexFunc(e.servers, func(other record) bool { return other.Name == r.Name })
+			if err := errors.Join(commitHeld(ctx, r.Server, u), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
+				return e, err
+			}
+		}
+	}
+	return e, nil
+}
+
+func commitHeld(ctx context.Context, server config.Server, u fleet.Timestamp) error {
+	conn, err := database.Connect(ctx, server, "rebuild")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	term, err := history.TakeTerm(ctx, conn)
+	if err == nil {
+		_, _, err = history.Settle(ctx, conn, term, u)
+	}
+	return err
+}
+
+// found gives a way to the new etcd. b.Store may be bound to the old one.
+func (b Rebuilder) found(ctx context.Context) (*store.Store, error) {
+	founder, err := b.Store.ChooseFounder(ctx, b.Without)
+	if err != nil {
+		return nil, err
+	}
+	b.Say("making a new etcd on member %s; the others join it when they can", founder)
+	if err := b.Store.Found(ctx, founder); err != nil {
+		return nil, err
+	}
+	only := *b.Config
+	only.Etcd = slices.DeleteFunc(slices.Clone(only.Etcd), func(m config.EtcdMember) bool { return m.Name != founder })
+	// Each attempt has a Store of its own, since one that the old etcd has answered stays bound to that.
+	for giveUp := time.Now().Add(foundTimeout); time.Now().Before(giveUp); {
+		if err := supervise.Pause(ctx, 250*time.Millisecond); err != nil {
+			return nil, err
+		}
+		etcd, err := store.Open(&only, "", b.Transport)
+		if err != nil {
+			return nil, err
+		}
+		attempt, cancel := context.WithTimeout(ctx, 2*time.Second)
+		_, err = etcd.Role(attempt)
+		cancel()
+		if problem.Has(err, store.NotInitialised) {
+			return etcd, nil
+		}
+		etcd.Close()
+	}
+	return nil, problem.New(problem.Unreachable, "could not reach the new etcd on member %q", founder).WithHint("Read that member's log, and run this again.")
+}
+
+func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, role fleet.Role) (result Result, err error) {
+	if chain := e.ledger(role); len(chain) > 0 {
+		result.Known = chain[len(chain)-1]
+	}
+	role.Identity.Forced = role.Identity.Forced || !e.quorum
+	contents := e.contents(role)
+	if len(contents.Markers) > 0 {
+		result.Head = contents.Markers[len(contents.Markers)-1]
+	}
+	if role.Reign > 1 {
+		kept, err := etcd.Standing(ctx, role.Reign-1)
+		if err != nil {
+			return result, err
+		}
+		if kept.Handoff.Step() != fleet.Done {
+			contents.Handoffs = []fleet.Handoff{beginning(role, b.Transport.Who().Name, e.now)}
+		}
+	}
+	b.Say("writing the records")
+	result.Role, err = etcd.Install(ctx, e.etcd.Role.Revision, contents)
+	return result, err
+}
+
+// Unfence gives these servers of the primary a lease each, on the operator's word that the standby has not been promoted.
+func Unfence(ctx context.Context, env lease.Env, role fleet.Role, servers []config.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout+lease.Outlast(role.Lease))
+	defer cancel()
+	env.Memory, env.Log = new(lease.Memory), slog.New(slog.DiscardHandler)
+	failures := make([]error, len(servers))
+	var all sync.WaitGroup
+	for i, server := range servers {
+		all.Go(func() {
+			own := env
+			own.Server = server
+			failures[i] = lease.Unfence(ctx, own, role)
+		})
+	}
+	all.Wait()
+	return errors.Join(failures...)
+}

@@ -1,0 +1,201 @@
+package rebuild
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+const (
+	// serverTimeout bounds all that is asked of one server, and archiveTimeout the search for the archive's newest marker.
+	serverTimeout  = 15 * time.Second
+	archiveTimeout = time.Minute
+	// recentMarkers is how many are put back into etcd. A node that lacks older ones takes them from the others.
+	recentMarkers = 200
+	// recentBatches is far more than a node can have sealed beyond the last sync point.
+	recentBatches = 64
+)
+
+// evidence is all that is left of the deployment's records.
+type evidence struct {
+	servers []record
+	etcd    store.Overview // as it is now: empty, old or current
+	quorum  bool
+	// others are markers from etcd and the archive.
+	others []fleet.Marker
+	now    time.Time
+}
+
+// record is what one server says.
+type record struct {
+	config.Server
+	err      error // it did not answer, and nothing below is set
+	leader   bool  // it is out of recovery
+	enrolled bool  // if not, nothing below is set
+
+	pins    database.Pins
+	role    fleet.Role // the pinned record, or zero
+	markers []fleet.Marker
+
+	// These are a leader's.
+	state   lease.Observation
+	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
+	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
+	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
+}
+
+func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
+	cfg, s := b.Config, b.Store
+	var e evidence
+	for _, cluster := range cfg.Clusters {
+		for _, server := range cluster.Servers() {
+			e.servers = append(e.servers, record{Server: server})
+		}
+	}
+	var all sync.WaitGroup
+	for i := range e.servers {
+		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
+	}
+	all.Wait()
+	for _, r := range e.servers {
+		if problem.Has(r.err, problem.WrongPeer) {
+			return e, r.err
+		}
+	}
+	// After the servers, so that an etcd which is well is never behind them.
+	if askEtcd {
+		if err := e.readEtcd(ctx, s); err != nil {
+			return e, err
+		}
+	}
+	var agreed bool
+	if e.now, agreed = b.Time.Now(); !agreed {
+		e.now = time.Now()
+	}
+	return e, ctx.Err()
+}
+
+func (e *evidence) readEtcd(ctx context.Context, s *store.Store) (err error) {
+	if e.etcd, err = s.Overview(ctx); problem.Has(err, problem.Unreachable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	e.quorum = true
+	head := e.etcd.Head
+	e.others, err = s.Markers(ctx, head.Number-min(head.Number, head.Skipped+recentMarkers), 2*recentMarkers)
+	return err
+}
+
+// readArchive adds the archive's newest marker. Without it the ledger would go on from an older one, which is safe.
+func (e *evidence) readArchive(ctx context.Context, cfg *config.Config) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	if cfg.Archive.URL == "" {
+		return
+	}
+	a, err := archive.Open(cfg)
+	if err != nil {
+		return
+	}
+	if view, err := a.View(ctx); err == nil {
+		markers, _ := view.Markers(ctx, view.Span().To.Number, 1)
+		e.others = append(e.others, markers...)
+	}
+}
+
+func (r *record) read(ctx context.Context, deployment string) error {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	read := record{Server: r.Server, leader: conn.PgConn().ParameterStatus("in_hot_standby") != "on"}
+	err = database.CheckIdentity(ctx, conn, deployment, r.Server)
+	if problem.Has(err, database.NotEnrolled) {
+		*r = read
+		return nil
+	}
+	if err == nil {
+		err = read.readEnrolled(ctx, conn)
+	}
+	if err == nil {
+		*r = read
+	}
+	return err
+}
+
+func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
+	r.enrolled = true
+	if r.pins, err = database.ReadPins(ctx, conn); err != nil {
+		return err
+	}
+	var from uint64
+	if err := conn.QueryRow(ctx, `
+		SELECT coalesce(role, '{}'), (SELECT coalesce(min(number), 0) FROM (SELECT number FROM tidemark.markers ORDER BY number DESC LIMIT $1) newest)
+		FROM tidemark.pins`, recentMarkers).Scan(&r.role, &from); err != nil {
+		return err
+	}
+	if r.markers, err = history.Markers(ctx, conn, from, 2*recentMarkers); err != nil {
+		return err
+	}
+	r.markers = dropStrays(r.markers, r.pins.Point)
+	if !r.leader {
+		return nil
+	}
+	if r.state, err = lease.Observe(ctx, conn, r.Name); err != nil {
+		return err
+	}
+	if err := conn.QueryRow(ctx, `
+		SELECT coalesce((SELECT ready_at FROM tidemark.copy), 0), ARRAY(
+			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database())`).
+		Scan(&r.readyAt, &r.held); err != nil {
+		return err
+	}
+	batches, err := history.Before(ctx, conn, endOfTime, 0, recentBatches)
+	r.sealed = map[fleet.Timestamp]fleet.Digest{}
+	for _, b := range batches {
+		r.sealed[b.U] = b.Digest
+	}
+	return err
+}
+
+// dropStrays cuts off a table's last rows if they neither have a batch nor continue the chain. Those were never published.
+func dropStrays(markers []fleet.Marker, applied uint64) []fleet.Marker {
+	for i, m := range markers {
+		if m.Number > applied && i > 0 && !m.Follows(markers[i-1]) && applied > 0 {
+			return markers[:i]
+		}
+	}
+	return markers
+}
+
+// leaderOf gives the server that leads a node, among those that answer. Of two, the one on the later timeline was promoted.
+func (e evidence) leaderOf(cluster fleet.ClusterName, node fleet.NodeName) (leader record, found bool) {
+	for _, r := range e.servers {
+		if r.Cluster == cluster && r.Node == node && r.leader && (!found || r.state.Leader.Timeline > leader.state.Leader.Timeline) {
+			leader, found = r, true
+		}
+	}
+	return leader, found
+}
+
+// holds reports whether the node has applied exactly the changes up to u, or has them prepared.
+func (r record) holds(u fleet.Timestamp) bool {
+	_, sealed := r.sealed[u]
+	return u >= r.readyAt && (sealed || slices.Contains(r.held, u))
+}

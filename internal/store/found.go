@@ -1,0 +1,47 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// ChooseFounder names a member that could be made into a new etcd. It prefers those that are at none of the lost sites.
+func (s *Store) ChooseFounder(ctx context.Context, lostSites []string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	failures := make([]error, len(s.members))
+	var all sync.WaitGroup
+	for i, m := range s.members {
+		all.Go(func() {
+			if _, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{DryRun: true}); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", m.Name, wire.FromStatus(err))
+			}
+		})
+	}
+	all.Wait()
+	for _, atLostSite := range []bool{false, true} {
+		for i, m := range s.members {
+			if failures[i] == nil && slices.Contains(lostSites, m.Site) == atLostSite {
+				return m.Name, nil
+			}
+		}
+	}
+	return "", problem.New(problem.Refused, "cannot rebuild: etcd has no quorum, and no member can be made into a new one").
+		WithDetail("%v", errors.Join(failures...)).
+		WithHint(`Start "tidemark witness" for a member, with an empty disk if need be. If etcd is your own, start a new, empty one at its addresses.`)
+}
+
+// Found has a member give up its data, and start a new etcd of which it is the only member.
+func (s *Store) Found(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, 6*requestTimeout)
+	defer cancel()
+	m := s.members[slices.IndexFunc(s.members, func(m member) bool { return m.Name == name })]
+	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{})
+	return wire.FromStatus(err)
+}

@@ -1,0 +1,318 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/oracle"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func rebuildScenarios() []Scenario {
+	probed := func(s *Setup) {
+		fewShards(s)
+		s.Audit = true
+	}
+	return []Scenario{{
+		Name: "lost-etcd", Summary: "all of etcd is lost after a switchover; init is refused, and a rebuild goes on with no copy",
+		Full: Extent{Faults: 12}, Short: Extent{Faults: 2}, Setup: probed,
+		Play: inTurn(switchover, copying(nothing, lostEtcd)),
+	}, {
+		Name: "old-etcd", Summary: "etcd is restored from a snapshot some sync points old, and neither repeats a number nor wipes the standby",
+		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: probed,
+		Play: repeat(copying(nothing, etcdSomePointsOld)),
+	}, {
+		Name: "etcd-before-failover", Summary: "etcd is restored from before a failover, and the deposed primary returns to it and stays fenced",
+		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: probed,
+		Play: repeat(copying(nothing, etcdBeforeFailover)),
+	}, {
+		Name: "etcd-amid-kills", Summary: "etcd is lost or rolled back while agents, coordinators or servers are down, and is rebuilt",
+		Full: Extent{Faults: 40}, Short: Extent{Faults: 2}, Setup: probed,
+		Play: repeat(copying(nothing, func(ctx context.Context, r *Run) error {
+			kills, losses := killFaults(), etcdFaults()
+			if err := kills[r.Random.IntN(len(kills))].Inject(ctx, r); err != nil {
+				return err
+			}
+			return losses[r.Random.IntN(len(losses))].Inject(ctx, r)
+		})),
+	}, {
+		Name: "forced-failover", Summary: "the primary's region and the witness are lost, the standby is promoted by force, and they return together",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
+		Setup: func(s *Setup) {
+			probed(s)
+			s.Lab.Tune = func(c *config.Config) { c.Lease = 3 * time.Second } // it waits for five
+		},
+		Play: repeat(copying(nothing, forcedFailover)),
+	}, {
+		Name: "lapsed-leases", Summary: "the primary's region restarts while the standby's is down, and takes writes only on the operator's word",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: fewShards,
+		Play: repeat(copying(nothing, lapsedLeases)),
+	}}
+}
+
+// etcdFaults need no healthy lab.
+func etcdFaults() []Fault {
+	return []Fault{
+		{Name: "lose-etcd", Weight: 1, Inject: func(ctx context.Context, r *Run) error { return r.LoseEtcdAndRebuild(ctx, emptyDisk) }},
+		{Name: "roll-back-etcd", Weight: 1, Inject: func(ctx context.Context, r *Run) error { return r.LoseEtcdAndRebuild(ctx, oldDisk) }},
+	}
+}
+
+// LoseEtcdAndRebuild empties all of etcd, or takes it back by a few seconds, amid whatever else is wrong. The operator tries a
+// rebuild as things are. If that is refused, because a server or etcd cannot be reached, they mend the lab and try again.
+func (r *Run) LoseEtcdAndRebuild(ctx context.Context, loss diskLoss) error {
+	if err := r.harmEtcd(ctx, loss); err != nil {
+		return err
+	}
+	if err := r.Linger(ctx, 0, 8*time.Second); err != nil { // both sides of a lease
+		return err
+	}
+	err := r.TryRebuild(ctx, r.Standby())
+	if err == nil {
+		return nil
+	}
+	r.Logf("%v", err)
+	if err := r.Mend(ctx); err != nil {
+		return err
+	}
+	return r.Rebuild(ctx)
+}
+
+func (r *Run) harmEtcd(ctx context.Context, loss diskLoss) error {
+	if loss == emptyDisk {
+		r.Fault("lose-etcd", "")
+		return r.Lab.LoseEtcd(ctx)
+	}
+	if err := errors.Join(r.Lab.SnapshotEtcd(ctx), r.Linger(ctx, 200*time.Millisecond, 3*time.Second)); err != nil {
+		return err
+	}
+	r.Fault("roll-back-etcd", "")
+	return r.Lab.RollBackEtcd(ctx)
+}
+
+// TryRebuild runs "tidemark rebuild" once, and tells the oracle of the gap that it reports.
+func (r *Run) TryRebuild(ctx context.Context, site string, flags ...string) error {
+	var told struct {
+		oracle.Rebuild
+		Primary string
+	}
+	began := time.Now()
+	if err := r.Tidemark(ctx, site, &told, append([]string{"rebuild", "--yes"}, flags...)...); err != nil {
+		return err
+	}
+	r.AddRebuild(told.Rebuild)
+	r.Figure("rebuild", time.Since(began))
+	r.Logf("etcd is rebuilt in epoch %d; after sync point %d comes %d", told.Epoch, told.Point, told.FirstNumber)
+	return nil
+}
+
+// Rebuild repeats TryRebuild until it succeeds.
+func (r *Run) Rebuild(ctx context.Context) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error { return r.TryRebuild(ctx, r.Standby()) })
+}
+
+// awaitAdvice waits until "tidemark status" at a site quotes a command, and fails if it quotes a harmful one meanwhile.
+func (r *Run) awaitAdvice(ctx context.Context, site, command string) error {
+	var misled error
+	err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		var seen struct {
+			Summary     string
+			HoldingBack []struct{ Hint string } `json:"holding_back"`
+		}
+		err := r.Tidemark(ctx, site, &seen, "status")
+		advice := fmt.Sprint(seen)
+		if seen.Summary == `run "tidemark init"` {
+			misled = fmt.Errorf("status at %s says: %s", site, advice)
+		} else if !strings.Contains(advice, `"tidemark `+command+`"`) {
+			return fmt.Errorf("status at %s does not advise %q: %s (%v)", site, command, advice, err)
+		}
+		return nil
+	})
+	return errors.Join(err, misled)
+}
+
+// expectRefusals runs what an operator might try in place of a rebuild. Each must refuse, and point to it.
+func (r *Run) expectRefusals(ctx context.Context) error {
+	for _, command := range [][]string{{"init"}, {"failover", "--yes", "--accept-loss"}, {"switchover", "--yes"}, {"remove", "--yes"}} {
+		if err := r.Tidemark(ctx, r.Standby(), new(any), command...); err == nil || !strings.Contains(err.Error(), `"tidemark rebuild"`) {
+			return fmt.Errorf("%q should have been refused in favour of a rebuild, and gave: %v", command[0], err)
+		}
+	}
+	return nil
+}
+
+// expectFenced watches a cluster's leaders for a while. The oracle judges what the probes get; this names the cause at once.
+func (r *Run) expectFenced(ctx context.Context, cluster string, length time.Duration) error {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		for _, server := range r.Lab.Leaders(cluster) {
+			if writable, _ := trial.Ask[bool](ctx, server.AdminConninfo, `SELECT writable FROM tidemark.state()`); writable {
+				return fmt.Errorf("%s takes writes", server.Name)
+			}
+		}
+		if err := trial.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func lostEtcd(ctx context.Context, r *Run) error {
+	if err := r.harmEtcd(ctx, emptyDisk); err != nil {
+		return err
+	}
+	return r.noticeAndRebuild(ctx)
+}
+
+func etcdSomePointsOld(ctx context.Context, r *Run) error {
+	if err := r.Lab.SnapshotEtcd(ctx); err != nil {
+		return err
+	}
+	// Long enough for the primary to let go of the WAL that the snapshot's head would need.
+	if err := r.keepPublishing(ctx, 2*time.Second); err != nil {
+		return err
+	}
+	r.Fault("roll-back-etcd", "")
+	if err := r.Lab.RollBackEtcd(ctx); err != nil {
+		return err
+	}
+	// Processes that start afresh remember nothing that could warn them.
+	if err := r.Lab.Restart(ctx, "coordinator:all", "agent:"+r.Standby()); err != nil {
+		return err
+	}
+	return r.noticeAndRebuild(ctx)
+}
+
+func (r *Run) noticeAndRebuild(ctx context.Context) error {
+	if err := r.awaitAdvice(ctx, r.Standby(), "rebuild"); err != nil {
+		return err
+	}
+	if err := errors.Join(r.expectRefusals(ctx), r.expectFenced(ctx, r.Standby(), 2*time.Second)); err != nil {
+		return err
+	}
+	stored, err := trial.Ask[int64](ctx, r.pickLeader(r.Standby()).AdminConninfo, `SELECT max(number) FROM tidemark.sync_points`)
+	if err != nil {
+		return err
+	}
+	if err := r.Rebuild(ctx); err != nil {
+		return err
+	}
+	if _, err := r.AwaitFresh(ctx); err != nil {
+		return err
+	}
+	// What an auditor could ask for before, they can ask for afterwards.
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.Tidemark(ctx, r.Standby(), new(any), "verify", "--archive", "--point", fmt.Sprint(stored))
+	})
+}
+
+// etcdBeforeFailover gives the deposed primary an etcd that still names it, first with no way to the new primary.
+func etcdBeforeFailover(ctx context.Context, r *Run) error {
+	old := r.Primary()
+	if err := errors.Join(r.Lab.SnapshotEtcd(ctx), r.Lab.Kill(ctx, old)); err != nil {
+		return err
+	}
+	failover, err := r.Handoff(ctx, "failover")
+	if err != nil {
+		return err
+	}
+	r.Fault("roll-back-etcd", "to before the failover from "+old)
+	if err := errors.Join(r.Lab.Partition(ctx, old, r.Primary()), r.Lab.RollBackEtcd(ctx), r.Lab.Start(ctx, old)); err != nil {
+		return err
+	}
+	if err := r.awaitAdvice(ctx, old, "unfence"); err != nil {
+		return errors.Join(r.expectFenced(ctx, old, time.Second), err)
+	}
+	if err := errors.Join(r.expectFenced(ctx, old, 2*time.Second), r.Lab.Heal(ctx), r.awaitAdvice(ctx, old, "rebuild")); err != nil {
+		return err
+	}
+	if err := r.Tidemark(ctx, old, new(any), "unfence", "--yes"); err == nil {
+		return fmt.Errorf("%s was unfenced, although %s answers that it has taken over", old, r.Primary())
+	}
+	if err := errors.Join(r.expectFenced(ctx, old, 2*time.Second), r.Rebuild(ctx), r.expectCommits(ctx)); err != nil {
+		return err
+	}
+	return r.Rejoin(ctx, failover)
+}
+
+// forcedFailover ends as a loss of power does: the old primary and the witness return together, and are a majority of the old
+// etcd. At first they have no way to the new primary.
+func forcedFailover(ctx context.Context, r *Run) error {
+	old, survivor := r.Primary(), r.Standby()
+	// One node has changes in its spool alone, which the oracle requires the failover to keep.
+	r.Fault("forced-failover", "from "+old)
+	held, server := make(chan error, 1), r.pickLeader(survivor)
+	go func() { held <- holdApply(ctx, server, 4*time.Second) }()
+	if err := errors.Join(trial.Sleep(ctx, 3*time.Second), r.Lab.Kill(ctx, old, topology.Witness), <-held); err != nil {
+		return err
+	}
+	if err := r.Tidemark(ctx, survivor, new(any), "failover", "--yes", "--to", survivor); err == nil || !strings.Contains(err.Error(), "--force") {
+		return fmt.Errorf("a failover with no quorum should be refused, and name --force: %v", err)
+	}
+	failover, err := r.Handoff(ctx, "failover", "--force")
+	if err != nil {
+		return err
+	}
+	if err := r.expectCommits(ctx); err != nil {
+		return err
+	}
+	// The new etcd must survive a restart of its only member.
+	if err := errors.Join(r.Lab.Restart(ctx, "etcd:"+survivor), r.Lab.Partition(ctx, survivor), r.Lab.Start(ctx, old, topology.Witness)); err != nil {
+		return err
+	}
+	if err := r.awaitAdvice(ctx, old, "unfence"); err != nil {
+		return errors.Join(r.expectFenced(ctx, old, time.Second), err)
+	}
+	if err := errors.Join(r.expectFenced(ctx, old, 3*time.Second), r.expectCommits(ctx), r.Rejoin(ctx, failover)); err != nil {
+		return err
+	}
+	return r.awaitWholeEtcd(ctx)
+}
+
+func (r *Run) awaitWholeEtcd(ctx context.Context) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		var seen struct {
+			Answering int `json:"etcd_answering"`
+		}
+		if err := r.Tidemark(ctx, r.Primary(), &seen, "status"); seen.Answering < len(topology.Sites()) {
+			return fmt.Errorf("only %d members of etcd answer (%v)", seen.Answering, err)
+		}
+		return nil
+	})
+}
+
+func lapsedLeases(ctx context.Context, r *Run) error {
+	primary := r.Primary()
+	r.Fault("kill-region", r.Standby())
+	if err := r.Lab.Kill(ctx, r.Standby()); err != nil {
+		return err
+	}
+	// Neither the restart of a server with its agent, nor that of the witness, needs a person.
+	for _, target := range []string{r.pickLeader(primary).Name, topology.Witness} {
+		if err := errors.Join(r.Lab.Restart(ctx, target), r.awaitWritable(ctx, primary)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(r.Lab.Restart(ctx, primary), r.awaitAdvice(ctx, primary, "unfence"), r.expectFenced(ctx, primary, time.Second)); err != nil {
+		return err
+	}
+	return errors.Join(r.Tidemark(ctx, primary, new(any), "unfence", "--yes"), r.awaitWritable(ctx, primary), r.expectCommits(ctx))
+}
+
+func (r *Run) awaitWritable(ctx context.Context, cluster string) error {
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		if slices.ContainsFunc(r.Lab.Leaders(cluster), func(s rig.Server) bool {
+			writable, _ := trial.Ask[bool](ctx, s.AdminConninfo, `SELECT writable AND lease_ms > 4000 FROM tidemark.state()`)
+			return !writable
+		}) {
+			return fmt.Errorf("a node of %s has no fresh lease", cluster)
+		}
+		return nil
+	})
+}
