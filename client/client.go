@@ -24,6 +24,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // Server says how to reach one or more of a node's servers.
@@ -49,6 +51,8 @@ type Config struct {
 	Warm int
 	// Patience is how long a call waits for a node to have a primary, and goes on retrying. The default is a minute.
 	Patience time.Duration
+	// Tracer, if there is one, is given to every connection, for logs and for distributed tracing.
+	Tracer pgx.QueryTracer
 }
 
 // Timestamp orders commits across the fleet. It is roughly microseconds since 1970.
@@ -83,7 +87,7 @@ func New(config Config) (*Client, error) {
 		if server.Node == "" || strings.ContainsAny(server.Node, `:@'\`) {
 			return nil, fmt.Errorf("%q cannot be the name of a node", server.Node)
 		}
-		endpoints, err := parseEndpoints(server, config.Connections)
+		endpoints, err := parseEndpoints(server, config)
 		if err != nil {
 			return nil, fmt.Errorf("cannot parse a conninfo of node %q: %w", server.Node, err)
 		}

@@ -18,15 +18,16 @@ type endpoint struct {
 	config        *pgxpool.Config
 }
 
-func parseEndpoints(server Server, connections int) ([]*endpoint, error) {
+func parseEndpoints(server Server, shared Config) ([]*endpoint, error) {
 	all, err := pgxpool.ParseConfig(server.Conninfo)
 	if err != nil {
 		return nil, err
 	}
-	all.MaxConns = cmp.Or(int32(connections), all.MaxConns)
+	all.MaxConns = cmp.Or(int32(shared.Connections), all.MaxConns)
 	first := all.ConnConfig
 	first.ValidateConnect = nil // we choose the server ourselves
 	first.OnNotice = keepReceipt
+	first.Tracer = shared.Tracer
 	hosts := append([]*pgconn.FallbackConfig{{Host: first.Host, Port: first.Port, TLSConfig: first.TLSConfig}}, first.Fallbacks...)
 
 	var endpoints []*endpoint

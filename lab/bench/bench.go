@@ -66,6 +66,10 @@ type Options struct {
 	Commit      string        // of this build
 	Log         io.Writer
 	Tune        func(*config.Config)
+	Replicas    int // of each node
+	Documents   int // in each shard, as in payments.Layout
+	// Populate, if there is one, adds to the payments data before Tidemark is set up.
+	Populate func(context.Context, *rig.Lab) error
 }
 
 // run is a lab with something that replicates it.
@@ -85,6 +89,8 @@ func start(ctx context.Context, o Options) (*run, error) {
 			enrolled = time.Now()
 		}
 	}}
+	lab.Replicas = o.Replicas
+	lab.Populate = o.Populate
 	lab.Mode, lab.Settings = o.Peer.needs()
 	lab.Settings = append(lab.Settings, o.Settings...)
 	lab.Tune = func(c *config.Config) {
@@ -94,7 +100,7 @@ func start(ctx context.Context, o Options) (*run, error) {
 		}
 	}
 	var err error
-	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed})
+	r.Trial, err = trial.Start(ctx, lab, payments.Layout{Nodes: o.Nodes, Shards: o.Nodes * shardsPerNode, Accounts: o.Accounts, Seed: o.Seed, Documents: o.Documents})
 	if err != nil {
 		return nil, err
 	}

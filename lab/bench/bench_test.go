@@ -32,6 +32,21 @@ func options(t *testing.T, peer bench.Peer) bench.Options {
 // wrong counts the violations that a busy machine cannot explain.
 func wrong(f trial.Findings) int { return f.Violations - f.ByRule[bench.SlowPrimary] }
 
+func TestAWeekDoesAndMeasuresEveryChore(t *testing.T) {
+	t.Parallel()
+	labtest.TakeTurn(t)
+	report, err := bench.Week(t.Context(), options(t, bench.Tidemark), bench.WeekOptions{Rows: 20_000, Bulk: true, Stock: true})
+	pgtest.Must(t, err)
+	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || report.SecuredP99 < floor*0.9 || len(report.Chores) != 16 {
+		t.Fatalf("%v", report)
+	}
+	for _, chore := range report.Chores {
+		if chore.Stock == nil || chore.Seconds == 0 || chore.LongestWait == 0 {
+			t.Errorf("%s was not measured: %+v", chore.Name, chore)
+		}
+	}
+}
+
 func TestMeasuresAndChecksEachReplicator(t *testing.T) {
 	for _, peer := range []bench.Peer{bench.Tidemark, bench.Logical, bench.Physical} {
 		t.Run(string(peer), func(t *testing.T) {

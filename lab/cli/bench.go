@@ -16,6 +16,7 @@ import (
 func benchCommand() *cobra.Command {
 	var judged judgedFlags
 	var o bench.Options
+	var week bench.WeekOptions
 	var workload string
 	var drain, cost, audit, growth bool
 	var backlog, memoryMiB int64
@@ -40,13 +41,24 @@ func benchCommand() *cobra.Command {
 			if o.PrimaryDir != "" && !cost {
 				return problem.New(problem.BadConfig, "cannot use --primary-dir without --cost").WithHint("Use --dir.")
 			}
-			if o.Hot, err = isHot(workload); err != nil {
+			if workload == bench.WeekWorkload {
+				if drain || cost || audit || growth || o.Name == bench.LargeSize || o.Peer == bench.Logical {
+					return problem.New(problem.BadConfig, "cannot measure the workload week in that way").
+						WithHint("It measures age, with Tidemark or --peer physical. Logical replication carries no schema changes.")
+				}
+				if !cmd.Flags().Changed("for") {
+					o.For = 10 * time.Minute
+				}
+			} else if o.Hot, err = isHot(workload); err != nil {
 				return err
 			}
 			o.Commit, o.Log = cmd.Root().Version, cmd.ErrOrStderr()
 			return judged.run(cmd, func(dir string) (fmt.Stringer, int, error) {
 				o.Dir, o.Seed = dir, judged.seed
 				switch {
+				case workload == bench.WeekWorkload:
+					report, err := bench.Week(cmd.Context(), o, week)
+					return report, report.Violations, err
 				case o.Name == bench.LargeSize:
 					report, err := bench.Large(cmd.Context(), o, memoryMiB<<20)
 					return report, report.Violations, err
@@ -76,7 +88,12 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&o.Accounts, "accounts", 0, "accounts in each shard (default: the size's)")
 	flags.Int64Var(&o.Rate, "rate", 0, "transfers offered a second (default: the size's)")
 	workloadFlag(cmd, &workload)
-	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window")
+	flags.Lookup("workload").Usage += "; or week, which adds documents, slow clients and a DBA's chores"
+	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
+	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week: rows in the large table")
+	flags.BoolVar(&week.Bulk, "bulk", true, "with --workload week: do the bulk work too, after the window")
+	flags.BoolVar(&week.Stock, "stock", true, "with --workload week: first do the chores on PostgreSQL alone, for comparison")
+	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window (10m for the workload week)")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")
 	flags.StringVar((*string)(&o.Peer), "peer", "", "measure PostgreSQL's own replication instead: logical or physical")
 	flags.DurationVar(&o.Interval, "interval", 0, "the grid of sync points (default: Tidemark's)")

@@ -79,6 +79,12 @@ func Ages(from, to int64, streams ...*Stream) Series {
 	return series
 }
 
+// Between is the part of a series from one time up to another.
+func (s Series) Between(from, to int64) Series {
+	index := func(time int64) int { return min(max(int((time-s.From)/SampleEvery.Microseconds()), 0), len(s.Ages)) }
+	return Series{From: from, Ages: s.Ages[index(from):index(to)]}
+}
+
 // Age sums up a series.
 type Age struct {
 	P50          float64 `json:"age_p50_ms"`

@@ -110,6 +110,9 @@ const rerouteWait = 20 * time.Millisecond
 
 // Commit sends a transfer and notes its outcome in it. The error says why it was not acknowledged.
 func (b *Bank) Commit(ctx context.Context, t *Transfer) error {
+	if b.layout.Documents > 0 {
+		ctx = mayPause(ctx, t)
+	}
 	for {
 		routes := b.routes.Load()
 		t.Sent = time.Now().UnixMicro()
@@ -149,6 +152,9 @@ func (b *Bank) statements(routes []route, t *Transfer) []Statement {
 	}
 	if t.Credit < t.Debit {
 		slices.Reverse(statements)
+	}
+	if b.layout.Documents > 0 {
+		statements = append(statements, b.layout.documentStatements(statements[1].Shard, t)...)
 	}
 	return statements
 }

@@ -18,7 +18,7 @@ type clientFleet struct{ *client.Client }
 // OpenClient connects through the client package. It takes every server of both clusters, and keeps some
 // connections warm to each that is not a primary.
 func OpenClient(servers []Server, connections, warm int) (Fleet, error) {
-	config := client.Config{Connections: connections, Warm: warm}
+	config := client.Config{Connections: connections, Warm: warm, Tracer: pauser{}}
 	for _, s := range servers {
 		config.Servers = append(config.Servers, client.Server{Node: s.Node, Conninfo: s.Conninfo, Name: s.Name, Cluster: s.Cluster})
 	}

@@ -23,6 +23,9 @@ type Layout struct {
 	Shards   int    `json:"shards"`   // over all nodes
 	Accounts int    `json:"accounts"` // in each shard
 	Seed     uint64 `json:"seed"`
+	// Documents is how many large rows each shard starts with. If there are any, the load is that of the workload "week":
+	// some transfers also write a document, and a few clients pause in the middle of a commit.
+	Documents int `json:"documents,omitempty"`
 }
 
 // ShardName is the schema of the shard with this number.

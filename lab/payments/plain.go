@@ -63,7 +63,7 @@ func (f *plainFleet) Bounds(context.Context) ([]Bounds, error) {
 	return bounds, nil
 }
 
-// Commit takes a transfer's two statements. They come in order of account and so of node, which is also a safe order in
+// Commit takes a transfer's two statements, and any more that are for the shard of the second. They come in order of account and so of node, which is also a safe order in
 // which to take connections.
 func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receipt, error) {
 	first, last := f.nodeOf[statements[0].Shard], f.nodeOf[statements[1].Shard]
@@ -89,6 +89,7 @@ func (f *plainFleet) Commit(ctx context.Context, statements []Statement) (Receip
 	receipt, err = f.commit(ctx, home.Conn(), statements[1:], receipt)
 	switch receipt.Outcome {
 	case Acknowledged:
+		pauseIfMarked(ctx)
 		if err = other.Conn().PgConn().Exec(ctx, "COMMIT PREPARED "+gid).Close(); err != nil {
 			receipt.Outcome = Unknown
 		}

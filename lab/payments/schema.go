@@ -72,6 +72,11 @@ func (l Layout) createShard(ctx context.Context, tx pgx.Tx, shard int) error {
 	if _, err := tx.CopyFrom(ctx, pgx.Identifier{name, "accounts"}, []string{"id", "balance", "holder"}, rows); err != nil {
 		return err
 	}
+	if l.Documents > 0 {
+		if err := l.createDocuments(ctx, tx, shard); err != nil {
+			return err
+		}
+	}
 	_, err := tx.Exec(ctx, Indexes(name)+"ANALYZE "+name+".accounts")
 	return err
 }
