@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """Hashes one shard's rows again, and compares them with a Tidemark proof.
 
-It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8 and psql.
-It does not check the bundle's signature. That page shows how, with openssl.
+It follows docs/reference/checksum.md and shares no code with Tidemark. It needs Python 3.8, psql and openssl.
 """
 import argparse
+import base64
+import datetime
 import json
 import re
 import struct
 import subprocess
 import sys
+import tempfile
 
 # BLAKE3, from its specification.
 
@@ -86,6 +88,51 @@ def roll_up(level, parts):
     return blake3(data).hex()
 
 
+# Reading the bundle.
+
+
+def one_reading(pairs):
+    """Refuses the objects that JSON parsers read differently: those with a key twice, or in another case."""
+    keys = [key for key, _ in pairs]
+    if len(set(keys)) != len(keys) or not all(re.fullmatch("[a-z_]+", key) for key in keys):
+        sys.exit(f"the statement can be read in more than one way: it has the keys {keys}")
+    return dict(pairs)
+
+
+def signed_statement(path, public_key):
+    """Parses only the bytes that the signature covers."""
+    with open(path, "rb") as file:
+        bundle = re.fullmatch(rb'{"key": "[0-9a-f]{64}", "signature": "([A-Za-z0-9+/=]+)", "statement":\n([^\n]+)\n}\n', file.read())
+    if not bundle:
+        sys.exit("the bundle has been changed since it was signed: it is not the three lines that were written")
+    with tempfile.NamedTemporaryFile(buffering=0) as signature, tempfile.NamedTemporaryFile() as statement:
+        signature.write(base64.b64decode(bundle[1]))
+        statement.write(bundle[2])
+        statement.flush()
+        command = ["openssl", "pkeyutl", "-verify", "-pubin", "-inkey", public_key, "-rawin", "-in", statement.name, "-sigfile", signature.name]
+        if subprocess.run(command, stdout=subprocess.DEVNULL).returncode != 0:
+            sys.exit("the bundle has been changed since it was signed, or was signed with another key")
+    return json.loads(bundle[2].decode(), object_pairs_hook=one_reading)
+
+
+def marker_hash(m):
+    seconds, fraction, zone = re.fullmatch(r"(.{19})(?:\.(\d{1,6}))?(Z|[+-]\d\d:\d\d)", m["time"]).groups("")
+    time = int(datetime.datetime.fromisoformat(seconds + zone.replace("Z", "+00:00")).timestamp()) * 10**6 + int(fraction.ljust(6, "0"))
+    numbers = struct.pack(">6q", m["number"], m["epoch"], int(m["u"]), int(m["d"]), time, m["nodes"])
+    back_to = struct.pack(">q", m["back_to"]) if m.get("back_to") else b""
+    return blake3(b"tidemark marker 1\0" + numbers + bytes.fromhex(m["checksum"] + m["previous"]) + back_to).hex()
+
+
+def follow_chain(statement):
+    """Gives the last marker, whose hash fixes every field of those before it."""
+    last = statement["marker"]
+    for marker in statement["chain"] or []:
+        if marker["previous"] != marker_hash(last):
+            sys.exit(f"sync point {marker['number']} of the bundle does not follow {last['number']}")
+        last = marker
+    return last
+
+
 # Reading rows.
 
 SETTINGS = """SET client_encoding = UTF8; SET TimeZone = UTC; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres;
@@ -120,22 +167,45 @@ def own_images(args, d, node, schema, name, columns, sign=1):
                 yield from own_images(args, d, node, shard["name"], heir["name"], columns, -sign)
 
 
+def same_layout(conninfo, shard):
+    """Compares the names of the shard's tables and columns. Those that the bundle lacks would not be hashed at all."""
+    rows = copy_out(conninfo, f"""
+        SELECT c.relname, c.relkind, a.attname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+        WHERE convert_to(n.nspname, 'UTF8') = decode('{shard["name"].encode().hex()}', 'hex') AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'""")
+    listed = {table["name"]: sorted(column["name"] for column in table["columns"] or []) for table in shard["tables"]}
+    found = {}
+    for table, kind, column in rows:
+        if kind == b"r" or table.decode() in listed:  # a partitioned table holds no rows of its own
+            found.setdefault(table.decode(), []).extend([column.decode()] if column else [])
+    differing = [name for name in sorted({*listed, *found}) if name not in found or sorted(found[name]) != listed.get(name)]
+    for name in differing:
+        print(f"DIFFERS {name}: the bundle has the columns {listed.get(name)}, and the server {found.get(name)}")
+    return not differing and len(listed) == len(shard["tables"])
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("bundle", help='a file from "tidemark proof"')
     parser.add_argument("shard")
     parser.add_argument("conninfo", help="of the standby's server that has the shard")
+    parser.add_argument("--public-key", required=True, help="the signer's, in PEM form")
     parser.add_argument("--node", help="needed if several nodes have a schema of that name")
     parser.add_argument("--restored", action="store_true", help="read the tables as they are: the server holds just this sync point")
     args = parser.parse_args()
-    with open(args.bundle, encoding="utf-8") as file:
-        statement = json.load(file)["statement"]
-    marker = statement["marker"]
+    statement = signed_statement(args.bundle, args.public_key)
+    marker, last = statement["marker"], follow_chain(statement)
     found = [(n, s) for n in statement["nodes"] for s in n["shards"] if s["name"] == args.shard and args.node in (None, n["name"])]
     if len(found) != 1:
         sys.exit(f"{len(found)} nodes of the bundle have {args.shard}, not 1")
     node, shard = found[0]
 
+    listed = f"SELECT 1 FROM tidemark.sync_points WHERE (number, u, d) = ({int(marker['number'])}, {int(marker['u'])}, {int(marker['d'])})"
+    if not args.restored and not list(copy_out(args.conninfo, listed)):
+        sys.exit(f"the server has no sync point {marker['number']} with the bundle's U and D")
+    if not same_layout(args.conninfo, shard):
+        print(f"That is NOT sync point {marker['number']}. If the tables have been altered since, restore it and use --restored.")
+        return 1
     tables, ok = [], True
     for table in shard["tables"]:
         columns = sorted(table["columns"], key=lambda column: column["id"])
@@ -153,6 +223,9 @@ def main():
     ok = ok and checksum == marker["checksum"]
     print(f"{shard['name']} has the digest {ours}, which gives the checksum {checksum}.")
     print(f"That is {'' if ok else 'NOT '}sync point {marker['number']}.")
+    if ok:
+        print(f"Its U is {marker['u']}. That and its number rest on the signer's word, unless you know")
+        print(f"from elsewhere that sync point {last['number']} has the hash {marker_hash(last)}.")
     return 0 if ok else 1
 
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 func archiveCommand(o *options) *cobra.Command {
@@ -124,56 +123,6 @@ func printHold(w io.Writer, h archive.Hold) {
 		fmt.Fprintf(w, ": %s", h.Reason)
 	}
 	fmt.Fprintln(w)
-}
-
-func archiveCheckCommand(o *options) *cobra.Command {
-	return &cobra.Command{
-		Use:   "check",
-		Short: "Read every object of the archive, and name any damage",
-		Long: `Read every object of the archive, and name any damage and the sync points that it affects.
-
-It checks each object's checksums, that no sync point within retention is missing, and that every node's markers are one
-chain. If etcd answers, the newest marker is compared with the published one, which vouches for all before it.`,
-		Example: "  tidemark archive check",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			choice, done, err := o.archiveChoice()
-			if err != nil {
-				return err
-			}
-			defer done()
-			view, err := choice.Archive.View(cmd.Context())
-			if err != nil {
-				return err
-			}
-			audit, err := view.Check(cmd.Context(), choice.Published())
-			if err != nil {
-				return err
-			}
-			if err := o.print(audit, func(w io.Writer) { printAudit(w, audit) }); err != nil || audit.OK {
-				return err
-			}
-			return problem.New(archive.Damaged, "cannot restore all that the archive should keep").
-				WithHint("Put the objects back from a copy of the archive. Sync points outside the ranges that are named can still be restored.")
-		},
-	}
-}
-
-func printAudit(w io.Writer, a archive.Audit) {
-	verdict, anchor := "OK", "etcd has not confirmed its markers"
-	if !a.OK {
-		verdict = "DAMAGED"
-	}
-	if a.Confirmed != 0 {
-		anchor = fmt.Sprintf("etcd confirms its markers through %d", a.Confirmed)
-	}
-	fmt.Fprintf(w, "Archive: %s\nRead %s objects (%s); %s\n", verdict, humanize.Comma(int64(a.Objects)), humanize.IBytes(uint64(a.Bytes)), anchor)
-	for _, f := range a.Findings {
-		fmt.Fprintf(w, "\nNode %s, sync points %d to %d: %s\n", f.Node, f.First, f.Last, f.Detail)
-		if f.Object != "" {
-			fmt.Fprintf(w, "  %s\n", f.Object)
-		}
-	}
 }
 
 func holdCommand(o *options) *cobra.Command {

@@ -15,7 +15,7 @@ import (
 
 // Finding is damage, and the sync points that cannot be restored because of it.
 type Finding struct {
-	Node   fleet.NodeName `json:"node"`
+	Node   fleet.NodeName `json:"node,omitempty"` // empty if it is not one node's
 	Object string         `json:"object,omitempty"`
 	Detail string         `json:"detail"`
 	First  uint64         `json:"first"`
@@ -24,7 +24,9 @@ type Finding struct {
 
 // Audit is the outcome of Check.
 type Audit struct {
+	// OK says that nothing was found, and that the archive reaches a sync point that was expected of it.
 	OK      bool  `json:"ok"`
+	Span    Run   `json:"span"`
 	Objects int   `json:"objects"`
 	Bytes   int64 `json:"bytes"`
 	// Confirmed is the newest archived sync point that the running deployment's ledger vouches for, or 0.
@@ -42,15 +44,18 @@ type checker struct {
 }
 
 // Check reads every object, follows each node's chain of markers, and compares the chains with each other and with the
-// published one. An error means that it could not tell.
-func (v *View) Check(ctx context.Context, published Published) (Audit, error) {
-	k := &checker{View: v, audit: Audit{Findings: []Finding{}}}
+// published one. It also looks for what is expected and missing. An error means that it could not tell.
+func (v *View) Check(ctx context.Context, expected Expected, published Published) (Audit, error) {
+	k := &checker{View: v, audit: Audit{Span: v.Span(), Findings: []Finding{}}}
 	// The ends come first, while etcd still has them.
 	for _, c := range v.Catalogs {
 		k.checkCoverage(c)
 		if err := k.checkEnds(ctx, c, published); err != nil {
 			return k.audit, err
 		}
+	}
+	if err := k.checkComplete(ctx, expected); err != nil {
+		return k.audit, err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
@@ -68,7 +73,7 @@ func (v *View) Check(ctx context.Context, published Published) (Audit, error) {
 	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Object, b.Object))
 	})
-	k.audit.OK = err == nil && len(k.audit.Findings) == 0
+	k.audit.OK = err == nil && len(k.audit.Findings) == 0 && expected.Through != 0
 	return k.audit, err
 }
 

@@ -102,14 +102,42 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 	if err != nil || !strings.Contains(string(report), "hashed again for this proof") {
 		t.Fatalf("%v\n%s", err, report)
 	}
-	expect(true, `verify_shard.py --restored proof.json shard_0000 "$PRIMARY"`, "That is sync point")
+	expect(true, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "That is sync point")
+
+	for _, forge := range []string{
+		`sed '2s/"number":[0-9]*/"number":1/' proof.json`,
+		`head -2 proof.json; echo ', "statement": '; sed -n '2s/"number":[0-9]*/"number":1/p' proof.json; echo ', "Statement": '; tail -2 proof.json`,
+	} {
+		expect(false, `{ `+forge+`; } > forged.json; verify_shard.py --public-key signing.key.pub forged.json shard_0000 "$STANDBY"`, "changed since it was signed")
+		expect(false, `tidemark proof check forged.json --public-key signing.key.pub`, "changed since it was signed")
+	}
+	signEdited := func(bundle string) string {
+		return `sed -n '2s/"number":[0-9]*/"number":1/p' ` + bundle + ` | tr -d '\n' > statement
+			signature=$(openssl pkeyutl -sign -inkey signing.key -rawin -in statement | base64 -w0)
+			{ head -1 proof.json | sed "s|\"signature\": \"[^\"]*|\"signature\": \"$signature|"; cat statement; printf '\n}\n'; } > forged.json
+			verify_shard.py --public-key signing.key.pub forged.json shard_0000 `
+	}
+	expect(false, signEdited("proof.json")+`"$STANDBY"`, "has no sync point 1 |does not follow 1")
+	write(`SELECT`)
+	expect(true, `tidemark proof --key signing.key --out chained.json --point $(sed -n 2p proof.json | grep -o '"number":[0-9]*' | sed -n '1s/.*://p')
+		verify_shard.py --public-key signing.key.pub --restored chained.json shard_0000 "$PRIMARY"`, "That is sync point")
+	expect(false, signEdited("chained.json")+`--restored "$PRIMARY"`, "does not follow 1")
+	for added, undo := range map[string]string{
+		`CREATE TABLE shard_0000.planted AS SELECT 1 AS n`: `DROP TABLE shard_0000.planted`,
+		`ALTER TABLE shard_0000.empty ADD planted integer`: `ALTER TABLE shard_0000.empty DROP planted`,
+	} {
+		write(added)
+		expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS (planted|empty)", "NOT sync point")
+		write(undo)
+	}
+	expect(true, `tidemark proof --key signing.key --out proof.json`, ".")
 
 	write(`DELETE FROM shard_0000.awkward WHERE b`)
-	expect(true, `verify_shard.py proof.json shard_0000 "$STANDBY"`, "That is sync point")
-	expect(false, `verify_shard.py --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS .* awkward", "NOT sync point")
+	expect(true, `verify_shard.py --public-key signing.key.pub proof.json shard_0000 "$STANDBY"`, "That is sync point")
+	expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS .* awkward", "NOT sync point")
 
 	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `UPDATE shard_0000.awkward SET n = 1.0 WHERE NOT b`))
-	expect(false, `verify_shard.py proof.json shard_0000 "$STANDBY"`, "DIFFERS .* awkward")
+	expect(false, `verify_shard.py --public-key signing.key.pub proof.json shard_0000 "$STANDBY"`, "DIFFERS .* awkward")
 	expect(false, `tidemark proof --key signing.key`, `shard_0000.awkward`, "cannot prove")
 	expect(false, `sed s/awkward/other/ proof.json > forged.json; tidemark proof check forged.json --public-key signing.key.pub`, "changed since it was signed")
 }

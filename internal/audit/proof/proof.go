@@ -7,6 +7,7 @@ package proof
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -95,35 +96,77 @@ func Sign(s Statement, key ed25519.PrivateKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	signature, _ := json.Marshal(ed25519.Sign(key, statement))
-	return fmt.Appendf(nil, "{\"key\": %q, \"signature\": %s, \"statement\":\n%s\n}\n", Fingerprint(key.Public().(ed25519.PublicKey)), signature, statement), nil
+	return wrap(Fingerprint(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, statement), statement), nil
+}
+
+func wrap(fingerprint string, signature, statement []byte) []byte {
+	return fmt.Appendf(nil, "{\"key\": %q, \"signature\": %q, \"statement\":\n%s\n}\n", fingerprint, base64.StdEncoding.EncodeToString(signature), statement)
 }
 
 // Open checks a bundle's signature, its chain and every roll-up, and gives its statement. It needs nothing else.
+//
+// JSON parsers disagree about a key that comes twice, or in another case. An auditor's parser could then read a statement
+// that ours has not checked. So a bundle must be, byte for byte, what Sign would write for the statement that we read. It
+// follows that a field which is added later must be left out when it is empty, or older bundles would be refused.
 func Open(bundle []byte, key ed25519.PublicKey) (s Statement, err error) {
 	var signed struct {
 		Key       string          `json:"key"`
 		Signature []byte          `json:"signature"`
 		Statement json.RawMessage `json:"statement"`
 	}
-	var statement bytes.Buffer
-	if err := json.Unmarshal(bundle, &signed); err != nil || json.Compact(&statement, signed.Statement) != nil {
+	if err := json.Unmarshal(bundle, &signed); err != nil {
 		return s, invalid("It is not a bundle.")
+	}
+	if !bytes.Equal(bundle, wrap(signed.Key, signed.Signature, signed.Statement)) {
+		return s, invalid("It has been changed since it was signed: it is not the three lines that were written.")
 	}
 	if signed.Key != Fingerprint(key) {
 		return s, invalid("It names the key %q, and the key that you trust is %s.", signed.Key, Fingerprint(key))
 	}
-	if !ed25519.Verify(key, statement.Bytes(), signed.Signature) {
+	if !ed25519.Verify(key, signed.Statement, signed.Signature) {
 		return s, invalid("It has been changed since it was signed.")
 	}
-	if err := json.Unmarshal(statement.Bytes(), &s); err != nil || s.Format != format {
+	if err := json.Unmarshal(signed.Statement, &s); err != nil || s.Format != format {
 		return Statement{}, invalid("Its format is not %q.", format)
+	}
+	if again, err := json.Marshal(s); err != nil || !bytes.Equal(again, signed.Statement) {
+		return Statement{}, invalid("Its statement is not in the one form that is allowed, so different programs could read it differently.")
 	}
 	return s, s.check()
 }
 
+// distinct reports whether no two of the things have the same name. A reader might otherwise pick the one that does not count.
+func distinct[T any, Name comparable](things []T, name func(T) Name) bool {
+	seen := map[Name]bool{}
+	for _, thing := range things {
+		seen[name(thing)] = true
+	}
+	return len(seen) == len(things)
+}
+
+func (s Statement) checkNames() error {
+	once := distinct(s.Nodes, func(n Node) string { return n.Name })
+	for _, node := range s.Nodes {
+		once = once && distinct(node.Shards, func(s Shard) string { return s.Name })
+		for _, shard := range node.Shards {
+			once = once && distinct(shard.Tables, func(t Table) string { return t.Name })
+			for _, table := range shard.Tables {
+				once = once && distinct(table.Columns, func(c change.Column) string { return c.Name }) &&
+					distinct(table.Columns, func(c change.Column) change.ColumnID { return c.ID })
+			}
+		}
+	}
+	if !once {
+		return invalid("It lists a node, a shard, a table or a column twice.")
+	}
+	return nil
+}
+
 // check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows.
 func (s Statement) check() error {
+	if err := s.checkNames(); err != nil {
+		return err
+	}
 	var nodes []checksum.Part
 	empty := new(checksum.Sum).Digest()
 	for _, node := range s.Nodes {

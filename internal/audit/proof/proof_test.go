@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,14 +72,52 @@ func TestTheSignerCannotVouchForOtherContents(t *testing.T) {
 		"an empty one's row": func(s *Statement) { s.Nodes[0].Shards[0].Tables[0].Rows = 1 },
 		"a shard left out":   func(s *Statement) { s.Nodes[0].Shards = s.Nodes[0].Shards[:2] },
 		"a node twice":       func(s *Statement) { s.Nodes = append(s.Nodes, s.Nodes[0]) },
-		"another time":       func(s *Statement) { s.Marker.U++ },
+		"an empty table as a full one's double": func(s *Statement) {
+			double := s.Nodes[0].Shards[0].Tables[0]
+			double.Name = s.Nodes[0].Shards[1].Tables[0].Name
+			s.Nodes[0].Shards[1].Tables = append(s.Nodes[0].Shards[1].Tables, double)
+		},
+		"another time": func(s *Statement) { s.Marker.U++ },
 	} {
 		s := testStatement()
 		forge(&s)
 		statement, _ := json.Marshal(s)
-		bundle, _ := json.Marshal(map[string]any{"key": Fingerprint(public), "signature": ed25519.Sign(key, statement), "statement": json.RawMessage(statement)})
-		if p := problem.From(second(Open(bundle, public))); p == nil || p.Detail == "It has been changed since it was signed." {
+		bundle := wrap(Fingerprint(public), ed25519.Sign(key, statement), statement)
+		if p := problem.From(second(Open(bundle, public))); p == nil || strings.Contains(p.Detail, "changed since it was signed") {
 			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+func TestABundleHasOnlyOneReading(t *testing.T) {
+	t.Parallel()
+	key, public := testKey(1)
+	bundle, err := Sign(testStatement(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lines := strings.Split(string(bundle), "\n")
+	genuine := lines[1]
+	fake := strings.Replace(genuine, `"number":1`, `"number":7`, 1)
+	for name, forged := range map[string]string{
+		"a second statement, and the real one in another case": lines[0] + "\n" + genuine + "\n" + `, "statement": ` + fake + `, "Statement": ` + genuine + "}\n",
+		"a statement before the real one":                      `{"statement": ` + fake + ", " + string(bundle[1:]),
+		"a fake on the second line":                            lines[0] + "\n" + fake + "\n" + `, "statement": ` + genuine + "}\n",
+	} {
+		if !problem.Has(second(Open([]byte(forged), public)), Invalid) {
+			t.Errorf("without the key, %s passes", name)
+		}
+	}
+	for name, statement := range map[string]string{
+		"a key twice":           strings.Replace(genuine, `"number":1`, `"number":7,"number":1`, 1),
+		"a key in another case": strings.Replace(genuine, `"number":1`, `"number":7,"Number":1`, 1),
+		"a key that is folded":  strings.Replace(genuine, `"nodes":1`, `"nodes":7,"nodeſ":1`, 1),
+		"a key that is unknown": strings.Replace(genuine, `"number":1`, `"note":"audited","number":1`, 1),
+	} {
+		signature, _ := json.Marshal(ed25519.Sign(key, []byte(statement)))
+		signed := fmt.Appendf(nil, "{\"key\": %q, \"signature\": %s, \"statement\":\n%s\n}\n", Fingerprint(public), signature, statement)
+		if !problem.Has(second(Open(signed, public)), Invalid) {
+			t.Errorf("from the signer, %s passes", name)
 		}
 	}
 }
@@ -89,7 +128,6 @@ func FuzzOpen(f *testing.F) {
 	f.Add(statement)
 	f.Fuzz(func(_ *testing.T, statement []byte) {
 		_, _ = Open(statement, public)
-		signature, _ := json.Marshal(ed25519.Sign(key, statement))
-		_, _ = Open(fmt.Appendf(nil, `{"key": %q, "signature": %s, "statement": %s}`, Fingerprint(public), signature, statement), public)
+		_, _ = Open(wrap(Fingerprint(public), ed25519.Sign(key, statement), statement), public)
 	})
 }

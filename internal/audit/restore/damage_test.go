@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -125,6 +126,8 @@ func TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore(t *testing.T) {
 		return markers
 	}
 
+	// The agents were killed before they had archived the newest sync points.
+	check := fmt.Sprint("archive check --wait 0s --through ", m.Number)
 	for _, c := range []struct {
 		name   string
 		harm   func()
@@ -152,7 +155,7 @@ func TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore(t *testing.T) {
 			t.Fatal("the target has been opened")
 		}
 		if c.object != "" {
-			s.fails(damaged, c.object, "archive check")
+			s.fails(damaged, c.object, check)
 		}
 		v.mend()
 	}
@@ -160,13 +163,73 @@ func TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore(t *testing.T) {
 	t.Log("damage reaches no further than it must")
 	v.flipBit(paid.Key(), -80)
 	var audit archive.Audit
-	if s.try(&audit, "archive check"); len(audit.Findings) != 1 || audit.Findings[0].First <= before.Number || audit.Findings[0].First > noted.Number {
+	if s.try(&audit, check); len(audit.Findings) != 1 || audit.Findings[0].First <= before.Number || audit.Findings[0].First > noted.Number {
 		t.Errorf("it found %+v", audit.Findings)
 	}
 	s.expect(before)
 	v.mend()
-	s.run(nil, "archive check")
+	s.run(nil, check)
 	s.expect(m)
+}
+
+func TestACheckMissesNothingThatIsGone(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	s.note("first")
+	s.archived()
+	held := s.note("held")
+	s.archived()
+	s.run(nil, "hold evidence --point", held.Number)
+	last := s.note("last")
+	s.archived()
+	s.run(nil, "archive check")
+	pgtest.Must(t, s.load.Abort())
+	pgtest.Must(t, s.Kill(t.Context(), "agent:west")) // or they would write what is missing again
+
+	cfg, err := config.Load(s.ConfigPath())
+	pgtest.Must(t, err)
+	v := &vandal{site: s, root: filepath.Join(s.Dir, "archive", cfg.Deployment), saved: map[string][]byte{}}
+	v.archive, err = archive.Open(cfg)
+	pgtest.Must(t, err)
+	view, err := v.archive.View(t.Context())
+	pgtest.Must(t, err)
+	remove := func(from []*archive.Catalog, gone func(archive.Point) bool) {
+		for _, c := range from {
+			for _, segment := range c.Segments {
+				if gone(segment.To) {
+					v.take(segment.Key())
+				}
+			}
+			for _, base := range c.Bases {
+				if gone(base.At) {
+					v.take(base.Key())
+				}
+			}
+		}
+	}
+	all := func(archive.Point) bool { return true }
+	newest := func(p archive.Point) bool { return p.Number >= last.Number }
+	through := fmt.Sprint("archive check --wait 0s --through ", last.Number)
+	s.run(nil, through)
+	for _, c := range []struct {
+		harm   func()
+		saying string
+	}{
+		{func() { remove(view.Catalogs, newest) }, "the archive ends before them"},
+		{func() { remove(view.Catalogs[1:], newest) }, "the archive ends before them"},
+		{func() { remove(view.Catalogs[1:], all) }, "nothing of this node"},
+		{func() { remove(view.Catalogs, all) }, "is empty"},
+		{func() { remove(view.Catalogs, func(p archive.Point) bool { return p.Number < last.Number }) }, "is held as"},
+	} {
+		c.harm()
+		s.fails(damaged, c.saying, "archive check --wait 0s")
+		s.fails(damaged, c.saying, through)
+		v.mend()
+	}
+
+	t.Log("without etcd, somebody must say how far the archive should reach")
+	pgtest.Must(t, s.Kill(t.Context(), "etcd:all"))
+	s.fails(3, "--through", "archive check")
+	s.run(nil, through)
 }
 
 func isPayment(c *wire.ArchivedChange) bool { return bytes.Contains(c.Delta, []byte("pay 100")) }
