@@ -75,7 +75,7 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	}
 	dump := exec.CommandContext(ctx, program, args...)
 	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark "+purpose,
-		"PGOPTIONS=-c tidemark.internal=on -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
+		"PGOPTIONS=-c tidemark.internal=on -c role=none -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
 	if password != "" {
 		dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	}
