@@ -7,7 +7,7 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites
+.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
 
 build: extension programs bin/wallclock.so
 
@@ -42,6 +42,10 @@ test: deps-test build lint
 test-tools: deps-tools build
 	go test -count=1 -timeout 2h -v ./test/tools -all
 
+# The extension's tests on a PostgreSQL that was configured with --enable-cassert; see CONTRIBUTING.md.
+test-assertions: deps-test
+	scripts/test-assertions '$(PG_CONFIG)'
+
 # PostgreSQL's own suites as workloads; see docs/checking.md. SUITES_FLAGS may name parts or tests, and give --labs or --thorough.
 pg-suites: build
 	@test -n "$(PG_SOURCE)" -a -n "$(REGRESS_LIBRARY)" || { echo 'usage: make pg-suites PG_SOURCE=DIR REGRESS_LIBRARY=regress.so'; exit 2; }
@@ -60,7 +64,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
+	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \

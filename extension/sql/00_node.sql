@@ -15,6 +15,5 @@ CREATE TABLE tidemark.node (
     armed            boolean NOT NULL,
     epoch            bigint  NOT NULL DEFAULT 0,
     sealed_epoch     bigint  NOT NULL DEFAULT 0,
-    secret           text    NOT NULL DEFAULT replace(gen_random_uuid()::text, '-', ''),
     apply_term       bigint  NOT NULL DEFAULT 0
 );

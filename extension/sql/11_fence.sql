@@ -1,9 +1,6 @@
 
 -- Enrolment, leases and seals: see src/commit/node.c and lease.c.
 
--- The secret lets its reader forge marks. With no policy, not even pg_read_all_data sees the row.
-ALTER TABLE tidemark.node ENABLE ROW LEVEL SECURITY;
-
 CREATE VIEW tidemark.shards AS
     SELECT s.nspname::text AS name
       FROM pg_catalog.pg_namespace s LEFT JOIN tidemark.node n ON true
@@ -41,7 +38,7 @@ CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
 
 CREATE TRIGGER publish
-    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch, secret ON tidemark.node
+    BEFORE INSERT OR DELETE OR TRUNCATE OR UPDATE OF name, side, reign, armed, epoch, sealed_epoch ON tidemark.node
     FOR EACH STATEMENT EXECUTE FUNCTION tidemark.publish_node();
 ALTER TABLE tidemark.node ENABLE ALWAYS TRIGGER publish;
 

@@ -63,6 +63,7 @@
 #define TU_None					false
 #define TU_All					true
 #define RelFileLocator			RelFileNode
+#define rd_locator				rd_node
 #define relNumber				relNode
 #define RelationSetNewRelfilenumber RelationSetNewRelfilenode
 #define InitBufferTag(tag, file, fork, block) INIT_BUFFERTAG(*(tag), *(file), fork, block)
@@ -75,8 +76,6 @@
 
 #include "storage/procarray.h"
 
-#define tm_log_logical_message(prefix, data, size, transactional) \
-	LogLogicalMessage(prefix, data, size, transactional, false)
 #define tm_reindex_index(index, unchecked, persistence, options) reindex_index(NULL, index, unchecked, persistence, options)
 #define tm_logged_tuple(logged)	(logged)
 #define tm_proc_of(vxid)		ProcNumberGetProc((vxid).procNumber)
@@ -87,8 +86,6 @@
 
 #else
 
-#define tm_log_logical_message(prefix, data, size, transactional) \
-	LogLogicalMessage(prefix, data, size, transactional)
 #define tm_reindex_index(index, unchecked, persistence, options) reindex_index(index, unchecked, persistence, options)
 #define tm_logged_tuple(logged)	((logged) != NULL ? &(logged)->tuple : NULL)
 #define tm_proc_of(vxid)		BackendIdGetProc((vxid).backendId)

@@ -6,9 +6,10 @@
  * gate/	the one way in which Tidemark runs an application's code
  * rows/	table identities, row images, the output plugin, apply and history
  * schema/	capturing and replaying schema changes
+ * source/	refusing, on the primary, a row that the standby could not store
  * copy/	reading pages and running pg_dump's statements, for the first copy
  *
- * schema/ and copy/ use rows/, and all use commit/ and gate/.  compat.h hides what
+ * schema/, source/ and copy/ use rows/, and all use commit/ and gate/.  compat.h hides what
  * differs between PostgreSQL's versions.
  */
 #ifndef TIDEMARK_H
@@ -43,6 +44,7 @@ extern bool tm_internal;
 extern void tm_commit_init(void);
 extern void tm_rows_init(void);
 extern void tm_schema_init(void);
+extern void tm_source_init(void);
 extern void tm_copy_init(void);
 extern void tm_restored_init(void);
 
@@ -58,8 +60,13 @@ extern bool tm_is_beside_enrolled(void);
 /* Raises the fence's error unless the replicated database takes writes now. */
 extern void tm_require_open_primary(void);
 
-/* The secret prefix of our logical messages, or NULL if not enrolled. */
-extern const char *tm_message_prefix(void);
+/* Has this database been enrolled, and is this server its node's leader? */
+extern bool tm_is_enrolled(void);
+
+/* Logs one of our messages, and gives the position of its end. */
+#define TM_PREFIX_SIZE 32
+extern XLogRecPtr tm_write_message(char *content, int size, bool transactional);
+extern void tm_format_message_prefix(char prefix[TM_PREFIX_SIZE]);
 
 /* The microseconds until the mark after this one is due; negative if it is late. */
 extern int64 tm_until_next_mark(int64 resolved);

@@ -83,7 +83,7 @@ func TestFenceRefusesEveryKindOfWrite(t *testing.T) {
 		t.Errorf("Patroni would not rewind from a fenced server: it reports %q", got)
 	}
 	commitExpect(t, app, `SET tidemark.internal = on`, "42501", `SELECT tidemark.begin_lease()`, "42501",
-		`SELECT secret FROM tidemark.node`, "42501", `SELECT tidemark.observe(tidemark.clock() + 3600e6::bigint)`, "22008")
+		`SELECT name FROM tidemark.node`, "42501", `SELECT tidemark.observe(tidemark.clock() + 3600e6::bigint)`, "22008")
 	commitExpect(t, admin, fmt.Sprintf(commitGrant, 2, 600_000), "t", fmt.Sprintf(commitGrant, 1, 600_000), "f")
 	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "", `SET tidemark.epoch = 1`, "", `INSERT INTO t VALUES (1)`, "25006")
 }

@@ -86,29 +86,6 @@ func TestRowsPluginUsesTheColumnsOfTheTime(t *testing.T) {
 	s.expectRecords("B (>1=1,2=a) B (>1=3) (1=1,3=7>1=2,3=7) B (1=2,3=7>)")
 }
 
-func TestRowsPluginHeedsOnlyOurMessages(t *testing.T) {
-	t.Parallel()
-	s := rowsStartDecoding(t)
-	const forged = 1 << 62
-	prefix := rowsValue[string](s.rowsConn, `SELECT 'tidemark:' || secret FROM tidemark.node`)
-	for _, guess := range []string{"tidemark", "tidemark:", prefix[:len(prefix)-1], prefix + "0"} {
-		s.run(`SELECT pg_logical_emit_message(false, $1, 'M' || int8send($2)), pg_logical_emit_message(true, $1, 'S{}'::bytea)`, guess, forged)
-	}
-	for _, r := range s.records() {
-		if r.Kind != change.KindMark || r.Mark.Resolved == forged {
-			t.Fatalf("a forged message gave %+v", r)
-		}
-	}
-
-	s.run(`SELECT pg_logical_emit_message(true, $1, 'D' || int8send(42) || $2::bytea), pg_logical_emit_message(true, $1, 'S{}'::bytea)`,
-		prefix, rowsDelta(rowsDelete(1), rowsInsert(2)))
-	if id := s.expectRecords("B (1=1>) (>1=2) S{}")[1].Table; id != 42 {
-		t.Fatalf("the delta went to table %d", id)
-	}
-	s.run(`SELECT pg_logical_emit_message(true, $1, 'D'::bytea)`, prefix)
-	s.refuses("TM004", rowsPeekSQL)
-}
-
 const rowsPeekSQL = `SELECT data FROM pg_logical_slot_peek_binary_changes('slot', NULL, NULL)`
 
 func TestRowsPluginHaltsRatherThanGuess(t *testing.T) {

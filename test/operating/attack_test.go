@@ -128,7 +128,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 	for _, server := range []string{east.Conninfo, west.Conninfo} {
 		d.refuses(server, []string{noPrivilege, fenced},
 			"SELECT tidemark.begin_lease()", "SELECT tidemark.grant_lease(1, 9, 3600000, 20000)", "SELECT tidemark.take_side('primary', 9)",
-			"SELECT tidemark.advance_clock(9000000000000000)", "DELETE FROM tidemark.node", "SELECT secret FROM tidemark.node",
+			"SELECT tidemark.advance_clock(9000000000000000)", "DELETE FROM tidemark.node", "SELECT name FROM tidemark.node",
 			"SET tidemark.internal = on", "SELECT set_config('tidemark.internal', 'on', true)", "ALTER ROLE app SET tidemark.internal = on",
 			"CREATE FUNCTION shard_0000.f() RETURNS int LANGUAGE sql SET tidemark.internal = on AS 'SELECT 1'",
 			"SET session_replication_role = replica", "DROP EXTENSION tidemark", "SELECT pg_drop_replication_slot('tidemark')",

@@ -14,6 +14,7 @@
  * prepared.c	the participants of a cross-node transaction
  * decision.c	its home
  * receipt.c	a commit's parameters, and the answer to them
+ * message.c	our own entries in the WAL
  * marker.c		the worker that logs resolved marks
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
@@ -56,7 +57,6 @@ typedef struct TmNode
 	int64		epoch;
 	int64		sealed_epoch;
 	char		name[TM_NAME_SIZE];
-	char		prefix[TM_NAME_SIZE];
 } TmNode;
 
 typedef struct TmToken
@@ -133,7 +133,6 @@ typedef struct TmShared
 	Latch	   *marker;
 	volatile bool marker_left;	/* and has not been started again */
 	char		name[TM_NAME_SIZE];
-	char		prefix[TM_NAME_SIZE];
 	TmToken		tokens[TM_MAX_TOKENS];
 	int			next_token;
 	TmWorker	workers[TM_WORKER_KINDS];
@@ -307,6 +306,7 @@ pg_noreturn extern void tm_stall_refuse(void);
 /* own_tables.c */
 extern void tm_own_tables_init(void);
 extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
+extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);

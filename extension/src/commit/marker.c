@@ -16,7 +16,6 @@
 #include "miscadmin.h"
 #include "port/pg_bswap.h"
 #include "postmaster/interrupt.h"
-#include "replication/message.h"
 #include "storage/ipc.h"
 #include "storage/pmsignal.h"
 #include "utils/guc.h"
@@ -33,16 +32,15 @@
 static void
 log_mark(int64 resolved)
 {
-	const char *prefix = tm_message_prefix();
 	uint64		big_endian = pg_hton64(resolved);
 	char		message[1 + sizeof(big_endian)] = {TM_MESSAGE_MARK};
 
 	Assert(resolved > tm_get(&tm_shared->resolved) && resolved > tm_shared->boot_ceiling);
 	Assert(resolved <= tm_get(&tm_shared->ceiling) && resolved <= tm_get(&tm_shared->last));
-	if (prefix == NULL)
+	if (!tm_is_enrolled())
 		return;
 	memcpy(message + 1, &big_endian, sizeof(big_endian));
-	XLogFlush(tm_log_logical_message(prefix, message, sizeof(message), false));
+	XLogFlush(tm_write_message(message, sizeof(message), false));
 	pg_atomic_write_u64(&tm_shared->resolved, resolved);
 }
 

@@ -133,17 +133,10 @@ tm_require_open_primary(void)
 	tm_fence_check(TM_NEED_OPEN);
 }
 
-const char *
-tm_message_prefix(void)
+bool
+tm_is_enrolled(void)
 {
-	static char prefix[TM_NAME_SIZE];
-
-	if (!tm_node_here())
-		return NULL;
-	LWLockAcquire(tm_shared->lock, LW_SHARED);
-	memcpy(prefix, tm_shared->prefix, sizeof(prefix));
-	LWLockRelease(tm_shared->lock);
-	return prefix[0] != '\0' ? prefix : NULL;
+	return tm_node_here() && tm_mode() != TM_UNENROLLED;
 }
 
 /* A server that is not enrolled has no name yet, and answers to any. */
@@ -219,7 +212,6 @@ read_node(TmNode *node)
 	node->epoch = DatumGetInt64(field(row, columns, "epoch"));
 	node->sealed_epoch = DatumGetInt64(field(row, columns, "sealed_epoch"));
 	strlcpy(node->name, TextDatumGetCString(field(row, columns, "name")), TM_NAME_SIZE);
-	snprintf(node->prefix, TM_NAME_SIZE, "tidemark:%s", TextDatumGetCString(field(row, columns, "secret")));
 }
 
 /*
@@ -245,7 +237,6 @@ publish(const TmNode *node, bool with_lease)
 	if (tm_mode_is_primary(node->mode) && !tm_mode_is_primary(tm_mode()))
 		pg_atomic_write_u64(&s->unbounded_until, tm_clock_next());
 	memcpy(s->name, node->name, TM_NAME_SIZE);
-	memcpy(s->prefix, node->prefix, TM_NAME_SIZE);
 	pg_atomic_write_u64(&s->reign, node->reign);
 	if (node->mode == TM_UNENROLLED)
 		pg_atomic_write_u64(&s->sealed_epoch, 0);

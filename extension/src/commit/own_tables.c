@@ -4,7 +4,9 @@
  *
  * Commits depend on these tables, so only a superuser may change or lock them.
  * Grants alone do not see to that: pg_write_all_data has every table, and so
- * may whoever is named in an ALTER DEFAULT PRIVILEGES.
+ * may whoever is named in an ALTER DEFAULT PRIVILEGES.  They also hold the rows
+ * of every table, so reading one takes a grant on that very table:
+ * pg_read_all_data would otherwise get round row-level security.
  *
  * A publication FOR ALL TABLES takes in every permanent table, and PostgreSQL
  * 15 has no way to leave one out.  Ours would then need a replica identity, a
@@ -15,23 +17,30 @@
 #include "postgres.h"
 
 #include "access/genam.h"
+#include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/stratnum.h"
+#include "access/table.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_namespace.h"
 #include "catalog/pg_publication.h"
 #include "catalog/pg_type.h"
+#include "commands/extension.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "optimizer/paths.h"
 #include "optimizer/restrictinfo.h"
+#include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "commit/commit.h"
 
@@ -111,6 +120,46 @@ note_unpublished(Oid relid)
 	relation_close(table, NoLock);
 }
 
+/* For one of our tables, or the TOAST table of one, that table.  Otherwise InvalidOid. */
+static Oid
+own_table_behind(Oid relid)
+{
+	Oid			schema = get_rel_namespace(relid);
+
+	if (schema == PG_TOAST_NAMESPACE)
+	{
+		Relation	depend = table_open(DependRelationId, AccessShareLock);
+		ScanKeyData keys[2];
+		SysScanDesc scan;
+		HeapTuple	link;
+
+		ScanKeyInit(&keys[0], Anum_pg_depend_classid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(RelationRelationId));
+		ScanKeyInit(&keys[1], Anum_pg_depend_objid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
+		scan = systable_beginscan(depend, DependDependerIndexId, true, NULL, lengthof(keys), keys);
+		link = systable_getnext(scan);
+		relid = link ? ((Form_pg_depend) GETSTRUCT(link))->refobjid : InvalidOid;
+		systable_endscan(scan);
+		table_close(depend, AccessShareLock);
+	}
+	return is_own_table(relid) && get_rel_relkind(relid) == RELKIND_RELATION ? relid : InvalidOid;
+}
+
+static bool
+may_read(RTEPermissionInfo *wanted)
+{
+	Oid			reader = OidIsValid(wanted->checkAsUser) ? wanted->checkAsUser : GetUserId();
+	Oid			table = own_table_behind(wanted->relid);
+	HeapTuple	tuple;
+	Datum		grants;
+	bool		isnull;
+
+	if (!OidIsValid(table) || superuser_arg(reader))
+		return true;
+	tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(table));
+	grants = SysCacheGetAttr(RELOID, tuple, Anum_pg_class_relacl, &isnull);
+	return !isnull && aclmask(DatumGetAclP(grants), reader, ((Form_pg_class) GETSTRUCT(tuple))->relowner, ACL_SELECT, ACLMASK_ANY) != 0;
+}
+
 static bool
 on_check_permissions(TM_CHECK_PERMISSIONS_PARAMETERS)
 {
@@ -127,8 +176,32 @@ on_check_permissions(TM_CHECK_PERMISSIONS_PARAMETERS)
 			require_superuser(wanted->relid);
 			note_unpublished(wanted->relid);
 		}
+		if ((wanted->requiredPerms & ACL_SELECT) != 0 && !may_read(wanted))
+		{
+			if (!report)
+				return false;
+			ereport(ERROR,
+					(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+					 errmsg("permission denied for table %s", get_rel_name(wanted->relid)),
+					 errdetail("Tidemark's tables hold the rows of all others, so pg_read_all_data does not cover them."),
+					 errhint("Use tidemark.at() or tidemark.sync_points, or have a superuser grant SELECT on this table.")));
+		}
 	}
 	return next_check_permissions == NULL || next_check_permissions(TM_CHECK_PERMISSIONS_ARGUMENTS);
+}
+
+/*
+ * We write several of our tables without firing triggers, and the decoder needs
+ * the old versions of tidemark.tables' rows.  pg_repack would lose both.
+ */
+void
+tm_own_tables_check_trigger(const CreateTrigStmt *trigger)
+{
+	if (!tm_internal && !creating_extension && is_own_table(RangeVarGetRelid(trigger->relation, NoLock, true)))
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot create a trigger on Tidemark's table \"%s\"", trigger->relation->relname),
+				 errhint("Give pg_repack the option --exclude-extension=tidemark.")));
 }
 
 static void

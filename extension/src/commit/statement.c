@@ -297,6 +297,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		begin_statement();
 		if (IsA(node, LockStmt))
 			tm_own_tables_check_lock((LockStmt *) node, false);
+		else if (IsA(node, CreateTrigStmt))
+			tm_own_tables_check_trigger((CreateTrigStmt *) node);
 		kind = context == PROCESS_UTILITY_SUBCOMMAND && outer == WRITES_TEMPORARY ? outer : kind_of(node);
 		if (kind == WRITES)
 			tm_note_write();

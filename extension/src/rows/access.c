@@ -81,6 +81,7 @@ choose_index(TmAccess *access, TmLayout *layout, Relation index)
 		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
 
 		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
+		Assert(access->key_columns[i] >= 0);	/* rank_index has checked */
 		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
 							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
 	}
@@ -109,6 +110,7 @@ plan_access(Relation rel, TmLayout *layout)
 	int			best = 0;
 	ListCell   *cell;
 
+	Assert(tm_in_gate());
 	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
 	foreach(cell, RelationGetIndexList(rel))
 	{
@@ -190,6 +192,7 @@ tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count)
 	TmBytes		old;
 	TmBytes		new;
 
+	Assert(layout->access != NULL);
 	for (*count = 0; tm_next_pair(&delta, &old, &new); (*count)++)
 	{
 		if (*count == capacity)

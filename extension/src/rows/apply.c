@@ -28,6 +28,7 @@
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
@@ -112,6 +113,7 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 	TupleTableSlot **slot = &applier->slots[slot_number];
 	TmRow		row = applier->row;
 
+	Assert(slot_number < INSERT_ROWS && CurrentMemoryContext == applier->per_row);
 	for (int i = 0; i < applier->layout->ncolumns; i++)
 	{
 		TmColumn   *column = &applier->layout->columns[i];
@@ -270,6 +272,7 @@ replace_row(Applier *applier, TmBytes old, TmBytes new)
 	bool		in_place = new.data != NULL;
 	bool		key_exists = false;
 
+	Assert(old.data != NULL && !applier->emptied);
 	split(applier, old, applier->old_texts);
 	if (!seek(applier))
 		return leave_for_scan(applier, old);
@@ -354,6 +357,8 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	TmBytes    *inserts = palloc_extended(sizeof(TmBytes) * count, MCXT_ALLOC_HUGE);
 	int			ninserts = 0;
 
+	Assert(tm_in_gate() && !tm_internal);
+	Assert(CheckRelationLockedByMe(applier->rel, RowExclusiveLock, true));
 	MemoryContextSwitchTo(applier->per_row);
 	for (TmPair *pair = pairs; pair < pairs + count; pair++)
 	{
@@ -366,6 +371,10 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	}
 	if (applier->unfound != NULL)
 		delete_by_scan(applier);
+
+	/* No unique value is taken until every old row is gone, and the snapshot sees none of this delta's work. */
+	Assert(applier->unfound == NULL || applier->unfound->members == 0);
+	Assert(applier->command == GetCurrentCommandId(false) && applier->snapshot->curcid == applier->command);
 	insert_rows(applier, inserts, ninserts);
 	MemoryContextSwitchTo(applier->per_table);
 	if (applier->emptied && ninserts > 0)

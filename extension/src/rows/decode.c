@@ -50,6 +50,7 @@ take_bytes(TmBytes *from, int length)
 {
 	TmBytes		taken = {from->data, length};
 
+	Assert(length >= 0 && from->length >= 0);
 	if (length > from->length)
 		malformed("A length reaches past the end.");
 	from->data += length;
@@ -116,14 +117,41 @@ tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts)
 	return all_known;
 }
 
-/* Checks UTF-8 text, and gives it as a string in the server's encoding. */
+/*
+ * The text of a value as the primary stored it.  PostgreSQL has ways to store
+ * bytes that are invalid in the database's encoding, and then so must we.
+ */
+static TmBytes
+stored_text(TmBytes text)
+{
+	char	   *converted;
+
+	if (GetDatabaseEncoding() == PG_UTF8 || GetDatabaseEncoding() == PG_SQL_ASCII)
+		return text;
+	if (text.length > 0 && text.data[0] == TM_UNCONVERTED)
+		return (TmBytes) {text.data + 1, text.length - 1};
+	converted = pg_any_to_server(text.data, text.length, PG_UTF8);
+	return converted == text.data ? text : (TmBytes) {converted, strlen(converted)};
+}
+
+/* A value's text for people, in the server's encoding.  A byte that is invalid there is shown as a question mark. */
 char *
 tm_server_string(TmBytes text)
 {
-	int			encoding = GetDatabaseEncoding() == PG_SQL_ASCII ? PG_SQL_ASCII : PG_UTF8;
-	char	   *string = pg_any_to_server(text.data, text.length, encoding);
+	TmBytes		stored = stored_text(text);
+	char	   *string = memcpy(palloc0(stored.length + 1), stored.data, stored.length);
+	int			valid = 0;
 
-	return string == text.data ? pnstrdup(text.data, text.length) : string;
+	while ((valid += pg_encoding_verifymbstr(GetDatabaseEncoding(), string + valid, stored.length - valid)) < stored.length)
+		string[valid] = '?';
+	return string;
+}
+
+/* These are stored as their text.  Their input functions would stop at a zero byte, or refuse an invalid one. */
+static bool
+is_string_type(Oid type)
+{
+	return type == VARCHAROID || type == BPCHAROID || type == JSONOID;
 }
 
 /* Reads up to 18 digits and a sign, which cannot overflow. */
@@ -151,7 +179,7 @@ parse_in_gate(TmColumn *column, TmBytes text)
 {
 	Relation	rel = table_open(column->checked_in, NoLock);
 	int			gate = tm_enter_code_of(rel);
-	Datum		value = InputFunctionCall(&column->input, tm_server_string(text), column->ioparam, column->typmod);
+	Datum		value = InputFunctionCall(&column->input, pnstrdup(text.data, text.length), column->ioparam, column->typmod);
 
 	tm_gate_leave(gate);
 	table_close(rel, NoLock);
@@ -167,12 +195,10 @@ tm_parse_value(TmColumn *column, TmBytes text)
 		return Int64GetDatum(integer);
 	if (column->type == INT4OID && tm_parse_integer(text, &integer) && integer == (int32) integer)
 		return Int32GetDatum((int32) integer);
-	if (column->type == TEXTOID && GetDatabaseEncoding() == PG_UTF8)
-	{
-		(void) pg_verify_mbstr(PG_UTF8, text.data, text.length, false);
+	text = stored_text(text);
+	if (column->type == TEXTOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
-	}
 	if (OidIsValid(column->checked_in))
 		return parse_in_gate(column, text);
-	return InputFunctionCall(&column->input, tm_server_string(text), column->ioparam, column->typmod);
+	return InputFunctionCall(&column->input, pnstrdup(text.data, text.length), column->ioparam, column->typmod);
 }

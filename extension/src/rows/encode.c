@@ -9,6 +9,8 @@
 #include "postgres.h"
 
 #include "access/htup_details.h"
+#include "catalog/pg_conversion.h"
+#include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
@@ -16,6 +18,7 @@
 #include "utils/datetime.h"
 #include "utils/datum.h"
 #include "utils/guc.h"
+#include "utils/memutils.h"
 #include "utils/timestamp.h"
 
 #include "rows/image.h"
@@ -44,6 +47,17 @@ set_fixed_settings(GucAction action)
 		(void) set_config_option(fixed_settings[i][0], fixed_settings[i][1],
 								 PGC_USERSET, PGC_S_SESSION, action, true, 0, false);
 }
+
+#ifdef USE_ASSERT_CHECKING
+static bool
+settings_are_fixed(void)
+{
+	for (int i = 0; i < lengthof(fixed_settings); i++)
+		if (strcmp(GetConfigOption(fixed_settings[i][0], false, false), fixed_settings[i][1]) != 0)
+			return false;
+	return true;
+}
+#endif
 
 int
 tm_fix_settings(void)
@@ -174,19 +188,50 @@ needs_conversion(void)
 	return encoding != PG_UTF8 && encoding != PG_SQL_ASCII;
 }
 
+/*
+ * Any client can store a byte that its encoding has no character for, such as
+ * 0x81 in WIN1252.  The standby has the same encoding, so such a text goes there
+ * as it is.
+ */
+static TmBytes
+to_utf8(TmBytes text)
+{
+	static Oid	conversion;
+	Size		room = Min((Size) text.length * MAX_CONVERSION_GROWTH + 2, MaxAllocSize);
+	char	   *utf8;
+	int			ascii = 0;
+
+	while (ascii < text.length && (signed char) text.data[ascii] > 0)
+		ascii++;
+	if (ascii == text.length)
+		return text;
+	if (!OidIsValid(conversion))
+		conversion = FindDefaultConversion(PG_CATALOG_NAMESPACE, GetDatabaseEncoding(), PG_UTF8);
+	utf8 = palloc(room);
+	if (OidIsValid(conversion) &&
+		pg_do_encoding_conversion_buf(conversion, GetDatabaseEncoding(), PG_UTF8, (unsigned char *) text.data, text.length,
+									  (unsigned char *) utf8, room, true) == text.length)
+		return (TmBytes) {utf8, strlen(utf8)};
+	utf8[0] = TM_UNCONVERTED;
+	memcpy(utf8 + 1, text.data, text.length);
+	return (TmBytes) {utf8, text.length + 1};
+}
+
+/* The text of a value as an image holds it.  It may lie in "small". */
+static inline TmBytes
+image_text(TmColumn *column, Datum value, bool convert, char *small)
+{
+	TmBytes		text = value_text(column, value, small);
+
+	return unlikely(convert) ? to_utf8(text) : text;
+}
+
 static inline void
 put_column(StringInfo out, TmColumn *column, Datum value, bool convert)
 {
 	char		small[MAXDATELEN + 1];
-	TmBytes		text = value_text(column, value, small);
+	TmBytes		text = image_text(column, value, convert, small);
 
-	if (unlikely(convert))
-	{
-		const char *utf8 = pg_server_to_any(text.data, text.length, PG_UTF8);
-
-		if (utf8 != text.data)
-			text = (TmBytes) {utf8, strlen(utf8)};
-	}
 	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
 	out->len += write_uvarint(out->data + out->len, column->id);
 	out->len += write_uvarint(out->data + out->len, text.length);
@@ -215,9 +260,40 @@ tm_put_image(StringInfo out, TmLayout *layout, TmRow row)
 {
 	bool		convert = needs_conversion();
 
+	Assert(!layout->needs_settings || settings_are_fixed());
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 		if (!row.nulls[column->index])
 			put_column(out, column, row.values[column->index], convert);
+}
+
+/* The most that tm_put_image could append.  It holds only one value's text at a time. */
+uint64
+tm_image_size(TmLayout *layout, TmRow row)
+{
+	MemoryContext per_value = AllocSetContextCreate(CurrentMemoryContext, "tidemark value", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(per_value);
+	char		small[MAXDATELEN + 1];
+	uint64		size = 0;
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+	{
+		if (!row.nulls[column->index])
+			size += 2 * MAX_UVARINT_BYTES + image_text(column, row.values[column->index], needs_conversion(), small).length;
+		MemoryContextReset(per_value);
+	}
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(per_value);
+	return size;
+}
+
+/* Does what apply does with a new value.  It may also raise the error that apply would. */
+bool
+tm_value_reads_back(TmColumn *column, Datum value)
+{
+	char		small[2][MAXDATELEN + 1];
+	TmBytes		text = image_text(column, value, needs_conversion(), small[0]);
+
+	return tm_bytes_equal(text, image_text(column, tm_parse_value(column, text), needs_conversion(), small[1]));
 }
 
 bool
@@ -239,6 +315,7 @@ close_optional(StringInfo out, int start)
 	int			length = out->len - start - 1;
 	int			shift = write_uvarint(prefix, length + 1) - 1;
 
+	Assert(length >= 0 && out->data[start] == 0);
 	if (shift > 0)
 	{
 		reserve(out, shift);
@@ -268,6 +345,8 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 	int			start = out->len;
 	int			shift = 0;
 
+	Assert(old != NULL || new != NULL);
+	Assert(!layout->needs_settings || settings_are_fixed());
 	tm_put_uvarint(out, 0);
 	if (old != NULL)
 	{

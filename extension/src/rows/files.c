@@ -16,6 +16,7 @@
 #include "catalog/index.h"
 #include "pgstat.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
@@ -102,6 +103,7 @@ tm_build_indexes(Relation rel)
 static void
 renew_files(Relation rel)
 {
+	Assert(CheckRelationLockedByMe(rel, AccessExclusiveLock, false));
 	RelationSetNewRelfilenumber(rel, rel->rd_rel->relpersistence);
 	if (OidIsValid(rel->rd_rel->reltoastrelid))
 	{

@@ -22,6 +22,7 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/history.h"
 #include "rows/registry.h"
 
@@ -76,6 +77,7 @@ append(Relation history, CatalogIndexState indexes, int64 u, int32 step, int64 t
 	bool		nulls[HISTORY_NATTS] = {0};
 	HeapTuple	tuple = heap_form_tuple(RelationGetDescr(history), values, nulls);
 
+	Assert(!tm_in_gate());
 	CatalogTupleInsertWithInfo(history, tuple, indexes);
 	heap_freetuple(tuple);
 }

@@ -18,6 +18,9 @@
 /* Deltas that hold a whole table are cut at this size. */
 #define TM_DELTA_TARGET (1024 * 1024)
 
+/* In a database that is not in UTF-8, this byte starts a text that could not be converted.  UTF-8 never has it. */
+#define TM_UNCONVERTED '\xff'
+
 /* Bytes that someone else owns.  An absent image has no data. */
 typedef struct TmBytes
 {
@@ -34,6 +37,7 @@ typedef struct TmColumn
 	int16		typlen;
 	bool		byval;
 	bool		not_null;
+	bool		doubtful;		/* some values may not read back from their text */
 	Oid			checked_in;		/* its table, if reading a value runs a domain's check */
 	Oid			ioparam;
 	FmgrInfo	input;
@@ -103,6 +107,8 @@ extern void tm_put_optional(StringInfo out, TmBytes image);
 extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
 extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
 							   const TmRow *old, const TmRow *new);
+extern uint64 tm_image_size(TmLayout *layout, TmRow row);
+extern bool tm_value_reads_back(TmColumn *column, Datum value);
 extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
 
 /* decode.c */

@@ -9,6 +9,7 @@
 
 #include "access/relation.h"
 #include "access/table.h"
+#include "access/transam.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
 #include "utils/hsearch.h"
@@ -90,6 +91,30 @@ compare_ids(const void *a, const void *b)
 }
 
 /*
+ * Might a value of this type fail to read back from its text?  A domain's check
+ * may refuse it, a name may be ambiguous, and some types have no input at all.
+ * An extension's types are trusted, as pg_dump trusts them.
+ */
+static bool
+is_doubtful(Oid type)
+{
+	static const Oid reliable[] = {
+		BITOID, BOOLOID, BOXOID, BPCHAROID, BYTEAOID, CASHOID, CHAROID, CIDOID, CIDROID, CIRCLEOID, DATEOID, FLOAT4OID, FLOAT8OID,
+		INETOID, INT2OID, INT4OID, INT8OID, INTERVALOID, JSONBOID, JSONOID, LSEGOID, MACADDR8OID, MACADDROID, NAMEOID, NUMERICOID,
+		OIDOID, PATHOID, PG_LSNOID, POINTOID, POLYGONOID, TEXTOID, TIDOID, TIMEOID, TIMESTAMPOID, TIMESTAMPTZOID, TIMETZOID,
+		TSVECTOROID, UUIDOID, VARBITOID, VARCHAROID, XID8OID, XIDOID,
+	};
+	char		kind = get_typtype(type);
+
+	if (kind != TYPTYPE_BASE || type >= FirstNormalObjectId)
+		return kind == TYPTYPE_DOMAIN;
+	for (int i = 0; i < lengthof(reliable); i++)
+		if (type == reliable[i])
+			return false;
+	return !type_is_array(type) || type == INT2VECTOROID || type == OIDVECTOROID;
+}
+
+/*
  * A domain is read as its base type.  The primary has accepted the value, and
  * a check that is NOT VALID or depends on the time could refuse it here.
  */
@@ -110,8 +135,11 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	getTypeOutputInfo(column->type, &function, &is_varlena);
 	fmgr_info_cxt(function, &column->output, memory);
 	foreach(cell, tm_types_within(column->type))
+	{
 		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
 			column->checked_in = attribute->attrelid;
+		column->doubtful |= is_doubtful(lfirst_oid(cell));
+	}
 }
 
 /* The layout has a memory context of its own, below the current one. */
@@ -124,9 +152,7 @@ build(Relation rel)
 	MemoryContext caller;
 	TmLayout   *layout;
 
-	/* The log may reach back to before the extension was created. */
-	if (rel->rd_rel->relkind != RELKIND_RELATION ||
-		!OidIsValid(get_relname_relid("tables", get_namespace_oid("tidemark", true))) ||
+	if (rel->rd_rel->relkind != RELKIND_RELATION || !tm_has_registry() ||
 		(identity = tm_identity_of(RelationGetRelid(rel))) == NULL)
 		return NULL;
 
@@ -150,6 +176,8 @@ build(Relation rel)
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}
 	qsort(layout->columns, layout->ncolumns, sizeof(TmColumn), compare_ids);
+	for (int i = 0; i < layout->ncolumns; i++)
+		Assert(layout->columns[i].id > (i > 0 ? layout->columns[i - 1].id : 0) && layout->columns[i].id <= identity->last_column_id);
 	MemoryContextSwitchTo(caller);
 	return layout;
 }

@@ -172,6 +172,7 @@ tm_past_next(TmPastScan *past)
 					 errtable(rel)));
 		}
 	}
+	Assert(past->repeats > 0 && past->live_done);
 	past->repeats--;
 	past->slot = NULL;
 	past->image = past->removed->image;

@@ -39,6 +39,8 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "rows/decoders.h"
+#include "rows/registry.h"
 #include "tidemark.h"
 
 static planner_hook_type next_planner;
@@ -255,4 +257,6 @@ tm_rows_init(void)
 {
 	next_planner = planner_hook;
 	planner_hook = plan;
+	tm_decoders_init();
+	tm_publications_init();
 }

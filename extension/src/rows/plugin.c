@@ -27,6 +27,7 @@
 #include "utils/wait_event.h"
 
 #include "rows/continuity.h"
+#include "rows/decoders.h"
 #include "rows/image.h"
 #include "rows/savepoints.h"
 #include "rows/shutdown.h"
@@ -49,7 +50,6 @@ extern PGDLLEXPORT void _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 
 typedef struct Decoder
 {
-	char	   *prefix;			/* of our own logical messages */
 	bool		eager;			/* send at each commit too */
 	XLogRecPtr	unproven_from;	/* until nothing after it can be skipped */
 	int			settings_level; /* to restore at the end, or 0 */
@@ -78,6 +78,7 @@ send_records(LogicalDecodingContext *ctx)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 
+	Assert(decoder->records.len > 0);
 	OutputPluginPrepareWrite(ctx, true);
 	appendBinaryStringInfo(ctx->out, decoder->records.data, decoder->records.len);
 	empty_buffer(&decoder->records);
@@ -104,6 +105,8 @@ start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
 	Decoder    *decoder = ctx->output_plugin_private;
 	StringInfo	out = &decoder->records;
 
+	Assert(type == RECORD_ROW || type == RECORD_SCHEMA);
+	Assert(txn->final_lsn != InvalidXLogRecPtr);	/* only what has committed is sent */
 	if (out->len >= MESSAGE_TARGET)
 		send_records(ctx);
 	if (!decoder->began)
@@ -175,7 +178,6 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 {
 	Decoder    *decoder = palloc0(sizeof(Decoder));
 	bool		from_sql = IsTransactionState();
-	const char *prefix;
 
 	ctx->output_plugin_private = decoder;
 	options->output_type = OUTPUT_PLUGIN_BINARY_OUTPUT;
@@ -200,12 +202,17 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 		StartTransactionCommand();
 		tm_fix_session_settings();
 	}
-	if ((prefix = tm_message_prefix()) == NULL)
+
+	/* The records hold every statement, with the verifiers of passwords.  REPLICATION alone does not show those. */
+	if (!superuser())
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("only a superuser may decode the log with Tidemark's plugin")));
+	if (!tm_is_enrolled())
 		ereport(ERROR,
 				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
 				 errmsg("cannot decode a database that is not enrolled"),
 				 errhint("Run \"tidemark init\".")));
-	decoder->prefix = MemoryContextStrdup(ctx->context, prefix);
 	if (!from_sql)
 		CommitTransactionCommand();
 	MemoryContextSwitchTo(ctx->context);
@@ -376,14 +383,11 @@ static void
 on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, bool transactional,
 		   const char *prefix, Size size, const char *content)
 {
-	Decoder    *decoder = ctx->output_plugin_private;
 	char		type = size > 0 ? content[0] : '\0';
 	TmBytes		body = {content + 1, size - 1};
 
-	/* Any role can log a message, but only we know the prefix. */
-	if (decoder->prefix == NULL || strcmp(prefix, decoder->prefix) != 0)
-		return;
-
+	/* decoders.c has kept back every message that is not ours. */
+	Assert(strncmp(prefix, "tidemark:", 9) == 0);
 	if (type == TM_MESSAGE_MARK && !transactional && body.length == sizeof(int64))
 		put_mark(ctx, body, end);
 	else if (type == TM_MESSAGE_DELTA && transactional && body.length >= sizeof(int64))
@@ -399,6 +403,12 @@ on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, b
 		ereport(ERROR,
 				(errcode(ERRCODE_TM_BROKEN_STREAM),
 				 errmsg("the Tidemark message that ends at %X/%X is malformed", LSN_FORMAT_ARGS(end))));
+}
+
+bool
+tm_is_our_decoder(LogicalDecodingContext *ctx)
+{
+	return ctx->callbacks.message_cb == on_message;
 }
 
 /* Its rows were logged as deltas, unless the extension was not there to do it. */

@@ -19,6 +19,7 @@
 #include "catalog/pg_index.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
+#include "commands/extension.h"
 #include "funcapi.h"
 #include "storage/lmgr.h"
 #include "utils/array.h"
@@ -27,13 +28,13 @@
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+#include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
 #include "rows/registry.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_untracked);
-PG_FUNCTION_INFO_V1(tidemark_track);
 
 /* The columns of tidemark.tables, from 0. */
 enum
@@ -52,6 +53,12 @@ tm_own_relid(const char *name)
 				(errcode(ERRCODE_UNDEFINED_TABLE),
 				 errmsg("relation \"tidemark.%s\" does not exist", name)));
 	return relid;
+}
+
+bool
+tm_has_registry(void)
+{
+	return OidIsValid(get_relname_relid("tables", get_namespace_oid("tidemark", true)));
 }
 
 /* A column of one of our tables that has at most one row.  False if NULL. */
@@ -104,12 +111,30 @@ tm_schema_name_in_scope(const char *name)
 	return true;
 }
 
+/*
+ * pg_repack fills a copy of a table, named repack.table_OID, swaps the files of
+ * the two, and drops the copy.  By then the copy has a file that its columns do
+ * not describe, so nobody may read it.  The table's own rows are the same as
+ * before.  So the copy is created on the standby too, but its rows stay here.
+ */
+static bool
+is_copy_for_repack(Form_pg_class class)
+{
+	const char *name = NameStr(class->relname);
+	const char *schema;
+
+	if (strncmp(name, "table_", 6) != 0 || name[6] == '\0' || name[6 + strspn(name + 6, "0123456789")] != '\0')
+		return false;
+	schema = get_namespace_name(class->relnamespace);
+	return schema != NULL && strcmp(schema, "repack") == 0 && OidIsValid(get_extension_oid("pg_repack", true));
+}
+
 static bool
 class_in_scope(Form_pg_class class)
 {
 	return (class->relkind == RELKIND_RELATION || class->relkind == RELKIND_SEQUENCE) &&
 		class->relpersistence == RELPERSISTENCE_PERMANENT &&
-		tm_schema_in_scope(class->relnamespace);
+		tm_schema_in_scope(class->relnamespace) && !is_copy_for_repack(class);
 }
 
 bool
@@ -166,11 +191,23 @@ search(const char *index, ScanKey key)
 	HeapTuple	tuple;
 	List	   *found = NIL;
 
+	Assert(!HistoricSnapshotActive());
 	while ((tuple = systable_getnext(scan)) != NULL)
 		found = lappend(found, read_identity(tuple, RelationGetDescr(tables)));
 	systable_endscan(scan);
 	table_close(tables, AccessShareLock);
 	return found;
+}
+
+static TmIdentity *
+historic_identity_of(Oid relid)
+{
+	Relation	tables = table_open(tm_own_relid("tables"), AccessShareLock);
+	HeapTuple	row = tm_historic_row(tables, TABLES_RELID + 1, relid);
+	TmIdentity *identity = row ? read_identity(row, RelationGetDescr(tables)) : NULL;
+
+	table_close(tables, AccessShareLock);
+	return identity;
 }
 
 TmIdentity *
@@ -179,6 +216,8 @@ tm_identity_of(Oid relid)
 	ScanKeyData key;
 	List	   *found;
 
+	if (HistoricSnapshotActive())
+		return historic_identity_of(relid);
 	ScanKeyInit(&key, TABLES_RELID + 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
 	found = search("tables_relid_key", &key);
 	return found ? linitial(found) : NULL;
@@ -242,6 +281,8 @@ tm_identity_store(TmIdentity *identity)
 	bool		nulls[TABLES_NATTS] = {0};
 	HeapTuple	tuple;
 
+	Assert(identity->id > 0 && OidIsValid(identity->relid) && !HistoricSnapshotActive());
+	Assert(RelationGetNumberOfAttributes(tables) == TABLES_NATTS);
 	values[TABLES_ID] = Int64GetDatum(identity->id);
 	values[TABLES_RELID] = ObjectIdGetDatum(identity->relid);
 	values[TABLES_KIND] = CStringGetTextDatum(identity->is_sequence ? "sequence" : "table");
@@ -461,14 +502,11 @@ tm_track(Oid relid)
 		tm_identity_store(identity);
 	relation_close(rel, NoLock);
 	if (!identity->is_sequence)
+	{
 		tm_log_old_rows(relid);
+		tm_check_publications(relid);
+	}
 	return identity->id;
-}
-
-Datum
-tidemark_track(PG_FUNCTION_ARGS)
-{
-	PG_RETURN_INT64(tm_track(PG_GETARG_OID(0)));
 }
 
 Datum

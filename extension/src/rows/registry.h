@@ -42,6 +42,16 @@ extern void tm_identity_store(TmIdentity *identity);
 extern List *tm_ancestors(Oid relid);
 extern void tm_log_old_rows(Oid relid);
 
+/* Has the extension been created in this database?  The log may reach back to before that. */
+extern bool tm_has_registry(void);
+
+/* historic.c */
+extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
+
+/* publications.c.  Raises an error if one would make the table refuse updates. */
+extern void tm_check_publications(Oid relid);
+extern void tm_publications_init(void);
+
 /* When a table that already existed last joined or left this parent. */
 extern void tm_note_regrouping(List *parents, int64 u);
 extern int64 tm_last_regrouping(Oid parent);

@@ -4,6 +4,7 @@
  *
  * registry.c	the table tidemark.tables, and which relations belong in it
  * definition.c	an identity as JSON, and binding a local relation to one
+ * publications.c	column lists, which cannot go with full old rows
  * layout.c		the cache of how each table's columns map to an image
  * code.c		the application's code that storing a row can call
  * encode.c		rows to images
@@ -11,6 +12,8 @@
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
  * plugin.c		the output plugin
+ * decoders.c	what it and other plugins are shown of our messages and commits
+ * historic.c	how it reads tidemark.tables
  * continuity.c	proof that its slot skips no commit
  * savepoints.c	works round a flaw in PostgreSQL's decoder
  * shutdown.c	keeps it from holding up a shutdown

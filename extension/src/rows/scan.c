@@ -10,6 +10,7 @@
 #include "executor/executor.h"
 #include "funcapi.h"
 #include "miscadmin.h"
+#include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/json.h"
 #include "utils/lsyscache.h"
@@ -27,6 +28,7 @@ tm_scan_begin(Relation rel, Snapshot snapshot)
 {
 	TmScan	   *scan = palloc(sizeof(TmScan));
 
+	Assert(IsMVCCSnapshot(snapshot) && CheckRelationLockedByMe(rel, AccessShareLock, true));
 	scan->layout = tm_require_layout(rel);
 	scan->slot = table_slot_create(rel, NULL);
 	scan->desc = table_beginscan(rel, snapshot, 0, NULL);

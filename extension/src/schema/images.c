@@ -30,7 +30,6 @@
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
-#include "replication/message.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
@@ -53,7 +52,7 @@ typedef struct RowLogger
 void
 tm_log_message(StringInfo content)
 {
-	tm_log_logical_message(tm_message_prefix(), content->data, content->len, true);
+	(void) tm_write_message(content->data, content->len, true);
 }
 
 /* Appends an update for each row that has a value in the dropped column. */

@@ -31,6 +31,7 @@
 
 #include "rows/rows.h"
 #include "schema/schema.h"
+#include "source/source.h"
 #include "tidemark.h"
 
 /* The settings that change how a statement or its constants are read. */
@@ -566,6 +567,7 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 			if (id == 0)
 				*filled = list_append_unique_oid(*filled, relid);
 			tm_track(relid);
+			tm_admit_table(relid, TM_SAMPLE_ROWS);
 			definition = tm_definition(relid);
 			if (defined++ > 0)
 				appendStringInfoChar(json, ',');
@@ -627,7 +629,10 @@ tm_log_change(TmChange *change)
 		elog(ERROR, "a table lost its identity in a statement that is not replicated");
 	foreach(cell, filled)
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
+		{
+			tm_admit_table(lfirst_oid(cell), PG_INT64_MAX);
 			tm_log_rows(lfirst_oid(cell), false);
+		}
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
 }

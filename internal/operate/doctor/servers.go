@@ -234,12 +234,17 @@ func (c serverCheck) checkTables() {
 		fact, fix string
 	}{
 		{c.Keyless, "each update or delete scans a table that has no unique index", "Add a primary key, unless they are only inserted into."},
+		{c.Unreadable, "a column of a type that cannot be read back from text must hold only nulls", "Change its type to text."},
 		{c.Unrefreshed, "materialized views could not be refreshed after the last handoff", "Mend the cause, and run REFRESH MATERIALIZED VIEW."},
 		{c.Databases, "other databases are not replicated", "Move what must survive the loss of a region into the replicated one."},
 	} {
 		if len(kind.names) > 0 {
 			c.warn(Tables, kind.fact+": "+some(kind.names, 3), kind.fix)
 		}
+	}
+	if len(c.ColumnLists) > 0 {
+		c.fail(Tables, "a publication's column list would make a replicated table refuse updates and deletes: "+some(c.ColumnLists, 3),
+			"Publish the whole table, or only its inserts, and leave out the columns in the consumer.")
 	}
 	if c.LargeObjects {
 		c.warn(Tables, "large objects are not replicated", "Keep their contents in bytea columns.")

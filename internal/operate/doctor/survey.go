@@ -55,6 +55,8 @@ type serverFacts struct {
 	Subscriptions []string `json:"subscriptions"`
 	Unrefreshed   []string `json:"-"`
 	Keyless       []string `json:"keyless"`
+	ColumnLists   []string `json:"column_lists"` // each as "table in publication"
+	Unreadable    []string `json:"unreadable"`   // columns whose type has no input function
 	Views         []string `json:"views"`
 	LargeObjects  bool     `json:"large_objects"`
 	Prepared      []string `json:"prepared"`
@@ -115,6 +117,11 @@ SELECT json_build_object(
     'unlogged', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'r' AND relpersistence = 'u' ORDER BY 1),
     'keyless', ARRAY(SELECT oid::regclass::text FROM replicated c WHERE relkind = 'r' AND relpersistence = 'p'
                      AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique) ORDER BY 1),
+    'column_lists', ARRAY(SELECT format('%s in %I', c.oid::regclass, pubname)
+                          FROM replicated c JOIN pg_publication_rel ON prrelid = c.oid JOIN pg_publication p ON p.oid = prpubid
+                          WHERE prattrs IS NOT NULL AND (pubupdate OR pubdelete) ORDER BY 1),
+    'unreadable', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
+                        WHERE relkind = 'r' AND atttypid = ANY ('{pg_node_tree,pg_ndistinct,pg_dependencies,pg_mcv_list,gtsvector}'::regtype[]) ORDER BY 1),
     'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
     'excluded', ARRAY(SELECT nspname FROM pg_namespace WHERE nspname = ANY ($1::text[]) ORDER BY 1),
     'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),

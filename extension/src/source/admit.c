@@ -1,0 +1,316 @@
+/*
+ * admit.c
+ *		The checks of one row.
+ *
+ * Each does here what the decoder or the standby will do later, with the same
+ * code, so that a failure comes while the transaction can still be refused.
+ */
+#include "postgres.h"
+
+#include "access/detoast.h"
+#include "access/heapam.h"
+#include "access/htup_details.h"
+#include "access/relation.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/catalog.h"
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_collation.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_ts_config.h"
+#include "catalog/pg_ts_dict.h"
+#include "catalog/pg_type.h"
+#include "commands/extension.h"
+#include "executor/executor.h"
+#include "storage/bufmgr.h"
+#include "utils/array.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+#include "utils/typcache.h"
+
+#include "gate/gate.h"
+#include "rows/scan.h"
+#include "schema/schema.h"
+#include "source/source.h"
+
+/* An update's old and new images travel together, and PostgreSQL allocates at most 1 GiB at once. */
+#define MAX_IMAGE_BYTES		500000000
+
+/* A row is encoded to learn its size only if its values, uncompressed, are this large. */
+#define LARGE_ROW_BYTES		(16 * 1024 * 1024)
+
+struct TmAdmission
+{
+	MemoryContext memory;
+	TupleTableSlot *slot;
+	TmTrial    *trial;			/* NULL if no index calls an application's function */
+	bool		doubtful;		/* some column is */
+};
+
+/* The types whose text is the name of an object, and the catalogs of those objects. */
+static const Oid naming_types[][2] = {
+	{REGCLASSOID, RelationRelationId}, {REGCOLLATIONOID, CollationRelationId}, {REGCONFIGOID, TSConfigRelationId},
+	{REGDICTIONARYOID, TSDictionaryRelationId}, {REGNAMESPACEOID, NamespaceRelationId}, {REGOPEROID, OperatorRelationId},
+	{REGOPERATOROID, OperatorRelationId}, {REGPROCOID, ProcedureRelationId}, {REGPROCEDUREOID, ProcedureRelationId},
+	{REGTYPEOID, TypeRelationId},
+};
+
+void
+tm_refuse_row(Relation rel, const char *detail, const char *hint)
+{
+	tm_refuse(psprintf("a row of \"%s\"", RelationGetRelationName(rel)), detail, hint);
+}
+
+/* In PG_CATCH: gives the error's message.  One that says nothing about the row is thrown on. */
+char *
+tm_take_error(MemoryContext memory)
+{
+	int			category = ERRCODE_TO_CATEGORY(geterrcode());
+	char	   *message;
+
+	if (category == ERRCODE_OPERATOR_INTERVENTION || category == ERRCODE_TRANSACTION_ROLLBACK ||
+		category == ERRCODE_INSUFFICIENT_RESOURCES || geterrcode() == ERRCODE_LOCK_NOT_AVAILABLE)
+		PG_RE_THROW();
+	MemoryContextSwitchTo(memory);
+	message = CopyErrorData()->message;
+	FlushErrorState();
+	return message;
+}
+
+static bool
+has_doubtful_column(TmLayout *layout)
+{
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].doubtful)
+			return true;
+	return false;
+}
+
+bool
+tm_needs_admission(Relation rel, bool by_size)
+{
+	TmLayout   *layout = tm_layout(rel);
+
+	return layout != NULL &&
+		((by_size && OidIsValid(rel->rd_rel->reltoastrelid)) || has_doubtful_column(layout) || tm_indexes_run_code(rel, layout));
+}
+
+TmAdmission *
+tm_begin_admission(Relation rel)
+{
+	TmLayout   *layout = tm_require_layout(rel);
+	TmAdmission *admission = palloc0(sizeof(TmAdmission));
+
+	admission->memory = CurrentMemoryContext;
+	admission->doubtful = has_doubtful_column(layout);
+	if (tm_indexes_run_code(rel, layout))
+		admission->trial = tm_begin_trial(rel);
+	return admission;
+}
+
+/* Tidemark's own objects are not replicated, but every server has them. */
+static bool
+is_local(Oid class, Oid object)
+{
+	if (class == RelationRelationId && IsToastNamespace(get_rel_namespace(object)))
+		return true;
+	if (tm_object_scope(class, object) != TM_LOCAL)
+		return false;
+	if (class == NamespaceRelationId)
+		return object != get_namespace_oid("tidemark", false);
+	return getExtensionOfObject(class, object) != get_extension_oid("tidemark", false);
+}
+
+/* Does the value name anything that the standby lacks, or has under another name? */
+static bool
+names_local_object(Oid type, Datum value)
+{
+	bool		found = false;
+
+	type = getBaseType(type);
+	for (int i = 0; i < lengthof(naming_types); i++)
+		if (type == naming_types[i][0])
+			return is_local(naming_types[i][1], DatumGetObjectId(value));
+	if (type_is_array(type))
+	{
+		ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, NULL);
+		Datum		element;
+		bool		isnull;
+
+		while (!found && array_iterate(elements, &element, &isnull))
+			found = !isnull && names_local_object(get_element_type(type), element);
+	}
+	else if (type_is_rowtype(type))
+	{
+		TupleDesc	fields = lookup_rowtype_tupdesc_copy(type, -1);
+
+		for (int i = 0; !found && i < fields->natts; i++)
+		{
+			bool		isnull;
+			Datum		field = GetAttributeByNum(DatumGetHeapTupleHeader(value), i + 1, &isnull);
+
+			found = !isnull && !TupleDescAttr(fields, i)->attisdropped && names_local_object(TupleDescAttr(fields, i)->atttypid, field);
+		}
+	}
+	return found;
+}
+
+/* Writes a value as text and reads it back as the table's owner.  Gives NULL, or what went wrong. */
+static const char *
+try_round_trip(Relation rel, TmColumn *column, Datum value)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	const char *volatile failure = NULL;
+
+	PG_TRY();
+	{
+		int			gate = tm_gate_enter(rel->rd_rel->relowner);
+
+		(void) tm_fix_settings();
+		if (!tm_value_reads_back(column, value))
+			failure = "it reads back as another value";
+		tm_gate_leave(gate);
+	}
+	PG_CATCH();
+	{
+		failure = tm_take_error(memory);
+	}
+	PG_END_TRY();
+	return failure;
+}
+
+static void
+check_value(Relation rel, TmColumn *column, Datum value)
+{
+	const char *name = NameStr(TupleDescAttr(RelationGetDescr(rel), column->index)->attname);
+	const char *failure;
+
+	if (names_local_object(column->type, value))
+		tm_refuse_row(rel, psprintf("Column \"%s\" names an object that the standby does not have.", name),
+					  "Temporary objects, TOAST tables and excluded schemas are not replicated. Store the name as text.");
+
+	/* After a failure nothing may happen before the error, which is what leaves the gate. */
+	failure = try_round_trip(rel, column, value);
+	if (failure != NULL)
+		tm_refuse_row(rel, psprintf("The standby could not read column \"%s\" back from its text: %s.", name, failure),
+					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator.");
+}
+
+static void
+check_size(Relation rel, TmLayout *layout, TmRow row)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	uint64		stored = 0;
+	volatile bool fits = false;
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (column->typlen == -1 && !row.nulls[column->index])
+			stored += toast_raw_datum_size(row.values[column->index]);
+	if (stored < LARGE_ROW_BYTES)
+		return;
+
+	PG_TRY();
+	{
+		int			level = tm_fix_settings();
+
+		fits = tm_image_size(layout, row) <= MAX_IMAGE_BYTES;
+		tm_restore_settings(level);
+	}
+	PG_CATCH();
+	{
+		(void) tm_take_error(memory);	/* one value's text was too long for PostgreSQL itself */
+	}
+	PG_END_TRY();
+	if (!fits)
+		tm_refuse_row(rel, psprintf("Its values, written as text, are longer than %d MB. A bytea counts twice.", MAX_IMAGE_BYTES / 1000000),
+					  "Divide the data among several rows.");
+}
+
+static void
+admit(TmAdmission *admission, Relation rel, TupleTableSlot *slot, bool is_indexed)
+{
+	TmLayout   *layout = tm_require_layout(rel);
+	TmRow		row = tm_row_of(slot);
+
+	check_size(rel, layout, row);
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (column->doubtful && !row.nulls[column->index])
+			check_value(rel, column, row.values[column->index]);
+	if (admission->trial != NULL && is_indexed)
+		tm_try_indexes(admission->trial, rel, slot);
+}
+
+void
+tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
+{
+	HeapTupleData stored = {.t_self = *tid};
+	HeapTuple	copy = NULL;
+	Buffer		buffer;
+
+	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotSelf, &stored, &buffer, false))
+		return;
+
+	/* A row that is all on its page is small, however well it is compressed. */
+	if ((admission->doubtful || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
+		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(stored.t_data)))
+		copy = heap_copytuple(&stored);
+	ReleaseBuffer(buffer);
+	if (copy == NULL)
+		return;
+
+	/* The slot has a descriptor of its own, since nobody will be there to release the table's. */
+	if (admission->slot == NULL)
+	{
+		MemoryContext caller = MemoryContextSwitchTo(admission->memory);
+
+		admission->slot = MakeSingleTupleTableSlot(CreateTupleDescCopyConstr(RelationGetDescr(rel)), &TTSOpsHeapTuple);
+		MemoryContextSwitchTo(caller);
+	}
+
+	/* A heap-only update changed nothing that an index reads. */
+	admit(admission, rel, ExecStoreHeapTuple(copy, admission->slot, false), !HeapTupleIsHeapOnly(copy));
+}
+
+void
+tm_admit_table(Oid relid, int64 limit)
+{
+	Relation	rel = relation_open(relid, AccessShareLock);
+
+	if (tm_needs_admission(rel, limit > TM_SAMPLE_ROWS))
+	{
+		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext caller = MemoryContextSwitchTo(memory);
+		TmAdmission *admission = tm_begin_admission(rel);
+		TmScan	   *scan;
+
+		PushActiveSnapshot(GetLatestSnapshot());
+		scan = tm_scan_begin(rel, GetActiveSnapshot());
+		MemoryContextSwitchTo(per_row);
+		for (int64 rows = 0; rows < limit && tm_scan_next(scan); rows++)
+		{
+			admit(admission, rel, scan->slot, true);
+			MemoryContextReset(per_row);
+		}
+		tm_scan_end(scan);
+		PopActiveSnapshot();
+		MemoryContextSwitchTo(caller);
+		MemoryContextDelete(memory);
+	}
+	relation_close(rel, NoLock);
+}
+
+/* A table that is in use before Tidemark is should be refused by "tidemark init", and not at its next write. */
+PG_FUNCTION_INFO_V1(tidemark_track);
+Datum
+tidemark_track(PG_FUNCTION_ARGS)
+{
+	int64		id = tm_track(PG_GETARG_OID(0));
+
+	tm_admit_table(PG_GETARG_OID(0), TM_SAMPLE_ROWS);
+	PG_RETURN_INT64(id);
+}

@@ -1,0 +1,177 @@
+/*
+ * copied.c
+ *		Has each row that COPY stores checked.
+ *
+ * COPY is not planned, so writes.c cannot add a condition to it, and a scan for
+ * its rows would take as long as the table is large.  The WAL says where they
+ * are.  It is read only after a COPY into a table whose rows might be refused,
+ * and the replication slot keeps it, since the transaction has not committed.
+ */
+#include "postgres.h"
+
+#include "access/heapam_xlog.h"
+#include "access/relation.h"
+#include "access/xact.h"
+#include "access/xlog.h"
+#include "access/xlogutils.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
+#include "miscadmin.h"
+#include "storage/lmgr.h"
+#include "tcop/utility.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+
+#include "source/source.h"
+
+static ProcessUtility_hook_type next_process_utility;
+
+typedef struct Target
+{
+	Relation	rel;
+	TmAdmission *admission;
+} Target;
+
+/* Whoever stores a row keeps the lock on its table, and on the TOAST table if a value went there. */
+static bool
+was_written(Oid relid)
+{
+	return OidIsValid(relid) && CheckRelationOidLockedByMe(relid, RowExclusiveLock, true);
+}
+
+static List *
+open_targets(Oid relid)
+{
+	List	   *targets = NIL;
+	ListCell   *cell;
+
+	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
+	{
+		Relation	rel;
+
+		if (!was_written(lfirst_oid(cell)))
+			continue;
+		rel = relation_open(lfirst_oid(cell), NoLock);
+		if (tm_needs_admission(rel, was_written(rel->rd_rel->reltoastrelid)))
+		{
+			Target	   *target = palloc(sizeof(Target));
+
+			*target = (Target) {rel, tm_begin_admission(rel)};
+			targets = lappend(targets, target);
+		}
+		else
+			relation_close(rel, NoLock);
+	}
+	return targets;
+}
+
+static void
+admit_at(Target *target, BlockNumber block, OffsetNumber offset)
+{
+	ItemPointerData tid;
+
+	ItemPointerSet(&tid, block, offset);
+	tm_admit_stored(target->admission, target->rel, &tid);
+	MemoryContextReset(CurrentMemoryContext);
+}
+
+static void
+admit_inserts(XLogReaderState *record, List *targets)
+{
+	uint8		operation = XLogRecGetInfo(record) & XLOG_HEAP_OPMASK;
+	bool		is_one = XLogRecGetRmid(record) == RM_HEAP_ID && operation == XLOG_HEAP_INSERT;
+	bool		is_many = XLogRecGetRmid(record) == RM_HEAP2_ID && operation == XLOG_HEAP2_MULTI_INSERT;
+	RelFileLocator file;
+	BlockNumber block;
+	ListCell   *cell;
+
+	if (!(is_one || is_many) || !TransactionIdIsCurrentTransactionId(XLogRecGetXid(record)))
+		return;
+	XLogRecGetBlockTag(record, 0, &file, NULL, &block);
+	foreach(cell, targets)
+	{
+		Target	   *target = lfirst(cell);
+		xl_heap_multi_insert *many = (xl_heap_multi_insert *) XLogRecGetData(record);
+
+		if (memcmp(&file, &target->rel->rd_locator, sizeof(file)) != 0)
+			continue;
+		if (is_one)
+			admit_at(target, block, ((xl_heap_insert *) XLogRecGetData(record))->offnum);
+		/* The rows of a new page are numbered from the first, and the record does not list them. */
+		for (int i = 0; is_many && i < many->ntuples; i++)
+			admit_at(target, block, XLogRecGetInfo(record) & XLOG_HEAP_INIT_PAGE ? FirstOffsetNumber + i : many->offsets[i]);
+	}
+}
+
+static void
+admit_logged(List *targets, XLogRecPtr start, XLogRecPtr end)
+{
+	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
+	ReadLocalXLogPageNoWaitPrivate state = {0};
+	XLogReaderState *reader = XLogReaderAllocate(wal_segment_size, NULL, &routine, &state);
+	MemoryContext memory = CurrentMemoryContext;
+	MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+
+	if (reader == NULL)
+		ereport(ERROR, (errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory")));
+	XLogFlush(end);
+	PG_TRY();
+	{
+		XLogBeginRead(reader, start);
+		while (reader->EndRecPtr < end)
+		{
+			char	   *failure = NULL;
+
+			CHECK_FOR_INTERRUPTS();
+			if (XLogReadRecord(reader, &failure) == NULL)
+				elog(ERROR, "could not read back the WAL of a COPY: %s", failure ? failure : "it ends early");
+			MemoryContextSwitchTo(per_row);
+			admit_inserts(reader, targets);
+			MemoryContextSwitchTo(memory);
+		}
+	}
+	PG_FINALLY();
+	{
+		XLogReaderFree(reader); /* nothing else would close its file */
+	}
+	PG_END_TRY();
+}
+
+static void
+admit_copied(Oid relid, XLogRecPtr start, XLogRecPtr end)
+{
+	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(memory);
+	List	   *targets = open_targets(relid);
+	ListCell   *cell;
+
+	Assert(ActiveSnapshotSet());
+	if (targets != NIL)
+		admit_logged(targets, start, end);
+	foreach(cell, targets)
+		relation_close(((Target *) lfirst(cell))->rel, NoLock);
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(memory);
+}
+
+static void
+on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
+				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
+{
+	CopyStmt   *copy = (CopyStmt *) plan->utilityStmt;
+	bool		loads = IsA(copy, CopyStmt) && copy->is_from && !RecoveryInProgress();
+	XLogRecPtr	start = loads ? GetXLogInsertRecPtr() : InvalidXLogRecPtr;
+
+	(next_process_utility ? next_process_utility : standard_ProcessUtility)
+		(plan, source, read_only_tree, context, params, environment, dest, completion);
+	if (loads && XactLastRecEnd > start)
+		admit_copied(RangeVarGetRelid(copy->relation, NoLock, false), start, XactLastRecEnd);
+}
+
+void
+tm_copied_init(void)
+{
+	next_process_utility = ProcessUtility_hook;
+	ProcessUtility_hook = on_process_utility;
+}

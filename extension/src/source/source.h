@@ -1,0 +1,49 @@
+/*
+ * source.h
+ *		Refuses, on the primary, a row that the standby could not store.
+ *
+ * Once such a row has committed, the stream cannot get past it.  Most rows need
+ * no check at all.  Those that do have one of three things: a type whose text
+ * may not read back, an index that calls an application's function, or values
+ * so large that their text might not fit into one piece of memory.
+ *
+ * admit.c		the checks of one row
+ * trial.c		runs its indexes' functions as the standby will
+ * writes.c		has each row that a query stores checked
+ * copied.c		and each that COPY stores
+ */
+#ifndef TIDEMARK_SOURCE_H
+#define TIDEMARK_SOURCE_H
+
+#include "executor/tuptable.h"
+#include "nodes/parsenodes.h"
+#include "utils/relcache.h"
+
+#include "compat.h"
+
+/* What the checks of one table's rows keep between rows.  It lives as long as the memory context that it was made in. */
+typedef struct TmAdmission TmAdmission;
+
+/* Could any row of this table be refused?  Without "by_size", could a small one? */
+extern bool tm_needs_admission(Relation rel, bool by_size);
+
+extern TmAdmission *tm_begin_admission(Relation rel);
+
+/* Checks the row at this place, if this transaction stored it. */
+extern void tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid);
+
+/* Checks up to "limit" of the rows that a tracked table holds. */
+extern void tm_admit_table(Oid relid, int64 limit);
+
+/* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
+#define TM_SAMPLE_ROWS 100
+
+/* The rest is for the files of source/. */
+typedef struct TmTrial TmTrial;
+extern TmTrial *tm_begin_trial(Relation rel);
+extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
+pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
+extern char *tm_take_error(MemoryContext memory);
+extern void tm_copied_init(void);
+
+#endif							/* TIDEMARK_SOURCE_H */
