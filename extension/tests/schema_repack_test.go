@@ -12,7 +12,7 @@ import (
 
 func TestRepackLeavesBothSidesEqual(t *testing.T) {
 	w := startSchemaTwins(t)
-	if w.text(w.admin, `SELECT version() LIKE '%Debian%' OR count(*) > 0 FROM pg_available_extensions WHERE name = 'pg_repack'`) == "false" {
+	if w.text(w.admin, `SELECT current_setting('server_version') LIKE '%Debian%' OR count(*) > 0 FROM pg_available_extensions WHERE name = 'pg_repack'`) == "false" {
 		t.Skip("this PostgreSQL was built from source, without pg_repack")
 	}
 	repack := func(options ...string) (string, error) {

@@ -114,6 +114,10 @@ func TestAnIndexThatWouldFailOnTheStandbyIsRefused(t *testing.T) {
 	}
 	w.refuses(w.app, `CREATE INDEX ON full_one (f0(v))`)
 	w.refuses(w.app, `CREATE INDEX ON full_one (v) WHERE f1(v) > ''`)
+	w.exec(w.app, `CREATE TABLE empty (v text);
+		CREATE FUNCTION unlocks() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_unlock_all(); RETURN true; END'`)
+	w.refuses(w.app, `CREATE INDEX ON empty (v) WHERE unlocks()`)
+	w.refuses(w.app, `CREATE INDEX CONCURRENTLY ON empty (v) WHERE unlocks()`)
 	w.expect(w.app, `SELECT current_setting('app.mode') || current_user || current_setting('transaction_read_only')`, "looseappoff")
 
 	// These are the two cures that the hint names.

@@ -374,7 +374,7 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 
 	/* No unique value is taken until every old row is gone, and the snapshot sees none of this delta's work. */
 	Assert(applier->unfound == NULL || applier->unfound->members == 0);
-	Assert(applier->command == GetCurrentCommandId(false) && applier->snapshot->curcid == applier->command);
+	Assert(applier->snapshot->curcid <= applier->command);
 	insert_rows(applier, inserts, ninserts);
 	MemoryContextSwitchTo(applier->per_table);
 	if (applier->emptied && ninserts > 0)

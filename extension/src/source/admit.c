@@ -291,6 +291,8 @@ tm_admit_table(Oid relid, int64 limit)
 		PushActiveSnapshot(GetLatestSnapshot());
 		scan = tm_scan_begin(rel, GetActiveSnapshot());
 		MemoryContextSwitchTo(per_row);
+		if (admission->trial != NULL)
+			tm_try_indexes(admission->trial, rel, NULL);
 		for (int64 rows = 0; rows < limit && tm_scan_next(scan); rows++)
 		{
 			admit(admission, rel, scan->slot, true);

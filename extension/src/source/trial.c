@@ -138,6 +138,7 @@ reveal_settings(List *hidden)
 		((struct config_string *) lfirst(cell))->show_hook = NULL;
 }
 
+/* With no row, this only loads the expressions, which calls the functions whose arguments are constant. */
 void
 tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 {
@@ -149,7 +150,8 @@ tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 	{
 		if (trial->context == NULL)
 			prepare_indexes(trial, rel);
-		evaluate(trial, row);
+		if (row != NULL)
+			evaluate(trial, row);
 	}
 	PG_CATCH();
 	{
