@@ -24,6 +24,10 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Keeping the spool, and a failover with two fences](keeping-the-spool.md)
 - [Bounded memory](bounded-memory.md)
 - [Replicating schema changes](schema-changes.md)
+- [A statement replicates, or is refused](known-statements.md)
+- [Unlogged tables, materialized views and large objects](local-contents.md)
+- [Changes to roles from another database](roles-from-elsewhere.md)
+- [A way past a statement that fails](replacing-a-statement.md)
 - [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
 - [The first copy](first-copy.md)
@@ -66,6 +70,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 ## Testing
 
 - [An oracle that can be trusted](oracle.md)
+- [PostgreSQL's own suites as workloads](postgresql-suites.md)
 - [Migrations amid the random faults](migrations-amid-faults.md)
 - [Judging machines that really fail](real-faults.md)
 - [A suite of real tools](real-tools.md)
