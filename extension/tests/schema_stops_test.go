@@ -63,6 +63,11 @@ func TestSchemaChangeWhoseExpressionChangesSomethingIsRefused(t *testing.T) {
 	w.refuses(w.app, "CREATE SCHEMA shard_1 CREATE TABLE p (i int) PARTITION BY LIST (i) CREATE TABLE p1 PARTITION OF p FOR VALUES IN (s.creates())")
 	w.refuses(w.app, "ALTER TABLE t ADD CHECK (creates() > 0)")
 	w.refuses(w.app, "ALTER TABLE t ADD CHECK (writes() > 0)")
+	w.exec(w.app, `CREATE FUNCTION unlocks() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_unlock_all(); RETURN true; END';
+		CREATE FUNCTION analyzes() RETURNS bool LANGUAGE plpgsql AS 'BEGIN ANALYZE s.calls; RETURN true; END'`)
+	w.refuses(w.app, "ALTER TABLE t ADD CHECK (analyzes())")
+	w.refuses(w.app, "CREATE INDEX CONCURRENTLY refused ON t (i) WHERE unlocks()")
+	w.exec(w.app, "DROP INDEX refused")
 	w.replicates("ALTER TABLE t ADD j int DEFAULT writes()", "CREATE TABLE u AS SELECT writes(), creates()")
 }
 

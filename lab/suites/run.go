@@ -176,8 +176,8 @@ func (r *run) finishDetaches(ctx context.Context) error {
 // caughtUp waits for a sync point that covers all that the primary has committed. If none comes, the run is stopped.
 func (r *run) caughtUp(ctx context.Context, when string) bool {
 	var target int64
-	var cause string
-	began, asked, failingSince := time.Now(), time.Now(), time.Now()
+	began, asked := time.Now(), time.Now()
+	firstSeen := map[string]time.Time{} // a copy that fails shows its error only between its tries
 	for !r.stopped && ctx.Err() == nil {
 		reached, err := r.hasReached(ctx, &target)
 		if reached {
@@ -188,10 +188,11 @@ func (r *run) caughtUp(ctx context.Context, when string) bool {
 			continue
 		}
 		asked = time.Now()
-		if now := r.holdups(ctx, err); now != cause || !lasting.MatchString(now) {
-			cause, failingSince = now, time.Now()
+		cause := r.holdups(ctx, err)
+		if _, seen := firstSeen[cause]; !seen {
+			firstSeen[cause] = time.Now()
 		}
-		if time.Since(began) > timeout || time.Since(failingSince) > failingTimeout {
+		if time.Since(began) > timeout || lasting.MatchString(cause) && time.Since(firstSeen[cause]) > failingTimeout {
 			r.stop("%s: %s", when, cause)
 		}
 	}

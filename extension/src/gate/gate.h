@@ -41,6 +41,10 @@ extern void tm_gate_permit(Node *tree);
 
 extern bool tm_in_gate(void);
 
+/* The rules inside, so that the primary can refuse a schema change that would break them. */
+extern bool tm_gate_allows_statement(Node *tree);
+extern bool tm_gate_forbids_builtin(Oid function);
+
 /*
  * The search path, time zone and custom settings that a new session of this
  * role would have, as DefElems.  "schema" is searched last, if it is valid.

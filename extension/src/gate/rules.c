@@ -50,8 +50,8 @@ refuse(const char *what)
 }
 
 /* Settings are undone when the gate is left, and the others only lead to more statements. */
-static bool
-is_harmless(Node *tree)
+bool
+tm_gate_allows_statement(Node *tree)
 {
 	return IsA(tree, VariableSetStmt) || IsA(tree, VariableShowStmt) || IsA(tree, DoStmt) || IsA(tree, CallStmt);
 }
@@ -65,7 +65,7 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 	/* A subcommand can only come from a statement that has passed here. */
 	if (tm_in_gate() && (!rules_apply() || tree == tm_gate_permitted() || context == PROCESS_UTILITY_SUBCOMMAND))
 		XactReadOnly = false;
-	else if (tm_in_gate() && !is_harmless(tree))
+	else if (tm_in_gate() && !tm_gate_allows_statement(tree))
 		refuse(CreateCommandName(tree));
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
@@ -108,6 +108,13 @@ begins_with_any(const char *name, const char *const *beginnings, int count)
 	return false;
 }
 
+bool
+tm_gate_forbids_builtin(Oid function)
+{
+	return function < FirstNormalObjectId && func_volatile(function) == PROVOLATILE_VOLATILE &&
+		begins_with_any(get_func_name(function), effectful_builtins, lengthof(effectful_builtins));
+}
+
 static bool
 is_forbidden(Oid function)
 {
@@ -121,9 +128,9 @@ is_forbidden(Oid function)
 	if (function == F_NEXTVAL)
 		return tm_gate_permitted() == NULL || tm_in_gated_call();
 
-	name = get_func_name(function);
 	if (function < FirstNormalObjectId)
-		return begins_with_any(name, effectful_builtins, lengthof(effectful_builtins));
+		return tm_gate_forbids_builtin(function);
+	name = get_func_name(function);
 	schema = get_namespace_name(get_func_namespace(function));
 	for (int i = 0; i < lengthof(telling_functions); i++)
 		if (strcmp(name, telling_functions[i]) == 0)

@@ -84,6 +84,13 @@ runs_a_query(TmStatement *outer)
 	return IsA(outer->tree, CreateTableAsStmt) || IsA(outer->tree, ExplainStmt);
 }
 
+/* Could what happens now be the doing of an expression that the standby will evaluate too? */
+static bool
+is_evaluating(void)
+{
+	return tm_statement_in_progress() != NULL && !change->logged && !creating_extension && !runs_a_query(statement);
+}
+
 static void
 run(Utility *utility)
 {
@@ -179,6 +186,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	}
 	if (access == OAT_FUNCTION_EXECUTE && object == F_PG_IMPORT_SYSTEM_COLLATIONS && !creating_extension && tm_is_captured())
 		tm_refuse_collation_import();
+	if (access == OAT_FUNCTION_EXECUTE && is_evaluating() && tm_gate_forbids_builtin(object))
+		tm_note_nested(statement, psprintf("calls %s()", get_func_name(object)));
 	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
 		return;
 
@@ -232,8 +241,7 @@ check_write(Oid relid)
 		return;
 
 	/* The standby evaluates nothing for the rows of a table that was logged as emptied. */
-	if (change != NULL && change->emptied == NIL && !creating_extension && !runs_a_query(statement) &&
-		get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
+	if (is_evaluating() && change->emptied == NIL && get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
 		tm_note_nested(statement, psprintf("writes to \"%s\"", get_rel_name(relid)));
 	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
 	{
@@ -471,8 +479,6 @@ capture(Utility *utility, void (*follower) (Utility *))
 	TmStatement *outer = statement;
 	bool		joins = outer != NULL && !outer_change->logged && !runs_a_query(outer);
 
-	if (joins)
-		tm_note_nested(outer, psprintf("runs %s", CreateCommandName(utility->plan->utilityStmt)));
 	if (!joins)
 	{
 		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark schema change",
@@ -511,6 +517,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	if (context != PROCESS_UTILITY_SUBCOMMAND && tm_treatment_of(tree) == TM_REFUSE && tm_is_captured())
 		tm_refuse(CreateCommandName(tree), "This release of Tidemark does not know that kind of statement.",
 				  "Upgrade Tidemark. Or run it on this server and on its twin, after SET tidemark.internal = on.");
+	if (context != PROCESS_UTILITY_SUBCOMMAND && is_evaluating() && !tm_gate_allows_statement(tree))
+		tm_note_nested(statement, psprintf("runs %s", CreateCommandName(tree)));
 	if (is_replaying() && !tm_in_helper && tm_is_schema_change(tree))
 	{
 		utility.plan = copyObject(plan);
