@@ -101,7 +101,7 @@ func TestAnIndexThatWouldFailOnTheStandbyIsRefused(t *testing.T) {
 	w.exec(w.app, `SET search_path = s, elsewhere; SET app.mode = 'loose'; CREATE TABLE calls (n int); CREATE TABLE full_one AS SELECT 'a' v;
 		CREATE FUNCTION count_call() RETURNS text LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING ''a'''`)
 	for i, function := range []string{
-		`sql AS 'SELECT unaccent($1)'`,
+		`plpgsql AS 'BEGIN RETURN unaccent($1); END'`,
 		`plpgsql AS $$BEGIN RETURN CASE WHEN current_setting('app.mode') = 'strict' THEN lower($1) ELSE $1 END; END$$`,
 		`plpgsql AS 'BEGIN RETURN count_call(); END'`,
 		`sql SET role = 'app' AS 'SELECT $1'`,
@@ -116,6 +116,7 @@ func TestAnIndexThatWouldFailOnTheStandbyIsRefused(t *testing.T) {
 	w.refuses(w.app, `CREATE INDEX ON full_one (v) WHERE f1(v) > ''`)
 	w.exec(w.app, `CREATE TABLE empty (v text);
 		CREATE FUNCTION unlocks() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_unlock_all(); RETURN true; END'`)
+	w.refuses(w.app, `CREATE FUNCTION inlined(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'; CREATE INDEX ON empty (inlined(v))`)
 	w.refuses(w.app, `CREATE INDEX ON empty (v) WHERE unlocks()`)
 	w.refuses(w.app, `CREATE INDEX CONCURRENTLY ON empty (v) WHERE unlocks()`)
 	w.expect(w.app, `SELECT current_setting('app.mode') || current_user || current_setting('transaction_read_only')`, "looseappoff")
