@@ -64,11 +64,11 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
+	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
-		postgresql-15-partman postgresql-15-pgaudit postgresql-15-repack \
+		postgresql-15-partman postgresql-15-repack \
 		postgresql-15-wal2json python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
 	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/
 	npm install --prefix build/tools --silent --ignore-scripts --no-audit --no-fund

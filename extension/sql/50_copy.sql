@@ -102,9 +102,10 @@ END $$;
 -- neither changes nor drops them, and a verification does not compare them. Enrolment fills it, and an operator may add to it.
 CREATE TABLE tidemark.local_roles (role regrole PRIMARY KEY);
 
--- Those, the superuser that initdb made, and the one that the agent logs in with.
+-- Those, the superuser that initdb made, and the roles that Tidemark's processes log in with.
 CREATE FUNCTION tidemark.own_roles() RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT oid FROM pg_authid WHERE oid = 10 OR rolname = session_user OR oid IN (SELECT role FROM tidemark.local_roles)
+    SELECT oid FROM pg_authid
+    WHERE oid = 10 OR rolname IN (session_user, 'tidemark_peer', 'tidemark_lease') OR oid IN (SELECT role FROM tidemark.local_roles)
 $$;
 
 -- Takes the roles that a server has before it is copied into for its own. On a primary most are the applications', so only

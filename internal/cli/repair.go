@@ -108,6 +108,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
 			}
 			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
+				"It also drops the roles that the primary lacks, apart from those in tidemark.local_roles.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
 			if !consent.dryRun {
 				if err := consent.ask(cmd); err != nil {

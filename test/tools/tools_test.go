@@ -6,7 +6,6 @@ package tools_test
 
 import (
 	"flag"
-	"slices"
 	"testing"
 )
 
@@ -14,10 +13,10 @@ var all = flag.Bool("all", false, `try every tool in a lab of its own ("make tes
 
 type tool struct {
 	name string // of its script
-	// light tools need only what "make test" installs, and can share a database.
-	light    bool
-	preload  string   // a library for shared_preload_libraries
-	settings []string // lines for every postgresql.conf
+	// light tools need only what "make test" installs, and are tried by it. They share a lab, unless they must be alone.
+	light, alone bool
+	preload      string   // a library for shared_preload_libraries
+	settings     []string // lines for every postgresql.conf
 }
 
 var tools = []tool{
@@ -45,15 +44,15 @@ var tools = []tool{
 	{name: "pg_partman"},
 	{name: "pg_repack"},
 	{name: "pg_cron", preload: "pg_cron", settings: []string{"cron.host = '127.0.0.1'"}},
-	{name: "postgis"},
-	{name: "pgaudit", preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
+	{name: "postgis", light: true, alone: true},
+	{name: "pgaudit", light: true, alone: true, preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
 	// Load, pooling and maintenance.
 	{name: "pgbench", light: true},
 	{name: "sysbench"},
 	{name: "pgbouncer", light: true},
 	{name: "maintenance", light: true},
 	// Moving data in and out.
-	{name: "pg_dump"},
+	{name: "pg_dump", light: true, alone: true},
 	{name: "pgbackrest", settings: []string{"archive_mode = on", "archive_command = 'true'"}},
 	{name: "pgloader"},
 	{name: "wal2json"},
@@ -61,15 +60,23 @@ var tools = []tool{
 }
 
 func TestTools(t *testing.T) {
-	if !*all {
-		try(t, slices.DeleteFunc(slices.Clone(tools), func(one tool) bool { return !one.light })...)
-		return
-	}
-	for _, one := range tools {
-		t.Run(one.name, func(t *testing.T) {
+	inOneLab := func(name string, tools ...tool) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			try(t, one)
+			try(t, tools...)
 		})
+	}
+	var together []tool
+	for _, one := range tools {
+		switch {
+		case *all, one.light && one.alone:
+			inOneLab(one.name, one)
+		case one.light:
+			together = append(together, one)
+		}
+	}
+	if len(together) > 0 {
+		inOneLab("together", together...)
 	}
 }
 

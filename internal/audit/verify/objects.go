@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -159,13 +158,10 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 	return found, conn.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&found.through)
 }
 
-// clusterOn is what CLUSTER leaves behind. Like VACUUM, it is not replicated.
-var clusterOn = regexp.MustCompile(`(?m)^ALTER (TABLE|MATERIALIZED VIEW) .* CLUSTER ON .*;$`)
-
 // comparableTexts gives the parts of a step that must be the same on both twins, in any order.
 func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
 	if step.Kind != "ACL" && step.Kind != "DEFAULT ACL" {
-		return []string{seed.Canonical(strings.TrimSpace(clusterOn.ReplaceAllString(step.Sql, "")))}
+		return []string{seed.Canonical(step.Sql)}
 	}
 	// Privileges are listed in the order in which they were granted, which a copy does not keep.
 	return slices.DeleteFunc(strings.Split(step.Sql, "\n"), func(line string) bool {

@@ -70,7 +70,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		return err
 	}
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
-		if err := copyRoles(ctx, tx, plan.Schema.Roles); err != nil {
+		if err := c.copyRoles(ctx, tx, plan.Schema.Roles); err != nil {
 			return err
 		}
 		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {

@@ -68,7 +68,7 @@ func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.Cop
 			if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 				return err
 			}
-			if err := copyRoles(ctx, tx, schema.Roles); err != nil {
+			if err := c.copyRoles(ctx, tx, schema.Roles); err != nil {
 				return err
 			}
 			return storeSteps(ctx, tx, schema.Steps)

@@ -121,13 +121,21 @@ const (
 )
 
 // copyRoles makes this server's roles like the primary's. The replicated schemas must have been dropped.
-func copyRoles(ctx context.Context, tx pgx.Tx, roles []byte) error {
-	var kept []string
+func (c *copier) copyRoles(ctx context.Context, tx pgx.Tx, roles []byte) error {
+	var kept, surplus []string
 	statements := &pgx.Batch{}
 	statements.Queue(`SET LOCAL TimeZone = UTC`)
 	statements.Queue(adoptRoles, string(roles))
 	statements.Queue(keptRoles, string(roles)).QueryRow(func(row pgx.Row) error { return row.Scan(&kept) })
 	err := tx.SendBatch(ctx, statements).Close()
+	if err == nil {
+		err = tx.QueryRow(ctx, `
+			SELECT ARRAY(SELECT rolname::text FROM pg_authid WHERE rolname <> ALL ($2::text[])
+			             EXCEPT SELECT jsonb_array_elements($1::jsonb -> 'roles') ->> 'rolname')`, string(roles), kept).Scan(&surplus)
+	}
+	if len(surplus) > 0 {
+		c.Log.Warn("dropping the roles that the primary lacks and that are not in tidemark.local_roles", "roles", surplus)
+	}
 	if err == nil {
 		err = runGenerated(ctx, tx, roleStatements, string(roles), kept)
 	}
