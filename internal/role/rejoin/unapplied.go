@@ -67,8 +67,12 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 	if err != nil {
 		return err
 	}
-	// After a failover to an earlier point the spool starts above it. What lies between was applied, and has its own report.
-	after := max(role.Base.U, frames.Holding().Final)
+	// After a failover to an earlier point the report starts at the last one. What lies between was applied, and has its own report.
+	last := role.Base
+	if role.Forked() {
+		last = role.Fork.From
+	}
+	after := max(last.U, frames.Holding().Final)
 	contents := history.NewContents()
 	batch, found, err := history.Newest(ctx, conn, after)
 	if found {
