@@ -28,6 +28,7 @@ agent:
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
   reader_patience: 2s # then a session on the standby that holds up a schema change is ended
+  keep_idle_transactions: false # true never ends one that sits idle on the primary while it holds half of max_slot_wal_keep_size
 
 # Optional. How far back sync points can be read.
 retention:

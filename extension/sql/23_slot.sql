@@ -36,3 +36,8 @@ REVOKE ALL ON FUNCTION tidemark.missing_wal FROM PUBLIC;
 CREATE FUNCTION tidemark.keep_slot_segment(name text, content bytea) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_segment';
 REVOKE ALL ON FUNCTION tidemark.keep_slot_segment FROM PUBLIC;
+
+-- See src/rows/wake.c.
+CREATE FUNCTION tidemark.wake_backend(pid int) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_wake_backend';
+REVOKE ALL ON FUNCTION tidemark.wake_backend FROM PUBLIC;

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
@@ -211,6 +212,11 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 			},
 		})
 	})
+	if !d.config.Agent.KeepIdleTransactions {
+		group.Go(func() error {
+			return supervise.Retry(ctx, d.log, "guarding the slot", func(ctx context.Context) error { return ship.EndForgottenTransactions(ctx, d.server, d.log) })
+		})
+	}
 	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", d.clocks.Run) })
 	d.finish(ctx, group, "the handoff", reign.Acknowledge)
 	d.finish(ctx, group, "logging changes to roles", reign.LogRoleChanges)

@@ -174,7 +174,8 @@ func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.
 		if len(missing) == 0 {
 			return reports, nil
 		} else if len(working) == 0 {
-			return nil, problem.New(rejoin.Unreported, "cannot rejoin %s", handoff.NameNodes(missing)).WithDetail("%s", obstacles(reports, ""))
+			return nil, problem.New(rejoin.Unreported, "cannot rejoin %s", handoff.NameNodes(missing)).WithDetail("%s", obstacles(reports, "")).
+				WithHint(`Save what you need from those servers with pg_dump. Then run "tidemark rejoin --discard-unreported", which copies them again.`)
 		}
 		waiting.show(handoff.NameNodes(working) + " to rewind")
 		select {

@@ -486,10 +486,13 @@ type Database struct {
 	WriteStall string `protobuf:"bytes,40,opt,name=write_stall,json=writeStall,proto3" json:"write_stall,omitempty"`
 	MarkStall  string `protobuf:"bytes,41,opt,name=mark_stall,json=markStall,proto3" json:"mark_stall,omitempty"`
 	// The applier's statement that has run longest, if that is long. The name is what it waits for, or empty if it is running.
-	Applier       *Hold `protobuf:"bytes,42,opt,name=applier,proto3" json:"applier,omitempty"`
-	Pins          *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Applier *Hold `protobuf:"bytes,42,opt,name=applier,proto3" json:"applier,omitempty"`
+	// The oldest open transaction that has written, if it is not young, and the WAL that the twin has yet to confirm.
+	OldestWriter        *Hold `protobuf:"bytes,50,opt,name=oldest_writer,json=oldestWriter,proto3" json:"oldest_writer,omitempty"`
+	UnconfirmedWalBytes int64 `protobuf:"varint,51,opt,name=unconfirmed_wal_bytes,json=unconfirmedWalBytes,proto3" json:"unconfirmed_wal_bytes,omitempty"`
+	Pins                *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Database) Reset() {
@@ -653,6 +656,20 @@ func (x *Database) GetApplier() *Hold {
 		return x.Applier
 	}
 	return nil
+}
+
+func (x *Database) GetOldestWriter() *Hold {
+	if x != nil {
+		return x.OldestWriter
+	}
+	return nil
+}
+
+func (x *Database) GetUnconfirmedWalBytes() int64 {
+	if x != nil {
+		return x.UnconfirmedWalBytes
+	}
+	return 0
 }
 
 func (x *Database) GetPins() *Pins {
@@ -1240,7 +1257,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xe1\x05\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xcd\x06\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1263,7 +1280,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"writeStall\x12\x1d\n" +
 	"\n" +
 	"mark_stall\x18) \x01(\tR\tmarkStall\x12+\n" +
-	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x12%\n" +
+	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x126\n" +
+	"\roldest_writer\x182 \x01(\v2\x11.tidemark.v1.HoldR\foldestWriter\x122\n" +
+	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
 	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\xd7\x01\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
@@ -1367,18 +1386,19 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	7,  // 12: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
 	7,  // 13: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
 	7,  // 14: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	6,  // 15: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	2,  // 16: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 17: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 18: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 19: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 20: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 21: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	21, // [21:22] is the sub-list for method output_type
-	20, // [20:21] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 15: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 16: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	2,  // 17: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 18: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 19: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 20: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	0,  // 21: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 22: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	22, // [22:23] is the sub-list for method output_type
+	21, // [21:22] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -40,6 +41,26 @@ func disasterScenarios() []Scenario {
 		Name: "stuck-failover-again", Summary: "a node cannot open after a failover, and the same side starts again from an earlier point",
 		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
 		Play: repeat(stuckThenAgain),
+	}, {
+		Name: "only-copy", Summary: "a slot is lost while the archive is away; the node keeps its last sync point until an operator asks for a copy",
+		Full: Extent{Faults: 3}, Short: once,
+		Setup: func(s *Setup) {
+			lightly(s)
+			s.Lab.Tune = func(c *config.Config) { c.Archive.URL = "" }
+		},
+		Play: repeat(onlyCopy),
+	}, {
+		Name: "forgotten-transaction", Summary: "an idle transaction holds the slot back; status names it, and it is ended before the slot is lost",
+		Full: Extent{Faults: 3}, Short: once, Setup: lightly,
+		Play: repeat(forgottenTransaction),
+	}, {
+		Name: "hung-sender", Summary: "a WAL sender is frozen while its server is well, and the stream goes on without it",
+		Full: Extent{Faults: 4}, Short: once, Setup: lightly,
+		Play: repeat(hungSender),
+	}, {
+		Name: "cannot-decode", Summary: "a switchover is refused if the standby could not ship its log afterwards",
+		Full: once, Short: once, Setup: lightly,
+		Play: repeat(cannotDecode),
 	}}
 }
 

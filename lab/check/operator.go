@@ -183,6 +183,8 @@ func (o *operator) handOver(ctx context.Context, args ...string) error {
 	var told struct {
 		Primary      string
 		Epoch, Point int64
+		Fork         int64
+		Course       string
 	}
 	ran, err := o.insist(ctx, to, &told, args)
 	o.note(func() {
@@ -190,7 +192,8 @@ func (o *operator) handOver(ctx context.Context, args ...string) error {
 			return
 		}
 		o.pending.Accepted = o.pending.Accepted || o.securedLost || slices.Contains(ran, "--accept-loss")
-		if err == nil && told.Primary != o.Primary() {
+		if err == nil && (told.Primary != o.Primary() || told.Course == "again" && told.Epoch > o.Reign().Epoch) {
+			o.pending.Fork, o.pending.Back = told.Fork, told.Course == "back"
 			o.record(told.Primary, told.Epoch, told.Point)
 		}
 	})

@@ -9,6 +9,8 @@ package archiver
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -29,6 +31,8 @@ const (
 	pollEvery = 500 * time.Millisecond
 	// flushPatience is how long a new copy of the node waits for its history to be archived.
 	flushPatience = 10 * time.Second
+	// holdsPatience bounds the check of what the archive holds.
+	holdsPatience = 2 * time.Minute
 	// slowAfter is how far beyond archive.every the archive may fall behind before that is worth a warning.
 	slowAfter = time.Minute
 )
@@ -102,6 +106,37 @@ func (a *Archiver) Flush(ctx context.Context) {
 	case <-time.After(flushPatience):
 		a.log.Warn("the archive is behind, and the history that it lacks is about to be replaced")
 	}
+}
+
+// Holds gives nil if the archive can restore the node to the sync point at u or a later one, and else says why not. The node's
+// tables may be given up on this word, so it lists the archive anew, and reads the indexes on the way to that point.
+func (a *Archiver) Holds(ctx context.Context, u fleet.Timestamp) error {
+	if !a.Enabled() {
+		return errors.New("there is no archive")
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
+	defer cancel()
+	store, err := archive.Open(a.config)
+	if err != nil {
+		return err
+	}
+	catalog, err := store.Catalog(ctx, a.server.Node)
+	if err != nil {
+		return err
+	}
+	runs := catalog.Restorable()
+	if len(runs) == 0 {
+		return errors.New("the archive has no base backup of the node yet")
+	}
+	newest := runs[len(runs)-1].To
+	if newest.U < u {
+		return fmt.Errorf("the archive ends at sync point %d", newest.Number)
+	}
+	route, err := catalog.RouteTo(newest.Number)
+	if err == nil {
+		_, err = store.Follow(ctx, route)
+	}
+	return err
 }
 
 // Progress is cheap.

@@ -103,6 +103,11 @@ SELECT json_build_object(
         SELECT identity, identity_since, highest_epoch, reign, changes, etcd_cluster, tidemark.newest_point() AS point FROM tidemark.pins) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
+    'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),
+    'oldest_writer', (
+        SELECT json_build_object('pid', pid, 'age_ms', (extract(epoch FROM now() - xact_start) * 1000)::bigint,
+                                 'name', concat_ws(', ', usename, datname, nullif(application_name, ''), state))
+        FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND xact_start < now() - interval '1 s' ORDER BY age(backend_xid) DESC LIMIT 1),
     'applier', (
         SELECT json_build_object('pid', pid, 'name', wait_event_type || '/' || wait_event, 'age_ms', (extract(epoch FROM now() - query_start) * 1000)::bigint)
         FROM pg_stat_activity WHERE application_name IN ('tidemark apply', 'tidemark seal') AND state = 'active' AND query_start < now() - interval '0.3 s'

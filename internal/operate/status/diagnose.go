@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
@@ -66,6 +67,7 @@ func Diagnose(s *Survey) *Report {
 	d.findWarnings()
 	d.describeSecured()
 	d.checkRetired()
+	d.completeHints()
 	r.Verdict, r.Summary = d.conclude()
 	return r
 }
@@ -232,8 +234,9 @@ func (d *diagnosis) lastToFail() []side {
 func (d *diagnosis) conclude() (Verdict, string) {
 	r := d.report
 	var fenced []string
-	for _, node := range r.Nodes {
-		if node.Writable != nil && !*node.Writable {
+	for i, node := range r.Nodes {
+		// A server that has lost its enrolment cannot say that it is closed, but it is.
+		if node.Writable != nil && !*node.Writable || d.pairs[i].primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
 			fenced = append(fenced, string(node.Name))
 		}
 	}

@@ -116,7 +116,7 @@ func (p pair) broken() (Holdup, bool) {
 	if h, down := p.down(p.standby, StageApply, StageApply); down {
 		return h, true
 	}
-	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) {
+	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) || f.GetCode() == string(session.NeedsRecopy) && a.GetCopy() == nil {
 		return p.failed(p.standby, StageApply, f), true
 	}
 	// A primary that we cannot reach, but that its twin still hears, holds nothing back.
@@ -126,6 +126,9 @@ func (p pair) broken() (Holdup, bool) {
 	// After a copy has failed, the primary puts off the next snapshot, and most of the time is spent waiting for it.
 	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(seed.DumpFailed) {
 		return p.failed(p.standby, StageCopy, f), true
+	}
+	if h, waits := p.copyWaits(a.GetCopy()); waits {
+		return h, true
 	}
 	if c := a.GetCopy(); c != nil && (c.Stage != "" || a.GetFailure() == nil) {
 		cause := fmt.Sprintf("copying: %s, %d%%", cmp.Or(c.Stage, "starting"), p.copy().Percent())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -22,7 +23,7 @@ type PrimaryState string
 const (
 	// PrimaryAlive: at least one node renews its lease, whether or not the caller can reach it.
 	PrimaryAlive PrimaryState = "alive"
-	// PrimaryLost: no node renews its lease, so none commits for longer than a lease.
+	// PrimaryLost: no node has renewed its lease for so long that none can commit.
 	PrimaryLost PrimaryState = "lost"
 	// PrimaryUnknown: etcd has no quorum that the caller can reach.
 	PrimaryUnknown PrimaryState = "unknown"
@@ -169,4 +170,16 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 		}
 	}
 	return holdups
+}
+
+// completeHints names the side in every failover that a hint advises. An agent words its failure without the role record, and a
+// failover without --to may be taken for a repeat of the last one.
+func (d *diagnosis) completeHints() {
+	complete := strings.NewReplacer(`"tidemark failover"`, fmt.Sprintf(`"tidemark failover --to %s"`, d.Role.Standby)).Replace
+	for i, h := range d.report.HoldingBack {
+		d.report.HoldingBack[i].Hint = complete(h.Hint)
+	}
+	for i, w := range d.report.Warnings {
+		d.report.Warnings[i].Hint = complete(w.Hint)
+	}
 }

@@ -74,7 +74,7 @@ type Survey struct {
 
 // Take surveys a deployment. It returns as soon as all have answered, or else after patience, unless answers are still
 // coming in then. If no server of the primary answers with a fresh lease, it also watches the leases in etcd. That takes
-// up to half a lease in the first seconds after the primary is lost.
+// up to a lease in the first seconds after the primary is lost.
 func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()

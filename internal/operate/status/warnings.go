@@ -33,6 +33,7 @@ func (d *diagnosis) warn(code, subject, fact, hint string) {
 
 func (d *diagnosis) findWarnings() {
 	for _, p := range d.pairs {
+		d.checkOpenWriter(p.primary)
 		// A handoff waits for such a node in silence, and no holdup is looked for during one.
 		for _, s := range []side{p.primary, p.standby} {
 			if s.database().GetLacksReplica() && !d.blamed(string(s.server)) {

@@ -235,7 +235,7 @@ func (s *Stream) explain(err error) error {
 	switch e := database.ServerError(err); e.Code {
 	case database.SlotAhead:
 		return problem.New(problem.StreamGap, "cannot continue the log of %q: %s", s.server.Name, e.Message).
-			WithDetail("%s", e.Detail).WithHint("The slot was moved or made anew. The twin will be copied again.")
+			WithDetail("%s", e.Detail).WithHint("The slot was moved or made anew. The twin has to be copied again.")
 	case database.BrokenStream:
 		return problem.New(problem.Diverged, "cannot replicate a change on %q: %s", s.server.Name, e.Message).
 			WithDetail("%s", e.Detail).

@@ -211,7 +211,7 @@ func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error
 func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 	switch {
 	case s.wanted:
-		return "an operator has asked for that"
+		return "a new one has been asked for"
 	case s.stage != stageSchema && s.stage != stageRows:
 		return "there is none yet"
 	case s.reign != reign:

@@ -90,7 +90,7 @@ func (m *Monitor) Progress() Progress {
 	if p.Stage == Connecting && m.streaming {
 		p.Stage = Streaming
 	}
-	if m.streamErr != nil && p.Stage != Copying && !stopsApply(p.Err) {
+	if m.streamErr != nil && p.Stage != Copying && !stopsApply(p.Err) && !problem.Has(p.Err, NeedsRecopy) {
 		p.Err = m.streamErr
 	}
 	return p

@@ -55,6 +55,8 @@ type Archive interface {
 	Retention() history.Retention
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
+	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not.
+	Holds(ctx context.Context, u fleet.Timestamp) error
 }
 
 type session struct {
@@ -94,9 +96,7 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	}
 	err = s.follow(ctx)
 	if problem.Has(err, problem.StreamGap) {
-		env.Log.Error("the stream has a gap, so this node will be copied again", "error", err)
-		env.Monitor.update(func(p *Progress) { p.Gap = err.Error() })
-		err = errors.Join(err, s.forgetCopy(ctx))
+		err = s.afterGap(ctx, err)
 	}
 	return err
 }
@@ -192,25 +192,6 @@ func (s *session) withdraw(ctx context.Context) error {
 		seat.close()
 	}
 	return err
-}
-
-// forgetCopy uses a new connection, because the session's may have died in the middle of a batch.
-func (s *session) forgetCopy(ctx context.Context) (err error) {
-	database.Close(s.conn)
-	if s.conn, err = database.Connect(ctx, s.Server, "seal"); err != nil {
-		return err
-	}
-	defer database.Close(s.conn)
-	// Only if no one has taken a term since ours: what we learned may be out of date otherwise.
-	previous := s.term
-	if err := s.takeTerm(ctx); err != nil || s.term != previous+1 {
-		return err
-	}
-	if _, _, err := history.Settle(ctx, s.conn, s.term, s.head.U); err != nil {
-		return err
-	}
-	s.Archive.Flush(ctx)
-	return seed.Reset(ctx, s.conn, s.term)
 }
 
 // follow joins the barrier, settles, and applies until something fails.

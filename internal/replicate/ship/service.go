@@ -33,7 +33,9 @@ type Service struct {
 	server   config.Server
 	keys     *identity.Keyring // nil in plain text
 	counters counters
-	head     atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
+	// hangs counts the WAL senders that were given up on since anything was last shipped.
+	hangs atomic.Int32
+	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -173,8 +175,13 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	defer overflow.close()
 	intervals := newCutter(role.Grid, from, copied, overflow)
 	sequences := sampler{conn: conn}
+	var reads reading
+	go func() { stop(s.watchSender(ctx, &reads)) }()
 	for {
+		reads.waiting.Store(true)
 		message, long, err := log.Next()
+		reads.waiting.Store(false)
+		reads.messages.Add(1)
 		if problem.Has(err, problem.StreamGap) {
 			log.Close()
 			if err := dropUnreadableSlot(ctx, conn, from.Resume); err != nil {
@@ -222,6 +229,9 @@ func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.
 	if slot == 0 {
 		return s.lostSlot(ctx, q)
 	}
+	if _, err := q.Exec(ctx, `SELECT tidemark.wake_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1`, database.SlotName); err != nil {
+		return err
+	}
 	return database.FreeSlot(ctx, q)
 }
 
@@ -234,10 +244,10 @@ func (s *Service) lostSlot(ctx context.Context, q database.Querier) error {
 	if len(segments) > 0 {
 		return problem.New(problem.StreamGap, "cannot continue the log of %q: it lacks WAL that its slot needs", s.server.Name).
 			WithDetail("Segments missing from pg_wal: %d. The name of the first ends in %s.", len(segments), segments[0]).
-			WithHint("The twin will be copied again. Before you promote a new replica, let its agent fetch that WAL.")
+			WithHint("The twin has to be copied again. Before you promote a new replica, let its agent fetch that WAL.")
 	}
 	return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
-		WithHint("The twin will be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
+		WithHint("The twin has to be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
 }
 
 // dropUnreadableSlot is for a slot that has refused a position. If it has not been confirmed beyond that, it lacks its

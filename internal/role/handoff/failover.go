@@ -160,7 +160,9 @@ func (p Planner) requireFollowing(ctx context.Context, plan *Plan, wish Wish) er
 // last lease.
 func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 	role := plan.Role
-	if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, lease.Pulse.Alive); err != nil {
+	// A living primary renews each lease three times in half of one. To wait for more would only leave less time for the question.
+	enough := func(p lease.Pulse) bool { return p.Alive() || p.Watched >= role.Lease/2 }
+	if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
 		return err
 	}
 	if plan.Head, err = p.Store.Head(ctx); err != nil || !plan.Pulse.Alive() {
@@ -192,8 +194,8 @@ func (plan Plan) RequireConsent(wish Wish) error {
 	refusal := problem.New(problem.Refused, "cannot fail over without --accept-loss: it would lose more than what was in flight").
 		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " "))
 	if plan.Pulse.Alive() && plan.Course == fleet.Across && !wish.namesPoint() {
-		return refusal.WithHint(`If only the link is cut, mend it, and nothing is lost. "tidemark switchover" moves a living primary without loss. ` +
-			"If you must leave it now, pass --accept-loss.")
+		return refusal.WithHint("If the link or a node can be mended, do that, and nothing is lost. If all is well, a switchover loses nothing either. " +
+			"If a node's disks are gone for good, or you cannot wait, pass --accept-loss.")
 	}
 	return refusal.WithHint("If that is the lesser evil, pass --accept-loss.")
 }

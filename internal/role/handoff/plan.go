@@ -288,6 +288,9 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 		return state, fmt.Errorf("server %q has no replication slot", server.Name)
 	}
 	if cluster == role.Standby {
+		if err := checkDecodes(ctx, server); err != nil {
+			return state, err
+		}
 		state.replaying, err = isReplaying(ctx, conn)
 	}
 	return state, err

@@ -32,8 +32,8 @@ type Pulse struct {
 // Alive reports whether any node renewed its lease.
 func (p Pulse) Alive() bool { return len(p.Renewing) > 0 }
 
-// Watch reads the renewals of role's primary until enough says so, or for half a lease. A living primary renews each lease
-// three times in that span. Renewals in the first part, grace, do not count: they may have been sent before a fault that
+// Watch reads the renewals of role's primary until enough says so, or for a whole lease. If there was none in that span,
+// no node can commit any more. Renewals in the first part, grace, do not count: they may have been sent before a fault that
 // has only just happened.
 func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Duration, enough func(Pulse) bool) (Pulse, error) {
 	p := Pulse{Renewing: map[fleet.NodeName]bool{}}
@@ -57,7 +57,7 @@ func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Dura
 			p.Last, p.QuietSince = newest, now
 		}
 		before, readAt = renewals, now
-		if p.Watched >= role.Lease/2 || enough(p) {
+		if p.Watched >= role.Lease || enough(p) {
 			return p, nil
 		}
 		if err := supervise.Pause(ctx, watchEvery); err != nil {
