@@ -38,6 +38,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 
 - [Leases](leases.md)
 - [Switchover, failover and rejoin](handoff.md)
+- [A lost primary, or a cut link](lost-or-cut.md)
+- [Failing over to an earlier point, and never wiping the only copy](forks.md)
 - [An etcd member that has forgotten](forgetful-members.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)

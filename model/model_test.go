@@ -10,20 +10,25 @@ import (
 	"testing"
 )
 
-// verify searches the model, and gives the verifier's report.
+// verify searches handoff.pml, and gives the verifier's report.
 func verify(t *testing.T, switches ...string) string {
 	t.Helper()
-	source, err := os.ReadFile("handoff.pml")
+	return search(t, "handoff.pml", switches...)
+}
+
+func search(t *testing.T, model string, switches ...string) string {
+	t.Helper()
+	source, err := os.ReadFile(model)
 	if err != nil {
 		t.Fatal(err)
 	}
 	dir := t.TempDir()
-	if err := os.WriteFile(filepath.Join(dir, "handoff.pml"), source, 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, model), source, 0o644); err != nil {
 		t.Fatal(err)
 	}
 	var out []byte
 	for _, line := range [][]string{
-		append(append([]string{"spin"}, switches...), "-a", "handoff.pml"),
+		append(append([]string{"spin"}, switches...), "-a", model),
 		{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=3000", "-o", "pan", "pan.c"},
 		{"./pan", "-m100000", "-w24", "-n"},
 	} {

@@ -17,8 +17,8 @@ import (
 
 // These scenarios are about keeping a standby that a failover can use.
 
-// awaitAdvice asks from the standby's region until a holdup or a warning with this code says all of these words.
-func (r *Run) awaitAdvice(ctx context.Context, code string, meanwhile func(context.Context) error, words ...string) error {
+// awaitNamed asks from the standby's region until a holdup or a warning with this code says all of these words.
+func (r *Run) awaitNamed(ctx context.Context, code string, meanwhile func(context.Context) error, words ...string) error {
 	var failure error
 	err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		if failure = meanwhile(ctx); failure != nil {
@@ -81,7 +81,7 @@ func onlyCopy(ctx context.Context, r *Run) error {
 	if err := r.Lab.DropSlot(ctx, primary.Name); err != nil {
 		return err
 	}
-	if err := r.awaitAdvice(ctx, "needs_recopy", holds, `"tidemark recopy --node `+primary.Node+`"`); err != nil {
+	if err := r.awaitNamed(ctx, "needs_recopy", holds, `"tidemark recopy --node `+primary.Node+`"`); err != nil {
 		return err
 	}
 
@@ -94,7 +94,7 @@ func onlyCopy(ctx context.Context, r *Run) error {
 	if err := r.Tidemark(ctx, r.Standby(), new(any), "recopy", "--node", primary.Node, "--yes"); err != nil {
 		return err
 	}
-	if err := r.awaitAdvice(ctx, "open_transaction", holds, fmt.Sprintf("pg_terminate_backend(%d)", forgotten.PgConn().PID())); err != nil {
+	if err := r.awaitNamed(ctx, "open_transaction", holds, fmt.Sprintf("pg_terminate_backend(%d)", forgotten.PgConn().PID())); err != nil {
 		return err
 	}
 	var plan struct{ Ways []struct{ Source string } }
@@ -139,7 +139,7 @@ func forgottenTransaction(ctx context.Context, r *Run) error {
 	if err := errors.Join(trial.Sleep(ctx, 2*time.Second), write(limitMiB*3/8)); err != nil {
 		return err
 	}
-	if err := r.awaitAdvice(ctx, "open_transaction", holds, fmt.Sprintf("pid %d", pid), "idle in transaction"); err != nil {
+	if err := r.awaitNamed(ctx, "open_transaction", holds, fmt.Sprintf("pid %d", pid), "idle in transaction"); err != nil {
 		return err
 	}
 	if err := write(limitMiB / 4); err != nil {

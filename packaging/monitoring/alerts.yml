@@ -12,6 +12,22 @@ groups:
           summary: "Nothing takes writes: the primary has stopped renewing its leases. Decide whether to fail over"
           runbook: region-loss.md
 
+      - alert: TidemarkHandoffStuck
+        expr: max by (deployment) (tidemark_verdict{verdict="handoff stuck"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A node of the new primary cannot reach the promoted sync point, and takes no writes
+          runbook: region-loss.md
+
+      - alert: TidemarkOpenTransaction
+        expr: max by (deployment) (tidemark_warnings{code="open_transaction"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An open transaction on the primary makes the slot keep its WAL; "tidemark status" names it
+          runbook: lost-slot.md
+
       - alert: TidemarkLinkCut
         expr: max by (deployment) (tidemark_verdict{verdict="link cut"})
         for: 30s

@@ -57,7 +57,19 @@ tests:
       - {series: 'tidemark_verdict{deployment="cut",verdict="link cut"}', values: 1x8}
       - {series: 'tidemark_sync_point_age_seconds{deployment="cut"}', values: 0+15x8}
       - {series: 'tidemark_primary_state{deployment="alone",state="unknown"}', values: 1x8}
+      - {series: 'tidemark_verdict{deployment="stuck",verdict="handoff stuck"}', values: 1x8}
+      - {series: 'tidemark_warnings{deployment="held",code="open_transaction"}', values: 1x8}
     alert_rule_test:
+      - alertname: TidemarkHandoffStuck
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: stuck}
+            exp_annotations: {summary: "A node of the new primary cannot reach the promoted sync point, and takes no writes", runbook: region-loss.md}
+      - alertname: TidemarkOpenTransaction
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, deployment: held}
+            exp_annotations: {summary: 'An open transaction on the primary makes the slot keep its WAL; "tidemark status" names it', runbook: lost-slot.md}
       - alertname: TidemarkPrimaryLost
         eval_time: 15s
         exp_alerts:

@@ -29,6 +29,11 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 	if err != nil {
 		return err
 	}
+	// A node that holds a later point now would give it up if it opened before the epoch is revoked.
+	if origin := plan.Role.Origin(); plan.Course == fleet.Again && wanted.Number > origin.Number {
+		return problem.New(problem.Refused, "cannot start again from sync point %d: the failover that is stuck has gone back to %d", wanted.Number, origin.Number).
+			WithHint("Choose that point, or an earlier one.")
+	}
 	ways := s.ways(ctx, wanted)
 	for giveUp := time.Now().Add(wish.Patience); len(ways.With(Unheard)) > 0 && !wish.AcceptLoss && time.Now().Before(giveUp); {
 		if err := supervise.Pause(ctx, 5*lookEvery); err != nil {
