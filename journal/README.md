@@ -41,6 +41,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [A lost primary, or a cut link](lost-or-cut.md)
 - [Failing over to an earlier point, and never wiping the only copy](forks.md)
 - [An etcd member that has forgotten](forgetful-members.md)
+- [An etcd that is lost, and a failover with no quorum](rebuilding-etcd.md)
+- [A fence that outlives the database](lost-enrolment.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)
 

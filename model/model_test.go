@@ -1,4 +1,4 @@
-// Package model checks handoff.pml with Spin.
+// Package model checks the .pml files with Spin.
 package model
 
 import (

@@ -28,6 +28,14 @@ groups:
           summary: An open transaction on the primary makes the slot keep its WAL; "tidemark status" names it
           runbook: lost-slot.md
 
+      - alert: TidemarkStaleEtcd
+        expr: max by (deployment) (tidemark_verdict{verdict="stale etcd"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has lost its data or was restored from a snapshot. Rebuild it, and do not fail over
+          runbook: lost-etcd.md
+
       - alert: TidemarkLinkCut
         expr: max by (deployment) (tidemark_verdict{verdict="link cut"})
         for: 30s

@@ -57,6 +57,7 @@ tests:
       - {series: 'tidemark_verdict{deployment="cut",verdict="link cut"}', values: 1x8}
       - {series: 'tidemark_sync_point_age_seconds{deployment="cut"}', values: 0+15x8}
       - {series: 'tidemark_primary_state{deployment="alone",state="unknown"}', values: 1x8}
+      - {series: 'tidemark_verdict{deployment="restored",verdict="stale etcd"}', values: 1x8}
       - {series: 'tidemark_verdict{deployment="stuck",verdict="handoff stuck"}', values: 1x8}
       - {series: 'tidemark_warnings{deployment="held",code="open_transaction"}', values: 1x8}
     alert_rule_test:
@@ -70,6 +71,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, deployment: held}
             exp_annotations: {summary: 'An open transaction on the primary makes the slot keep its WAL; "tidemark status" names it', runbook: lost-slot.md}
+      - alertname: TidemarkStaleEtcd
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: {severity: critical, deployment: restored}
+            exp_annotations: {summary: "etcd has lost its data or was restored from a snapshot. Rebuild it, and do not fail over", runbook: lost-etcd.md}
       - alertname: TidemarkPrimaryLost
         eval_time: 15s
         exp_alerts:

@@ -1,6 +1,7 @@
 package operating
 
 import (
+	"encoding/json"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,4 +47,28 @@ func TestRemovalRefusesNoWriteAndLeavesOneWritableSide(t *testing.T) {
 			t.Errorf("%s still has a slot", server.Name)
 		}
 	}
+}
+
+func TestInitAfterRemovalGoesOnWithTheLedger(t *testing.T) {
+	d := start(t)
+	d.tidemark("switchover", "--yes")
+	d.awaitPoint()
+	var removed, begun struct{ Point, Epoch uint64 }
+	must(t, json.Unmarshal([]byte(d.tidemark("remove", "--yes", "--json")), &removed))
+	d.exits(4, "rebuild", "--yes")
+	west := d.Leaders("west")
+	d.exec(d.connect(west[0].Conninfo), `UPDATE shard_0000.accounts SET balance = balance + 1; CREATE TABLE shard_0000.meanwhile AS SELECT 1 AS a`)
+	d.exec(d.connect(west[1].AdminConninfo), `DROP EXTENSION tidemark`) // the runbook's next step, on one node only
+
+	d.exits(4, "init", "--primary", "east")
+	must(t, json.Unmarshal([]byte(d.tidemark("init", "--wait", "--json")), &begun))
+	if begun.Epoch != 3 || begun.Point <= removed.Point {
+		t.Errorf("removed at sync point %d of epoch 2, and begun again with %+v", removed.Point, begun)
+	}
+	d.awaitPoint()
+	d.tidemark("verify", "--deep")
+	d.tidemark("points") // checks the hash chain from the first one on
+	d.tidemark("switchover", "--yes")
+	d.exec(d.connect(d.Leaders("east")[0].Conninfo), `UPDATE shard_0000.meanwhile SET a = 2`)
+	d.awaitPoint()
 }

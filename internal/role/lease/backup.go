@@ -68,6 +68,6 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 	}
 	asked := time.Now()
 	state, err := database.ReadState(ctx, k.conn)
-	k.env.Memory.sawLease(asked, state.LeaseLeft)
+	k.env.Memory.sawLease(k.role, asked, state)
 	return err == nil && state.LeaseLeft < k.role.Lease*2/3
 }

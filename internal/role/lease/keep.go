@@ -106,7 +106,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
-	k.env.Memory.sawLease(began, o.LeaseLeft)
+	k.env.Memory.sawLease(k.role, began, o.State)
 	// Without the time, the server's commits would carry timestamps from before its restart.
 	if !o.KnowsTime {
 		if err := k.env.Time.Tell(ctx, k.conn); err != nil {

@@ -39,20 +39,29 @@ func OutlastLapse(lease time.Duration) time.Duration { return Outlast((1 + short
 type Memory struct {
 	asking sync.Mutex // held while the standby is asked, so that one answer serves all renewers
 
-	mu        sync.Mutex
-	heldUntil time.Time // the latest end of a lease that some server of the cluster was seen to hold
+	mu sync.Mutex
+	// heldUntil is the latest end of a lease that some server of the cluster was seen to hold, by the identity of the etcd
+	// that gave it. A lease from a new etcd must not keep those from the old one going, which no failover there would end.
+	heldUntil map[string]time.Time
 	// The last verdict on a lapse, the record that it was about, and until when it holds.
 	verdict      error
 	verdictFor   fleet.RoleVersion
 	verdictUntil time.Time
 }
 
-// sawLease notes what was left of a lease. asked is a time before the server was asked.
-func (m *Memory) sawLease(asked time.Time, left time.Duration) {
+// sawLease notes what was left of a server's lease, if its epoch shows it to be from the etcd of this role record. asked is a
+// time before the server was asked.
+func (m *Memory) sawLease(role fleet.Role, asked time.Time, server database.State) {
+	if server.LeaseLeft <= 0 || server.Epoch < role.Identity.Since || server.Epoch > role.Epoch {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if end := asked.Add(left); left > 0 && end.After(m.heldUntil) {
-		m.heldUntil = end
+	if m.heldUntil == nil {
+		m.heldUntil = map[string]time.Time{}
+	}
+	if end := asked.Add(server.LeaseLeft); end.After(m.heldUntil[role.Identity.ID]) {
+		m.heldUntil[role.Identity.ID] = end
 	}
 }
 
@@ -91,11 +100,11 @@ func (m *Memory) mayResume(ctx context.Context, env Env, role fleet.Role) error 
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
-	if now.Before(m.heldUntil) {
+	now, heldUntil := time.Now(), m.heldUntil[role.Identity.ID]
+	if now.Before(heldUntil) {
 		return nil
 	}
-	m.verdict, m.verdictFor = judgeLapse(role, said, now.Sub(m.heldUntil), !m.heldUntil.IsZero(), env.ByOperator), role.Version()
+	m.verdict, m.verdictFor = judgeLapse(role, said, now.Sub(heldUntil), !heldUntil.IsZero(), env.ByOperator), role.Version()
 	// A lease can take several rounds. No failover that begins after the question ends within a lease of it.
 	switch {
 	case m.verdict != nil:
@@ -103,7 +112,7 @@ func (m *Memory) mayResume(ctx context.Context, env Env, role fleet.Role) error 
 	case said.confirmed || env.ByOperator:
 		m.verdictUntil = asked.Add(role.Lease)
 	default:
-		m.verdictUntil = asked.Add(min(role.Lease, m.heldUntil.Add(shortLapseLeases*role.Lease).Sub(asked)))
+		m.verdictUntil = asked.Add(min(role.Lease, heldUntil.Add(shortLapseLeases*role.Lease).Sub(asked)))
 	}
 	return m.verdict
 }
@@ -113,7 +122,7 @@ func (m *Memory) recall(role fleet.Role) (settled bool, verdict error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	if now.Before(m.heldUntil) {
+	if now.Before(m.heldUntil[role.Identity.ID]) {
 		return true, nil
 	}
 	return m.verdictFor == role.Version() && now.Before(m.verdictUntil), m.verdict

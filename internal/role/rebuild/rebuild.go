@@ -92,6 +92,11 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	}
 	role := plan.Role
 
+	// Once one server is fenced the primary begins to lose its leases, so first make sure that all of them can be.
+	if err := eachLeader(before, role, func(r record) error { return tryWrite(ctx, r) }); err != nil {
+		return Result{}, problem.New(problem.Unreachable, "cannot rebuild: a leader cannot make a commit durable: %w", err).
+			WithDetail("Nothing was changed.").WithHint("Start a synchronous replica of that node, and run this again.")
+	}
 	b.Say("fencing the servers against every earlier etcd")
 	if err := eachLeader(before, role, func(r record) error { return fence(ctx, r, role) }); err != nil {
 		return Result{}, problem.New(problem.Unreachable, "could not fence every server: %w", err).
@@ -155,6 +160,19 @@ func eachLeader(e evidence, role fleet.Role, work func(record) error) error {
 	}
 	all.Wait()
 	return errors.Join(failures...)
+}
+
+func tryWrite(ctx context.Context, r record) error {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	conn, err := database.Connect(ctx, r.Server, "rebuild")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	// It leaves nothing behind, and locks no row that others use: a commit that waits for a replica outlives its connection.
+	_, err = conn.Exec(ctx, `CREATE TEMPORARY TABLE durable () ON COMMIT DROP`)
+	return err
 }
 
 // fence is durable, on the node's replica too, before it returns.

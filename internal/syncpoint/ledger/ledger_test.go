@@ -100,3 +100,34 @@ func TestFollowFillsAGapWithoutWaitingForAnotherHead(t *testing.T) {
 		t.Fatalf("got %v, %v", got, err)
 	}
 }
+
+func TestAGapIsPassedOnlyWhereTheLedgerRecordsOne(t *testing.T) {
+	before := chain(12)
+	known, lost := before[:10], before[10] // etcd published 11, and no server stored it
+	after := []fleet.Marker{known[9].Next(2, 50_000, 2, fleet.Digest{}, time.UnixMicro(60_000)).NumberedFrom(5000)}
+	after = append(after, after[0].Next(2, 70_000, 2, fleet.Digest{}, time.UnixMicro(80_000)))
+	read := func(cursor *Cursor, head fleet.Marker) (numbers []uint64, err error) {
+		err = cursor.ReadThrough(t.Context(), head, func(m fleet.Marker) error { numbers = append(numbers, m.Number); return nil })
+		return numbers, err
+	}
+	for from, want := range map[uint64][]uint64{9: {9, 10, 5000, 5001}, 11: {5000, 5001}, 4999: {5000, 5001}} {
+		got, err := read(NewCursor(&shelf{markers: after[1:]}, &shelf{markers: slices.Concat(known, after)}, from), after[1])
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("from %d: %v, %v", from, got, err)
+		}
+	}
+
+	follower := NewCursor(&shelf{markers: slices.Concat(known, after)}, &shelf{}, 11)
+	if _, err := read(follower, lost); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := read(follower, after[1]); err != nil || !slices.Equal(got, []uint64{5000, 5001}) {
+		t.Errorf("a follower that saw a lost sync point went on with %v, %v", got, err)
+	}
+
+	// A marker cannot hide its predecessors by claiming a wider gap.
+	after[0].Skipped++
+	if got, err := read(NewCursor(&shelf{markers: slices.Concat(known[:9], after)}, &shelf{}, 9), after[1]); !problem.Has(err, problem.Corrupt) {
+		t.Errorf("a forged gap gave %v, %v", got, err)
+	}
+}

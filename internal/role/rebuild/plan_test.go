@@ -1,0 +1,131 @@
+package rebuild
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+const (
+	grid  = 20 * time.Millisecond
+	start = fleet.Timestamp(1_800_000_000_000_000)
+)
+
+func line(n int) fleet.Timestamp { return start + fleet.Timestamp(int64(n)*grid.Microseconds()) }
+
+// lost is two nodes a side with an empty etcd. East is the primary, and west has stored ten sync points. The servers are
+// east-n0, east-n1, west-n0 and west-n1.
+func lost() evidence {
+	role := fleet.Role{
+		Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"n0", "n1"},
+		Grid: fleet.Grid(grid), Identity: fleet.Identity{ID: "first", Since: 1, At: start},
+	}
+	var markers []fleet.Marker
+	for m := (fleet.Marker{}); len(markers) < 10; markers = append(markers, m) {
+		m = m.Next(1, line(len(markers)+1), 2, fleet.Digest{}, line(len(markers)+2).Time())
+	}
+	e := evidence{quorum: true, now: line(500).Time()}
+	for _, cluster := range []fleet.ClusterName{"east", "west"} {
+		for _, node := range role.Nodes {
+			name := fleet.ServerName(string(cluster) + "-" + string(node))
+			r := record{Server: config.Server{Name: name, Cluster: cluster, Node: node}, leader: true, enrolled: true, role: role}
+			r.state.Side, r.state.Reign, r.state.Leader.Server = role.SideOf(cluster), 1, name
+			if cluster == "west" {
+				r.markers, r.sealed = markers, map[fleet.Timestamp]fleet.Digest{line(10): {}}
+			} else {
+				r.state.Epoch = 1
+			}
+			e.servers = append(e.servers, r)
+		}
+	}
+	return e
+}
+
+func (e evidence) silence(i int) {
+	e.servers[i] = record{Server: e.servers[i].Server, err: errors.New("no answer")}
+}
+
+func mustPlan(t *testing.T, e evidence, without ...string) Plan {
+	t.Helper()
+	plan, err := e.plan(without)
+	if err != nil {
+		t.Fatal(problem.Render(err))
+	}
+	return plan
+}
+
+func TestOneNodeThatHasHeardOfAHandoffDecides(t *testing.T) {
+	e := lost()
+	swapped := &e.servers[3].role
+	swapped.Epoch, swapped.Reign, swapped.Primary, swapped.Standby = 2, 2, "west", "east"
+	// An etcd that was restored from the middle of that handoff has aborted it, in the same epoch.
+	e.servers[0].role.Epoch = 2
+	if role := mustPlan(t, e).Role; role.Primary != "west" || role.Epoch != 3 || role.Reign != 2 || role.Identity.Since != 3 {
+		t.Errorf("planned %+v", role)
+	}
+
+	e.silence(3)
+	_, err := e.plan(nil)
+	if !problem.Has(err, problem.Refused) || !strings.Contains(problem.From(err).Hint, `"tidemark rebuild --without west-n1"`) {
+		t.Fatalf("with that node away: %s", problem.Render(err))
+	}
+	if plan := mustPlan(t, e, "west-n1"); len(plan.Unheard) != 1 || plan.Role.Epoch < 10 {
+		t.Errorf("on the operator's word: %+v", plan)
+	}
+}
+
+func TestNoNumberCanHaveBeenUsed(t *testing.T) {
+	e := lost()
+	if plan := mustPlan(t, e); plan.Head.Number != 10 || plan.Role.FirstNumber <= 500 {
+		t.Errorf("500 intervals have passed, and the ledger goes on from %d with %d", plan.Head.Number, plan.Role.FirstNumber)
+	}
+	e.servers[0].state.Clock = line(1_000_000)
+	if first := mustPlan(t, e).Role.FirstNumber; first <= 1_000_000 {
+		t.Errorf("a primary's clock is a million intervals on, and the first number is %d", first)
+	}
+
+	e = lost()
+	e.now = line(900_000).Time()
+	e.silence(2)
+	e.silence(3)
+	if first := mustPlan(t, e, "west").Role.FirstNumber; first <= 900_000 {
+		t.Errorf("with no ledger at hand, the first number is %d", first)
+	}
+}
+
+func TestWhatEveryNodeHasAppliedIsPublished(t *testing.T) {
+	e := lost()
+	e.servers[2].sealed = map[fleet.Timestamp]fleet.Digest{line(10): {}, line(11): {1}, line(12): {3}}
+	e.servers[3].sealed = map[fleet.Timestamp]fleet.Digest{line(10): {}, line(11): {2}}
+	plan := mustPlan(t, e)
+	markers := e.contents(plan.Role).Markers
+	head := markers[len(markers)-1]
+	want := checksum.RollUp(checksum.Fleet, []checksum.Part{{Name: "n0", Digest: fleet.Digest{1}}, {Name: "n1", Digest: fleet.Digest{2}}})
+	if head.U != line(11) || head.Checksum != want || head.Number != plan.Role.FirstNumber || !head.Follows(plan.Head) {
+		t.Errorf("the head is %+v", head)
+	}
+
+	e.servers[3].held = []fleet.Timestamp{line(12)} // a schema change, which the other node has already committed
+	if u, _ := e.furthestCommon(plan.Role, plan.Head); u != line(12) {
+		t.Errorf("a prepared batch does not count: %v", u)
+	}
+	e.servers[3].readyAt = line(13) // it is being copied again
+	if u, _ := e.furthestCommon(plan.Role, plan.Head); u != 0 {
+		t.Errorf("a batch of an unfinished copy counts: %v", u)
+	}
+}
+
+func TestAPrimaryWithAnEmptyDiskIsNotTakenIn(t *testing.T) {
+	e := lost()
+	e.servers[1] = record{Server: e.servers[1].Server, leader: true}
+	plan := mustPlan(t, e)
+	if in := e.incumbent(plan.Role, "east", "n1", plan.Head); in.Ceiling != plan.Head.U {
+		t.Errorf("it is judged against %+v", in)
+	}
+}

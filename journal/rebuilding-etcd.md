@@ -1,0 +1,68 @@
+# An etcd that is lost, and a failover with no quorum
+
+2027-01-04
+
+**The problem.** etcd was the only record of who may write and of the ledger's head, and nothing could bring it back. We ran the new
+scenarios against the code before this change. With an empty etcd, `status` advised `init`. With one that was two seconds old, it advised
+copying the standby again. With one from before a failover, the deposed primary took writes. With the witness and a region gone, the
+failover was refused and there was no other way.
+
+## Where the truth is kept
+
+Backing etcd up cannot work: any snapshot is old, and an old one is the danger. So each leader stores the role record when its epoch or its
+members change. That write existed already, for the epoch alone. The standby's nodes always had the ledger.
+
+We first planned a key in etcd by which an agent would mark it as stale. We dropped it: one agent could then block a failover, and it would
+not work while the agents were down. The commands now read the servers themselves, before they read etcd.
+
+## A deposed primary beside an etcd that still names it
+
+This is the same danger twice: a snapshot from before a failover, and a forced failover whose old majority returns. The old primary and
+that etcd agree with each other, so the evidence has to come from elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Every renewal asks the standby | The loss of the standby's region would stop writes. |
+| Any lapse at all needs the standby's consent | Simple and tight. But with one region down, a restart of the witness would need a person. |
+| Members of etcd refuse to serve after a cold start | It does nothing for a snapshot of all three, or for an etcd that is not ours. |
+| Judge a lapse by the clock of the last renewal | A wall clock is what a loss of power disturbs. |
+| **Consent after a lapse of three leases, by each process's monotonic memory of any lease in its cluster** | Chosen. |
+
+The memory costs no request: agents and coordinators already look at their neighbours' leases every second. A forced failover waits out a
+lease and that lapse, 25 s with the defaults. The price is that a whole region which restarts while the other is down needs `unfence`.
+
+**Spin found a hole in our first version.** After a forced rebuild the old primary is still the primary on paper. One of its nodes could
+get a lease from the new etcd, and that lease counted as proof for a node that was still renewing from the old one, where no failover would
+ever end it. The memory is now kept for each identity. With that, the model has no error in 21,722 states with a forced failover, 668,507
+with a lost or restored etcd, and 1,356,255 with two failovers and two rebuilds. Its header lists five assumptions. One of them we added
+only after a counter-example: a reign's first leases are exempt, because an ordinary failover cannot ask a dead primary.
+
+## The numbers
+
+Servers store markers late and unsynced, so the newest that they have may not be the last that was published. Each sync point takes a line
+of the grid, so the time since bounds the numbers. Filling the gap with void markers would have kept every reader simple, but each would
+have repeated a number. So there is a real gap, and the marker after it says so. The hash needed no change, since `previous` fixes the
+predecessor's number. The comparison on the head did: it had counted the writes to the key.
+
+The rebuild also publishes the furthest batch that every node has applied. If the lost etcd had published it, the primary has dropped the WAL
+before it, and going back would have cost a copy of the standby.
+
+## Two etcds at once
+
+After a forced failover the configured members can be two clusters. Clients asked whichever answered first and merged their revisions. Now a
+client keeps to one cluster, and polls each member once a second for a later identity. A watch cannot do that, because on an etcd that has
+gone back it waits in silence. Agents remember revisions in many places, so they execute themselves afresh and do not try to forget each.
+
+Members draw a random token, and join a later founding when they hear of one. The same path moves a member: its peers look it up by name,
+and read its address from the file again.
+
+## What we saw
+
+On a machine with a load average of 70 to 100, with 80 ms between the regions, a rebuild of two nodes took 8.0 to 9.8 s, most of it in
+round trips to the far servers. A forced failover with a lease of 3 s took 34 and 35 s.
+
+- With a node's only replica down, the first version fenced some servers and then hung on that node, which stopped the others' leases. It
+  now tries a durable write on every leader before it changes anything.
+- A sole member took about 3 s to restart, half of it waiting for peers that might know a later disk. With a lease of 3 s, a node was
+  fenced for a second. `status` said so truly, and the oracle called it wrong because the pause was under its threshold. The oracle now looks
+  at refused probes too.
