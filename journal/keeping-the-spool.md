@@ -5,7 +5,8 @@
 ## The problem
 
 The spool was a buffer that ended with its session, and a failover closed the ledger in its first step. So a lost region cost the
-whole age of the last sync point, although the changes were on the standby's disks.
+whole age of the last sync point, although the changes were on the standby's disks. On the old code the scenario `held-apply`, with apply held for a
+minute, promoted a point that was 63 s old. The new primary then never opened, because the lock that held apply held the promotion too.
 
 A stall of apply is the common kind: a lock, a migration, a server that restarts. Only a stall of the link should cost data.
 
@@ -82,6 +83,31 @@ anywhere after its last sync. It found two mistakes within its first hundred cas
   a whole batch, and cannot go back. A watermark in between could not have been reached.
 - After a loss of power the spool can end before the primary's slot does. The primary calls that a gap, and a gap means a new copy. So a gap
   counts only on a stream that began where a session had put it.
+
+## What we measured
+
+All on one machine of 32 cores whose load average was about 120, so only the differences mean much. The round trip was 80 ms.
+
+| `held-apply`, at 1,000 transfers a second | |
+|---|---|
+| Acknowledged writes lost, in four failovers with the standby 61 to 62 s behind | 36, 153, 188 and 288 ms |
+| The longest of those failovers | 9.1 s |
+| A failover with the standby in step | 7.6 s |
+
+The commit that made the spool durable against its parent, both running at the same time (`bench --size small`):
+
+| | Before | After |
+|---|---|---|
+| Age p50, two runs of 25 s | 120 and 129 ms | 119 and 127 ms |
+| Age p99 | 208 and 219 ms | 199 and 238 ms |
+| The agents' CPU seconds for a million transfers | 449 and 427 | 445 and 416 |
+| Draining a backlog of 100,000 transfers | 39,100 a second | 37,700 a second |
+
+So we saw no cost beyond the noise. We did not measure it with replicas on the standby, nor on a disk that is short of syncs. The spool now
+really reaches the disk, where it used to stay in a few pages of cache.
+
+With 46 s of 3,000 transfers a second in the spools, `status` expected 4.3 s of catching up. The last sync point was published about 3 s
+after the server resumed. That estimate used the assumed rate of 10 MiB of records a second, since the node had never had a backlog.
 
 ## What it costs, and what is left
 

@@ -52,6 +52,10 @@ func catchUpScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Tune, s.Load.Rate = func(c *config.Config) { c.Agent.SpoolMiB = 8 }, 200 },
 		Play:  repeat(failoverAmidBulk),
 	}, {
+		Name: "no-coordinator-failover", Summary: "with no coordinator a failover exits at its deadline, and ends by itself, with all that was received, once one is back",
+		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
+		Play: repeat(failoverWithoutCoordinator),
+	}, {
 		Name: "held-apply-gap", Summary: "a node whose slot is lost keeps its tables until what is secured has been published",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 3},
 		Play: repeat(gapWhileHeld),
@@ -288,6 +292,58 @@ func failoverAmidBulk(ctx context.Context, r *Run) error {
 	return r.Rejoin(ctx, oracle.Handoff{Primary: result.Primary, Epoch: result.Epoch, Point: result.SyncPoint.Number})
 }
 
+// failoverWithoutCoordinator lets the spools run ahead of the watermark, which only a coordinator can raise.
+func failoverWithoutCoordinator(ctx context.Context, r *Run) error {
+	lost, heir := r.Primary(), r.Standby()
+	r.Fault("kill-coordinators", heir)
+	if err := errors.Join(r.Lab.Kill(ctx, "coordinator:"+heir), r.expectCommits(ctx), r.expectCommits(ctx)); err != nil {
+		return err
+	}
+	clock, err := trial.Ask[int64](ctx, r.Lab.Leaders(lost)[0].Conninfo, "SELECT tidemark.clock()")
+	if err != nil {
+		return err
+	}
+	if _, err := r.awaitStatus(ctx, "that every node holds the primary's clock", func(s fleetStatus) bool {
+		received := len(s.Nodes) > 0
+		for _, node := range s.Nodes {
+			received = received && node.Secured >= clock
+		}
+		return received
+	}); err != nil {
+		return err
+	}
+	r.Fault("region-loss", lost)
+	if err := r.Lab.Kill(ctx, lost); err != nil {
+		return err
+	}
+	started := trial.Now()
+	err = r.Tidemark(ctx, heir, new(any), "failover", "--yes", "--to", heir, "--deadline", "7s")
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 4 || !strings.Contains(err.Error(), "no coordinator") {
+		return fmt.Errorf("a failover that could not catch up did not say so at its deadline: %v", err)
+	}
+	if err := r.Lab.Start(ctx, "coordinator:"+heir); err != nil {
+		return err
+	}
+	if _, err := r.awaitHandoffOver(ctx, started); err != nil {
+		return err
+	}
+	var last struct {
+		Epoch int64
+		Point oracle.Point
+	}
+	if err := r.Tidemark(ctx, heir, &last, "handoffs", "--last", "1"); err != nil {
+		return err
+	}
+	if last.Point.U < clock {
+		return fmt.Errorf("every node held %d, but the failover promoted %d", clock, last.Point.U)
+	}
+	loss, err := r.lossAbove(lost, last.Point.U)
+	if err = errors.Join(err, r.Within("lost_max", loss, mostLost)); err != nil {
+		return err
+	}
+	return r.rejoinUnderLoad(ctx, handed{Primary: heir, Epoch: last.Epoch + 1, SyncPoint: last.Point})
+}
+
 // gapWhileHeld loses one node's slot while another node's apply is held, and then the region. A new copy of the first node would
 // have thrown away its share of what was secured.
 func gapWhileHeld(ctx context.Context, r *Run) error {
@@ -333,8 +389,7 @@ func gapWhileHeld(ctx context.Context, r *Run) error {
 	return err
 }
 
-// fallShort keeps the standby from catching up: with a statement that fails there, which is known beforehand, or with a
-// frozen server, which only the deadline can tell from a slow one.
+// fallShort keeps the standby from catching up: with a statement that fails there, or with a frozen server.
 func fallShort(byStatement bool) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		defer r.HoldReads()()

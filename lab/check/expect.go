@@ -120,6 +120,7 @@ type fleetStatus struct {
 	Nodes       []struct {
 		Name       string
 		SpoolBytes int64 `json:"spool_bytes"`
+		Secured    int64 `json:"secured,string"`
 		Copy       *copyStatus
 	}
 }
