@@ -203,6 +203,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 					return err
 				}
 			}
+			if err := planner.RequireStillLost(cmd.Context(), plan, wish); err != nil {
+				return err
+			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}

@@ -31,6 +31,9 @@ follow.`,
 				return err
 			}
 			defer d.close()
+			if err := d.transport.RequireOperator("read the rows of lost writes"); err != nil {
+				return err
+			}
 			role, err := d.store.Role(ctx)
 			if err != nil {
 				return err

@@ -173,6 +173,19 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 	return nil
 }
 
+// RequireStillLost refuses a plan whose primary has come back since it was made, as it may while a person reads the plan.
+func (p Planner) RequireStillLost(ctx context.Context, plan Plan, wish Wish) error {
+	if wish.AcceptLoss || plan.Pulse.QuietSince.IsZero() {
+		return nil
+	}
+	renewals, err := p.Store.Renewals(ctx, plan.Role, false)
+	if err != nil || renewals.Newest().Revision <= plan.Pulse.Last.Revision {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot fail over without --accept-loss: %q has come back, and is alive", plan.Role.Primary).
+		WithDetail("It has renewed a lease since this command looked. Nothing was changed.").WithHint(`Look at "tidemark status" again.`)
+}
+
 // refuseRepeat keeps a command that is run again, after the old primary has rejoined, from undoing its own work.
 func refuseRepeat(plan Plan, wish Wish) error {
 	role := plan.Role

@@ -263,7 +263,7 @@ func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fle
 
 // beginning stands in for the lost record of the handoff that began the reign, which a repeat of its command looks for.
 func beginning(role fleet.Role, by string, now time.Time) fleet.Handoff {
-	h := fleet.Handoff{Epoch: role.Reign - 1, Kind: fleet.Switchover, From: role.Standby, To: role.Primary, Point: role.Base}
+	h := fleet.Handoff{Epoch: role.Reign - 1, Kind: fleet.Switchover, From: role.Standby, To: role.Primary, Point: role.Origin()}
 	if role.Diverged {
 		h.Kind = fleet.Failover
 	}
