@@ -84,6 +84,7 @@ clusters:
         servers:
           - name: east-n0-a
             # A superuser's connection to the replicated database. Keep its password in ~/.pgpass, or name a passfile.
+            # Other nodes' agents and the coordinators connect with the same text, but as tidemark_peer or tidemark_lease.
             conninfo: host=db0a.east.example dbname=payments user=tidemark sslmode=verify-full
             address: db0a.east.example:7401 # where others reach the agent
             listen: 0.0.0.0:7401            # optional; by default, address

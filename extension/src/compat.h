@@ -123,4 +123,10 @@
 
 #endif
 
+#if PG_VERSION_NUM >= 160000
+#define tm_superuser_reserved_connections SuperuserReservedConnections
+#else
+#define tm_superuser_reserved_connections ReservedBackends
+#endif
+
 #endif							/* TIDEMARK_COMPAT_H */

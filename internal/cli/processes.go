@@ -102,6 +102,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		c := coordinator.New(self, d.store, o.log)
 		clock := truetime.New(cfg, d.transport)
 		c.Keys = d.transport.Keyring()
+		c.Config = cfg
 		c.Now = func() time.Time { now, _ := clock.Now(); return now }
 		server := d.transport.NewServer()
 		truetime.Register(server)

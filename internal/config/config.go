@@ -120,6 +120,24 @@ type Server struct {
 
 	Cluster fleet.ClusterName `yaml:"-"`
 	Node    fleet.NodeName    `yaml:"-"`
+	// Login, if it is set, is the role to log in with in place of the conninfo's superuser.
+	Login string `yaml:"-"`
+}
+
+// As gives the server with another Login.
+func (s Server) As(login string) Server {
+	s.Login = login
+	return s
+}
+
+// As gives the node with another Login for each server.
+func (n Node) As(login string) Node {
+	servers := make([]Server, len(n.Servers))
+	for i, server := range n.Servers {
+		servers[i] = server.As(login)
+	}
+	n.Servers = servers
+	return n
 }
 
 // Cluster finds a cluster by name. An unknown name gives an empty one.

@@ -65,6 +65,9 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 
 // Connect opens a connection with Settings.
 func Connect(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	if server.Login != "" {
+		return connectNarrowly(ctx, server, purpose)
+	}
 	return connect(ctx, server, purpose, "on")
 }
 

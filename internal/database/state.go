@@ -44,15 +44,23 @@ func ReadState(ctx context.Context, q Querier) (s State, err error) {
 func CheckIdentity(ctx context.Context, q Querier, deployment string, server config.Server) error {
 	var is string
 	err := q.QueryRow(ctx, `SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node`).Scan(&is)
-	if errors.Is(err, pgx.ErrNoRows) || ServerError(err).Code == "42P01" {
+	if err != nil && !errors.Is(err, pgx.ErrNoRows) && ServerError(err).Code != "42P01" {
+		return err
+	}
+	return RequireIdentity(is, deployment, server)
+}
+
+// RequireIdentity is CheckIdentity for a server that has said what it is enrolled as: "deployment/cluster/node", or nothing.
+func RequireIdentity(is, deployment string, server config.Server) error {
+	if is == "" {
 		return problem.New(NotEnrolled, "cannot use server %q: it is not enrolled", server.Name).WithHint(`Run "tidemark init".`)
 	}
-	if want := deployment + "/" + string(server.Cluster) + "/" + string(server.Node); err == nil && is != want {
+	if want := deployment + "/" + string(server.Cluster) + "/" + string(server.Node); is != want {
 		return problem.New(problem.WrongPeer, "cannot use server %q: it is another node", server.Name).
 			WithDetail("The configuration takes it for %s, but it is enrolled as %s.", want, is).
 			WithHint("Correct its conninfo.")
 	}
-	return err
+	return nil
 }
 
 // NotEnrolled is the code for a server that "tidemark init" has not prepared.

@@ -42,11 +42,11 @@ func NewestGap(ctx context.Context, q database.Querier) (from, below uint64, err
 	return from, below, err
 }
 
-// Markers reads up to limit of the node's markers, from number from on.
+// Markers reads up to limit of the node's markers, from number from on. It needs only database.PeerLogin.
 func Markers(ctx context.Context, q database.Querier, from uint64, limit int) ([]fleet.Marker, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped FROM tidemark.markers
-		WHERE number >= $1 ORDER BY number LIMIT $2`, int64(from), limit)
+		SELECT number, epoch, u, d, time, nodes, checksum, previous, coalesce(back_to, 0), skipped
+		FROM tidemark.peer_markers($1, $2)`, int64(from), limit)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (m fleet.Marker, err error) {
 		var checksum, previous []byte
 		err = row.Scan(&m.Number, &m.Epoch, &m.U, &m.D, &m.Time, &m.Nodes, &checksum, &previous, &m.BackTo, &m.Skipped)

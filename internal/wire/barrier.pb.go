@@ -131,6 +131,8 @@ type Report struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The coordinator's term, as the agent read it from etcd.
 	Term int64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// In the first report: a secret by which the coordinator finds the agent's session in the node's server.
+	Presence []byte `protobuf:"bytes,30,opt,name=presence,proto3" json:"presence,omitempty"`
 	// The rest are the fields of barrier.Report.
 	Copied   bool    `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
 	Earliest int64   `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
@@ -185,6 +187,13 @@ func (x *Report) GetTerm() int64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Report) GetPresence() []byte {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
 }
 
 func (x *Report) GetCopied() bool {
@@ -479,10 +488,11 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
-	"\vSecureReply\"\xe4\x01\n" +
+	"\vSecureReply\"\x80\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x16\n" +
+	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
+	"\bpresence\x18\x1e \x01(\fR\bpresence\x12\x16\n" +
 	"\x06copied\x18\x03 \x01(\bR\x06copied\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x03R\breceived\x12\x14\n" +

@@ -87,6 +87,8 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
 	// There is no replica yet to wait for. An empty password is none.
 	return l.exec(ctx, server, fmt.Sprintf(`SET synchronous_commit = local; SET client_min_messages = error; SET tidemark.internal = on;
 		CREATE ROLE %[1]s LOGIN PASSWORD '%[2]s';
+		CREATE ROLE tidemark_peer LOGIN PASSWORD '%[2]s';
+		CREATE ROLE tidemark_lease LOGIN PASSWORD '%[2]s';
 		GRANT CREATE ON DATABASE postgres TO %[1]s;
 		GRANT CREATE ON SCHEMA public TO %[1]s`, AppRole, strings.ReplaceAll(l.Topology.Password, "'", "''")))
 }

@@ -87,7 +87,8 @@ func (f *fleet) run(site, script string) string {
 	cmd.Stdin, cmd.Dir, cmd.WaitDelay = strings.NewReader(f.exports+"{\n"+script+"\n} </dev/null"), f.root, 5*time.Second
 	cmd.Env = []string{
 		"PATH=" + standIns + ":" + f.root + "/usr/bin:" + postgresBin + ":" + os.Getenv("PATH"),
-		"ROOT=" + f.root, "PASSWORD=" + f.password, "TIDEMARK_CONFIG=" + f.root + "/etc/tidemark/tidemark.yaml",
+		"ROOT=" + f.root, "PASSWORD=" + f.password, "LEASE_PASSWORD=lease" + f.password, "PEER_PASSWORD=peer" + f.password,
+		"TIDEMARK_CONFIG=" + f.root + "/etc/tidemark/tidemark.yaml",
 		"PGDATA=" + f.root + "/" + site + "/data", "PGHOST=" + f.root + "/" + site, "PGPORT=" + port, "PGUSER=postgres",
 		"APP=host=127.0.0.1 user=app password=app dbname=payments sslmode=require",
 	}

@@ -1,8 +1,11 @@
 package operating
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,7 +56,7 @@ func (th *thief) openFeed(ctx context.Context) wire.Feed_ShipClient {
 
 // claimToApply attends the barrier, and says that it has applied every target. It returns when it is turned away, or when a
 // sync point has been published on its word.
-func (th *thief) claimToApply(wordFor func(u int64) *wire.Word) error {
+func (th *thief) claimToApply(presence []byte, wordFor func(u int64) *wire.Word) error {
 	ctx, cancel := context.WithTimeout(th.t.Context(), pgtest.Patience)
 	defer cancel()
 	elected, err := th.store.Coordinator(ctx, "west")
@@ -64,7 +67,7 @@ func (th *thief) claimToApply(wordFor func(u int64) *wire.Word) error {
 	must(th.t, err)
 	barrier, err := wire.NewBarrierClient(conn).Attend(ctx)
 	must(th.t, err)
-	_ = barrier.Send(&wire.Report{Node: "n0", Term: elected.Term})
+	_ = barrier.Send(&wire.Report{Node: "n0", Term: elected.Term, Presence: presence})
 	for {
 		directive, err := barrier.Recv()
 		if err != nil || len(directive.Published) > 0 {
@@ -106,7 +109,17 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 		refused("pushing the primary's clock", err)
 	}
 
-	refused("publishing a sync point without the primary", th.claimToApply(func(int64) *wire.Word { return nil }))
+	// With the machine as well, the thief can show that it is at work in the server. But it has not got the primary's word.
+	presence := []byte("a secret")
+	intruder := d.connect(d.Leaders("west")[0].AdminConninfo)
+	_, err = intruder.Exec(ctx, `SELECT pg_advisory_lock(tidemark.presence_lock($1))`, presence)
+	must(t, err)
+	err = th.claimToApply(presence, func(int64) *wire.Word { return nil })
+	refused("publishing a sync point without the primary", err)
+	if !strings.Contains(fmt.Sprint(err), "primary's word") {
+		t.Errorf("that was refused for another reason: %v", err)
+	}
+	must(t, intruder.Close(ctx))
 	if t.Failed() {
 		t.FailNow()
 	}
@@ -115,16 +128,21 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 	feeding, stopFeeding := context.WithCancel(ctx)
 	feed := th.openFeed(feeding)
 	var first fleet.Timestamp
+	var word *wire.Word
 	for last := first; first == 0 || last.Sub(first) < 3*time.Second; {
 		must(t, feed.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Confirm{Confirm: math.MaxUint64}}))
 		frame, err := feed.Recv()
 		must(t, err)
 		last = max(last, frame.LastCut())
+		for _, cut := range frame.Cuts {
+			word = cmp.Or(cut.Word, word)
+		}
 		if first == 0 {
 			first = last
 		}
 	}
 	stopFeeding()
+	refused("passing on the primary's word with nothing applied", th.claimToApply([]byte("a guess"), func(int64) *wire.Word { return word }))
 
 	copiedAt := func() (at int64) {
 		must(t, d.connect(d.Leaders("west")[0].AdminConninfo).QueryRow(ctx, `SELECT 'shard_0000.accounts'::regclass::oid::bigint`).Scan(&at))
@@ -136,4 +154,20 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 		t.Errorf("the node was copied again, or the clock is ahead: %+v", r.Marker)
 	}
 	d.tidemark("verify", "--deep")
+}
+
+// The lab trusts every login, so this looks at who has logged in. Only the server's own agent renews as a superuser.
+func TestNoMachineLogsInToAnotherAsASuperuser(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	home, other := d.Leaders("east")[0], d.Leaders("east")[1]
+	must(t, d.Kill(ctx, "agent:east-n0"))
+	d.exec(d.connect(other.Conninfo), `BEGIN; UPDATE shard_0004.accounts SET balance = balance; PREPARE TRANSACTION 'tidemark:n0:abandoned'`)
+	watcher := d.connect(home.AdminConninfo)
+	var logins string
+	pgtest.Eventually(t, "only narrow roles are left, and the transaction has been asked about", func() bool {
+		must(t, watcher.QueryRow(ctx, `
+			SELECT coalesce(string_agg(DISTINCT usename, ' ' ORDER BY usename), '') FROM pg_stat_activity
+			WHERE application_name LIKE 'tidemark %' AND backend_type = 'client backend' AND EXISTS (TABLE tidemark.decisions)`).Scan(&logins))
+		return logins == "tidemark_lease tidemark_peer"
+	})
 }

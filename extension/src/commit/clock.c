@@ -376,8 +376,7 @@ tm_monotonic_clock(PG_FUNCTION_ARGS)
 
 /*
  * Takes the agreed time at a reading of the monotonic clock.  A replica takes it
- * too.  Other machines may start a server's time, so that they can renew its
- * lease while its agent is down, but they cannot move it afterwards.
+ * too.
  */
 PG_FUNCTION_INFO_V1(tm_set_time);
 Datum
@@ -385,7 +384,6 @@ tm_set_time(PG_FUNCTION_ARGS)
 {
 	int64		monotonic = PG_GETARG_INT64(0);
 	int64		agreed = PG_GETARG_INT64(1);
-	bool		may_move = superuser();
 	bool		first;
 
 	if (monotonic < 0 || monotonic > tm_monotonic() || agreed <= monotonic || agreed > MAX_TIMESTAMP)
@@ -396,8 +394,7 @@ tm_set_time(PG_FUNCTION_ARGS)
 
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	first = tm_get(&tm_shared->agreed_offset) == 0;
-	if (first || may_move)
-		pg_atomic_exchange_u64(&tm_shared->agreed_offset, agreed - monotonic);
+	pg_atomic_exchange_u64(&tm_shared->agreed_offset, agreed - monotonic);
 	if (first && is_known_not_primary())
 		forget_unchecked_readings();
 	LWLockRelease(tm_shared->lock);

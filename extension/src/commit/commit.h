@@ -15,6 +15,7 @@
  * decision.c	its home
  * receipt.c	a commit's parameters, and the answer to them
  * message.c	our own entries in the WAL
+ * logins.c		connections for the roles of Tidemark's other machines
  * marker.c		the worker that logs resolved marks
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
@@ -288,6 +289,9 @@ extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has
 extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
+
+/* logins.c */
+extern void tm_logins_init(void);
 
 /* receipt.c */
 extern void tm_receipt_init(void);

@@ -209,6 +209,7 @@ tm_commit_init(void)
 	tm_order_init();
 	tm_decision_init();
 	tm_receipt_init();
+	tm_logins_init();
 	tm_stall_init();
 	tm_own_tables_init();
 	make_room_for_workers();

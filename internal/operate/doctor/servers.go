@@ -46,6 +46,10 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 			case !c.Superuser:
 				c.fail(Privileges, fmt.Sprintf("role %q is not a superuser", c.User), fmt.Sprintf("ALTER ROLE %s SUPERUSER;", c.User))
 			default:
+				if !c.NarrowLogins {
+					c.warn(Privileges, "the roles tidemark_peer and tidemark_lease cannot log in, so other machines need this server's superuser password",
+						"Create them with LOGIN and CONNECT on the database, and no other right. docs/security.md says which machine needs which password.")
+				}
 				reached = append(reached, c)
 			}
 		}

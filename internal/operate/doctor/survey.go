@@ -32,17 +32,19 @@ type facts struct {
 type serverFacts struct {
 	err error
 
-	Version   int               `json:"version"`
-	Database  string            `json:"database"`
-	User      string            `json:"user"`
-	Superuser bool              `json:"superuser"`
-	Replica   bool              `json:"replica"`
-	Encrypted bool              `json:"encrypted"` // or on this machine
-	Local     bool              `json:"local"`
-	Locale    string            `json:"locale"`
-	Available bool              `json:"available"`
-	Created   bool              `json:"created"`
-	Settings  map[string]string `json:"settings"`
+	Version   int    `json:"version"`
+	Database  string `json:"database"`
+	User      string `json:"user"`
+	Superuser bool   `json:"superuser"`
+	// NarrowLogins says that the roles for Tidemark's other machines exist, and may connect to the database.
+	NarrowLogins bool              `json:"narrow_logins"`
+	Replica      bool              `json:"replica"`
+	Encrypted    bool              `json:"encrypted"` // or on this machine
+	Local        bool              `json:"local"`
+	Locale       string            `json:"locale"`
+	Available    bool              `json:"available"`
+	Created      bool              `json:"created"`
+	Settings     map[string]string `json:"settings"`
 	// RequiredIn is the file that sets tidemark.require_enrolment, if one does.
 	RequiredIn    string   `json:"required_in"`
 	OtherSlots    int      `json:"other_slots"`
@@ -103,6 +105,8 @@ SELECT json_build_object(
     'database', current_database(),
     'user', current_user,
     'superuser', current_setting('is_superuser')::boolean,
+    'narrow_logins', (SELECT count(*) = 2 FROM pg_roles WHERE rolname IN ('tidemark_peer', 'tidemark_lease') AND rolcanlogin AND NOT rolsuper
+                         AND has_database_privilege(oid, current_database(), 'CONNECT')),
     'replica', pg_is_in_recovery(),
     'encrypted', (SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()),
     'local', coalesce(inet_server_addr() << '127.0.0.0/8' OR inet_server_addr() = '::1', true),

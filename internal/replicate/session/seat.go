@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,10 @@ func (s *session) attend(ctx context.Context, elected store.Elected) (*seat, err
 	if err != nil {
 		return nil, err
 	}
+	presence := []byte(rand.Text())
+	if _, err := s.conn.Exec(ctx, `SELECT pg_advisory_lock(tidemark.presence_lock($1))`, presence); err != nil {
+		return nil, err
+	}
 	t := &seat{
 		targets: make(chan fleet.Timestamp, barrier.MaxTargets), markers: make(chan fleet.Marker, maxUnstored),
 		woken: make(chan struct{}, 1), report: &wire.Report{},
@@ -55,7 +60,7 @@ func (s *session) attend(ctx context.Context, elected store.Elected) (*seat, err
 		return nil, err
 	}
 	if t.stream, err = wire.NewBarrierClient(t.conn).Attend(ctx); err == nil {
-		_ = t.stream.Send(&wire.Report{Node: string(s.Server.Node), Term: elected.Term}) // Recv gives the reason for a failure
+		_ = t.stream.Send(&wire.Report{Node: string(s.Server.Node), Term: elected.Term, Presence: presence}) // Recv gives the reason for a failure
 		t.welcome, err = t.stream.Recv()
 	}
 	if err != nil {

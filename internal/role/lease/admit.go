@@ -42,8 +42,10 @@ type Env struct {
 // It changes nothing in etcd if this life of the server leads already.
 func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store.Leader, error) {
 	server := env.Server
-	if err := database.CheckIdentity(ctx, conn, env.Config.Deployment, server); err != nil {
-		return store.Leader{}, err
+	if server.Login == "" { // without the extension, a server could not even be observed
+		if err := database.CheckIdentity(ctx, conn, env.Config.Deployment, server); err != nil {
+			return store.Leader{}, err
+		}
 	}
 	for {
 		// The server is looked at after the record is read, so a claim for a life that has ended cannot replace a later one.
@@ -55,7 +57,16 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		if err != nil {
 			return store.Leader{}, err
 		}
-		if err := pinRole(ctx, conn, candidate, role); err != nil {
+		if err := database.RequireIdentity(candidate.EnrolledAs, env.Config.Deployment, server); err != nil {
+			return store.Leader{}, err
+		}
+		// etcd can be rebuilt from the record that a server remembers, so another machine may not write it.
+		if server.Login == "" {
+			err = pinRole(ctx, conn, candidate, role)
+		} else {
+			err = checkRole(candidate, role)
+		}
+		if err != nil {
 			return store.Leader{}, err
 		}
 		if incumbent.Is(candidate.Leader) {
@@ -84,22 +95,6 @@ func Readmit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role, last
 		return Admit(ctx, env, conn, role)
 	}
 	return last, pinRole(ctx, conn, o, role)
-}
-
-// Observe asks a server that is out of recovery who it is and what it holds.
-func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o Observation, err error) {
-	if o.State, err = database.ReadState(ctx, q); err != nil {
-		return o, err
-	}
-	o.Leader = store.Leader{Server: name, Incarnation: o.Incarnation}
-	err = q.QueryRow(ctx, `
-		SELECT system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
-		       coalesce(etcd_cluster, ''), identity, identity_since, highest_epoch, reign, changes,
-		       vouched, coalesce(leased_incarnation::text = $1, false), tidemark.agreed_time() IS NOT NULL
-		FROM pg_control_system(), tidemark.pins, tidemark.clock_ceiling`, o.Incarnation).
-		Scan(&o.Leader.System, &o.Leader.Timeline, &o.Etcd, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes,
-			&o.Vouched, &o.Leased, &o.KnowsTime)
-	return o, err
 }
 
 // pinRole makes the server remember the newest role record that it has heard of, and refuses one that is older.

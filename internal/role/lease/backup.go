@@ -32,7 +32,7 @@ func BackUp(ctx context.Context, env Env, wards []config.Server) error {
 		case role := <-roles:
 			for i, ward := range wards {
 				if tenures[i].Follow(role); ward.Cluster == role.Primary {
-					env.Server = ward
+					env.Server = ward.As(database.LeaseLogin)
 					tenures[i].start(ctx, env, role, func(k *keeper, ctx context.Context) {
 						k.neighbour = own != "" && own != ward.Node
 						k.standBy(ctx)
@@ -67,7 +67,7 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 		return false
 	}
 	asked := time.Now()
-	state, err := database.ReadState(ctx, k.conn)
-	k.env.Memory.sawLease(k.role, asked, state)
-	return err == nil && state.LeaseLeft < k.role.Lease*2/3
+	o, err := Observe(ctx, k.conn, k.env.Server.Name)
+	k.env.Memory.sawLease(k.role, asked, o.State)
+	return err == nil && o.LeaseLeft < k.role.Lease*2/3
 }

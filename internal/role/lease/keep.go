@@ -98,7 +98,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return refused, err
 	}
 	var token int64
-	if err := k.conn.QueryRow(ctx, `SELECT tidemark.begin_lease()`).Scan(&token); err != nil {
+	if err := k.conn.QueryRow(ctx, `SELECT tidemark.lease_begin()`).Scan(&token); err != nil {
 		return refused, err
 	}
 	began := time.Now()
@@ -160,21 +160,17 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 
 func (k *keeper) redeem(ctx context.Context, token int64, o Observation, etcd string, head fleet.Marker) (outcome, error) {
 	if o.Etcd == "" || !o.Leased {
-		if _, err := k.conn.Exec(ctx, `
-			WITH pinned AS (UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL)
-			UPDATE tidemark.clock_ceiling SET leased_incarnation = tidemark.incarnation()`, etcd); err != nil {
+		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_note($1)`, etcd); err != nil {
 			return refused, err
 		}
 	}
-	// A node that joins, or whose clock is slow, must not commit at or below a sync point that is already published.
+	var published fleet.Timestamp // the server's clock must pass this first
 	if o.Clock <= head.U {
-		if _, err := k.conn.Exec(ctx, `SELECT tidemark.advance_clock($1)`, int64(head.U+1)); err != nil {
-			return refused, err
-		}
+		published = head.U
 	}
 	var granted bool
-	err := k.conn.QueryRow(ctx, `SELECT tidemark.grant_lease($1, $2, $3, $4)`,
-		token, int64(k.role.Epoch), k.role.Lease.Milliseconds(), time.Duration(k.role.Grid).Microseconds()).Scan(&granted)
+	err := k.conn.QueryRow(ctx, `SELECT tidemark.lease_grant($1, $2, $3, $4, $5)`,
+		token, int64(k.role.Epoch), k.role.Lease.Milliseconds(), time.Duration(k.role.Grid).Microseconds(), int64(published)).Scan(&granted)
 	if !granted {
 		return refused, err
 	}

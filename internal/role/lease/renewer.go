@@ -27,6 +27,8 @@ type Observation struct {
 	// life of the server has been, so that Vouched is moving.
 	Vouched fleet.Timestamp
 	Leased  bool
+	// EnrolledAs is "deployment/cluster/node", or empty.
+	EnrolledAs string
 	// KnowsTime says that this life of the server has been told the agreed time.
 	KnowsTime bool
 }

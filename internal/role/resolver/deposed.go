@@ -41,12 +41,12 @@ func lookUp(ctx context.Context, cluster config.Cluster, gid string) (decision, 
 	if !ours || len(node.Servers) == 0 {
 		return refusal, nil
 	}
-	conn, _, err := database.ConnectLeader(ctx, node, "rejoin")
+	conn, _, err := database.ConnectLeader(ctx, node.As(database.PeerLogin), "rejoin")
 	if err != nil {
 		return refusal, err
 	}
 	defer database.Close(conn)
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, decider FROM tidemark.decisions WHERE gid = $1`, gid)
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, decider FROM tidemark.peer_decision($1)`, gid)
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 	if err != nil || len(found) == 0 {
 		return refusal, err

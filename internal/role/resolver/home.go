@@ -46,7 +46,7 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 	for _, server := range h.node.Servers {
 		go func() {
 			var a answer
-			if a.conn, a.err = database.Connect(ctx, server, "resolver"); a.err == nil {
+			if a.conn, a.err = database.Connect(ctx, server.As(database.PeerLogin), "resolver"); a.err == nil {
 				a.decisions, a.err = ask(ctx, a.conn, gids)
 			}
 			answers <- a
@@ -71,7 +71,7 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 
 // ask reads to the end of the reply, which comes only once the answers are durable.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, tidemark.resolve(gid), tidemark.decider(gid) FROM unnest($1::text[]) gid`, gids)
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, decider FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, gids)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 }
 

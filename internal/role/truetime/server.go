@@ -36,11 +36,11 @@ func (c *Clock) Tell(ctx context.Context, q database.Querier) error {
 		}
 		asked := time.Now()
 		var monotonic int64
-		if err := q.QueryRow(ctx, `SELECT tidemark.monotonic()`).Scan(&monotonic); err != nil {
+		if err := q.QueryRow(ctx, `SELECT tidemark.lease_monotonic()`).Scan(&monotonic); err != nil {
 			return err
 		}
 		if took := time.Since(asked); took/2 <= slowestReading {
-			_, err := q.Exec(ctx, `SELECT tidemark.set_time($1, $2)`, monotonic, before.Add(took/2).UnixMicro())
+			_, err := q.Exec(ctx, `SELECT tidemark.lease_set_time($1, $2)`, monotonic, before.Add(took/2).UnixMicro())
 			return err
 		}
 	}

@@ -31,6 +31,8 @@ type Coordinator struct {
 	Now func() time.Time
 	// Keys checks the primary's word. It is nil in plain text.
 	Keys *identity.Keyring
+	// Config, if it is set, leads to the servers in which the agents at the barrier must be at work.
+	Config *config.Config
 
 	self  config.Coordinator
 	store *store.Store
@@ -145,6 +147,10 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	r.post(func() { r.join(a) })
 	defer r.post(func() { r.leave(a) })
 	go func() {
+		if err := c.requirePresence(ctx, a.node, hello.Presence); err != nil {
+			end(err)
+			return
+		}
 		words := word.Checker{Keys: c.Keys, Role: r.authority.Role, Node: a.node}
 		for {
 			report, err := stream.Recv()

@@ -52,7 +52,7 @@ func (t *Tables) Markers(ctx context.Context, from uint64, limit int) ([]fleet.M
 }
 
 func readTable(ctx context.Context, server config.Server, from uint64, limit int) ([]fleet.Marker, error) {
-	conn, err := database.Connect(ctx, server, "points")
+	conn, err := database.Connect(ctx, server.As(database.PeerLogin), "points")
 	if err != nil {
 		return nil, err
 	}

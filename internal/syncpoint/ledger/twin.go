@@ -49,7 +49,7 @@ type leaderTable config.Node
 func (node leaderTable) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	ctx, cancel := context.WithTimeout(ctx, twinPatience)
 	defer cancel()
-	conn, _, err := database.ConnectLeader(ctx, config.Node(node), "markers")
+	conn, _, err := database.ConnectLeader(ctx, config.Node(node).As(database.PeerLogin), "markers")
 	if err != nil {
 		return nil, err
 	}

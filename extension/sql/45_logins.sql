@@ -1,0 +1,115 @@
+
+-- What another machine may do on this server without being a superuser. The operator creates the two roles, which have
+-- no rights but these functions.
+--
+--   tidemark_peer    the agents of other nodes, which finish transactions across nodes and fill in old sync points
+--   tidemark_lease   the cluster's coordinators and one neighbour, which renew the lease while the server's agent is down
+--
+-- Anyone may call the functions, and each checks who has logged in. Grants would tie the extension to roles that a copy
+-- replaces, and would show in every dump.
+
+-- Our own sessions pass too. An application's code that runs inside one does not: tidemark.internal is off for it.
+CREATE FUNCTION tidemark.require_login(login name) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF session_user <> login AND NOT current_setting('tidemark.internal')::boolean THEN
+        RAISE insufficient_privilege USING MESSAGE = format('only the role "%s" may call this function', login);
+    END IF;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.require_login FROM PUBLIC;
+
+CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT decider text)
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_peer');
+    ts := tidemark.resolve(gid);
+    decider := tidemark.decider(gid);
+END $$;
+
+CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS SETOF tidemark.decisions
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT * FROM tidemark.decisions d WHERE d.gid = $1;
+$$;
+
+CREATE FUNCTION tidemark.peer_markers(first bigint, most bigint) RETURNS SETOF tidemark.markers
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT * FROM tidemark.markers WHERE number >= $1 ORDER BY number LIMIT least($2, 100000);
+$$;
+
+-- All that the renewal of a lease rests on, in one object. The server's own secret is not in it.
+CREATE FUNCTION tidemark.lease_facts() RETURNS jsonb
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT jsonb_build_object(
+        'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
+        'node', (SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node),
+        'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
+        'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),
+        'knows_time', tidemark.agreed_time() IS NOT NULL);
+$$;
+
+CREATE FUNCTION tidemark.lease_begin() RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.begin_lease();
+$$;
+
+CREATE FUNCTION tidemark.note_lease(etcd_cluster text) RETURNS void
+LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+    UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL;
+    UPDATE tidemark.clock_ceiling SET leased_incarnation = tidemark.incarnation();
+$$;
+REVOKE ALL ON FUNCTION tidemark.note_lease FROM PUBLIC;
+
+-- Records that an etcd cluster has allowed this life of the server a lease.
+CREATE FUNCTION tidemark.lease_note(etcd_cluster text) RETURNS void
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.note_lease($1);
+$$;
+
+-- A node that joins, or whose clock is slow, must not commit at or below a sync point that is already published. Another
+-- machine can raise the clock only as far as a client could.
+CREATE FUNCTION tidemark.lease_grant(token bigint, epoch bigint, duration_ms bigint, interval_us bigint, published bigint) RETURNS boolean
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_lease');
+    IF published > 0 AND session_user <> 'tidemark_lease' THEN
+        PERFORM tidemark.advance_clock(published + 1);
+    ELSIF published > 0 AND tidemark.follow_clock(published + 1) <= published THEN
+        RETURN false;
+    END IF;
+    RETURN tidemark.grant_lease(token, epoch, duration_ms, interval_us);
+END $$;
+
+CREATE FUNCTION tidemark.lease_monotonic() RETURNS bigint
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.monotonic();
+$$;
+
+-- Another machine may tell a server the time after its start, but cannot move it afterwards.
+CREATE FUNCTION tidemark.lease_set_time(monotonic bigint, agreed bigint) RETURNS void
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.set_time($1, $2) WHERE session_user <> 'tidemark_lease' OR tidemark.agreed_time() IS NULL;
+$$;
+
+-- An agent that attends the barrier shows that it is at work in this server, and has not just got hold of a TLS key. It picks
+-- a secret, and holds a lock that is named by the secret's hash. The coordinator, which is told the secret, looks for the lock.
+CREATE FUNCTION tidemark.presence_lock(secret bytea) RETURNS bigint
+LANGUAGE sql STRICT IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT ('x' || left(encode(sha256($1), 'hex'), 16))::bit(64)::bigint & 9223372036854775807;
+$$;
+REVOKE ALL ON FUNCTION tidemark.presence_lock FROM PUBLIC;
+
+CREATE FUNCTION tidemark.lease_sees_agent(secret bytea) RETURNS boolean
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT EXISTS (
+        SELECT FROM pg_locks l JOIN pg_stat_activity a USING (pid) JOIN pg_roles r ON r.oid = a.usesysid
+         WHERE l.locktype = 'advisory' AND l.objsubid = 1 AND r.rolsuper
+           AND (l.classid::bigint << 32 | l.objid::bigint) = tidemark.presence_lock($1));
+$$;

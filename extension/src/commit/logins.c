@@ -1,0 +1,35 @@
+/*
+ * logins.c
+ *		Keeps a full pool from shutting out Tidemark's other machines.
+ *
+ * They log in with two roles that are not superusers (see sql/45_logins.sql), so
+ * PostgreSQL would keep them from the reserved connections.  A prepared
+ * transaction would then stay in doubt, or a lease run out, just because an
+ * application had filled its pool.  They get half of those connections.  The
+ * rest stay for this server's own agent, whatever a stolen password is used for.
+ */
+#include "postgres.h"
+
+#include "libpq/auth.h"
+#include "postmaster/postmaster.h"
+
+#include "commit/commit.h"
+
+static ClientAuthentication_hook_type next_client_authentication;
+
+/* PostgreSQL looks at this process's own copy of the setting after it has authenticated the client. */
+static void
+client_authentication(Port *port, int status)
+{
+	if (next_client_authentication)
+		next_client_authentication(port, status);
+	if (status == STATUS_OK && (strcmp(port->user_name, "tidemark_peer") == 0 || strcmp(port->user_name, "tidemark_lease") == 0))
+		tm_superuser_reserved_connections /= 2;
+}
+
+void
+tm_logins_init(void)
+{
+	next_client_authentication = ClientAuthentication_hook;
+	ClientAuthentication_hook = client_authentication;
+}

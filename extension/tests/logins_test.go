@@ -1,0 +1,77 @@
+package extension_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func loginAs(t *testing.T, s *pgtest.Server, login string) *pgx.Conn {
+	t.Helper()
+	conn, err := database.Connect(t.Context(), config.Server{Conninfo: s.Conninfo("postgres")}.As(login), "test")
+	pgtest.Must(t, err)
+	t.Cleanup(func() { database.Close(conn) })
+	return conn
+}
+
+func TestOtherMachinesDoTheirPartAndNoMore(t *testing.T) {
+	s, _, _ := commitPrimary(t)
+	commitExpect(t, loginAs(t, s, database.PeerLogin), `SELECT session_user`, "postgres") // the role does not exist yet
+	s.Exec(`CREATE ROLE tidemark_peer LOGIN; CREATE ROLE tidemark_lease LOGIN`)
+	s.Crash()
+	s.Boot()
+	admin, app := s.Connect("postgres"), s.Connect("app")
+	peer, lease := loginAs(t, s, database.PeerLogin), loginAs(t, s, database.LeaseLogin)
+	const grant = `SELECT tidemark.lease_grant(tidemark.lease_begin(), 2, 600000, 20000, 1)`
+	const resolve = `SELECT ts IS NULL FROM tidemark.peer_resolve('tidemark:n0:a')`
+
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "25006")
+	commitExpect(t, lease, `SELECT session_user`, database.LeaseLogin,
+		`SELECT tidemark.lease_set_time(tidemark.lease_monotonic(), `+clockWall+`)`, "",
+		`SELECT tidemark.lease_note('abc')`, "", grant, "t",
+		`SELECT tidemark.lease_facts() -> 'state' ->> 'writable'`, "true",
+		// Once the server knows the time, they cannot move its clock far.
+		`SELECT tidemark.lease_set_time(tidemark.lease_monotonic(), `+clockWall+` + `+clockDay+`)`, "",
+		`SELECT tidemark.lease_grant(tidemark.lease_begin(), 2, 600000, 20000, `+clockWall+` + `+clockDay+`)`, "f",
+		clockLeadIsBounded(), "t", resolve, "42501")
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+	commitExpect(t, peer, `SELECT session_user`, database.PeerLogin, resolve, "t",
+		`SELECT count(*) FROM tidemark.peer_decision('tidemark:n0:a')`, "1", `SELECT count(*) FROM tidemark.peer_markers(1, 10)`, "0", grant, "42501")
+
+	for _, conn := range []*pgx.Conn{peer, lease} {
+		for _, sql := range []string{`TABLE public.t`, `TABLE tidemark.node`, `TABLE tidemark.history`, `SET tidemark.internal = on`, `SELECT tidemark.take_side('standby', 9)`} {
+			commitExpect(t, conn, sql, "42501")
+		}
+	}
+	// Nor does it help an application that a superuser runs its code.
+	for _, conn := range []*pgx.Conn{app, admin} {
+		for _, call := range []string{
+			`lease_begin()`, `lease_facts()`, `lease_grant(1, 1, 1, 1, 1)`, `lease_note('')`, `lease_monotonic()`, `lease_set_time(1, 2)`, `lease_sees_agent('')`,
+			`peer_resolve('tidemark:n0:b')`, `peer_decision('')`, `peer_markers(1, 1)`,
+		} {
+			commitExpect(t, conn, `SELECT tidemark.`+call, "42501")
+		}
+	}
+}
+
+func TestAFullPoolDoesNotShutOutOtherMachinesNorTheyTheAgent(t *testing.T) {
+	s, _, _ := commitPrimary(t, "max_connections = 20", "superuser_reserved_connections = 8")
+	s.Exec(`CREATE ROLE tidemark_peer LOGIN`)
+	fill := func(role string) (opened int) {
+		for ; ; opened++ {
+			conn, err := pgx.Connect(t.Context(), s.Conninfo(role))
+			if err != nil {
+				return opened
+			}
+			t.Cleanup(func() { database.Close(conn) })
+		}
+	}
+	fill("app")
+	if peers, agents := fill(database.PeerLogin), fill("postgres"); peers < 3 || agents < 3 {
+		t.Errorf("with the pool full, other machines got %d connections, and the agent %d after them", peers, agents)
+	}
+}

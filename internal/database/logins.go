@@ -1,0 +1,55 @@
+package database
+
+import (
+	"context"
+	"net/url"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+)
+
+// The roles with which a process logs in to a server that is not its own, so that no machine needs another's superuser
+// password. extension/sql/45_logins.sql has all that they may do. Use them with config.Server.As.
+const (
+	PeerLogin  = "tidemark_peer"
+	LeaseLogin = "tidemark_lease"
+)
+
+// connectNarrowly logs in with server.Login. If the server turns that role away, it tries the conninfo's own user: an
+// operator's desk has only that password, and a deployment need not have the narrow roles.
+func connectNarrowly(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	narrow := server
+	narrow.Conninfo = withUser(server.Conninfo, server.Login)
+	settings, err := Settings(narrow, purpose)
+	if err != nil {
+		return nil, err
+	}
+	for _, superusersOnly := range []string{"tidemark.internal", "pgaudit.log"} {
+		delete(settings.RuntimeParams, superusersOnly)
+	}
+	settings.RuntimeParams["tidemark.announce_fence"] = "off"
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err == nil {
+		return conn, nil
+	}
+	const invalidAuthorization, noPrivilege = "28", "42501"
+	if code := ServerError(err).Code; strings.HasPrefix(code, invalidAuthorization) || code == noPrivilege {
+		if conn, ownErr := Connect(ctx, server.As(""), purpose); ownErr == nil {
+			return conn, nil
+		}
+	}
+	return nil, Unreachable(server, err)
+}
+
+// withUser changes the conninfo's text, because the password file is searched while that is parsed.
+func withUser(conninfo, user string) string {
+	if !strings.HasPrefix(conninfo, "postgres://") && !strings.HasPrefix(conninfo, "postgresql://") {
+		return conninfo + " user=" + user
+	}
+	address, query, _ := strings.Cut(conninfo, "?")
+	parameters, _ := url.ParseQuery(query) // the conninfo's own parser will report what is wrong with it
+	parameters.Set("user", user)
+	return address + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20")
+}

@@ -1,0 +1,34 @@
+package lease
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// Observe asks a server that is out of recovery who it is and what it holds. It needs only database.LeaseLogin.
+func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o Observation, err error) {
+	var leaseMillis int64
+	err = q.QueryRow(ctx, `
+		SELECT s.enrolled, coalesce(s.side, ''), coalesce(s.reign, 0), s.incarnation::text, coalesce(s.epoch, 0), coalesce(s.lease_ms, 0),
+		       s.writable, coalesce(s.sealed_epoch, 0), s.clock, coalesce(s.resolved, 0), coalesce(s.ceiling, 0), coalesce(s.boot_ceiling, 0),
+		       system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+		       coalesce(facts ->> 'node', ''), (facts -> 'knows_time')::boolean,
+		       c.vouched, coalesce(c.leased_incarnation = s.incarnation, false),
+		       coalesce(p.etcd_cluster, ''), p.identity, p.identity_since, p.highest_epoch, p.reign, p.changes
+		FROM pg_control_system(), tidemark.lease_facts() facts,
+		     jsonb_to_record(facts -> 'state') s (enrolled boolean, side text, reign bigint, incarnation bigint, epoch bigint, lease_ms bigint,
+		         writable boolean, sealed_epoch bigint, clock bigint, resolved bigint, ceiling bigint, boot_ceiling bigint),
+		     jsonb_populate_record(NULL::tidemark.clock_ceiling, facts -> 'ceiling') c,
+		     jsonb_populate_record(NULL::tidemark.pins, facts -> 'pins') p`).
+		Scan(&o.Enrolled, &o.Side, &o.Reign, &o.Incarnation, &o.Epoch, &leaseMillis,
+			&o.Writable, &o.SealedEpoch, &o.Clock, &o.Resolved, &o.Ceiling, &o.BootCeiling,
+			&o.Leader.System, &o.Leader.Timeline, &o.EnrolledAs, &o.KnowsTime, &o.Vouched, &o.Leased,
+			&o.Etcd, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes)
+	o.LeaseLeft = time.Duration(leaseMillis) * time.Millisecond
+	o.Leader = store.Leader{Server: name, System: o.Leader.System, Timeline: o.Leader.Timeline, Incarnation: o.Incarnation}
+	return o, err
+}
