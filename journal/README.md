@@ -59,6 +59,9 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Naming the laggard](naming-the-laggard.md)
 - [A status that does not guess](status-does-not-guess.md)
 - [Who may do what](who-may-do-what.md)
+- [One stolen machine is not the whole fleet](one-stolen-machine.md)
+- [Which clock to believe](agreed-time.md)
+- [Checks that passed on what was not there](checks-that-passed.md)
 - [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
 
 ## Measuring, and growing

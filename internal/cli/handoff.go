@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -138,6 +139,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if err := d.transport.RequireOperator("run a " + string(kind)); err != nil && !c.dryRun {
 			return err
 		}
+		clock := truetime.New(d.config, d.transport)
+		timeAsked := make(chan struct{})
+		go func() { clock.Ask(cmd.Context()); close(timeAsked) }()
 		planner, started := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}, time.Now()
 		var plan handoff.Plan
 		if kind == fleet.Switchover {
@@ -159,7 +163,14 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			*deadline = max(*deadline, 3*plan.Forecast.Takes())
 		}
 		left := max(*deadline-time.Since(started), *deadline/2) // the time that a person takes to answer does not count
-		describePlan(o.commentary(), kind, plan, holdFor)
+		if c.dryRun {                                           // a real handoff does not wait for the sake of a figure
+			<-timeAsked
+		}
+		timeOfDay, agreed := clock.Now()
+		if !agreed {
+			timeOfDay = time.Now()
+		}
+		describePlan(o.commentary(), kind, plan, holdFor, timeOfDay)
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
@@ -239,7 +250,7 @@ func (o *options) catchUp(ctx context.Context, planner handoff.Planner, plan han
 	return plan, nil
 }
 
-func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFor time.Duration) {
+func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFor time.Duration, now time.Time) {
 	switch role := plan.Role; {
 	case plan.Needless || plan.Epoch < role.Epoch:
 		fmt.Fprintf(w, "%s is the primary already, in epoch %d.\n", role.Primary, role.Epoch)
@@ -274,9 +285,9 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 				"last renewal, and those are lost too.\n", role.Primary, role.Lease)
 		}
 		fmt.Fprintf(w, "The last sync point so far is %d, with the commits up to %s (%v ago).\n",
-			plan.Head.Number, plan.Head.U.Time().Format(milliseconds), max(time.Since(plan.Head.U.Time()), 0).Round(time.Millisecond))
+			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))
 		if plan.Forecast != nil {
-			plan.Forecast.Describe(w, role.Standby, time.Now())
+			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
 		}
 	}
 }

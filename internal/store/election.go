@@ -57,14 +57,16 @@ func (s *Store) Campaign(ctx context.Context, cluster fleet.ClusterName, name st
 	}
 	go func() {
 		defer cancel()
+		seated := false // the watch has shown our own term, so an empty seat is news
 		for renew := time.Tick(electionTTL / 5); ; {
 			select {
 			case <-ctx.Done():
 				return
 			case holder := <-holders:
-				if holder.Term > term {
+				if holder.Term > term || seated && holder.Term == 0 {
 					return
 				}
+				seated = seated || holder.Term == term
 			case <-renew:
 				if _, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.LeaseKeepAliveResponse, error) {
 					return c.KeepAliveOnce(ctx, lease)

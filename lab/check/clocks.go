@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -163,6 +164,26 @@ func timestampsAhead(ctx context.Context, r *Run) error {
 	err = r.Tidemark(ctx, r.Standby(), new(any), "restore", "--at", afterCommits.UTC().Format(time.RFC3339Nano), "--into", spare.ConfigPath())
 	if err == nil || !strings.Contains(err.Error(), "ahead of the time of day") {
 		return fmt.Errorf("a restore by the time of day was not refused for the clock's sake: %v", err)
+	}
+	return r.expectHonestLoss(ctx)
+}
+
+// expectHonestLoss stops the stream for a while, and wants a failover's plan to admit that much.
+func (r *Run) expectHonestLoss(ctx context.Context) error {
+	const outage = 2 * time.Second
+	if err := r.kill(ctx, "agent:"+r.Primary()); err != nil {
+		return err
+	}
+	if err := trial.Sleep(ctx, 2*outage); err != nil {
+		return err
+	}
+	said, _ := r.Lab.Tidemark(ctx, "failover", "--dry-run").CombinedOutput()
+	var age time.Duration
+	if found := regexp.MustCompile(`\((\S+) ago\)`).FindSubmatch(said); found != nil {
+		age, _ = time.ParseDuration(string(found[1]))
+	}
+	if age < outage || age > time.Hour {
+		return fmt.Errorf("%v after the stream stopped, a failover's plan says:\n%s", 2*outage, said)
 	}
 	return nil
 }
