@@ -77,6 +77,7 @@
 #include "storage/procarray.h"
 
 #define tm_reindex_index(index, unchecked, persistence, options) reindex_index(NULL, index, unchecked, persistence, options)
+#define tm_lock_is_held(tag, mode) LockHeldByMe(tag, mode, false)
 #define tm_logged_tuple(logged)	(logged)
 #define tm_proc_of(vxid)		ProcNumberGetProc((vxid).procNumber)
 #define tm_local_xid(proc)		((proc)->vxid.lxid)
@@ -87,6 +88,7 @@
 #else
 
 #define tm_reindex_index(index, unchecked, persistence, options) reindex_index(index, unchecked, persistence, options)
+#define tm_lock_is_held(tag, mode) LockHeldByMe(tag, mode)
 #define tm_logged_tuple(logged)	((logged) != NULL ? &(logged)->tuple : NULL)
 #define tm_proc_of(vxid)		BackendIdGetProc((vxid).backendId)
 #define tm_local_xid(proc)		((proc)->lxid)

@@ -60,6 +60,10 @@ func TestSchemaRolesAreChangedFromAnotherDatabase(t *testing.T) {
 
 	// It is fenced as any write is.
 	w.fails(connectTo(t, w.standby.Conninfo("postgres")+" dbname=template1"), "ALTER ROLE app PASSWORD 'lost'", "25006")
+	w.refuses(elsewhere, "BEGIN; ALTER ROLE app PASSWORD 'lost'; PREPARE TRANSACTION 'later'")
+	w.exec(elsewhere, "BEGIN; ALTER ROLE app PASSWORD 'lost'")
 	w.exec(w.admin, "SELECT tidemark.drain(1)")
+	w.fails(elsewhere, "COMMIT", "25006")
+	w.exec(elsewhere, "CREATE TABLE unfenced ()")
 	w.fails(elsewhere, "ALTER ROLE app PASSWORD 'lost'", "25006")
 }

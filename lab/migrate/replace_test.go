@@ -129,4 +129,18 @@ func TestAnOperatorReplacesAStatementThatFailsOnTheStandby(t *testing.T) {
 		return err
 	}))
 	f.expectAnswer(spare.Leaders("east")[0], fees, "(1,5,later) (2,6,) (3,7,new)")
+
+	// A row that fails only on the standby names its table too.
+	f.run(primary.AdminConninfo, `SET tidemark.internal = on; CREATE FUNCTION pg_catalog.regional(int) RETURNS int IMMUTABLE RETURN $1`)
+	f.run(primary.Conninfo, `CREATE FUNCTION shard_1.f(i int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN regional(i); END';
+		CREATE TABLE shard_1.indexed (i int); CREATE INDEX ON shard_1.indexed (shard_1.f(i))`)
+	f.catchUp()
+	f.run(primary.Conninfo, "INSERT INTO shard_1.indexed VALUES (1)")
+	pgtest.Eventually(t, "status names the table and the function", func() bool {
+		holdups := f.status().HoldingBack
+		return len(holdups) == 1 && holdups[0].Code == "row_failed" &&
+			strings.Contains(holdups[0].Cause, "table shard_1.indexed: function regional(integer) does not exist")
+	})
+	f.run(standby.AdminConninfo, `SET tidemark.internal = on; CREATE FUNCTION pg_catalog.regional(int) RETURNS int IMMUTABLE RETURN $1`)
+	f.catchUp()
 }

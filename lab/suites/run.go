@@ -123,7 +123,9 @@ func (r *run) play(ctx context.Context, test string, port int) error {
 	}
 	cmd := exec.CommandContext(ctx, driver, "--use-existing", "--bindir="+r.serverBinDir, "--host=127.0.0.1", "--port="+strconv.Itoa(port),
 		"--user=postgres", "--dbname=postgres", "--inputdir="+input, "--outputdir="+r.dir, "--dlpath="+r.libraries, test)
-	cmd.Dir, cmd.Env, cmd.WaitDelay = input, append(os.Environ(), "PGSSLMODE=disable", "PGGSSENCMODE=disable"), time.Second
+	cmd.Dir, cmd.WaitDelay = input, time.Second
+	// Tidemark takes some locks that PostgreSQL does not. An isolation test cancels a step that waits for this many seconds.
+	cmd.Env = append(os.Environ(), "PGSSLMODE=disable", "PGGSSENCMODE=disable", "PGISOLATIONTIMEOUT=45")
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState != nil && cmd.ProcessState.ExitCode() == 1 {
 		err = nil

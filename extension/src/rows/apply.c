@@ -435,10 +435,19 @@ rethrow_conflict_as_divergence(MemoryContext memory)
 	ReThrowError(error);
 }
 
-static void
-name_table(void *rel)
+typedef struct NamedTable
 {
-	errcontext("applying a delta to table \"%s\"", RelationGetRelationName((Relation) rel));
+	Relation	rel;
+	int64		id;
+} NamedTable;
+
+/* The agent finds the table by the id in this text. */
+static void
+name_table(void *arg)
+{
+	NamedTable *table = arg;
+
+	errcontext("applying a delta to table \"%s\", whose id is " INT64_FORMAT, RelationGetRelationName(table->rel), table->id);
 }
 
 void
@@ -449,7 +458,8 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	Relation	rel = tm_open_table(table_id, mode == TM_REPLACE ? AccessExclusiveLock : RowExclusiveLock);
 	int			options = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED ? TABLE_INSERT_SKIP_FSM : 0;
 	Applier		applier = {.rel = rel,.insert_options = options,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
-	ErrorContextCallback context = {error_context_stack, name_table, rel};
+	NamedTable	named = {rel, table_id};
+	ErrorContextCallback context = {error_context_stack, name_table, &named};
 	int			gate = tm_gate_enter(rel->rd_rel->relowner);
 
 	PushActiveSnapshot(GetLatestSnapshot());

@@ -587,5 +587,6 @@ tm_schema_init(void)
 	RegisterXactCallback(transaction_event, NULL);
 	tm_subscription_init();
 	tm_nested_init();
+	tm_elsewhere_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

@@ -46,6 +46,9 @@ PG_FUNCTION_INFO_V1(tidemark_hold_roles);
 #define NOTES_POLL_MS		20
 #define NOTES_TIMEOUT_MS	5000
 
+/* Spares every other commit a look at the lock. */
+static bool may_have_left_a_note;
+
 static const char *
 replicated_database(void)
 {
@@ -156,6 +159,30 @@ has_notes(void)
 	return last_note() != 0;
 }
 
+/* The server may have been fenced since the statement ran.  Nothing could fence the end of a prepared transaction. */
+static void
+before_commit(XactEvent event, void *arg)
+{
+	LOCKTAG		tag;
+
+	if ((event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE) || !may_have_left_a_note)
+		return;
+	may_have_left_a_note = false;
+	SET_LOCKTAG_OBJECT(tag, InvalidOid, AuthIdRelationId, InvalidOid, 0);
+	if (!tm_lock_is_held(&tag, ExclusiveLock))
+		return;					/* the statement was rolled back */
+	if (event == XACT_EVENT_PRE_PREPARE)
+		tm_refuse("a prepared transaction that changes a role from another database",
+				  "It could be committed after this server has stopped being the primary.", "Use a plain COMMIT.");
+	tm_require_open_primary();
+}
+
+void
+tm_elsewhere_init(void)
+{
+	RegisterXactCallback(before_commit, NULL);
+}
+
 /* Call this before such a statement runs.  It fails where a write to the replicated database would. */
 void
 tm_begin_change_elsewhere(Node *tree)
@@ -166,6 +193,7 @@ tm_begin_change_elsewhere(Node *tree)
 				  "Stored values can show the name, and this session cannot read them.",
 				  psprintf("Connect to database \"%s\" and run it there.", replicated_database()));
 	(void) lock_roles(ExclusiveLock, true);
+	may_have_left_a_note = true;
 	tm_require_open_primary();
 }
 

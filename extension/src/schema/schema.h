@@ -141,6 +141,7 @@ extern void tm_begin_change_elsewhere(Node *tree);
 extern void tm_end_change_elsewhere(TmStatement *statement);
 extern ItemPointerData tm_database_row_version(void);
 extern void tm_check_database_row(ItemPointerData before);
+extern void tm_elsewhere_init(void);
 extern void tm_share_roles(void);
 extern void tm_unshare_roles(void);
 extern void tm_log_role_changes(void);

@@ -116,7 +116,8 @@ func (p pair) broken() (Holdup, bool) {
 	if h, down := p.down(p.standby, StageApply, StageApply); down {
 		return h, true
 	}
-	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) || f.GetCode() == string(session.NeedsRecopy) && a.GetCopy() == nil {
+	if f := a.GetFailure(); f.GetCode() == string(apply.SchemaChangeFailed) || f.GetCode() == string(apply.RowFailed) ||
+		f.GetCode() == string(session.NeedsRecopy) && a.GetCopy() == nil {
 		return p.failed(p.standby, StageApply, f), true
 	}
 	// A primary that we cannot reach, but that its twin still hears, holds nothing back.

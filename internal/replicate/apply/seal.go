@@ -134,6 +134,8 @@ func (b *batch) explain(err error) error {
 	case e.Code == database.StaleTerm:
 		return problem.New(problem.Superseded, "cannot apply under term %d: a newer one has been taken", b.term).
 			WithHint("This is expected during a handoff. Otherwise check that only one agent runs for this server.")
+	default:
+		return b.nameTable(err)
 	}
 	return err
 }

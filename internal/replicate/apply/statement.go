@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -16,10 +18,13 @@ import (
 // SchemaChangeFailed is the code for a statement that ran on the primary and fails on the standby.
 const SchemaChangeFailed problem.Code = "schema_change_failed"
 
+// RowFailed is the code for a row that the primary stored and the standby cannot, though it holds what the primary held.
+const RowFailed problem.Code = "row_failed"
+
 // quotedRunes bounds how much of a statement goes into an error. "tidemark replace" shows all of it.
 const quotedRunes = 200
 
-// FailedStatement is in the chain of a problem.Error with the code SchemaChangeFailed.
+// FailedStatement is in the chain of a problem.Error with the code SchemaChangeFailed. With RowFailed it has no ID and no SQL.
 type FailedStatement struct {
 	ID, SQL      string
 	Shard, Table string // empty if the statement concerns no table
@@ -27,6 +32,9 @@ type FailedStatement struct {
 }
 
 func (f *FailedStatement) Error() string {
+	if f.ID == "" {
+		return fmt.Sprintf("table %s.%s: %s", f.Shard, f.Table, f.reason())
+	}
 	sql := strings.Join(strings.Fields(f.SQL), " ")
 	if runes := []rune(sql); len(runes) > quotedRunes {
 		sql = string(runes[:quotedRunes]) + "..."
@@ -100,4 +108,20 @@ func (b *batch) describeFailure(id string, s change.SchemaChange, cause error) *
 		}
 	}
 	return f
+}
+
+var deltaContext = regexp.MustCompile(`(?m)^applying a delta to table .*, whose id is (\d+)$`)
+
+// nameTable adds the table to an error that one of its rows caused. A lack of resources or a cancel is no row's fault.
+func (b *batch) nameTable(err error) error {
+	e := database.ServerError(err)
+	match := deltaContext.FindStringSubmatch(e.Where)
+	var id change.TableID
+	if match == nil || id.UnmarshalText([]byte(match[1])) != nil || slices.Contains([]string{"40", "53", "57", "58"}, e.Code[:2]) {
+		return err
+	}
+	table := b.state.Definitions[id]
+	return problem.New(RowFailed, "could not store a row of %w", &FailedStatement{Shard: table.Schema, Table: table.Name, Cause: err}).
+		WithDetail("%s", e.Where).
+		WithHint("A function in one of the table's indexes or types fails only on the standby. Give it what it lacks there, and the next try succeeds.")
 }
