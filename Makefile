@@ -68,8 +68,7 @@ deps-test: deps-build
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
-		postgresql-15-partman postgresql-15-repack \
-		postgresql-15-wal2json python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
+		postgresql-15-partman python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
 	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/
 	npm install --prefix build/tools --silent --ignore-scripts --no-audit --no-fund
 	go build -C test/tools/testdata/go -o $(CURDIR)/build/tools/gotools .

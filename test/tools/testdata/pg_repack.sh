@@ -17,5 +17,6 @@ again() {
 	pg_repack -U postgres --no-kill-backend --table balances --order-by cents
 	pg_repack -U postgres --no-kill-backend --table balances --only-indexes
 	wait $!
+	pg_repack -U postgres --no-kill-backend --exclude-extension=tidemark
 	expect 5000 "SELECT count(*) FROM balances WHERE currency = 'EUR'"
 }
