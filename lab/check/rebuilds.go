@@ -20,6 +20,11 @@ func rebuildScenarios() []Scenario {
 		fewShards(s)
 		s.Audit = true
 	}
+	// A rebuild without some nodes waits for four leases.
+	shortLeases := func(s *Setup) {
+		probed(s)
+		s.Lab.Tune = func(c *config.Config) { c.Lease = 3 * time.Second }
+	}
 	return []Scenario{{
 		Name: "lost-etcd", Summary: "all of etcd is lost after a switchover; init is refused, and a rebuild goes on with no copy",
 		Full: Extent{Faults: 12}, Short: Extent{Faults: 2}, Setup: probed,
@@ -45,11 +50,12 @@ func rebuildScenarios() []Scenario {
 	}, {
 		Name: "forced-failover", Summary: "the primary's region and the witness are lost, the standby is promoted by force, and they return together",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
-		Setup: func(s *Setup) {
-			probed(s)
-			s.Lab.Tune = func(c *config.Config) { c.Lease = 3 * time.Second } // it waits for five
-		},
-		Play: repeat(copying(nothing, forcedFailover)),
+		Setup: shortLeases,
+		Play:  repeat(copying(nothing, forcedFailover)),
+	}, {
+		Name: "etcd-majority", Summary: "the standby's region is down, the witness has lost its disk, and the primary goes on after a rebuild without them",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: shortLeases,
+		Play: repeat(copying(nothing, standbyAndWitnessLost)),
 	}, {
 		Name: "lapsed-leases", Summary: "the primary's region restarts while the standby's is down, and takes writes only on the operator's word",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: fewShards,
@@ -203,13 +209,19 @@ func (r *Run) noticeAndRebuild(ctx context.Context) error {
 	if err := r.Rebuild(ctx); err != nil {
 		return err
 	}
-	if _, err := r.AwaitFresh(ctx); err != nil {
+	after, err := r.AwaitFresh(ctx)
+	if err != nil {
 		return err
 	}
-	// What an auditor could ask for before, they can ask for afterwards.
-	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		return r.Tidemark(ctx, r.Standby(), new(any), "verify", "--archive", "--point", fmt.Sprint(stored))
-	})
+	// The archive leads across the gap.
+	for _, point := range []int64{stored, after.Number} {
+		if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			return r.Tidemark(ctx, r.Standby(), new(any), "verify", "--archive", "--point", fmt.Sprint(point))
+		}); err != nil {
+			return err
+		}
+	}
+	return r.Tidemark(ctx, r.Standby(), new(any), "archive", "check")
 }
 
 // etcdBeforeFailover gives the deposed primary an etcd that still names it, first with no way to the new primary.
@@ -270,6 +282,26 @@ func forcedFailover(ctx context.Context, r *Run) error {
 		return errors.Join(r.expectFenced(ctx, old, time.Second), err)
 	}
 	if err := errors.Join(r.expectFenced(ctx, old, 3*time.Second), r.expectCommits(ctx), r.Rejoin(ctx, failover)); err != nil {
+		return err
+	}
+	return r.awaitWholeEtcd(ctx)
+}
+
+// standbyAndWitnessLost leaves only the primary's own records, which have none of the ledger.
+func standbyAndWitnessLost(ctx context.Context, r *Run) error {
+	primary, standby := r.Primary(), r.Standby()
+	r.Fault("etcd-majority", "of "+standby+" and the witness")
+	if err := errors.Join(r.Lab.Kill(ctx, standby), r.Lab.EmptyDisk(ctx, "etcd:"+topology.Witness)); err != nil {
+		return err
+	}
+	if err := r.TryRebuild(ctx, primary); err == nil || !strings.Contains(err.Error(), `"tidemark rebuild --without `+standby+`"`) {
+		return fmt.Errorf("a rebuild should be refused while %s does not answer, and name --without: %v", standby, err)
+	}
+	if err := r.TryRebuild(ctx, primary, "--without", standby); err != nil {
+		return err
+	}
+	// The standby returns with sync points that the new ledger lacks.
+	if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.awaitAdvice(ctx, primary, "rebuild"), r.Rebuild(ctx)); err != nil {
 		return err
 	}
 	return r.awaitWholeEtcd(ctx)
