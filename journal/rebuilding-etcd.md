@@ -63,6 +63,10 @@ round trips to the far servers. A forced failover with a lease of 3 s took 34 an
 
 - With a node's only replica down, the first version fenced some servers and then hung on that node, which stopped the others' leases. It
   now tries a durable write on every leader before it changes anything.
+- In one run of `lost-etcd` a follower had printed three sync points that the rebuild then skipped. etcd had died between telling its
+  watchers and answering the coordinator, so no node was told. We had expected that only after a crash of the standby. Coordinators now
+  watch the ledger too, and a rebuild takes up what they saw. It does not take what they merely proposed, since a successor may have
+  published another marker under that number. We did not measure the cost of that watch, which is on no path of a sync point.
 - A sole member took about 3 s to restart, half of it waiting for peers that might know a later disk. With a lease of 3 s, a node was
   fenced for a second. `status` said so truly, and the oracle called it wrong because the pause was under its threshold. The oracle now looks
   at refused probes too.

@@ -35,5 +35,6 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		observe(m)
 	}
 	group.Go(func() error { return service.Run(ctx, d.store) })
+	group.Go(func() error { return service.KeepRecentPoints(ctx, d.store) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, self.HTTP) })
 }

@@ -96,7 +96,8 @@ func (s *sampler) watchLandings(ctx context.Context) {
 
 // readable reports whether a sync point is of this reign and of every node's copy. Live history serves no other.
 func (s *sampler) readable(point oracle.Sighting) bool {
-	return point.Number > max(s.trial.Reign().Point, s.trial.Reign().Fork) && point.Number >= s.oldest.Load()
+	return point.Number > max(s.trial.Reign().Point, s.trial.Reign().Fork) && point.Number >= s.oldest.Load() &&
+		!s.trial.Skipped(point.Number)
 }
 
 // skipBefore is for a node whose new copy starts at this sync point.

@@ -26,6 +26,15 @@ func (t *Trial) AddRebuild(rebuild oracle.Rebuild) {
 	t.note(func(h *oracle.History) { h.Rebuilds = append(h.Rebuilds, rebuild) })
 }
 
+// Skipped reports whether a rebuild said that the ledger passes over this number. The lost etcd may have published it, but no
+// server has stored it. The oracle checks that its changes were kept all the same.
+func (t *Trial) Skipped(number int64) (skipped bool) {
+	t.note(func(h *oracle.History) {
+		skipped = slices.ContainsFunc(h.Rebuilds, func(r oracle.Rebuild) bool { return r.Point < number && number < r.FirstNumber })
+	})
+	return skipped
+}
+
 // AddStall notes that every replica of a cluster was frozen.
 func (t *Trial) AddStall(stall oracle.Stall) {
 	t.note(func(h *oracle.History) { h.Stalls = append(h.Stalls, stall) })

@@ -66,6 +66,9 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 		r.Unchecked = append(r.Unchecked, Processes)
 		return
 	}
+	if all.fleet.Contradiction != "" {
+		r.add(Etcd, Failure, "etcd", all.fleet.Contradiction, `Run "tidemark rebuild". See docs/runbooks/lost-etcd.md.`)
+	}
 	answering := 0
 	for _, member := range all.fleet.Etcd {
 		if member.Err == nil {

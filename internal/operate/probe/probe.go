@@ -35,6 +35,7 @@ type Service struct {
 	transport *transport.Transport
 	describe  func(context.Context, *wire.ProcessStatus)
 	role      atomic.Pointer[fleet.Role]
+	recent    recentPoints
 }
 
 // New gives a service that answers with what every process has, and whatever describe adds.
@@ -63,12 +64,15 @@ func (s *Service) Run(ctx context.Context, from *store.Store) error {
 func (s *Service) Role() fleet.Role { return *s.role.Load() }
 
 // Describe implements wire.StatusServer.
-func (s *Service) Describe(ctx context.Context, _ *wire.StatusRequest) (*wire.ProcessStatus, error) {
+func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*wire.ProcessStatus, error) {
 	role := s.Role()
 	text, err := json.Marshal(role)
 	status := &wire.ProcessStatus{Release: release.Version(), Role: text, RoleRevision: role.Revision}
 	if expires := s.transport.Expires(); !expires.IsZero() {
 		status.CertificateExpiresUnix = expires.Unix()
+	}
+	if request.GetWithRecentPoints() {
+		status.RecentPoints = s.recent.list()
 	}
 	s.describe(ctx, status)
 	return status, err

@@ -175,6 +175,14 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 	}
 	var chain []fleet.Marker
 	m := slices.MaxFunc(all, func(a, b fleet.Marker) int { return cmp.Compare(a.Number, b.Number) })
+	for {
+		next := slices.IndexFunc(e.overheard, func(heard fleet.Marker) bool { return heard.Number > m.Number && heard.Follows(m) })
+		if next < 0 {
+			break
+		}
+		m = e.overheard[next]
+		byHash[m.Hash()] = m
+	}
 	for ; m.Number != 0 && len(chain) < recentMarkers; m = byHash[m.Previous] {
 		chain = append(chain, m)
 	}

@@ -129,3 +129,17 @@ func TestAPrimaryWithAnEmptyDiskIsNotTakenIn(t *testing.T) {
 		t.Errorf("it is judged against %+v", in)
 	}
 }
+
+func TestPointsThatOnlyACoordinatorSawContinueTheLedger(t *testing.T) {
+	e := lost()
+	m := e.servers[2].markers[9]
+	for n := 11; n <= 14; n++ {
+		m = m.Next(1, line(n), 2, fleet.Digest{}, line(n+1).Time())
+		if n != 13 {
+			e.overheard = append(e.overheard, m)
+		}
+	}
+	if head := mustPlan(t, e).Head; head.Number != 12 {
+		t.Errorf("11, 12 and 14 were seen, and the head is %d", head.Number)
+	}
+}

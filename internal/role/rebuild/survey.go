@@ -16,12 +16,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
 	// serverTimeout bounds all that is asked of one server, and archiveTimeout the search for the archive's newest marker.
 	serverTimeout  = 15 * time.Second
 	archiveTimeout = time.Minute
+	// A rebuild can do without a coordinator, so it waits little for one.
+	coordinatorTimeout = 3 * time.Second
 	// recentMarkers is how many are put back into etcd. A node that lacks older ones takes them from the others.
 	recentMarkers = 200
 	// recentBatches is far more than a node can have sealed beyond the last sync point.
@@ -35,7 +38,9 @@ type evidence struct {
 	quorum  bool
 	// others are markers from etcd and the archive.
 	others []fleet.Marker
-	now    time.Time
+	// overheard are those that coordinators saw in etcd. They may have holes, so they only continue what the rest has.
+	overheard []fleet.Marker
+	now       time.Time
 }
 
 // record is what one server says.
@@ -68,6 +73,7 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	for i := range e.servers {
 		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
 	}
+	all.Go(func() { e.overheard = b.askCoordinators(ctx) })
 	all.Wait()
 	for _, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
@@ -85,6 +91,29 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 		e.now = time.Now()
 	}
 	return e, ctx.Err()
+}
+
+func (b Rebuilder) askCoordinators(ctx context.Context) (markers []fleet.Marker) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, coordinator := range slices.Concat(b.Config.Clusters[0].Coordinators, b.Config.Clusters[1].Coordinators) {
+		all.Go(func() {
+			conn, err := b.Transport.Shared(coordinator.Address)
+			if err != nil {
+				return
+			}
+			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{WithRecentPoints: true})
+			mu.Lock()
+			defer mu.Unlock()
+			for _, m := range status.GetRecentPoints() {
+				markers = append(markers, m.Value())
+			}
+		})
+	}
+	all.Wait()
+	return markers
 }
 
 func (e *evidence) readEtcd(ctx context.Context, s *store.Store) (err error) {
