@@ -213,7 +213,7 @@ func TestFailoverLosesExactlyTheUnpublishedMigrations(t *testing.T) {
 	pgtest.Must(t, f.Partition(t.Context(), f.primary, f.standby))
 	f.migrating(200, func() {})
 	pgtest.Must(t, f.Kill(t.Context(), f.primary))
-	pgtest.Must(t, f.Heal(t.Context()))
+	// The link stays cut. It would deliver what it has queued, and a failover keeps whatever has crossed it.
 	f.handOff("failover")
 	f.expect(published, f.primary)
 
