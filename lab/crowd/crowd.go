@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
@@ -109,13 +108,18 @@ func (r *run) say(step string) {
 	fmt.Fprintf(r.Log, "%s  %s\n", time.Now().UTC().Format(time.TimeOnly), step)
 }
 
+// enrol writes the first role record itself, because "tidemark init" would ask servers that stand-ins do not have.
 func (r *run) enrol(ctx context.Context, cfg *config.Config) error {
+	role := fleet.Role{
+		Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: topology.East, Standby: topology.West,
+		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease, Identity: fleet.NewIdentity(1, time.Now()),
+	}
+	for _, node := range cfg.Cluster(topology.East).Nodes {
+		role = role.Add(node.Name)
+	}
+	r.journal = newJournal(role.Nodes)
 	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		role, _, err := enrol.Plan(ctx, cfg, r.store, topology.East)
-		if err == nil {
-			r.journal = newJournal(role.Nodes)
-			_, err = r.store.SwapRole(ctx, role)
-		}
+		_, err := r.store.Install(ctx, 0, store.Contents{Role: role})
 		return err
 	})
 }
