@@ -216,7 +216,9 @@ func (r *run) hasReached(ctx context.Context, target *int64) (reached bool, err 
 		err = r.clock.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(target)
 	}
 	if err == nil {
-		err = r.points.QueryRow(ctx, `SELECT u > $1 FROM tidemark.sync_points ORDER BY number DESC LIMIT 1`, *target).Scan(&reached)
+		// A batch with a schema change commits only after its sync point is published. A read at D waits for that, and pg_dump would not.
+		err = r.points.QueryRow(ctx, `SELECT u > $1 AND EXISTS (SELECT FROM tidemark.batches b WHERE b.u > $1)
+			FROM tidemark.sync_points ORDER BY number DESC LIMIT 1`, *target).Scan(&reached)
 	}
 	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 		r.disconnect(ctx)
