@@ -46,3 +46,8 @@ What remains: a script whose objects depend on a large table that it also writes
 Two more things in scripts needed care. A batch with a schema change is prepared, and PostgreSQL cannot prepare a transaction that has touched a temporary table, so a script's temporary
 tables are ordinary ones on the standby. And `postgis_topology` reads the session's *default* search path from `pg_settings`, extends it, and goes on under the result. The change now
 carries the primary's.
+
+## What it costs a query
+
+Every query's tables are now checked for a write to a catalog, and there are two more hooks. For 100,000 single-row updates, each committed, in five alternating runs on a crowded machine, a backend took 12.7 to 15.2 µs
+of CPU an update with them (median 14.2), and 13.1 to 15.2 without (median 14.3). The cost is below what that can show. A `DROP` or `ALTER TABLE` also reads `pg_inherits` once, which we did not measure.

@@ -23,4 +23,7 @@ one fails a few statements, and so covers less than it would in one long run. Ea
 The comparison before each `DROP` found that `CLUSTER` on a partitioned table was silently not replicated. The endings found that a copy lost a table's access method. Both of our mistakes with `default_tablespace` came from here, and so did
 an index whose predicate releases advisory locks, which the new gate refused on the standby alone. [The runs](../evidence/postgresql-suites.md) have the numbers.
 
-One difference was the runner's own: an isolation test ends with a partition half detached, which `pg_dump` shows as attached while queries pass it over. The runner now finishes the detach before it compares.
+Two kinds of difference were the runner's own. An isolation test ends with a partition half detached, which `pg_dump` shows as attached while queries pass it over, so the runner now finishes the detach before it compares.
+And a batch with a schema change commits just *after* its sync point is published. A read at D waits for that, but `pg_dump` does not, and at a load average of 250 it three times found the newest objects missing. The runner now waits for the commit too.
+
+One test, `oldest_xmin`, hung for minutes. It drops a field of a composite type while another session has a row of that type uncommitted. PostgreSQL takes no lock on the table for that, and we do, to log its rows again. The runner has such a step cancelled after 45 s.
