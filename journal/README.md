@@ -13,10 +13,13 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Three holes in what a reply promises](what-a-reply-promises.md)
 - [Misuse of the protocol across nodes](misusing-the-protocol.md)
 - [The output plugin](output-plugin.md)
+- [Messages that nobody else can write or read](messages-without-a-database.md)
 - [Where rows are encoded and hashed](decoding-ceiling.md)
 - [What Tidemark costs the primary](cost-to-the-primary.md)
 - [What the two sides hash and compare](what-is-compared.md)
 - [Applying rows below the executor](applying-rows.md)
+- [One gate for an application's code](one-gate.md)
+- [Refusing a row before it commits](refusing-rows.md)
 - [Set-based SQL against applying in the extension](sql-apply.md)
 - [The barrier and the interval](barrier-and-interval.md)
 - [The marker's commit point](marker-commit-point.md)

@@ -27,4 +27,7 @@ plugin corrects the decoder's table before each transaction (`extension/src/rows
 fields of a private struct, which are the same in all four versions. `TestSchemaChangeInThePlaceOfOneThatWasRolledBack` fails on
 15.18 without it. The decoder's two assertions come before our callback, so they are out of our test builds as well.
 
+Later, both were mended where they had been taken out: [a wrapper round the decoder](messages-without-a-database.md) hides the origin from
+`pgoutput`, and removes a place's earlier records before the decoder reads them, so the private struct is no longer needed either.
+
 [docs/limits.md](../docs/limits.md) says what was run on each version.

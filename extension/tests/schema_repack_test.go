@@ -12,9 +12,7 @@ import (
 
 func TestRepackLeavesBothSidesEqual(t *testing.T) {
 	w := startSchemaTwins(t)
-	if w.text(w.admin, `SELECT current_setting('server_version') LIKE '%Debian%' OR count(*) > 0 FROM pg_available_extensions WHERE name = 'pg_repack'`) == "false" {
-		t.Skip("this PostgreSQL was built from source, without pg_repack")
-	}
+	w.needsPackagedServer()
 	repack := func(options ...string) (string, error) {
 		var out strings.Builder
 		cmd := w.primary.Install.Command("pg_repack", append(options, "-h", "127.0.0.1", "-p", fmt.Sprint(w.primary.Port), "-U", pgserver.Superuser, "-d", "postgres")...)

@@ -116,7 +116,6 @@ func TestSchemaRandomStatements(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := startSchemaTwins(t)
-			skipIfTheDecoderAsserts(t, w.admin)
 			generator := migrate.NewGenerator("shard_", seed)
 			generator.Trace = func(sql string, err error) { t.Logf("%.250s -- %v", sql, err) }
 			past := map[int64]migrate.Memory{}
@@ -150,7 +149,6 @@ func TestSchemaViewWhoseRowsAreStored(t *testing.T) {
 // takes its place. Before 15.20, PostgreSQL's decoder dates that change from the savepoint, and misreads the rows in between.
 func TestSchemaChangeInThePlaceOfOneThatWasRolledBack(t *testing.T) {
 	w := startSchemaTwins(t)
-	skipIfTheDecoderAsserts(t, w.admin)
 	w.replicates("CREATE TABLE t (id int, c0 int, last int)")
 	for i := range 3 {
 		rename := fmt.Sprintf("ALTER TABLE t RENAME c%d TO c%d", i, i+1)

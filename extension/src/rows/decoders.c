@@ -10,6 +10,7 @@
  */
 #include "postgres.h"
 
+#include "access/xact.h"
 #include "access/xlog_internal.h"
 #include "miscadmin.h"
 #include "replication/decode.h"
@@ -17,6 +18,7 @@
 #include "replication/origin.h"
 
 #include "rows/decoders.h"
+#include "rows/savepoints.h"
 #include "tidemark.h"
 
 static void (*next_decode_message) (LogicalDecodingContext *, XLogRecordBuffer *);
@@ -46,6 +48,21 @@ decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 	next_decode_message(ctx, record);
 }
 
+static void
+prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
+{
+	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
+	xl_xact_parsed_commit commit;
+
+	if (operation == XLOG_XACT_COMMIT)
+		tm_forget_replaced_catalog_rows(ctx->reorder, XLogRecGetXid(record));
+	else if (operation == XLOG_XACT_COMMIT_PREPARED)
+	{
+		ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
+		tm_forget_replaced_catalog_rows(ctx->reorder, commit.twophase_xid);
+	}
+}
+
 /*
  * A commit carries its timestamp as if it had come from another server, with
  * the origin DoNotReplicateId.  pgoutput asserts that it never sees that one,
@@ -54,7 +71,9 @@ decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 static void
 decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 {
-	if (XLogRecGetOrigin(record->record) == DoNotReplicateId && !tm_is_our_decoder(ctx))
+	if (tm_is_our_decoder(ctx))
+		prepare_commit(ctx, record->record);
+	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
 		record->record->record->record_origin = InvalidRepOriginId;
 	next_decode_transaction(ctx, record);
 }

@@ -29,7 +29,6 @@
 #include "rows/continuity.h"
 #include "rows/decoders.h"
 #include "rows/image.h"
-#include "rows/savepoints.h"
 #include "rows/shutdown.h"
 #include "tidemark.h"
 
@@ -246,7 +245,6 @@ static void
 on_begin(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
 {
 	((Decoder *) ctx->output_plugin_private)->began = false;
-	tm_redate_catalog_rows(txn);
 }
 
 static void

@@ -9,8 +9,9 @@
  * command's change then seems to have come earlier, and the rows in between are
  * read with the wrong columns, without an error.
  *
- * The last record for a place is about the row that is there now.  So we date
- * every place by that one, which changes nothing on a server that is mended.
+ * The last record for a place is about the row that is there now.  So before the
+ * decoder reads a transaction's records, we take out those about a place's
+ * earlier rows.  That changes nothing on a server that is mended.
  */
 #include "postgres.h"
 
@@ -19,7 +20,6 @@
 #include "rows/rows.h"
 #include "rows/savepoints.h"
 
-/* The start of an entry in the decoder's table, whose type is private. */
 typedef struct Place
 {
 	RelFileLocator file;
@@ -32,24 +32,60 @@ typedef struct DatedPlace
 	CommandId	written_by;
 } DatedPlace;
 
-/* Call this before a transaction's first change is decoded. */
+static DatedPlace *
+place_of(HTAB *places, ReorderBufferChange *record)
+{
+	Place		place;
+
+	memset(&place, 0, sizeof(place));	/* the padding is hashed too */
+	place.file = tm_catalog_row_file(record);
+	place.tid = record->data.tuplecid.tid;
+	return hash_search(places, &place, HASH_ENTER, NULL);
+}
+
+static void
+forget_earlier_rows(ReorderBufferTXN *txn)
+{
+	HASHCTL		by_place = {.keysize = sizeof(Place),.entrysize = sizeof(DatedPlace),.hcxt = CurrentMemoryContext};
+	HTAB	   *places = hash_create("tidemark catalog places", txn->ntuplecids, &by_place, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
+	dlist_mutable_iter each;
+
+	Assert(txn->tuplecid_hash == NULL);
+	dlist_foreach_modify(each, &txn->tuplecids)
+	{
+		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
+
+		place_of(places, record)->written_by = record->data.tuplecid.cmin;
+	}
+	dlist_foreach_modify(each, &txn->tuplecids)
+	{
+		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
+
+		if (place_of(places, record)->written_by != record->data.tuplecid.cmin)
+		{
+			dlist_delete(each.cur);
+			txn->ntuplecids--;
+			pfree(record);		/* it owns nothing, and is not counted towards logical_decoding_work_mem */
+		}
+	}
+	hash_destroy(places);
+}
+
+/* Call this just before a transaction's commit record is decoded.  One that commits is mostly among the oldest. */
 void
-tm_redate_catalog_rows(ReorderBufferTXN *txn)
+tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid)
 {
 	dlist_iter	each;
 
-	if (txn->tuplecid_hash == NULL)
-		return;
-	dlist_foreach(each, &txn->tuplecids)
+	dlist_foreach(each, &buffer->toplevel_by_lsn)
 	{
-		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
-		DatedPlace *entry;
-		Place		place;
+		ReorderBufferTXN *txn = dlist_container(ReorderBufferTXN, node, each.cur);
 
-		memset(&place, 0, sizeof(place));	/* the padding is hashed too */
-		place.file = tm_catalog_row_file(record);
-		place.tid = record->data.tuplecid.tid;
-		if ((entry = hash_search(txn->tuplecid_hash, &place, HASH_FIND, NULL)) != NULL)
-			entry->written_by = record->data.tuplecid.cmin;
+		if (txn->xid == xid)
+		{
+			if (txn->ntuplecids > 1)
+				forget_earlier_rows(txn);
+			return;
+		}
 	}
 }

@@ -7,6 +7,6 @@
 
 #include "replication/reorderbuffer.h"
 
-extern void tm_redate_catalog_rows(ReorderBufferTXN *txn);
+extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
 
 #endif							/* TIDEMARK_SAVEPOINTS_H */
