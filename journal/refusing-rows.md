@@ -27,7 +27,17 @@ A table with no TOAST table, doubtful type or function gets no check at all. Oth
 
 ## What it costs
 
-COSTS
+Microseconds of a backend's CPU for each inserted row, before and after the gate and these checks: the best of 21 runs of 20,000 rows, with no commit
+or network in the figure. The machine was overloaded, and the best of seven runs varied by half, so only the last line is well above the noise.
+
+| Table | A statement for each row | One statement | Apply, one delta | Apply, a delta for each row |
+|---|---|---|---|---|
+| Two integers | 2.6, then 2.7 | 1.2, then 1.4 | 1.0, then 1.0 | 4.0, then 3.9 |
+| An integer and a text | 2.8, then 3.5 | 1.3, then 1.5 | 1.0, then 0.9 | 4.7, then 4.0 |
+| The same, with an index on a PL/pgSQL function | 5.4, then 11.5 | 2.6, then 6.4 | 2.6, then 5.3 | 6.5, then 9.3 |
+
+A session whose `search_path` differs from the owner's will pay more, since PL/pgSQL then plans its expressions again for each row. We did not measure that,
+or the reading of the WAL after a `COPY`.
 
 ## Wrong guesses
 

@@ -61,7 +61,7 @@ func (d *diagnosis) catchUpHoldups() []Holdup {
 	for _, p := range d.pairs {
 		f := p.progress().GetFailure()
 		h, stuck := p.down(p.standby, StageApply, StageApply)
-		if code := problem.Code(f.GetCode()); code == problem.Diverged || code == apply.SchemaChangeFailed {
+		if apply.Stops(problem.Code(f.GetCode())) {
 			h, stuck = p.failed(p.standby, StageApply, f), true
 			h.Hint += fmt.Sprintf(` To go without what it has not applied, run "tidemark failover --to %s --accept-loss".`, d.Role.Standby)
 		}

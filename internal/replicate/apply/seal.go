@@ -129,6 +129,8 @@ func (b *batch) stopAt(d *Divergence, detail string) error {
 func (b *batch) explain(err error) error {
 	switch e := database.ServerError(err); {
 	case err == nil || errors.As(err, new(*Divergence)) || errors.As(err, new(*FailedStatement)):
+	case raisedByFunction(err):
+		return b.nameTable(err)
 	case e.Code == database.RowDiverged:
 		return b.stopAt(&Divergence{e.SchemaName, e.TableName}, e.Message)
 	case e.Code == database.StaleTerm:

@@ -21,6 +21,17 @@ const SchemaChangeFailed problem.Code = "schema_change_failed"
 // RowFailed is the code for a row that the primary stored and the standby cannot, though it holds what the primary held.
 const RowFailed problem.Code = "row_failed"
 
+// Stops reports whether a failure with this code will come again at every try, until a person has acted.
+func Stops(code problem.Code) bool {
+	return code == problem.Diverged || code == SchemaChangeFailed || code == RowFailed
+}
+
+// raisedByFunction reports whether an error came from inside an application's function, which can raise any SQLSTATE, ours included.
+func raisedByFunction(err error) bool {
+	where := database.ServerError(err).Where
+	return strings.Contains(where, "applying a delta") && (strings.HasPrefix(where, "PL/") || strings.HasPrefix(where, "SQL "))
+}
+
 // quotedRunes bounds how much of a statement goes into an error. "tidemark replace" shows all of it.
 const quotedRunes = 200
 

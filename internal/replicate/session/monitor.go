@@ -98,7 +98,7 @@ func (m *Monitor) Progress() Progress {
 
 // stopsApply reports whether the next session will probably fail in the same way.
 func stopsApply(err error) bool {
-	return problem.Has(err, problem.Diverged) || problem.Has(err, apply.SchemaChangeFailed)
+	return problem.Has(err, problem.Diverged) || problem.Has(err, apply.SchemaChangeFailed) || problem.Has(err, apply.RowFailed)
 }
 
 // obstacle says why the node is not applying what it has, or is empty. It leaves out an error's detail, which may quote a row.

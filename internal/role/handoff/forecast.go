@@ -71,7 +71,7 @@ func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksF
 	switch code := problem.Code(a.GetFailure().GetCode()); {
 	case leader == nil:
 		f.Delays = append(f.Delays, fmt.Sprintf("the agent of %s does not answer", node))
-	case code == problem.Diverged || code == apply.SchemaChangeFailed:
+	case apply.Stops(code):
 		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s: %s", node, a.Failure.Fact))
 	case a.GetStage() == string(session.Copying) && a.GetReceived() == 0:
 		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s is being copied", node))
