@@ -38,6 +38,6 @@ effect while it is not empty, whatever the role and the flag. An abort unwinds t
 - PostgreSQL refuses even to *validate* `SET role` in a restricted operation, which is why `ALTER ROLE ... SET role` stopped the stream. Such a
   statement starts unrestricted, and is restricted before its first function call. `pg_dump`'s `SET SESSION AUTHORIZATION` needed the same.
 - We thought that the time limit would be enough for `status`. In a lab it showed only "one statement of the applier has taken 9.3s so far", again and
-  again, because each retry hid the last error. Such a failure now has a code of its own, which stays until a batch is applied.
+  again, because each retry hid the last error. `status` now keeps showing such a failure, as `row_failed`, while the agent tries again.
 
 The tests are in `extension/tests/gate_test.go`. The costs are in [the entry on refusing rows](refusing-rows.md).
