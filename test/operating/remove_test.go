@@ -55,6 +55,13 @@ func TestInitAfterRemovalGoesOnWithTheLedger(t *testing.T) {
 	d.awaitPoint()
 	var removed, begun struct{ Point, Epoch uint64 }
 	must(t, json.Unmarshal([]byte(d.tidemark("remove", "--yes", "--json")), &removed))
+	for _, server := range d.Leaders("east") {
+		var stored uint64
+		must(t, d.connect(server.AdminConninfo).QueryRow(t.Context(), `SELECT max(number) FROM tidemark.sync_points`).Scan(&stored))
+		if stored != removed.Point {
+			t.Fatalf("%s lists sync points up to %d, and the last was %d", server.Name, stored, removed.Point)
+		}
+	}
 	d.exits(4, "rebuild", "--yes")
 	west := d.Leaders("west")
 	d.exec(d.connect(west[0].Conninfo), `UPDATE shard_0000.accounts SET balance = balance + 1; CREATE TABLE shard_0000.meanwhile AS SELECT 1 AS a`)

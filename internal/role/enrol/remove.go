@@ -166,12 +166,31 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 		_, _, err = history.Settle(ctx, conn, term, head.U)
 	}
 	if err == nil {
+		err = r.storeLastMarkers(ctx, conn, head)
+	}
+	if err == nil {
 		err = database.DropSlot(ctx, conn)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", server.Name, err)
 	}
 	return nil
+}
+
+// storeLastMarkers gives a node the sync points that were published as its session ended. They are about to be erased from
+// etcd, which may have their only copy.
+func (r *Removal) storeLastMarkers(ctx context.Context, conn *pgx.Conn, head fleet.Marker) error {
+	const page = 1000
+	stored, err := history.LastMarker(ctx, conn)
+	for err == nil && stored < head.Number {
+		var missed []fleet.Marker
+		if missed, err = r.store.Markers(ctx, stored+1, page); len(missed) == 0 {
+			break
+		}
+		stored = missed[len(missed)-1].Number
+		err = history.SaveMarkers(ctx, conn, missed)
+	}
+	return err
 }
 
 // each works on all items at once, and lets every one finish.
