@@ -25,5 +25,9 @@ Before any fix, 18 of 31 passed. One failure was a mistake in our script for Sqi
 and had one cause: Active Record and TypeORM install extensions as the application's role, and a copy gave those to the superuser. That is not
 in a dump, and we saw it only because the comparison also lists extensions' owners.
 
+pg_cron passed too, and should not have. Its script changed the job after each switchover, to name the new server's port. When we tried it by hand
+without that, the job never ran on the new primary, and nothing said so. pg_cron caches its jobs and learns of changes from a trigger, which a standby
+does not fire. A promotion now announces that every extension's tables have changed, and the script leaves its job alone.
+
 `reindexdb` passed, although it was known to stop the stream when the decoder is far behind. 50,000 rows do not put it far enough behind, so that
 fault needs a test of its own, and this suite does not replace such tests.

@@ -116,9 +116,11 @@ $$;
 
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
+CREATE FUNCTION tidemark.announce_extension_tables() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_announce_extension_tables';
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles,
-    tidemark.clear_table, tidemark.hold_schema FROM PUBLIC;
+    tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

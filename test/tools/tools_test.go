@@ -43,7 +43,7 @@ var tools = []tool{
 	{name: "postgres_fdw", light: true},
 	{name: "pg_partman"},
 	{name: "pg_repack"},
-	{name: "pg_cron", preload: "pg_cron", settings: []string{"cron.host = '127.0.0.1'"}},
+	{name: "pg_cron", preload: "pg_cron", settings: []string{"cron.use_background_workers = on", "cron.log_run = off"}},
 	{name: "postgis", light: true, alone: true},
 	{name: "pgaudit", light: true, alone: true, preload: "pgaudit", settings: []string{"pgaudit.log = 'all'"}},
 	// Load, pooling and maintenance.

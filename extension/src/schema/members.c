@@ -1,11 +1,12 @@
 /*
  * members.c
- *		Refuses changes to an extension's objects that no copy could reproduce.
+ *		The objects that belong to extensions.
  *
  * pg_dump leaves out the members of an extension, and trusts its script to make
  * them again.  The stream would carry a change to one, but the next copy or base
  * backup would lack it, and could not even be loaded if a table's columns differ.
- * A copy does make up for a member's owner, privileges, indexes and triggers.
+ * So such changes are refused.  A copy does make up for a member's owner,
+ * privileges, indexes and triggers.
  */
 #include "postgres.h"
 
@@ -14,8 +15,28 @@
 #include "catalog/pg_class.h"
 #include "catalog/pg_extension.h"
 #include "commands/extension.h"
+#include "fmgr.h"
+#include "utils/inval.h"
 
 #include "schema/schema.h"
+
+PG_FUNCTION_INFO_V1(tidemark_announce_extension_tables);
+
+/*
+ * An extension may cache one of its tables, and have a trigger announce each
+ * change: pg_cron does so with its jobs.  A standby fires no triggers, so the
+ * transaction that promotes it announces all such tables, in the same way.
+ */
+Datum
+tidemark_announce_extension_tables(PG_FUNCTION_ARGS)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_query_oids("SELECT ARRAY(SELECT objid FROM tidemark.tables JOIN pg_depend"
+								" ON classid = $1 AND objid = relid WHERE deptype = 'e')", RelationRelationId))
+		CacheInvalidateRelcacheByRelid(lfirst_oid(cell));
+	PG_RETURN_VOID();
+}
 
 static bool
 changes_shape(AlterTableStmt *alter)

@@ -148,6 +148,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	}
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
+	statements.Queue(`SELECT tidemark.announce_extension_tables()`)
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays
 	// behind the pin without being moved now, which would read all the log since its last restart point.

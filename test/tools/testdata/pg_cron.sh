@@ -1,17 +1,17 @@
-# pg_cron: the standby has the schedule too, and must not run it until it is the primary.
+# pg_cron: a job that was scheduled on one primary runs on the next, with no help. The job changes nothing once it has run,
+# so that the tables stand still while they are compared.
 first() {
 	admin -c 'CREATE EXTENSION pg_cron' -c 'GRANT USAGE ON SCHEMA cron TO app'
-	app -c 'CREATE TABLE sweeps (port int)' -c "SELECT cron.schedule('sweep', '0 0 30 2 *', 'INSERT INTO sweeps VALUES (inet_server_port())')"
+	app -c 'CREATE TABLE sweeps (port text PRIMARY KEY)'
+	synced
+	# The standby's scheduler looks for its extension once a second, and then caches its jobs. Nothing shows when it has.
+	sleep 3
+	app -c "SELECT cron.schedule('* * * * *', \$\$INSERT INTO sweeps VALUES (current_setting('port')) ON CONFLICT DO NOTHING\$\$)"
 	again
 }
 
-# The job names its server's port, so an operator has to change that after a switchover. It is left with a date that never
-# comes, so that the tables stand still while they are compared.
 again() {
 	app -c 'DELETE FROM sweeps'
-	admin -c "UPDATE cron.job SET schedule = '* * * * *', nodename = '$PGHOST', nodeport = $PGPORT"
 	eventually holds 'SELECT count(*) > 0 FROM sweeps'
-	admin -c "UPDATE cron.job SET schedule = '0 0 30 2 *'"
-	eventually holds "SELECT bool_and(status = 'succeeded') FROM cron.job_run_details"
-	expect 1 'SELECT count(*) FROM sweeps'
+	expect "$PGPORT" 'SELECT port FROM sweeps'
 }
