@@ -426,8 +426,8 @@ func fallShort(byStatement bool) func(context.Context, *Run) error {
 			// It comes back too late to catch up, but in time to open.
 			go func() {
 				_ = trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-					var last struct{ Secured string }
-					if err := r.Tidemark(ctx, heir, &last, "handoffs", "--last", "1"); err != nil || last.Secured == "" {
+					var last struct{ To, Secured string }
+					if err := r.Tidemark(ctx, heir, &last, "handoffs", "--last", "1"); err != nil || last.To != heir || last.Secured == "" {
 						return errors.New("the second fence is still open")
 					}
 					return r.Lab.Resume(ctx, "server:"+victim.Name)
