@@ -33,6 +33,7 @@ func harms(replicas bool) []harm {
 		{"drop-slot", 2, aimDropSlot},
 		{"server-disk", 4, aimServerDisk},
 		{"agent-disk", 1, aimDisk(topology.Agent, topology.Clusters())},
+		{"all-of-etcd", 3, aimAllOfEtcd},
 		{"etcd-disk", 1, aimDisk(topology.Etcd, topology.Sites())},
 	}
 	if replicas {
@@ -194,6 +195,14 @@ func aimDisk(kind topology.Kind, sites []string) func(context.Context, *pairRoun
 	return func(ctx context.Context, p *pairRound) (strike, error) {
 		return p.aimDiskOf(ctx, p.Pick(kind, sites...))
 	}
+}
+
+func aimAllOfEtcd(ctx context.Context, p *pairRound) (strike, error) {
+	loss, err := p.aimDiskOf(ctx, "etcd:all")
+	return strike{loss.victim, func(ctx context.Context) error {
+		p.operator.note(func() { p.operator.securedLost = true })
+		return loss.do(ctx)
+	}}, err
 }
 
 // aimServerDisk takes a replica's disk where there are replicas, since an operator would never start a leader empty beside them.

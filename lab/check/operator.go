@@ -80,7 +80,10 @@ func (o *operator) restoreService(ctx context.Context) error {
 			return err
 		}
 		if status.Verdict == "healthy" || status.Verdict == "degraded" && told.command() == nil {
-			o.note(func() { o.pending = nil }) // it was refused or aborted
+			o.note(func() {
+				o.pending = nil // it was refused or aborted
+				o.securedLost = false
+			})
 			return nil
 		}
 		if command := told.command(); !slices.Equal(command, advice) {
@@ -136,6 +139,8 @@ func (o *operator) follow(ctx context.Context, args []string) error {
 		return o.handOver(ctx, args...)
 	case "rejoin":
 		return o.rejoin(ctx, args)
+	case "rebuild":
+		return o.TryRebuild(ctx, topology.Witness, args[1:]...)
 	}
 	var told json.RawMessage
 	_, err := o.insist(ctx, topology.Witness, &told, args)
