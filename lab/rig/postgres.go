@@ -89,6 +89,8 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
 		CREATE ROLE %[1]s LOGIN PASSWORD '%[2]s';
 		CREATE ROLE tidemark_peer LOGIN PASSWORD '%[2]s';
 		CREATE ROLE tidemark_lease LOGIN PASSWORD '%[2]s';
+		ALTER ROLE tidemark_peer SET pgaudit.log = none;
+		ALTER ROLE tidemark_lease SET pgaudit.log = none;
 		GRANT CREATE ON DATABASE postgres TO %[1]s;
 		GRANT CREATE ON SCHEMA public TO %[1]s`, AppRole, strings.ReplaceAll(l.Topology.Password, "'", "''")))
 }
