@@ -17,7 +17,7 @@ import (
 // is of shard_0000.large. The function that it gives lets the load go.
 func (s *site) stallLargest(start func()) (proceed func()) {
 	ctx := s.Context()
-	pgtest.Must(s.T, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `
+	pgtest.Must(s.T, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `SET tidemark.internal = on`, `
 		CREATE FUNCTION tidemark.stall() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
 		CREATE TRIGGER stall BEFORE INSERT ON tidemark.restore_loads FOR EACH ROW WHEN (NEW.number = 0) EXECUTE FUNCTION tidemark.stall();
 		ALTER TABLE tidemark.restore_loads ENABLE ALWAYS TRIGGER stall`))
@@ -91,7 +91,7 @@ func TestAnIndexCannotWriteToATableThatHasBeenScanned(t *testing.T) {
 	cmd := s.Tidemark(t.Context(), strings.Fields(fmt.Sprint("restore --point ", s.archived().Number, " ", s.into()))...)
 	cmd.Stderr = &said
 	s.stallLargest(func() { pgtest.Must(t, cmd.Start()) })()
-	if _ = cmd.Wait(); cmd.ProcessState.Success() || !strings.Contains(said.String(), `cannot write to "notes"`) ||
+	if _ = cmd.Wait(); cmd.ProcessState.Success() || !strings.Contains(said.String(), `large_sly_idx: ERROR: cannot run a query that writes`) ||
 		ask[string](s, s.target(), `SELECT note FROM shard_0000.notes`) != "pay 100" || ask[bool](s, s.target(), `SELECT writable FROM tidemark.state()`) {
 		t.Errorf("it ended with %v:\n%s", cmd.ProcessState, &said)
 	}

@@ -45,7 +45,7 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	// One load is kept waiting, so that the kill finds the restore half done and with a hole in its progress. With so
 	// little memory the sieve needs several passes.
 	args := strings.Fields(fmt.Sprint("restore --memory 1 --point ", m.Number, " ", s.into()))
-	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `SET tidemark.internal = on`, `
 		CREATE FUNCTION tidemark.stall() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END $$;
 		CREATE TRIGGER stall BEFORE INSERT ON tidemark.restore_loads FOR EACH ROW WHEN (NEW.number = 2) EXECUTE FUNCTION tidemark.stall();
 		ALTER TABLE tidemark.restore_loads ENABLE ALWAYS TRIGGER stall`))
@@ -161,7 +161,7 @@ func TestIndexesThatComeAfterTheRowsAreAllThere(t *testing.T) {
 	s.write(`UPDATE shard_0000.large SET filler = 'y' WHERE id % 3 = 0`, `DELETE FROM shard_0000.large WHERE id > 29000`)
 	args := strings.Fields(fmt.Sprint("restore --jobs 5 --point ", s.archived().Number, " ", s.into()))
 
-	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `CREATE EXTENSION tidemark`, `SET tidemark.internal = on`, `
 		CREATE FUNCTION tidemark.spoil() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'planted'; END $$;
 		CREATE TRIGGER spoil BEFORE DELETE ON tidemark.copy_steps FOR EACH ROW WHEN (OLD.kind = 'FK CONSTRAINT') EXECUTE FUNCTION tidemark.spoil();
 		ALTER TABLE tidemark.copy_steps ENABLE ALWAYS TRIGGER spoil`))
