@@ -30,13 +30,7 @@ func Outside(interval time.Duration) Scenario {
 		Name: "outside", Full: Extent{For: 10 * time.Minute},
 		Setup: func(s *Setup) { s.Audit = true },
 		Play: func(ctx context.Context, r *Run) error {
-			watching, stop := context.WithCancel(ctx)
-			var watchers sync.WaitGroup
-			r.atEnd = append(r.atEnd, stop, watchers.Wait)
-			watchers.Go(func() { r.watchLeaders(watching) })
-			for _, server := range r.Lab.Servers() {
-				watchers.Go(func() { r.watchServer(watching, server) })
-			}
+			r.watchFromOutside(ctx)
 			r.Logf("ready for faults")
 			return r.amidSpellsOfMigrations(ctx, func() error { return r.operate(ctx, interval) })
 		},
@@ -129,6 +123,17 @@ func (r *Run) primaryIsLost(ctx context.Context) bool {
 	}
 	asking.Wait()
 	return !well.Load()
+}
+
+// watchFromOutside follows the promotions, restarts and copies that the run is not told of, until it ends.
+func (r *Run) watchFromOutside(ctx context.Context) {
+	watching, stop := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	r.atEnd = append(r.atEnd, stop, watchers.Wait)
+	watchers.Go(func() { r.watchLeaders(watching) })
+	for _, server := range r.Lab.Servers() {
+		watchers.Go(func() { r.watchServer(watching, server) })
+	}
 }
 
 // watchLeaders lets the run follow promotions that were made on other machines.

@@ -25,7 +25,7 @@ func checkCommand() *cobra.Command {
 	}
 	var judged judgedFlags
 	var name, file string
-	var length, handoffs time.Duration
+	var length, handoffs, hold time.Duration
 	var short bool
 	var nodes, shards, replicas int
 	var rate int64
@@ -48,6 +48,9 @@ func checkCommand() *cobra.Command {
 					return err
 				}
 				scenario = check.Outside(max(handoffs, time.Second))
+				if hold > 0 {
+					scenario = check.OutsideLosses(hold)
+				}
 			}
 			extent := scenario.Full
 			if length > 0 {
@@ -80,6 +83,7 @@ func checkCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&short, "short", false, "go only as far as the tests do")
 	cmd.Flags().StringVar(&file, "topology", "", `judge the new deployment that "host" starts from this file, while faults come from outside`)
 	cmd.Flags().DurationVar(&handoffs, "handoffs", 30*time.Second, "with --topology: the mean time between handoffs")
+	cmd.Flags().DurationVar(&hold, "hold-apply", 0, "with --topology: only fail over, after each loss of the primary's region, and hold apply for this long before every other one")
 	for _, own := range []string{"scenario", "nodes", "shards", "replicas", "short"} {
 		cmd.MarkFlagsMutuallyExclusive("topology", own)
 	}
