@@ -165,10 +165,7 @@ func (r *Run) awaitSecured(ctx context.Context) (secured int64, err error) {
 		return 0, err
 	}
 	err = trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		var status struct {
-			Secured int64 `json:"secured,string"`
-		}
-		err := r.Tidemark(ctx, r.Standby(), &status, "status")
+		status, err := r.Status(ctx, r.Standby(), nil) // which the oracle will hold the failover to
 		if secured = status.Secured; secured < now {
 			return fmt.Errorf("status shows %d as secured, and not yet %d (%v)", secured, now, err)
 		}

@@ -65,7 +65,8 @@ func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string
 		return handoff, err
 	}
 	handoff.Primary, handoff.Epoch, handoff.Point, handoff.Finished = told.Primary, told.Epoch, told.Point, trial.Now()
-	handoff.Fork, handoff.Back, handoff.Accepted = told.Fork, told.Course == "back", slices.Contains(flags, "--accept-loss")
+	handoff.Fork, handoff.Back = told.Fork, told.Course == "back"
+	handoff.Accepted = slices.Contains(flags, "--accept-loss") && (told.Rebuild != nil || !r.claimsAllSecured(ctx, handoff))
 	r.AddHandoff(handoff)
 	if told.Rebuild != nil {
 		r.AddRebuild(*told.Rebuild)
@@ -75,6 +76,31 @@ func (r *Run) handoffTo(ctx context.Context, to, command string, flags ...string
 		return handoff, fmt.Errorf("%s to %s reported that %s is the primary", command, to, told.Primary)
 	}
 	return handoff, nil
+}
+
+// usedConsent is the note that counts the failovers which admitted to keeping less than was secured.
+const usedConsent = "failovers_that_used_consent"
+
+// claimsAllSecured reports whether a failover's own record says that it reached the secured watermark. The flag --accept-loss is
+// also what lets an operator leave a living primary, so it must not excuse a loss that the failover does not admit to.
+func (r *Run) claimsAllSecured(ctx context.Context, failover oracle.Handoff) bool {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	var record struct {
+		Epoch         int64
+		Course        string
+		Point, Target oracle.Point
+		Secured       int64 `json:"secured,string"`
+	}
+	if err := r.Tidemark(ctx, failover.Primary, &record, "handoffs", "--last", "1"); err != nil || record.Epoch+1 != failover.Epoch {
+		return false // a fault is in the way, so the consent stands
+	}
+	if record.Course == "" && record.Target.Number == 0 && record.Point.U >= record.Secured {
+		return true
+	}
+	r.Logf("the failover used the consent to a loss: its point is at %d, and its record has %d as secured", record.Point.U, record.Secured)
+	r.count(usedConsent, 1)
+	return false
 }
 
 // laggingSwitchover lets one node of the standby apply only in fits. A healthy standby often has the last commits before

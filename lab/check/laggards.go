@@ -130,7 +130,7 @@ func wrongClock(offset time.Duration) func(context.Context, *Run) error {
 		r.Load.SetRate(0)
 		victim := r.Pick(topology.Server, r.Primary())
 		r.Fault("clock", fmt.Sprint(victim, " by ", offset))
-		if err := r.SetClock(ctx, offset, victim); err != nil {
+		if err := r.Lab.SetClock(ctx, offset, victim); err != nil {
 			return err
 		}
 		if err := r.trickle(ctx, r.options.Extent.For/2, 0, 1); err != nil {

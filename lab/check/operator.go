@@ -192,12 +192,14 @@ func (o *operator) handOver(ctx context.Context, args ...string) error {
 		Course       string
 	}
 	ran, err := o.insist(ctx, to, &told, args)
+	keptAll := err == nil && o.claimsAllSecured(ctx, oracle.Handoff{Primary: told.Primary, Epoch: told.Epoch})
 	o.note(func() {
 		if o.pending == nil { // another command has reported the same handoff
 			return
 		}
 		o.pending.Accepted = o.pending.Accepted || o.securedLost || slices.Contains(ran, "--accept-loss")
 		if err == nil && (told.Primary != o.Primary() || told.Course == "again" && told.Epoch > o.Reign().Epoch) {
+			o.pending.Accepted = o.pending.Accepted && (o.securedLost || !keptAll)
 			o.pending.Fork, o.pending.Back = told.Fork, told.Course == "back"
 			o.record(told.Primary, told.Epoch, told.Point)
 		}

@@ -176,6 +176,7 @@ func holdApply(ctx context.Context, server rig.Server, d time.Duration) error {
 
 // livePrimary replaces a primary that is well. If it is cut off, only its lease stops it.
 func livePrimary(ctx context.Context, r *Run) error {
+	fellShort := r.noted()[usedConsent]
 	if r.Random.IntN(3) == 0 {
 		r.Fault("live-primary", r.Primary())
 	} else {
@@ -187,6 +188,9 @@ func livePrimary(ctx context.Context, r *Run) error {
 	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
+	}
+	if r.noted()[usedConsent] > fellShort {
+		return errors.New("the standby was well, and yet the failover stopped short of the secured watermark")
 	}
 	if err := r.Linger(ctx, time.Second, 2*time.Second); err != nil {
 		return err
@@ -223,7 +227,7 @@ func unhealedSwitchover(ctx context.Context, r *Run) error {
 func clockStep(ctx context.Context, r *Run) error {
 	victim, offset := r.Pick(topology.Server, topology.Clusters()...), time.Duration(r.Random.IntN(5000)-4000)*time.Millisecond
 	r.Fault("clock-step", fmt.Sprint(victim, " to ", offset))
-	if err := errors.Join(r.Lab.Start(ctx, victim), r.SetClock(ctx, offset, victim)); err != nil {
+	if err := errors.Join(r.Lab.Start(ctx, victim), r.Lab.SetClock(ctx, offset, victim)); err != nil {
 		return err
 	}
 	return r.Linger(ctx, 0, time.Second)

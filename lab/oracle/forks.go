@@ -10,6 +10,9 @@ func (rs reigns) fork(v *Verdict, h History, handoff Handoff, points map[int64]P
 	if record.Checksum != to.Checksum || record.Epoch >= handoff.Epoch {
 		v.Add(WrongHandover, "the failover to epoch %d went back to %+v, and its record is %+v", handoff.Epoch, to, record)
 	}
+	if !handoff.Accepted {
+		v.Add(WrongHandover, "the handoff to epoch %d went back to sync point %d, and nobody had consented", handoff.Epoch, handoff.Point)
+	}
 	for _, listing := range h.Listings {
 		for i, link := range listing.Links {
 			if listing.Points[i].Number == handoff.Fork && link.BackTo != handoff.Point {

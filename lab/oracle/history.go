@@ -67,7 +67,7 @@ type Handoff struct {
 	Fork int64 `json:"fork,omitempty"`
 	// Back says that the handoff before it got stuck, and that this one returned to the old primary and all its commits.
 	Back bool `json:"back,omitempty"`
-	// Accepted says that the operator consented to a point below the secured watermark.
+	// Accepted says that the operator consented to a point below the secured watermark, and that the failover made use of that.
 	Accepted bool `json:"accepted,omitempty"`
 }
 
@@ -88,7 +88,7 @@ type History struct {
 	Strays        []Stray         `json:"strays,omitempty"`
 	StraysRefused int             `json:"strays_refused,omitempty"`
 	Amnesias      []Amnesia       `json:"amnesias,omitempty"`
-	// ClockLead is the most by which a server's clock was put ahead on purpose, in microseconds.
+	// ClockLead is the most by which a scenario pushed timestamps ahead on purpose, in microseconds.
 	ClockLead int64 `json:"clock_lead"`
 	// Transfers must be every transfer ever sent to the data, but for the probes.
 	Transfers []payments.Transfer `json:"-"`
@@ -140,7 +140,7 @@ const (
 
 	// What operators and auditors are told.
 	WrongStatus Rule = "wrong-status" // status said what was not so
-	WrongTime   Rule = "wrong-time"   // a timestamp is far from true time, and its sync point does not say so
+	WrongTime   Rule = "wrong-time"   // a timestamp is far from true time without cause, or its sync point does not say so
 )
 
 // Violation is one breach of a promise.

@@ -114,9 +114,35 @@ func (s *story) commitThrough(status *Status) {
 	}
 }
 
+// lapse has status call a committing node closed, while its leader takes one probe and this server refuses another.
+func (s *story) lapse(refuser string) {
+	status := s.status("alive")
+	status.Nodes = []NodeStatus{{Name: "n0", Writable: new(bool)}}
+	s.commitThrough(status)
+	taken := s.Transfers[len(s.Transfers)-1]
+	taken.ID, taken.Sent, taken.Timestamp, taken.Ended = 7, status.Asked+10, status.Asked+12, status.Asked+15
+	refused := payments.Transfer{ID: 8, Credit: 1, Sent: status.Asked + 20, Ended: status.Asked + 25, Outcome: payments.Refused, Cluster: "west", Server: refuser}
+	s.Probes = []Probe{{Transfer: taken, Epoch: 2}, {Transfer: refused}}
+}
+
+// fork has the failover go back to the first sync point, so that the second is its record.
+func (s *story) fork(consent bool) {
+	s.snapshots = s.snapshots[:1]
+	s.Handoffs[0].Point, s.Handoffs[0].Fork, s.Handoffs[0].Accepted = 1, 2, consent
+	for i := range s.Listings {
+		s.Listings[i].Points[1].Checksum = "a"
+	}
+}
+
 // secure has status show this secured watermark just before the failover.
 func (s *story) secure(watermark int64) {
 	s.Statuses = []Status{{Asked: 280, Answered: 290, Primary: "east", Epoch: 1, Secured: watermark}}
+}
+
+// lead has a sync point seen whose U is a day ahead. The scenario pushed by some microseconds, and the point admits to some milliseconds.
+func (s *story) lead(pushed, admitted int64) {
+	s.ClockLead = pushed
+	s.Sightings = []Sighting{{Point: Point{U: 86400e6}, Seen: 600, ClockAhead: admitted}}
 }
 
 // report has the rejoin list these transfers.
@@ -215,7 +241,14 @@ func TestEachRuleCanFail(t *testing.T) {
 		"a dead primary is called alive": {func(s *story) {
 			s.Outages = []Outage{{Cluster: "west", From: 1000, Until: s.status("alive").Answered}}
 		}, []Rule{WrongStatus}},
-		"a stall is called healthy": {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
+		"a dead node is called writable": {func(s *story) {
+			status, yes := s.status("lost"), true
+			status.Nodes = []NodeStatus{{Name: "n0", Writable: &yes}}
+			s.Outages = []Outage{{Cluster: "west", From: 1000, Until: status.Answered}}
+		}, []Rule{WrongStatus}},
+		"a node is called closed, and did refuse a probe": {func(s *story) { s.lapse("west-n0-a") }, nil},
+		"only its replica refused":                        {func(s *story) { s.lapse("west-n0-b") }, []Rule{WrongStatus}},
+		"a stall is called healthy":                       {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
 		"a deposed primary is called healthy": {func(s *story) {
 			s.Statuses = []Status{{Asked: 460, Answered: 470, Verdict: "healthy", Primary: "east", Epoch: 1, Point: 2}}
 		}, []Rule{WrongStatus}},
@@ -223,6 +256,16 @@ func TestEachRuleCanFail(t *testing.T) {
 		"the failover reaches the secured watermark": {func(s *story) { s.secure(200) }, nil},
 		"the failover falls short of it":             {func(s *story) { s.secure(260) }, []Rule{LostSecured}},
 		"it falls short with consent":                {func(s *story) { s.secure(260); s.Handoffs[0].Accepted = true }, nil},
+
+		"a failover goes back with consent": {func(s *story) { s.fork(true) }, nil},
+		"it goes back unasked":              {func(s *story) { s.fork(false) }, []Rule{WrongHandover}},
+		"its record has other rows": {func(s *story) {
+			s.fork(true)
+			for i := range s.Listings {
+				s.Listings[i].Points[1].Checksum = "b"
+			}
+		}, []Rule{WrongHandover}},
+		"an ordinary report folds its transactions": {func(s *story) { s.report(lost).Lines[0].Folded = true }, []Rule{WrongReport}},
 
 		"a stray write meets the new primary": {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 390, 400}} }, nil},
 		"the standby commits":                 {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 100, 110}} }, []Rule{StrayCommit}},
@@ -232,8 +275,11 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.Amnesias = []Amnesia{{"east-n0-a", 270, 450}}
 		}, []Rule{StrayCommit}},
 
-		"U is a day ahead":              {func(s *story) { s.Sightings = []Sighting{{Point: Point{U: 86400e6}, Seen: 600}} }, []Rule{WrongTime}},
-		"U is a day ahead, and says so": {func(s *story) { s.Sightings = []Sighting{{Point: Point{U: 86400e6}, Seen: 600, ClockAhead: 86400e3}} }, nil},
+		"U is a day ahead":                             {func(s *story) { s.lead(0, 0) }, []Rule{WrongTime}},
+		"one wrong clock drags U, and that is said":    {func(s *story) { s.lead(0, 86400e3) }, []Rule{WrongTime}},
+		"U was pushed a day ahead, and says so":        {func(s *story) { s.lead(86400e6, 86400e3) }, nil},
+		"it admits to only an hour":                    {func(s *story) { s.lead(86400e6, 3600e3) }, []Rule{WrongTime}},
+		"a commit is a day ahead, and no point has it": {func(s *story) { s.Transfers[after].Timestamp = 86400e6; s.snapshots = s.snapshots[:2] }, []Rule{WrongTime}},
 		"a commit is dated an hour early": {func(s *story) {
 			s.Sightings = []Sighting{{Point: s.Listings[0].Points[2], Seen: 3601e6}}
 			s.Transfers[after].Sent, s.Transfers[after].Ended = 3600e6, 3600e6+5

@@ -124,6 +124,9 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 	for i, line := range report.Lines {
 		if line.Folded {
 			folded[line.Timestamp] = true
+			if !slices.ContainsFunc(handoffs[:n+1], func(h Handoff) bool { return h.Fork != 0 }) {
+				wrong("has a whole batch at %d in place of its transactions, and no failover had gone back", line.Timestamp)
+			}
 			if !b.balances(line) {
 				wrong("has a batch at %d whose changes of balance are not those of its ledger rows", line.Timestamp)
 			}

@@ -111,6 +111,9 @@ func judgeStatuses(v *Verdict, h History, points map[int64]Point) {
 			if s.PrimaryState == "alive" || s.Verdict == "healthy" {
 				wrong("was %q and called %s %s, which had been down since %d", s.Verdict, s.Primary, s.PrimaryState, outage.From)
 			}
+			if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.Writable != nil && *n.Writable }) {
+				wrong("said that a node of %s takes writes, which had been down since %d", s.Primary, outage.From)
+			}
 		}
 		point, listed := points[s.Point]
 		if s.Verdict == "healthy" && listed && point.U < s.Asked-healthyAge {

@@ -151,12 +151,6 @@ func (t *Trial) AddHandoff(handoff oracle.Handoff) {
 	}
 }
 
-// SetClock is the lab's, and tells the oracle, which would otherwise take a fast clock's timestamps for late writes.
-func (t *Trial) SetClock(ctx context.Context, offset time.Duration, targets ...string) error {
-	t.ExpectLead(offset)
-	return t.Lab.SetClock(ctx, offset, targets...)
-}
-
 // ExpectLead tells the oracle that timestamps may be this far ahead of true time.
 func (t *Trial) ExpectLead(lead time.Duration) {
 	t.mu.Lock()
