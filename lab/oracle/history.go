@@ -198,6 +198,7 @@ func Judge(h History) (Verdict, error) {
 	judgeStrays(&v, h, reigns)
 	judgeSecured(&v, h, reigns)
 	judgeStatuses(&v, h, points)
+	judgeWatermarks(&v, h, points)
 	book.judgeStalls(h.Stalls)
 	if len(points) > 0 { // without Tidemark, transfers have no timestamps
 		book.judgeOrder(h.Probes)

@@ -257,6 +257,11 @@ func TestEachRuleCanFail(t *testing.T) {
 		"the failover falls short of it":             {func(s *story) { s.secure(260) }, []Rule{LostSecured}},
 		"it falls short with consent":                {func(s *story) { s.secure(260); s.Handoffs[0].Accepted = true }, nil},
 
+		"the watermark goes back": {func(s *story) {
+			s.Statuses = []Status{{Asked: 600, Answered: 610, Epoch: 2, Secured: 590}, {Asked: 620, Answered: 630, Epoch: 2, Secured: 580}}
+		}, []Rule{WrongStatus}},
+		"the watermark is below the sync point": {func(s *story) { s.status("alive").Secured = 499 }, []Rule{WrongStatus}},
+
 		"a failover goes back with consent": {func(s *story) { s.fork(true) }, nil},
 		"it goes back unasked":              {func(s *story) { s.fork(false) }, []Rule{WrongHandover}},
 		"its record has other rows": {func(s *story) {

@@ -125,6 +125,24 @@ func judgeStatuses(v *Verdict, h History, points map[int64]Point) {
 	}
 }
 
+// judgeWatermarks checks that the secured watermark is never below the sync point that is shown with it, and that it never goes
+// back within an epoch. An etcd that was rolled back has forgotten it, so a run with a rebuild is held only to the first.
+func judgeWatermarks(v *Verdict, h History, points map[int64]Point) {
+	shown := slices.DeleteFunc(slices.Clone(h.Statuses), func(s Status) bool { return s.Hearsay || s.Secured == 0 })
+	for _, s := range shown {
+		v.Tried["watermarks"]++
+		if point, listed := points[s.Point]; listed && s.Secured < point.U {
+			v.Add(WrongStatus, "at %d status called %d secured, which is below its sync point %d", s.Answered, s.Secured, s.Point)
+		}
+		higher := slices.IndexFunc(shown, func(earlier Status) bool {
+			return earlier.Epoch == s.Epoch && earlier.Answered < s.Asked && earlier.Secured > s.Secured
+		})
+		if higher >= 0 && len(h.Rebuilds) == 0 {
+			v.Add(WrongStatus, "at %d status called %d secured, and at %d only %d", shown[higher].Answered, shown[higher].Secured, s.Answered, s.Secured)
+		}
+	}
+}
+
 func (h History) handsOverDuring(s Status) bool {
 	return slices.ContainsFunc(h.Handoffs, func(handoff Handoff) bool { return handoff.Started <= s.Answered && s.Asked <= handoff.Finished })
 }
