@@ -1,16 +1,20 @@
 package check
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -109,6 +113,44 @@ func cutOff(ctx context.Context, r *Run) error {
 		}
 	}
 	return nil
+}
+
+// replaceOnFullLease leaves nothing but the wait for the last lease between the two primaries. In cutOff most of that lease runs out
+// while the command is still finding out that the primary is lost, and a primary that is not cut off stops when it hears of the failover.
+func replaceOnFullLease(ctx context.Context, r *Run) error {
+	old, heir := r.Primary(), r.Standby()
+	loyal, err := r.StartLoad(ctx, payments.Load{Rate: 300, Workers: 8, Patience: time.Second, Cluster: old})
+	if err != nil {
+		return err
+	}
+	r.Fault("full-lease", old)
+	started := trial.Now()
+	var told, said bytes.Buffer
+	cmd := r.Lab.Tidemark(ctx, "-c", r.Lab.SiteConfigPath(heir), "failover", "--yes", "--to", heir, "--accept-loss", "--json")
+	cmd.Stdout = &told
+	commentary, err := cmd.StderrPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	// The command says this after it has made its plan, and just before it revokes the leases.
+	cutting := errors.New("the failover did not find the primary alive")
+	for lines := bufio.NewScanner(io.TeeReader(commentary, &said)); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "Accepted: "+old+" is alive") {
+			cutting = r.Lab.Partition(ctx, old)
+		}
+	}
+	var result handed
+	if err := errors.Join(cmd.Wait(), cutting, json.Unmarshal(told.Bytes(), &result)); err != nil {
+		return fmt.Errorf("%w\n%s", err, &said)
+	}
+	r.AddHandoff(oracle.Handoff{Primary: result.Primary, Epoch: result.Epoch, Point: result.SyncPoint.Number, Started: started, Finished: trial.Now()})
+	if err := errors.Join(expectFenced(ctx, r.Lab.Leaders(old)), trial.Sleep(ctx, time.Second), loyal.Finish()); err != nil {
+		return err
+	}
+	return r.rejoinAndReturn(ctx, result, false)
 }
 
 // rejoinAndReturn mends the lab, rejoins the old primary, checks its report, and may switch back to it.

@@ -34,6 +34,10 @@ func roleScenarios() []Scenario {
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
 		Play: cutOff,
 	}, {
+		Name: "full-lease", Summary: "the same, but it is cut off only at the moment of the failover, with a whole lease left",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: fewShards,
+		Play: repeat(replaceOnFullLease),
+	}, {
 		Name: "region-loss", Summary: "the primary's region is killed while standby nodes are beyond the last sync point; failover, rejoin, and back",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2},
 		Setup: impatient, Play: lossBeyondPoint,
