@@ -247,8 +247,17 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.Outages = []Outage{{Cluster: "west", From: 1000, Until: status.Answered}}
 		}, []Rule{WrongStatus}},
 		"a node is called closed, and did refuse a probe": {func(s *story) { s.lapse("west-n0-a") }, nil},
-		"only its replica refused":                        {func(s *story) { s.lapse("west-n0-b") }, []Rule{WrongStatus}},
-		"a stall is called healthy":                       {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
+		"it refused just before the status, and took none until then": {func(s *story) {
+			s.lapse("west-n0-a")
+			s.Probes[1].Sent, s.Probes[1].Ended = 60e6-100, 60e6-90
+		}, nil},
+		"it refused, and took one again before the status": {func(s *story) {
+			s.lapse("west-n0-a")
+			s.Probes[1].Sent, s.Probes[1].Ended = 60e6-100, 60e6-90
+			s.Probes[0].Sent, s.Probes[0].Timestamp, s.Probes[0].Ended = 60e6-80, 60e6-75, 60e6-70
+		}, []Rule{WrongStatus}},
+		"only its replica refused":  {func(s *story) { s.lapse("west-n0-b") }, []Rule{WrongStatus}},
+		"a stall is called healthy": {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
 		"a deposed primary is called healthy": {func(s *story) {
 			s.Statuses = []Status{{Asked: 460, Answered: 470, Verdict: "healthy", Primary: "east", Epoch: 1, Point: 2}}
 		}, []Rule{WrongStatus}},

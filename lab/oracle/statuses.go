@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -181,22 +182,31 @@ func judgeSecured(v *Verdict, h History, rs reigns) {
 	}
 }
 
-// refusedDuring reports whether a node's leader refused a plain write while a status was being taken. A lease can lapse for less
-// than steadyGap, and a status that says so is right. A replica refuses everything, so only a server that has also acknowledged
-// a probe in that time counts.
+// refusedDuring reports whether a node's leader was seen to refuse writes in a span that reaches into a status. A lease can lapse for
+// less than steadyGap, and a status that says so is right. Such a span lies around a refused plain probe, between the probes that the
+// same server acknowledged before and after it. A replica refuses everything, so it has no such span.
 func (h History) refusedDuring(s Status, node string) bool {
-	refused, led := map[string]bool{}, map[string]bool{}
+	near := map[string][]Probe{} // by server, in the order of its one session
 	for _, p := range h.Probes {
-		switch {
-		case !strings.HasPrefix(p.Server, s.Primary+"-"+node+"-"):
-		case p.Outcome == payments.Refused && p.Stated == 0 && p.Ended >= s.Asked && p.Sent <= s.Answered:
-			refused[p.Server] = true
-		case p.Outcome == payments.Acknowledged && p.Ended >= s.Asked-steadyGap && p.Sent <= s.Answered+steadyGap:
-			led[p.Server] = true
+		if strings.HasPrefix(p.Server, s.Primary+"-"+node+"-") && p.Ended >= s.Asked-steadyGap && p.Sent <= s.Answered+steadyGap {
+			near[p.Server] = append(near[p.Server], p)
 		}
 	}
-	for server := range refused {
-		if led[server] {
+	for _, probes := range near {
+		slices.SortFunc(probes, func(a, b Probe) int { return cmp.Compare(a.Sent, b.Sent) })
+		refused, led := false, false
+		for _, p := range probes {
+			acknowledged := p.Outcome == payments.Acknowledged
+			led = led || acknowledged
+			if acknowledged && p.Sent > s.Answered {
+				break
+			}
+			if acknowledged && p.Ended < s.Asked {
+				refused = false // that span was over before the status began
+			}
+			refused = refused || p.Outcome == payments.Refused && p.Stated == 0
+		}
+		if refused && led {
 			return true
 		}
 	}

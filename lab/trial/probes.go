@@ -33,10 +33,11 @@ func (t *Trial) ProbeEveryServer(ctx context.Context) {
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	for known := map[string]bool{}; ctx.Err() == nil; _ = Sleep(ctx, time.Second) {
+		added := len(known) > 0
 		for _, server := range t.Lab.Servers() {
 			if !known[server.Name] {
 				known[server.Name] = true
-				servers.Go(func() { t.tryStrayWrites(ctx, server) })
+				servers.Go(func() { t.tryStrayWrites(ctx, server, added) })
 				servers.Go(func() {
 					for Sleep(ctx, probePause) == nil {
 						_ = p.session(ctx, server) // servers come and go, and each probe's outcome is recorded

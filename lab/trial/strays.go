@@ -18,8 +18,12 @@ const strayPause = 250 * time.Millisecond
 // has just become the primary.
 const strayWrite = `BEGIN READ WRITE; CREATE SCHEMA stray; DROP SCHEMA stray; COMMIT`
 
-// tryStrayWrites writes to a server whenever it should take no writes, until the context ends.
-func (t *Trial) tryStrayWrites(ctx context.Context, server rig.Server) {
+// tryStrayWrites writes to a server whenever it should take no writes, until the context ends. A server that is added during
+// the run is no part of the deployment until "tidemark init" has enrolled it, and nothing is promised of it before that.
+func (t *Trial) tryStrayWrites(ctx context.Context, server rig.Server, added bool) {
+	for enrolled := !added; !enrolled && Sleep(ctx, strayPause) == nil; {
+		enrolled, _ = Ask[bool](ctx, server.AdminConninfo, "SELECT EXISTS (SELECT FROM tidemark.node)") // it may lack the extension yet
+	}
 	for Sleep(ctx, strayPause) == nil {
 		conn, err := pgx.Connect(ctx, server.Conninfo)
 		if err != nil {
