@@ -8,6 +8,7 @@ CREATE VIEW tidemark.locally_filled AS
       AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[]);
 
 CREATE FUNCTION tidemark.discard_contents(relid regclass) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_discard_contents';
+CREATE FUNCTION tidemark.refresh_view(relid oid) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_refresh_view';
 
 -- The materialized views that this server has yet to refresh since it became the primary, or could not.
 CREATE TABLE tidemark.unrefreshed_views (
@@ -31,4 +32,4 @@ CREATE FUNCTION tidemark.refresh_settings(relid oid) RETURNS TABLE (name text, v
     ORDER BY rank
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.discard_contents, tidemark.refresh_settings FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.discard_contents, tidemark.refresh_view, tidemark.refresh_settings FROM PUBLIC;

@@ -34,7 +34,8 @@ func TestWhatOnlyAPrimaryFillsAcrossHandoffs(t *testing.T) {
 	f.run(east.Conninfo, `CREATE SCHEMA shard_1; ALTER ROLE app SET search_path = shard_1; SET search_path = shard_1;
 		CREATE TABLE t (i int); INSERT INTO t VALUES (1), (2); CREATE UNLOGGED TABLE leader (id int PRIMARY KEY); INSERT INTO leader VALUES (1);
 		CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE second); END';
-		CREATE MATERIALIZED VIEW slow AS SELECT pg_advisory_xact_lock_shared(7)::text AS waited, current_setting('tidemark.internal') AS internal, current_user AS who;
+		CREATE MATERIALIZED VIEW slow AS SELECT pg_advisory_xact_lock_shared(7)::text AS waited, current_setting('tidemark.internal') AS internal, current_user AS who,
+			current_setting('session_replication_role') AS triggers;
 		CREATE MATERIALIZED VIEW first AS SELECT total() WITH NO DATA;
 		CREATE MATERIALIZED VIEW broken AS SELECT 1 / (i - 1) FROM t WITH NO DATA;
 		CREATE MATERIALIZED VIEW second AS SELECT sum(i) FROM t; CREATE UNIQUE INDEX ON second (sum); REFRESH MATERIALIZED VIEW first`)
@@ -50,7 +51,7 @@ func TestWhatOnlyAPrimaryFillsAcrossHandoffs(t *testing.T) {
 	pgtest.Must(t, f.Restart(t.Context(), "agent:"+west.Name))
 	pgtest.Must(t, gate.Close(context.Background()))
 	f.awaitAnswer(west, "TABLE shard_1.first", "6")
-	f.expectAnswer(west, "SELECT internal || ' ' || who FROM shard_1.slow", "off app")
+	f.expectAnswer(west, "SELECT concat_ws(' ', internal, who, triggers) FROM shard_1.slow", "off app origin")
 	f.awaitAnswer(west, "SELECT count(*) FROM tidemark.unrefreshed_views", "1")
 	report, _ := f.Tidemark(t.Context(), "doctor").Output()
 	for _, want := range []string{"shard_1.broken (division by zero)", "are empty after a handoff, as after a crash: shard_1.leader"} {

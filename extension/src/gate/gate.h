@@ -44,10 +44,12 @@ extern bool tm_in_gate(void);
 /* The rules inside, so that the primary can refuse a schema change that would break them. */
 extern bool tm_gate_allows_statement(Node *tree);
 extern bool tm_gate_forbids_builtin(Oid function);
+extern bool tm_validates_foreign_key(struct QueryDesc *query);
 
 /*
  * The search path, time zone and custom settings that a new session of this
- * role would have, as DefElems.  "schema" is searched last, if it is valid.
+ * role would have, as DefElems.  If "schema" is valid it is searched after the
+ * role's own, the path means the same whoever uses it, and it prefers no temporary object.
  */
 extern List *tm_settings_of_role(Oid role, Oid schema);
 

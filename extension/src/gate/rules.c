@@ -71,15 +71,20 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 }
 
+bool
+tm_validates_foreign_key(QueryDesc *query)
+{
+	return query->dest->mydest == DestSPI &&
+		(strncmp(query->sourceText, "SELECT fk.", 10) == 0 || strncmp(query->sourceText, "SELECT 1 FROM ", 14) == 0);
+}
+
 /* Does the permitted statement itself run this query, to validate a foreign key or to fill a materialized view? */
 bool
 tm_gate_runs_for_statement(QueryDesc *query)
 {
 	if (tm_gate_permitted() == NULL || tm_in_gated_call())
 		return false;
-	if (query->dest->mydest == DestSPI)
-		return strncmp(query->sourceText, "SELECT fk.", 10) == 0 || strncmp(query->sourceText, "SELECT 1 FROM ", 14) == 0;
-	return query->dest->mydest == DestIntoRel || query->dest->mydest == DestTransientRel;
+	return tm_validates_foreign_key(query) || query->dest->mydest == DestIntoRel || query->dest->mydest == DestTransientRel;
 }
 
 static void

@@ -24,6 +24,7 @@
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+#include "utils/varlena.h"
 
 #include "compat.h"
 #include "gate/gate.h"
@@ -95,6 +96,26 @@ add_stored_settings(List *settings, Relation catalog, Oid database, Oid role)
 	return settings;
 }
 
+/*
+ * An application with a schema for each shard sets its path in each session, so
+ * the table's schema is added.  On the primary the session is a writer's, whose
+ * temporary objects would come first unless the path named them.
+ */
+static char *
+path_for_table(const char *path, Oid role, Oid schema)
+{
+	StringInfoData result;
+	List	   *names;
+	ListCell   *cell;
+
+	initStringInfo(&result);
+	if (SplitIdentifierString(pstrdup(path), ',', &names))
+		foreach(cell, names)
+			appendStringInfo(&result, "%s, ", quote_identifier(strcmp(lfirst(cell), "$user") == 0 ? GetUserNameFromId(role, false) : lfirst(cell)));
+	appendStringInfo(&result, "%s, pg_temp", quote_identifier(get_namespace_name(schema)));
+	return result.data;
+}
+
 List *
 tm_settings_of_role(Oid role, Oid schema)
 {
@@ -113,11 +134,9 @@ tm_settings_of_role(Oid role, Oid schema)
 		settings = add_setting(settings, ordinary_settings[i], GetConfigOptionResetString(ordinary_settings[i]));
 	settings = add_setting(settings, "search_path", DEFAULT_SEARCH_PATH);
 
-	/* An application with a schema for each shard sets its path in each session. */
 	path = find_setting(settings, "search_path");
 	if (OidIsValid(schema))
-		path->arg = (Node *) makeString(psprintf("%s%s%s", defGetString(path), defGetString(path)[0] ? ", " : "",
-												 quote_identifier(get_namespace_name(schema))));
+		path->arg = (Node *) makeString(path_for_table(defGetString(path), role, schema));
 	return settings;
 }
 

@@ -17,6 +17,7 @@
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
 #include "storage/proc.h"
+#include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -162,23 +163,52 @@ tm_indexes_run_code(Relation rel, TmLayout *layout)
 	return code_of(rel, layout)->in_indexes;
 }
 
-/* The table's owner, unless that would lend a superuser's rights to a function that another role can replace. */
+/* A role that is no superuser and owns a domain inside a column's type, or else InvalidOid. */
+static Oid
+author_of_checks(Relation rel)
+{
+	for (int i = 0; i < RelationGetDescr(rel)->natts; i++)
+	{
+		Form_pg_attribute column = TupleDescAttr(RelationGetDescr(rel), i);
+		ListCell   *cell;
+
+		if (column->attisdropped || column->atttypid < FirstNormalObjectId)
+			continue;
+		foreach(cell, tm_types_within(getBaseType(column->atttypid)))
+		{
+			Form_pg_type type = (Form_pg_type) GETSTRUCT(SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(lfirst_oid(cell))));
+
+			if (type->typtype == TYPTYPE_DOMAIN && !superuser_arg(type->typowner))
+				return type->typowner;
+		}
+	}
+	return InvalidOid;
+}
+
+/* The table's owner, unless that would lend a superuser's rights to a function or a check that another role can replace. */
 static Oid
 choose_role(Relation rel, TmCode *code)
 {
 	ListCell   *cell;
+	Oid			author;
 
-	if (superuser_arg(rel->rd_rel->relowner))
-		foreach(cell, code->functions)
-		{
-			Oid			author = author_of(lfirst_oid(cell));
-
-			if (OidIsValid(author) && !superuser_arg(author))
-				return author;
-		}
-	return rel->rd_rel->relowner;
+	if (!superuser_arg(rel->rd_rel->relowner))
+		return rel->rd_rel->relowner;
+	foreach(cell, code->functions)
+	{
+		author = author_of(lfirst_oid(cell));
+		if (OidIsValid(author) && !superuser_arg(author))
+			return author;
+	}
+	author = author_of_checks(rel);
+	return OidIsValid(author) ? author : rel->rd_rel->relowner;
 }
 
+/*
+ * The code never gets rights that the caller lacks.  An application's session
+ * has a say in what runs, through its temporary objects and through the functions
+ * that it has already had compiled.
+ */
 int
 tm_enter_code_of(Relation rel)
 {
@@ -198,7 +228,7 @@ tm_enter_code_of(Relation rel)
 		code->chosen_in = tm_local_xid(MyProc);
 		MemoryContextSwitchTo(caller);
 	}
-	gate = tm_gate_enter(code->role);
+	gate = tm_gate_enter(has_privs_of_role(GetUserId(), code->role) ? code->role : GetUserId());
 	tm_gate_take_settings(code->settings);
 	return gate;
 }

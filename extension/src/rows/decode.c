@@ -10,9 +10,12 @@
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
+#include "utils/timestamp.h"
 
 #include "gate/gate.h"
 #include "rows/image.h"
+
+#define END_OF_TIME "294277-01-01 00:00:00"
 
 static void
 malformed(const char *detail)
@@ -151,7 +154,7 @@ tm_server_string(TmBytes text)
 static bool
 is_string_type(Oid type)
 {
-	return type == VARCHAROID || type == BPCHAROID || type == JSONOID;
+	return type == VARCHAROID || type == BPCHAROID;
 }
 
 /* Reads up to 18 digits and a sign, which cannot overflow. */
@@ -196,7 +199,14 @@ tm_parse_value(TmColumn *column, TmBytes text)
 	if (column->type == INT4OID && tm_parse_integer(text, &integer) && integer == (int32) integer)
 		return Int32GetDatum((int32) integer);
 	text = stored_text(text);
-	if (column->type == TEXTOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
+
+	/* Rounding to fewer digits takes the last time that PostgreSQL reads to the first that it does not. */
+	if ((column->type == TIMESTAMPOID || column->type == TIMESTAMPTZOID) && text.length >= strlen(END_OF_TIME) &&
+		memcmp(text.data, END_OF_TIME, strlen(END_OF_TIME)) == 0)
+		return TimestampGetDatum(END_TIMESTAMP);
+
+	/* Functions can nest json more deeply than its input function has stack for. */
+	if (column->type == TEXTOID || column->type == JSONOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
 	if (OidIsValid(column->checked_in))
 		return parse_in_gate(column, text);

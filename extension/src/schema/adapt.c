@@ -254,6 +254,51 @@ drop_roles(DropRoleStmt *drop)
 	return lappend(statements, drop);
 }
 
+static bool
+family_has_rows(Oid relid)
+{
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	bool		found = false;
+	ListCell   *cell;
+
+	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
+		if (!found && get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION)
+		{
+			Relation	rel = table_open(lfirst_oid(cell), NoLock);
+			TableScanDesc scan = table_beginscan(rel, snapshot, 0, NULL);
+			TupleTableSlot *slot = table_slot_create(rel, NULL);
+
+			found = table_scan_getnextslot(scan, ForwardScanDirection, slot);
+			ExecDropSingleTupleTableSlot(slot);
+			table_endscan(scan);
+			table_close(rel, NoLock);
+		}
+	UnregisterSnapshot(snapshot);
+	return found;
+}
+
+/*
+ * A USING clause leaves nothing in the catalogs, so it may name a temporary
+ * function.  The table is empty here whenever that clause computes anything.
+ */
+static void
+forget_conversions(AlterTableStmt *alter, Oid relid)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		ColumnDef  *column = (ColumnDef *) command->def;
+
+		if (command->subtype == AT_AlterColumnType && column->raw_default != NULL && !family_has_rows(relid))
+		{
+			column->raw_default = (Node *) makeNode(A_Const);
+			((A_Const *) column->raw_default)->isnull = true;
+		}
+	}
+}
+
 static void
 adapt_alter_table(AlterTableStmt *alter, const char *bound)
 {
@@ -299,6 +344,8 @@ tm_adapt_statement(Node *tree, const char *bound)
 			break;
 		case T_AlterTableStmt:
 			adapt_alter_table((AlterTableStmt *) tree, bound);
+			if (OidIsValid(relid) && ((AlterTableStmt *) tree)->objtype == OBJECT_TABLE)
+				forget_conversions((AlterTableStmt *) tree, relid);
 			break;
 		case T_CreateStmt:
 		case T_CreateForeignTableStmt:

@@ -91,6 +91,19 @@ is_evaluating(void)
 	return tm_statement_in_progress() != NULL && !change->logged && !creating_extension && !runs_a_query(statement);
 }
 
+/*
+ * Is it a check or a default that is being evaluated, with the rows that the
+ * standby will have too?  A change of type is not: see forget_conversions.
+ */
+bool
+tm_statement_evaluates_on_standby(void)
+{
+	if (!is_evaluating() || tm_partition_command(statement->tree) != NULL)
+		return false;
+	return IsA(statement->tree, AlterDomainStmt) ||
+		(IsA(statement->tree, AlterTableStmt) && (change->emptied == NIL || !tm_has_subcommand(statement->tree, AT_AlterColumnType)));
+}
+
 static void
 run(Utility *utility)
 {
@@ -188,6 +201,9 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		tm_refuse_collation_import();
 	if (access == OAT_FUNCTION_EXECUTE && is_evaluating() && tm_gate_forbids_builtin(object))
 		tm_note_nested(statement, psprintf("calls %s()", get_func_name(object)));
+	if (access == OAT_FUNCTION_EXECUTE && (object == F_CURRENT_SETTING_TEXT || object == F_CURRENT_SETTING_TEXT_BOOL) &&
+		tm_statement_evaluates_on_standby() && statement->event_trigger == NULL)
+		statement->reads_settings = true;
 	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
 		return;
 

@@ -1,6 +1,6 @@
 /*
  * contents.c
- *		Empties what only a primary fills: unlogged tables and materialized views.
+ *		What only a primary fills: unlogged tables and materialized views.
  *
  * Their rows never reach the log.  A server that was once the primary still has
  * them, and would show them again, months old, after the next handoff.
@@ -10,6 +10,7 @@
 #include "access/table.h"
 #include "catalog/heap.h"
 #include "commands/matview.h"
+#include "nodes/makefuncs.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
@@ -17,6 +18,7 @@
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_discard_contents);
+PG_FUNCTION_INFO_V1(tidemark_refresh_view);
 
 /*
  * Takes one step, and runs none of an application's code.  The files are cut
@@ -38,5 +40,23 @@ tidemark_discard_contents(PG_FUNCTION_ARGS)
 	else
 		heap_truncate_one_rel(rel);
 	table_close(rel, NoLock);
+	PG_RETURN_VOID();
+}
+
+/*
+ * REFRESH MATERIALIZED VIEW without event triggers, which would run as our
+ * superuser under the owner's search path.  session_replication_role would
+ * silence them too, but also the foreign keys and triggers of any table that the
+ * view's functions write to.
+ */
+Datum
+tidemark_refresh_view(PG_FUNCTION_ARGS)
+{
+	Relation	view = table_open(PG_GETARG_OID(0), AccessExclusiveLock);
+	RefreshMatViewStmt *refresh = makeNode(RefreshMatViewStmt);
+
+	refresh->relation = makeRangeVar(get_namespace_name(RelationGetNamespace(view)), pstrdup(RelationGetRelationName(view)), -1);
+	table_close(view, NoLock);
+	tm_refresh_view(refresh, "REFRESH MATERIALIZED VIEW");
 	PG_RETURN_VOID();
 }

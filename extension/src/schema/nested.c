@@ -58,8 +58,9 @@ tm_check_nested(TmStatement *statement)
 {
 	if (statement->nested_deed != NULL)
 		tm_refuse(psprintf("a schema change that calls a function that %s", statement->nested_deed),
-				  "The standby would call the function again, and does not let it change anything.",
-				  "Call the function in a statement of its own.");
+				  "The standby would call the function again. There it can change nothing, and has no temporary objects, "
+				  "no excluded schemas, and no rows in unlogged tables or materialized views.",
+				  "Call the function in a statement of its own, or add the check as NOT VALID.");
 }
 
 void

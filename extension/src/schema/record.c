@@ -246,12 +246,29 @@ computed_bound(Node *tree)
 	return NULL;
 }
 
+/* Nobody can tell which settings a function read, so this adds all the custom ones.  "settings" is the last member. */
+static char *
+with_custom_settings(const char *environment)
+{
+	int			count;
+	struct config_generic **settings = tm_settings(&count);
+	StringInfoData json;
+
+	initStringInfo(&json);
+	appendBinaryStringInfo(&json, environment, strlen(environment) - 1);
+	for (int i = 0; i < count; i++)
+		if ((settings[i]->flags & GUC_CUSTOM_PLACEHOLDER) && pg_strncasecmp(settings[i]->name, "tidemark.", 9) != 0)
+			put_member(&json, settings[i]->name, GetConfigOption(settings[i]->name, false, false));
+	appendStringInfoChar(&json, '}');
+	return json.data;
+}
+
 static StringInfo
 record_text(TmStatement *statement)
 {
 	char	   *without_password = with_password(statement, "PASSWORD NULL");
 	StringInfo	json = begin_record(without_password ? without_password : with_version(statement),
-									statement->environment);
+									statement->reads_settings ? with_custom_settings(statement->environment) : statement->environment);
 
 	if (without_password != NULL)
 	{
@@ -283,18 +300,6 @@ tm_note_of_role_change(TmStatement *statement)
 		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
 				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
 	return psprintf("{%s}", json->data);
-}
-
-static bool
-has_subcommand(Node *tree, AlterTableType type)
-{
-	ListCell   *cell;
-
-	if (IsA(tree, AlterTableStmt))
-		foreach(cell, ((AlterTableStmt *) tree)->cmds)
-			if (lfirst_node(AlterTableCmd, cell)->subtype == type)
-				return true;
-	return false;
 }
 
 /* Adds the JSON that a query gives for these objects, unless it is NULL. */
@@ -417,10 +422,10 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		put_order(json, "index_order", psprintf("SELECT tidemark.copied_index_order(%u, $2)::text", relid), NIL, like_sources(tree));
 	else if (IsA(tree, AlterTableStmt) || IsA(tree, IndexStmt) || IsA(tree, CreateStmt))
 		put_order(json, "index_order", "SELECT tidemark.index_order($1, $2, $3)::text", statement->created, statement->altered);
-	if (has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
+	if (tm_has_subcommand(tree, AT_AlterColumnType) && statement->created != NIL)
 		put_order(json, "rebuild_order", "SELECT tidemark.rebuild_order($1, $2)::text", statement->created, NIL);
 	/* A partition that is half detached here has other constraints on the standby, so the counts would differ. */
-	if ((IsA(tree, DropStmt) || has_subcommand(tree, AT_DropConstraint) || has_subcommand(tree, AT_DropColumn)) &&
+	if ((IsA(tree, DropStmt) || tm_has_subcommand(tree, AT_DropConstraint) || tm_has_subcommand(tree, AT_DropColumn)) &&
 		statement->half_detached == NIL)
 		put_member(json, "dropped_constraints", psprintf("%d", statement->dropped_constraints));
 	if (tm_is_concurrent(tree) && IsA(tree, AlterTableStmt))

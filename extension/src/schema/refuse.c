@@ -18,11 +18,14 @@
 #include "commands/extension.h"
 #include "commands/trigger.h"
 #include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 
 #include "rows/rows.h"
 #include "schema/schema.h"
+#include "source/source.h"
 #include "tidemark.h"
 
 void
@@ -190,4 +193,6 @@ tm_check_after(TmStatement *statement)
 	}
 	tm_check_half_detached(statement);
 	tm_check_nested(statement);
+	if (IsA(statement->tree, AlterDomainStmt) && ((AlterDomainStmt *) statement->tree)->subtype == 'C')
+		tm_admit_holders_of(typenameTypeId(NULL, makeTypeNameFromNameList(((AlterDomainStmt *) statement->tree)->typeName)));
 }

@@ -64,6 +64,7 @@ typedef struct TmStatement
 	int			dropped_constraints;	/* replicated ones */
 	FmgrInfo   *event_trigger;	/* the one that it has fired and that is running */
 	char	   *nested_deed;	/* the first change that one of its expressions made */
+	bool		reads_settings; /* one of its expressions called current_setting() */
 	char	   *former_version; /* of the extension that it updates */
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
@@ -93,6 +94,7 @@ typedef struct TmChange
 /* capture.c */
 extern bool tm_is_captured(void);
 extern TmStatement *tm_statement_in_progress(void);
+extern bool tm_statement_evaluates_on_standby(void);
 extern void tm_lock_schema_changes(void);
 extern void tm_unlock_schema_changes(void);
 extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql);
@@ -105,6 +107,7 @@ extern bool tm_is_schema_change(Node *tree);
 extern List *tm_target_relations(Node *tree);
 extern bool tm_is_built_in(Oid class, Oid object);
 extern PartitionCmd *tm_partition_command(Node *tree);
+extern bool tm_has_subcommand(Node *tree, AlterTableType type);
 extern bool tm_is_concurrent(Node *tree);
 extern bool tm_names_only_local_relations(Node *tree);
 extern int	tm_statement_scope(Node *tree);

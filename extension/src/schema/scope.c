@@ -51,6 +51,18 @@ tm_partition_command(Node *tree)
 	return command && command->def && IsA(command->def, PartitionCmd) ? (PartitionCmd *) command->def : NULL;
 }
 
+bool
+tm_has_subcommand(Node *tree, AlterTableType type)
+{
+	ListCell   *cell;
+
+	if (IsA(tree, AlterTableStmt))
+		foreach(cell, ((AlterTableStmt *) tree)->cmds)
+			if (lfirst_node(AlterTableCmd, cell)->subtype == type)
+				return true;
+	return false;
+}
+
 /* Does it run as several transactions? */
 bool
 tm_is_concurrent(Node *tree)

@@ -13,9 +13,6 @@
 #include "access/relation.h"
 #include "access/table.h"
 #include "access/xact.h"
-#include "catalog/catalog.h"
-#include "catalog/dependency.h"
-#include "catalog/namespace.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -23,9 +20,10 @@
 #include "catalog/pg_ts_config.h"
 #include "catalog/pg_ts_dict.h"
 #include "catalog/pg_type.h"
-#include "commands/extension.h"
 #include "executor/executor.h"
+#include "miscadmin.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "utils/array.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -112,19 +110,6 @@ tm_begin_admission(Relation rel)
 	return admission;
 }
 
-/* Tidemark's own objects are not replicated, but every server has them. */
-static bool
-is_local(Oid class, Oid object)
-{
-	if (class == RelationRelationId && IsToastNamespace(get_rel_namespace(object)))
-		return true;
-	if (tm_object_scope(class, object) != TM_LOCAL)
-		return false;
-	if (class == NamespaceRelationId)
-		return object != get_namespace_oid("tidemark", false);
-	return getExtensionOfObject(class, object) != get_extension_oid("tidemark", false);
-}
-
 /* Does the value name anything that the standby lacks, or has under another name? */
 static bool
 names_local_object(Oid type, Datum value)
@@ -134,7 +119,7 @@ names_local_object(Oid type, Datum value)
 	type = getBaseType(type);
 	for (int i = 0; i < lengthof(naming_types); i++)
 		if (type == naming_types[i][0])
-			return is_local(naming_types[i][1], DatumGetObjectId(value));
+			return tm_standby_lacks(naming_types[i][1], DatumGetObjectId(value));
 	if (type_is_array(type))
 	{
 		ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, NULL);
@@ -159,24 +144,33 @@ names_local_object(Oid type, Datum value)
 	return found;
 }
 
-/* Writes a value as text and reads it back as the table's owner.  Gives NULL, or what went wrong. */
+/*
+ * Writes a value as text and reads it back.  Gives NULL, or what went wrong.
+ * Only PostgreSQL's own code gets the owner's rights from here: a domain's checks
+ * go through tm_enter_code_of, which must see who is writing.
+ */
 static const char *
 try_round_trip(Relation rel, TmColumn *column, Datum value)
 {
 	MemoryContext memory = CurrentMemoryContext;
 	const char *volatile failure = NULL;
+	bool		runs_code = OidIsValid(column->checked_in);
 
 	PG_TRY();
 	{
-		int			gate = tm_gate_enter(rel->rd_rel->relowner);
+		int			gate = tm_gate_enter(runs_code ? GetUserId() : rel->rd_rel->relowner);
 
 		(void) tm_fix_settings();
+		if (runs_code)
+			tm_begin_lacking();
 		if (!tm_value_reads_back(column, value))
 			failure = "it reads back as another value";
+		tm_end_lacking();
 		tm_gate_leave(gate);
 	}
 	PG_CATCH();
 	{
+		tm_end_lacking();
 		failure = tm_take_error(memory);
 	}
 	PG_END_TRY();
@@ -256,7 +250,7 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 
 	/* A row that is all on its page is small, however well it is compressed. */
 	if ((admission->doubtful || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
-		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetXmin(stored.t_data)))
+		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(stored.t_data)))	/* COPY may have frozen it */
 		copy = heap_copytuple(&stored);
 	ReleaseBuffer(buffer);
 	if (copy == NULL)
@@ -304,6 +298,30 @@ tm_admit_table(Oid relid, int64 limit)
 		MemoryContextDelete(memory);
 	}
 	relation_close(rel, NoLock);
+}
+
+/* A check that is NOT VALID spares the old values in a column of the domain, but not those inside another type. */
+void
+tm_admit_holders_of(Oid domain)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", domain))
+	{
+		Relation	rel = try_relation_open(lfirst_oid(cell), AccessShareLock);
+		TmLayout   *layout = rel ? tm_layout(rel) : NULL;
+		bool		holds = false;
+
+		for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
+			holds |= list_member_oid(tm_types_within(layout->columns[i].type), domain);
+		if (rel != NULL)
+			relation_close(rel, AccessShareLock);
+		if (holds)
+		{
+			LockRelationOid(lfirst_oid(cell), ShareLock);
+			tm_admit_table(lfirst_oid(cell), PG_INT64_MAX);
+		}
+	}
 }
 
 /* A table that is in use before Tidemark is should be refused by "tidemark init", and not at its next write. */

@@ -9,6 +9,7 @@
  *
  * admit.c		the checks of one row
  * trial.c		runs its indexes' functions as the standby will
+ * lacking.c	notices code that uses what only the primary has
  * writes.c		has each row that a query stores checked
  * copied.c		and each that COPY stores
  */
@@ -35,6 +36,9 @@ extern void tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer ti
 /* Checks up to "limit" of the rows that a tracked table holds. */
 extern void tm_admit_table(Oid relid, int64 limit);
 
+/* Checks every row that has a value of this domain inside an array, a range or a composite value. */
+extern void tm_admit_holders_of(Oid domain);
+
 /* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
 #define TM_SAMPLE_ROWS 100
 
@@ -44,6 +48,10 @@ extern TmTrial *tm_begin_trial(Relation rel);
 extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
 pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
 extern char *tm_take_error(MemoryContext memory);
+extern bool tm_standby_lacks(Oid class, Oid object);
+extern void tm_begin_lacking(void);
+extern void tm_end_lacking(void);	/* also after an error */
+extern void tm_lacking_init(void);
 extern void tm_copied_init(void);
 
 #endif							/* TIDEMARK_SOURCE_H */

@@ -14,7 +14,6 @@
 #include "executor/executor.h"
 #include "optimizer/optimizer.h"
 #include "utils/builtins.h"
-#include "utils/guc_tables.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
@@ -97,57 +96,16 @@ evaluate(TmTrial *trial, TupleTableSlot *row)
 	ResetExprContext(trial->context);
 }
 
-static const char *
-show_hidden_setting(void)
-{
-	ereport(ERROR,
-			(errcode(ERRCODE_UNDEFINED_OBJECT),
-			 errmsg("it reads a custom setting that only this session has")));
-}
-
-/*
- * A custom setting cannot be removed from a session, so it is made to fail when
- * it is read.  Those that the gate has set for the owner are left alone.
- */
-static List *
-hide_session_settings(void)
-{
-	int			count;
-	struct config_generic **settings = tm_settings(&count);
-	List	   *hidden = NIL;
-
-	for (int i = 0; i < count; i++)
-	{
-		struct config_string *setting = (struct config_string *) settings[i];
-
-		if ((setting->gen.flags & GUC_CUSTOM_PLACEHOLDER) && setting->show_hook == NULL &&
-			(setting->gen.stack == NULL || setting->gen.stack->state != GUC_SAVE))
-			hidden = lappend(hidden, setting);
-	}
-	for (int i = 0; i < list_length(hidden); i++)
-		((struct config_string *) list_nth(hidden, i))->show_hook = show_hidden_setting;
-	return hidden;
-}
-
-static void
-reveal_settings(List *hidden)
-{
-	ListCell   *cell;
-
-	foreach(cell, hidden)
-		((struct config_string *) lfirst(cell))->show_hook = NULL;
-}
-
 /* With no row, this only loads the expressions, which calls the functions whose arguments are constant. */
 void
 tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 {
 	MemoryContext memory = CurrentMemoryContext;
 	int			gate = tm_enter_code_of(rel);
-	List	   *hidden = hide_session_settings();
 
 	PG_TRY();
 	{
+		tm_begin_lacking();
 		if (trial->context == NULL)
 			prepare_indexes(trial, rel);
 		if (row != NULL)
@@ -155,12 +113,12 @@ tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 	}
 	PG_CATCH();
 	{
-		reveal_settings(hidden);
+		tm_end_lacking();
 		tm_refuse_row(rel, psprintf("A function in one of its indexes would fail on the standby: %s.", tm_take_error(memory)),
-					  "There it runs as the table's owner, with that role's default settings, and cannot write. "
+					  "There it runs as the table's owner, with that role's default settings, cannot write, and finds no rows in unlogged tables or materialized views. "
 					  "Give the function a SET search_path, and define its custom settings with ALTER DATABASE ... SET.");
 	}
 	PG_END_TRY();
-	reveal_settings(hidden);
+	tm_end_lacking();
 	tm_gate_leave(gate);
 }

@@ -27,6 +27,9 @@
 #include "source/source.h"
 #include "tidemark.h"
 
+/* The parser gives this form only to calls of PostgreSQL's own functions, such as EXTRACT. */
+#define PLANNERS_CALL COERCE_SQL_SYNTAX
+
 static planner_hook_type next_planner;
 
 /* What one call of admit() in one query knows about a table. */
@@ -57,7 +60,11 @@ find_target(FmgrInfo *call, Relation rel)
 	return target;
 }
 
-/* Any role can call this.  It learns nothing, since only a row that its own transaction stored is looked at. */
+/*
+ * Any role can call this, but only the planner's own call does anything.  What a
+ * call keeps about a table is right only while a query is writing to it, and an
+ * application's call could outlive an ALTER TABLE.
+ */
 PG_FUNCTION_INFO_V1(tidemark_admit);
 Datum
 tidemark_admit(PG_FUNCTION_ARGS)
@@ -65,6 +72,10 @@ tidemark_admit(PG_FUNCTION_ARGS)
 	ItemPointer tid = (ItemPointer) PG_GETARG_POINTER(1);
 	Relation	rel;
 	Target	   *target;
+	FuncExpr   *call = (FuncExpr *) fcinfo->flinfo->fn_expr;
+
+	if (call == NULL || !IsA(call, FuncExpr) || call->funcformat != PLANNERS_CALL)
+		PG_RETURN_BOOL(true);
 
 	/* Asking for the invalid block would add one to the table. */
 	if (!ItemPointerIsValid(tid) || !BlockNumberIsValid(ItemPointerGetBlockNumber(tid)) ||
@@ -118,7 +129,7 @@ add_check(Query *query)
 	check->qual = (Node *) makeFuncExpr(function, BOOLOID,
 										list_make2(makeVar(target, TableOidAttributeNumber, OIDOID, -1, InvalidOid, 0),
 												   makeVar(target, SelfItemPointerAttributeNumber, TIDOID, -1, InvalidOid, 0)),
-										InvalidOid, InvalidOid, COERCE_EXPLICIT_CALL);
+										InvalidOid, InvalidOid, PLANNERS_CALL);
 	query->withCheckOptions = lappend(query->withCheckOptions, check);
 }
 
@@ -140,4 +151,5 @@ tm_source_init(void)
 	next_planner = planner_hook;
 	planner_hook = plan;
 	tm_copied_init();
+	tm_lacking_init();
 }

@@ -2,6 +2,7 @@ package reign
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -117,7 +118,7 @@ func refresh(ctx context.Context, env lease.Env, view uint32) error {
 		return err
 	}
 	began := time.Now()
-	for _, sql := range slices.Concat([]string{`SET session_replication_role = replica`}, settings, []string{`REFRESH MATERIALIZED VIEW ` + names[0]}) {
+	for _, sql := range append(settings, fmt.Sprintf(`SELECT tidemark.refresh_view(%d::pg_catalog.oid)`, view)) {
 		if _, err := conn.Exec(ctx, sql); err != nil {
 			return err
 		}
