@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -56,8 +57,12 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 	if d.config.Cluster(fleet.ClusterName(to)).Name == "" {
 		return false, problem.New(problem.BadConfig, "cannot force a failover without --to").WithHint("Give --to the name of the cluster that has survived.")
 	}
-	if _, err := d.store.Role(ctx); !problem.Has(err, problem.Unreachable) {
-		return true, nil // there is nothing to force
+	// An earlier run may have stopped anywhere. Once it has made the new etcd, that has a quorum, at first with no records.
+	if role, err := d.store.Role(ctx); !problem.Has(err, problem.Unreachable) && !problem.Has(err, store.NotInitialised) {
+		if err != nil || c.dryRun {
+			return true, err
+		}
+		return true, o.resumeForced(cmd, d.store, role, fleet.ClusterName(to))
 	}
 	lost := d.config.Clusters[0].Name
 	if string(lost) == to {
@@ -82,14 +87,43 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 	}
 	o.forced = newRebuildResult(plan, result)
 	builder.Say("waiting for the agents of %s to find the new etcd", to)
-	away, err := o.awaitAgents(ctx, result.Role, fleet.ClusterName(to))
-	// The secured watermark went with the old etcd, so only the nodes themselves can say how far there is to catch up.
-	if accepted, _ := cmd.Flags().GetBool("accept-loss"); err == nil && len(away) > 0 && !accepted {
-		return false, problem.New(problem.Refused, "cannot fail over without --accept-loss: the agent of %s in %q is away", handoff.NameNodes(away), to).
-			WithDetail("etcd has been rebuilt. What the standby has received and not applied cannot be caught up without that agent.").
-			WithHint(`Start it, and run "tidemark failover --to %s". Or pass --accept-loss.`, to)
+	return true, o.requireAgents(cmd, result.Role, fleet.ClusterName(to))
+}
+
+// resumeForced does what remains of --force once etcd has its records. That is nothing, unless a rebuild has just written them.
+func (o *options) resumeForced(cmd *cobra.Command, etcd *store.Store, role fleet.Role, to fleet.ClusterName) error {
+	justRebuilt := role.FirstNumber != 0 && role.Epoch == role.Identity.Since && role.Standby == to
+	justPromoted := role.Epoch == role.Identity.Since+1 && role.Reign == role.Epoch && role.Primary == to
+	if role.Identity.Forced && (justRebuilt || justPromoted) {
+		// The run that left the gap in the numbers may not have lived to report it.
+		point, known, err := etcd.LastBefore(cmd.Context(), role.FirstNumber)
+		if err != nil {
+			return err
+		}
+		if known {
+			lost := role.Primary
+			if justPromoted {
+				lost = role.Standby
+			}
+			o.forced = &rebuildResult{Primary: lost, Epoch: role.Identity.Since, Point: point, FirstNumber: role.FirstNumber, Identity: role.Identity.ID}
+		}
 	}
-	return true, err
+	if !justRebuilt || role.Phase != fleet.Open {
+		return nil
+	}
+	return o.requireAgents(cmd, role, to)
+}
+
+// requireAgents refuses to go on unasked without an agent of the standby. The secured watermark went with the old etcd, so only
+// the nodes themselves can say how far there is to catch up.
+func (o *options) requireAgents(cmd *cobra.Command, role fleet.Role, to fleet.ClusterName) error {
+	away, err := o.awaitAgents(cmd.Context(), role, to)
+	if accepted, _ := cmd.Flags().GetBool("accept-loss"); err == nil && len(away) > 0 && !accepted {
+		return problem.New(problem.Refused, "cannot fail over without --accept-loss: the agent of %s in %q is away", handoff.NameNodes(away), to).
+			WithDetail("etcd has been rebuilt. What the standby has received and not applied cannot be caught up without that agent.").
+			WithHint("Start it, and run this again. Or add --accept-loss.")
+	}
+	return err
 }
 
 // awaitAgents waits until each node of a cluster has been admitted again, which is when its agent is at work. It gives the

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -37,11 +39,20 @@ func (s *Store) ChooseFounder(ctx context.Context, lostSites []string) (string, 
 		WithHint(`Start "tidemark witness" for a member, with an empty disk if need be. If etcd is your own, start a new, empty one at its addresses.`)
 }
 
-// Found has a member give up its data, and start a new etcd of which it is the only member.
+// Found has a member give up its data, and start a new etcd of which it is the only member. It does so by starting
+// again, which can cut off its answer: after an error that is wire.Unanswered, the order may have been taken.
 func (s *Store) Found(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*requestTimeout)
 	defer cancel()
 	m := s.members[slices.IndexFunc(s.members, func(m member) bool { return m.Name == name })]
 	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{})
 	return wire.FromStatus(err)
+}
+
+// IsMinority reports whether the etcd that answers has no more than half of the configured members, as one has after Found.
+func (s *Store) IsMinority(ctx context.Context) (bool, error) {
+	return ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (bool, error) {
+		list, err := c.MemberList(ctx)
+		return err == nil && 2*len(list.Members) <= len(s.members), err
+	})
 }

@@ -111,6 +111,20 @@ func (s *Store) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Ma
 	return markers, nil
 }
 
+// LastBefore gives the number of the sync point before the gap that ends at first. It is not known once the marker after the gap
+// has been trimmed.
+func (s *Store) LastBefore(ctx context.Context, first uint64) (number uint64, known bool, err error) {
+	head, err := s.Head(ctx)
+	if err != nil || head.Number < first {
+		return head.Number, err == nil, err
+	}
+	var next fleet.Marker
+	if revision, err := s.get(ctx, s.markerKey(first), &next); err != nil || revision == 0 {
+		return 0, false, err
+	}
+	return next.Predecessor(), true, nil
+}
+
 // TrimMarkers removes the markers below a number. The caller must know that they are kept elsewhere.
 func (s *Store) TrimMarkers(ctx context.Context, below uint64) error {
 	_, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpDelete(s.markerKey(0), clientv3.WithRange(s.markerKey(below)))})

@@ -53,6 +53,10 @@ func rebuildScenarios() []Scenario {
 		Setup: shortLeases,
 		Play:  repeat(copying(nothing, forcedFailover)),
 	}, {
+		Name: "interrupted-force", Summary: "a forced failover is killed before and after it writes the new etcd's records, and is run again",
+		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: shortLeases,
+		Play: repeat(copying(nothing, interruptedForce)),
+	}, {
 		Name: "etcd-majority", Summary: "the standby's region is down, the witness has lost its disk, and the primary goes on after a rebuild without them",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: shortLeases,
 		Play: repeat(copying(nothing, standbyAndWitnessLost)),
@@ -282,6 +286,29 @@ func forcedFailover(ctx context.Context, r *Run) error {
 		return errors.Join(r.expectFenced(ctx, old, time.Second), err)
 	}
 	if err := errors.Join(r.expectFenced(ctx, old, 3*time.Second), r.expectCommits(ctx), r.Rejoin(ctx, failover)); err != nil {
+		return err
+	}
+	return r.awaitWholeEtcd(ctx)
+}
+
+// interruptedForce leaves first an etcd with a quorum and no records, and then one whose records still name the lost primary.
+func interruptedForce(ctx context.Context, r *Run) error {
+	old, survivor := r.Primary(), r.Standby()
+	r.Fault("interrupted-force", "from "+old)
+	if err := r.Lab.Kill(ctx, old, topology.Witness); err != nil {
+		return err
+	}
+	for _, step := range []string{"writing the records", "waiting for the agents"} {
+		if err := r.Interrupt(ctx, survivor, step, "failover", "--yes", "--force", "--to", survivor); err != nil {
+			return err
+		}
+		r.Logf("the forced failover was killed while %s", step)
+	}
+	failover, err := r.Handoff(ctx, "failover", "--force")
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.expectCommits(ctx), r.Rejoin(ctx, failover)); err != nil {
 		return err
 	}
 	return r.awaitWholeEtcd(ctx)

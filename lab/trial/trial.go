@@ -4,6 +4,7 @@
 package trial
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,6 +141,27 @@ func (t *Trial) Tidemark(ctx context.Context, site string, result any, args ...s
 		return fmt.Errorf("tidemark %s: %w: %s %s", args[0], err, out, complaints.Bytes())
 	}
 	return nil
+}
+
+// Interrupt runs a command at a site, and kills it as soon as it prints a line that contains a text.
+func (t *Trial) Interrupt(ctx context.Context, site, at string, args ...string) error {
+	cmd := exec.CommandContext(ctx, t.program, slices.Concat([]string{"-c", t.Lab.SiteConfigPath(site)}, args, []string{"--json"})...)
+	commentary, err := cmd.StderrPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	var said []string
+	for lines := bufio.NewScanner(commentary); lines.Scan(); said = append(said, lines.Text()) {
+		if strings.Contains(lines.Text(), at) {
+			err := cmd.Process.Kill()
+			_ = cmd.Wait() // it reports the kill
+			return err
+		}
+	}
+	return fmt.Errorf("tidemark %s ended (%v) before it said %q: %s", args[0], cmd.Wait(), at, strings.Join(said, "\n"))
 }
 
 // AddHandoff notes that the primary changed. The oracle takes any other write on the standby for a stale one.

@@ -31,10 +31,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// foundTimeout bounds the wait for an etcd that has been made anew to elect its leader.
-const foundTimeout = time.Minute
+const (
+	// foundTimeout bounds the wait for an etcd that has been made anew to elect its leader.
+	foundTimeout = time.Minute
+	// orderAgainAfter is how long a member has to show a new etcd, if its answer to the order was lost.
+	orderAgainAfter = 15 * time.Second
+)
 
 // Rebuilder is one run of the command.
 type Rebuilder struct {
@@ -251,8 +256,9 @@ func (b Rebuilder) found(ctx context.Context) (*store.Store, error) {
 		return nil, err
 	}
 	b.Say("making a new etcd on member %s; the others join it when they can", founder)
-	if err := b.Store.Found(ctx, founder); err != nil {
-		return nil, err
+	unanswered, ordered := b.Store.Found(ctx, founder), time.Now()
+	if unanswered != nil && !wire.Unanswered(unanswered) {
+		return nil, unanswered
 	}
 	only := *b.Config
 	only.Etcd = slices.DeleteFunc(slices.Clone(only.Etcd), func(m config.EtcdMember) bool { return m.Name != founder })
@@ -272,6 +278,9 @@ func (b Rebuilder) found(ctx context.Context) (*store.Store, error) {
 			return etcd, nil
 		}
 		etcd.Close()
+		if unanswered != nil && time.Since(ordered) > orderAgainAfter {
+			unanswered, ordered = b.Store.Found(ctx, founder), time.Now() // one that has a quorum by now refuses
+		}
 	}
 	return nil, problem.New(problem.Unreachable, "could not reach the new etcd on member %q", founder).WithHint("Read that member's log, and run this again.")
 }
@@ -281,6 +290,12 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 		result.Known = chain[len(chain)-1]
 	}
 	role.Identity.Forced = role.Identity.Forced || !e.quorum
+	if !role.Identity.Forced && e.etcd.Role.Epoch == 0 {
+		// An earlier run may have made this etcd and stopped. Unless it is marked as forced, it could give no leases.
+		if role.Identity.Forced, err = etcd.IsMinority(ctx); err != nil {
+			return result, err
+		}
+	}
 	contents := e.contents(role)
 	if len(contents.Markers) > 0 {
 		result.Head = contents.Markers[len(contents.Markers)-1]
