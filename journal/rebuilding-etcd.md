@@ -65,8 +65,17 @@ round trips to the far servers. A forced failover with a lease of 3 s took 34 an
   now tries a durable write on every leader before it changes anything.
 - In one run of `lost-etcd` a follower had printed three sync points that the rebuild then skipped. etcd had died between telling its
   watchers and answering the coordinator, so no node was told. We had expected that only after a crash of the standby. Coordinators now
-  watch the ledger too, and a rebuild takes up what they saw. It does not take what they merely proposed, since a successor may have
-  published another marker under that number. We did not measure the cost of that watch, which is on no path of a sync point.
+  watch the ledger too, and a rebuild takes up what they saw. We did not measure the cost of that watch, which is on no path of a sync
+  point. It still leaves a race, which we found by reading and have not seen: a member can die between telling a follower and telling a
+  coordinator. Only the proposer is sure to know a marker before anybody else. We had ruled proposals out, since a successor may have
+  published another marker under the same number. But that can be excluded without terms or clocks: if every coordinator of the standby
+  has been running since before the head was published, their proposals are all that there were. A rebuild now takes one that has no rival.
+- On a loaded machine a forced failover ended with "EOF", and every repeat with `not_initialised`. The member that was ordered to found the
+  new etcd had restarted before its answer was out. The repeat found a quorum, and took that to mean that there was nothing to force. We
+  had claimed that the command could be interrupted anywhere, and had never interrupted it. Behind that lay two more faults, found by
+  reading. A repeat did not mark the etcd of one member as forced, so it would have been refused every lease. And a repeat after the records
+  were written did not wait for the standby's agents, so it could have left spooled changes behind without `--accept-loss`. The scenario
+  `interrupted-force` now kills the command at both places.
 - A sole member took about 3 s to restart, half of it waiting for peers that might know a later disk. With a lease of 3 s, a node was
   fenced for a second. `status` said so truly, and the oracle called it wrong because the pause was under its threshold. The oracle now looks
   at refused probes too.

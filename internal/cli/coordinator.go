@@ -30,6 +30,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 	service.Register(server)
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
+	c.OnPropose = service.NoteProposal
 	c.OnPublish = func(m fleet.Marker) {
 		newest.Store(wire.NewMarker(m))
 		observe(m)

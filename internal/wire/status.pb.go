@@ -99,6 +99,8 @@ type ProcessStatus struct {
 	Publishing bool `protobuf:"varint,13,opt,name=publishing,proto3" json:"publishing,omitempty"`
 	// The last sync points that etcd has shown it, if they were asked for.
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
+	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
+	ProposedPoints []*Marker `protobuf:"bytes,61,rep,name=proposed_points,json=proposedPoints,proto3" json:"proposed_points,omitempty"`
 	// The secured watermark that it last stored in etcd, in the reign of its role record, or 0. Callers use it while etcd is away.
 	Secured       int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -271,6 +273,13 @@ func (x *ProcessStatus) GetPublishing() bool {
 func (x *ProcessStatus) GetRecentPoints() []*Marker {
 	if x != nil {
 		return x.RecentPoints
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetProposedPoints() []*Marker {
+	if x != nil {
+		return x.ProposedPoints
 	}
 	return nil
 }
@@ -1230,7 +1239,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xff\a\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbd\b\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1257,7 +1266,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
-	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12\x18\n" +
+	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
+	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12\x18\n" +
 	"\asecured\x18\x1e \x01(\x03R\asecured\x1a@\n" +
 	"\x12WrongClocksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1401,24 +1411,25 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
 	13, // 10: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	2,  // 11: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 12: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	7,  // 13: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	7,  // 14: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	7,  // 15: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	7,  // 16: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	6,  // 17: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	2,  // 18: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 19: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 20: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 21: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 22: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 23: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 11: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	2,  // 12: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 13: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	7,  // 14: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 15: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 16: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	7,  // 17: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 18: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	2,  // 19: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 20: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 21: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 22: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	0,  // 23: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 24: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

@@ -36,6 +36,7 @@ type Service struct {
 	describe  func(context.Context, *wire.ProcessStatus)
 	role      atomic.Pointer[fleet.Role]
 	recent    recentPoints
+	proposed  recentPoints
 }
 
 // New gives a service that answers with what every process has, and whatever describe adds.
@@ -72,7 +73,7 @@ func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*w
 		status.CertificateExpiresUnix = expires.Unix()
 	}
 	if request.GetWithRecentPoints() {
-		status.RecentPoints = s.recent.list()
+		status.RecentPoints, status.ProposedPoints = s.recent.list(), s.proposed.list()
 	}
 	s.describe(ctx, status)
 	return status, err

@@ -176,11 +176,14 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 	var chain []fleet.Marker
 	m := slices.MaxFunc(all, func(a, b fleet.Marker) int { return cmp.Compare(a.Number, b.Number) })
 	for {
-		next := slices.IndexFunc(e.overheard, func(heard fleet.Marker) bool { return heard.Number > m.Number && heard.Follows(m) })
-		if next < 0 {
+		next, found := e.overheardAfter(m)
+		if !found {
+			next, found = e.onlyProposalAfter(role, m)
+		}
+		if !found {
 			break
 		}
-		m = e.overheard[next]
+		m = next
 		byHash[m.Hash()] = m
 	}
 	for ; m.Number != 0 && len(chain) < recentMarkers; m = byHash[m.Previous] {
@@ -188,6 +191,68 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 	}
 	slices.Reverse(chain)
 	return chain
+}
+
+func (e evidence) overheardAfter(m fleet.Marker) (fleet.Marker, bool) {
+	for _, c := range e.coordinators {
+		for _, heard := range c.overheard {
+			if heard.Number > m.Number && heard.Follows(m) {
+				return heard, true
+			}
+		}
+	}
+	return fleet.Marker{}, false
+}
+
+// onlyProposalAfter gives the one marker that etcd can have published after m, although no coordinator saw it there. A dying
+// etcd may have shown it to a single follower.
+//
+// No other marker can have had its number if every coordinator of the standby remembers all that it has proposed after m, and
+// that is this one alone. Like furthestCommon it may be published whether or not it was, as long as every node holds its batch.
+func (e evidence) onlyProposalAfter(role fleet.Role, m fleet.Marker) (only fleet.Marker, found bool) {
+	for _, c := range e.coordinators {
+		if c.cluster != role.Standby {
+			continue
+		}
+		if !c.ranBefore(m) {
+			return only, false
+		}
+		for _, proposed := range c.proposed {
+			if proposed.Predecessor() != m.Number {
+				continue
+			}
+			if found && proposed.Hash() != only.Hash() {
+				return only, false
+			}
+			only, found = proposed, true
+		}
+	}
+	nodes := e.standbyLeaders(role)
+	held := len(nodes) > 0 && len(nodes) == only.Nodes && !slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(only.U) })
+	return only, found && held && only.Follows(m) && only.Epoch >= role.Reign
+}
+
+// ranBefore reports whether the process was there before m was published. The first marker that it overheard proves nothing: that
+// was the head when it started, perhaps of an etcd that had gone back.
+func (c recollection) ranBefore(m fleet.Marker) bool {
+	for i := 1; i < len(c.overheard); i++ {
+		if heard := c.overheard[i]; heard.Number <= m.Number && heard.Follows(c.overheard[i-1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// standbyLeaders gives the leader of each node of the standby, or none unless all of them follow this reign.
+func (e evidence) standbyLeaders(role fleet.Role) (nodes []record) {
+	for _, node := range role.Nodes {
+		r, found := e.leaderOf(role.Standby, node)
+		if !found || r.state.Side != fleet.Standby || r.state.Reign != role.Reign {
+			return nil
+		}
+		nodes = append(nodes, r)
+	}
+	return nodes
 }
 
 // firstNumber lies above every number that was published. Servers store markers late and unsynced, so the newest that they
@@ -211,12 +276,9 @@ func (e evidence) firstNumber(role fleet.Role, head fleet.Marker) uint64 {
 // The lost etcd may have published it. The primary has then let go of the WAL before it, and a schema change in it cannot be
 // undone, so a node that went back to the head could only be copied again. Whether or not it was published, it may be.
 func (e evidence) furthestCommon(role fleet.Role, head fleet.Marker) (furthest fleet.Timestamp, nodes []record) {
-	for _, node := range role.Nodes {
-		r, found := e.leaderOf(role.Standby, node)
-		if !found || r.state.Side != fleet.Standby || r.state.Reign != role.Reign {
-			return 0, nil
-		}
-		nodes = append(nodes, r)
+	nodes = e.standbyLeaders(role)
+	if len(nodes) == 0 {
+		return 0, nil
 	}
 	for _, u := range append(slices.Collect(maps.Keys(nodes[0].sealed)), nodes[0].held...) {
 		if u > max(furthest, head.U) && !slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(u) }) {

@@ -136,10 +136,38 @@ func TestPointsThatOnlyACoordinatorSawContinueTheLedger(t *testing.T) {
 	for n := 11; n <= 14; n++ {
 		m = m.Next(1, line(n), 2, fleet.Digest{}, line(n+1).Time())
 		if n != 13 {
-			e.overheard = append(e.overheard, m)
+			e.coordinators = append(e.coordinators, recollection{overheard: []fleet.Marker{m}})
 		}
 	}
 	if head := mustPlan(t, e).Head; head.Number != 12 {
 		t.Errorf("11, 12 and 14 were seen, and the head is %d", head.Number)
+	}
+}
+
+func TestAProposalIsKeptOnlyIfNoOtherCanHaveHadItsNumber(t *testing.T) {
+	stored := lost().servers[2].markers
+	proposal := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	rival := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(13).Time())
+	for name, c := range map[string]struct {
+		other  recollection
+		undone bool
+		head   uint64
+	}{
+		"the other coordinator proposed nothing": {other: recollection{overheard: stored}, head: 11},
+		"it proposed another marker":             {other: recollection{overheard: stored, proposed: []fleet.Marker{rival}}, head: 10},
+		"it does not answer":                     {head: 10},
+		"it has started since":                   {other: recollection{overheard: stored[9:]}, head: 10},
+		"a node has undone the batch":            {other: recollection{overheard: stored}, undone: true, head: 10},
+	} {
+		e := lost()
+		c.other.cluster = "west"
+		e.coordinators = []recollection{{cluster: "east"}, {cluster: "west", overheard: stored, proposed: []fleet.Marker{stored[9], proposal}}, c.other}
+		e.servers[2].sealed[line(11)] = fleet.Digest{}
+		if !c.undone {
+			e.servers[3].sealed[line(11)] = fleet.Digest{}
+		}
+		if head := mustPlan(t, e).Head; head.Number != c.head {
+			t.Errorf("%s: the head is %d, not %d", name, head.Number, c.head)
+		}
 	}
 }

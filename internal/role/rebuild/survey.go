@@ -38,9 +38,16 @@ type evidence struct {
 	quorum  bool
 	// others are markers from etcd and the archive.
 	others []fleet.Marker
-	// overheard are those that coordinators saw in etcd. They may have holes, so they only continue what the rest has.
-	overheard []fleet.Marker
-	now       time.Time
+	// coordinators has an entry for each that is configured. Their markers may have holes, so they only continue what the rest has.
+	coordinators []recollection
+	now          time.Time
+}
+
+// recollection is what one coordinator's process remembers. It is empty if that did not answer.
+type recollection struct {
+	cluster fleet.ClusterName
+	// overheard it saw in etcd, in this order. proposed it sent there, and may or may not have been published.
+	overheard, proposed []fleet.Marker
 }
 
 // record is what one server says.
@@ -73,7 +80,7 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	for i := range e.servers {
 		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
 	}
-	all.Go(func() { e.overheard = b.askCoordinators(ctx) })
+	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
 	all.Wait()
 	for _, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
@@ -93,27 +100,31 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	return e, ctx.Err()
 }
 
-func (b Rebuilder) askCoordinators(ctx context.Context) (markers []fleet.Marker) {
+func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
-	var mu sync.Mutex
+	coordinators := slices.Concat(b.Config.Clusters[0].Coordinators, b.Config.Clusters[1].Coordinators)
+	answers := make([]recollection, len(coordinators))
 	var all sync.WaitGroup
-	for _, coordinator := range slices.Concat(b.Config.Clusters[0].Coordinators, b.Config.Clusters[1].Coordinators) {
+	for i, coordinator := range coordinators {
+		answer := &answers[i]
+		answer.cluster = coordinator.Cluster
 		all.Go(func() {
 			conn, err := b.Transport.Shared(coordinator.Address)
 			if err != nil {
 				return
 			}
 			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{WithRecentPoints: true})
-			mu.Lock()
-			defer mu.Unlock()
 			for _, m := range status.GetRecentPoints() {
-				markers = append(markers, m.Value())
+				answer.overheard = append(answer.overheard, m.Value())
+			}
+			for _, m := range status.GetProposedPoints() {
+				answer.proposed = append(answer.proposed, m.Value())
 			}
 		})
 	}
 	all.Wait()
-	return markers
+	return answers
 }
 
 func (e *evidence) readEtcd(ctx context.Context, s *store.Store) (err error) {

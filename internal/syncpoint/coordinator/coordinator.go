@@ -27,6 +27,8 @@ type Coordinator struct {
 	wire.UnimplementedBarrierServer
 	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
 	OnPublish func(fleet.Marker)
+	// OnPropose is told of each marker before it is first sent to the ledger, under the same rules.
+	OnPropose func(fleet.Marker)
 	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
 	Now func() time.Time
 	// Keys checks the primary's word. It is nil in plain text.
@@ -43,7 +45,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(fleet.Marker) {}, Now: time.Now, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) {}, Now: time.Now, self: self, store: s, log: log}
 }
 
 // Register adds the Barrier service to a gRPC server.
@@ -75,7 +77,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
-		r.onPublish = c.OnPublish
+		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
 		r.now = c.Now
 		c.round.Store(r)
 		c.last.Store(r)

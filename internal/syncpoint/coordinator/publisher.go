@@ -20,6 +20,7 @@ const sendGap = 2 * time.Millisecond
 type publisher struct {
 	// append must be safe to repeat, and must refuse a marker that does not follow the head.
 	append    func(context.Context, fleet.Marker) error
+	proposed  func(fleet.Marker) // may be nil
 	published func(fleet.Marker)
 	log       *slog.Logger
 
@@ -44,6 +45,9 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 		select {
 		case <-ctx.Done():
 		case m := <-proposals:
+			if p.proposed != nil {
+				p.proposed(m)
+			}
 			p.send(ctx, m)
 		case err := <-oldest.result:
 			if err == nil {
