@@ -86,7 +86,6 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 		return false, err
 	}
 	o.forced = newRebuildResult(plan, result)
-	builder.Say("waiting for the agents of %s to find the new etcd", to)
 	return true, o.requireAgents(cmd, result.Role, fleet.ClusterName(to))
 }
 
@@ -117,6 +116,7 @@ func (o *options) resumeForced(cmd *cobra.Command, etcd *store.Store, role fleet
 // requireAgents refuses to go on unasked without an agent of the standby. The secured watermark went with the old etcd, so only
 // the nodes themselves can say how far there is to catch up.
 func (o *options) requireAgents(cmd *cobra.Command, role fleet.Role, to fleet.ClusterName) error {
+	fmt.Fprintf(o.commentary(), "Waiting for the agents of %s to find the new etcd.\n", to)
 	away, err := o.awaitAgents(cmd.Context(), role, to)
 	if accepted, _ := cmd.Flags().GetBool("accept-loss"); err == nil && len(away) > 0 && !accepted {
 		return problem.New(problem.Refused, "cannot fail over without --accept-loss: the agent of %s in %q is away", handoff.NameNodes(away), to).

@@ -298,11 +298,11 @@ func interruptedForce(ctx context.Context, r *Run) error {
 	if err := r.Lab.Kill(ctx, old, topology.Witness); err != nil {
 		return err
 	}
-	for _, step := range []string{"writing the records", "waiting for the agents"} {
+	for _, step := range []string{"writing the records", "Waiting for the agents"} {
 		if err := r.Interrupt(ctx, survivor, step, "failover", "--yes", "--force", "--to", survivor); err != nil {
 			return err
 		}
-		r.Logf("the forced failover was killed while %s", step)
+		r.Logf("the forced failover was killed at %q", step)
 	}
 	failover, err := r.Handoff(ctx, "failover", "--force")
 	if err != nil {
