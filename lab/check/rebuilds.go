@@ -59,7 +59,7 @@ func rebuildScenarios() []Scenario {
 	}, {
 		Name: "etcd-majority", Summary: "the standby's region is down, the witness has lost its disk, and the primary goes on after a rebuild without them",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: shortLeases,
-		Play: repeat(copying(nothing, standbyAndWitnessLost)),
+		Play: inTurn(copying(nothing, standbyAndWitnessLost(true)), copying(nothing, standbyAndWitnessLost(false))),
 	}, {
 		Name: "lapsed-leases", Summary: "the primary's region restarts while the standby's is down, and takes writes only on the operator's word",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: fewShards,
@@ -109,18 +109,23 @@ func (r *Run) harmEtcd(ctx context.Context, loss diskLoss) error {
 
 // TryRebuild runs "tidemark rebuild" once, and tells the oracle of the gap that it reports.
 func (r *Run) TryRebuild(ctx context.Context, site string, flags ...string) error {
+	_, err := r.rebuildOnce(ctx, site, flags...)
+	return err
+}
+
+func (r *Run) rebuildOnce(ctx context.Context, site string, flags ...string) (oracle.Rebuild, error) {
 	var told struct {
 		oracle.Rebuild
 		Primary string
 	}
 	began := time.Now()
 	if err := r.Tidemark(ctx, site, &told, append([]string{"rebuild", "--yes"}, flags...)...); err != nil {
-		return err
+		return told.Rebuild, err
 	}
 	r.AddRebuild(told.Rebuild)
 	r.Figure("rebuild", time.Since(began))
 	r.Logf("etcd is rebuilt in epoch %d; after sync point %d comes %d", told.Epoch, told.Point, told.FirstNumber)
-	return nil
+	return told.Rebuild, nil
 }
 
 // Rebuild repeats TryRebuild until it succeeds.
@@ -314,24 +319,54 @@ func interruptedForce(ctx context.Context, r *Run) error {
 	return r.awaitWholeEtcd(ctx)
 }
 
-// standbyAndWitnessLost leaves only the primary's own records, which have none of the ledger.
-func standbyAndWitnessLost(ctx context.Context, r *Run) error {
-	primary, standby := r.Primary(), r.Standby()
-	r.Fault("etcd-majority", "of "+standby+" and the witness")
-	if err := errors.Join(r.Lab.Kill(ctx, standby), r.Lab.EmptyDisk(ctx, "etcd:"+topology.Witness)); err != nil {
+// standbyAndWitnessLost leaves only the primary's own records, which have none of the ledger. Its coordinators remember the last
+// sync points, unless they are restarted.
+func standbyAndWitnessLost(restartCoordinators bool) func(context.Context, *Run) error {
+	return func(ctx context.Context, r *Run) error {
+		primary, standby := r.Primary(), r.Standby()
+		r.Fault("etcd-majority", "of "+standby+" and the witness")
+		if err := errors.Join(r.Lab.Kill(ctx, standby), r.Lab.EmptyDisk(ctx, "etcd:"+topology.Witness)); err != nil {
+			return err
+		}
+		if restartCoordinators {
+			if err := r.Lab.Restart(ctx, "coordinator:"+primary); err != nil {
+				return err
+			}
+		}
+		if err := r.TryRebuild(ctx, primary); err == nil || !strings.Contains(err.Error(), `"tidemark rebuild --without `+standby+`"`) {
+			return fmt.Errorf("a rebuild should be refused while %s does not answer, and name --without: %v", standby, err)
+		}
+		gap, err := r.rebuildOnce(ctx, primary, "--without", standby)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.rebuildIfGapHoldsPoints(ctx, gap)); err != nil {
+			return err
+		}
+		return r.awaitWholeEtcd(ctx)
+	}
+}
+
+// rebuildIfGapHoldsPoints requires the advice to rebuild again if the standby has sync points that the new ledger lacks. If it
+// has none, it must go on unaided.
+func (r *Run) rebuildIfGapHoldsPoints(ctx context.Context, gap oracle.Rebuild) error {
+	query := fmt.Sprintf(`SELECT count(*) FROM tidemark.sync_points WHERE number > %d AND number < %d`, gap.Point, gap.FirstNumber)
+	var most int64
+	for _, server := range r.Lab.Leaders(r.Standby()) {
+		if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			inGap, err := trial.Ask[int64](ctx, server.AdminConninfo, query)
+			most = max(most, inGap)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	r.Logf("the standby has returned with %d sync points that the new ledger lacks", most)
+	if most == 0 {
+		_, err := r.AwaitFresh(ctx)
 		return err
 	}
-	if err := r.TryRebuild(ctx, primary); err == nil || !strings.Contains(err.Error(), `"tidemark rebuild --without `+standby+`"`) {
-		return fmt.Errorf("a rebuild should be refused while %s does not answer, and name --without: %v", standby, err)
-	}
-	if err := r.TryRebuild(ctx, primary, "--without", standby); err != nil {
-		return err
-	}
-	// The standby returns with sync points that the new ledger lacks.
-	if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.awaitAdvice(ctx, primary, "rebuild"), r.Rebuild(ctx)); err != nil {
-		return err
-	}
-	return r.awaitWholeEtcd(ctx)
+	return errors.Join(r.awaitAdvice(ctx, r.Primary(), "rebuild"), r.Rebuild(ctx))
 }
 
 func (r *Run) awaitWholeEtcd(ctx context.Context) error {
