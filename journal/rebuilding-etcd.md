@@ -79,3 +79,6 @@ round trips to the far servers. A forced failover with a lease of 3 s took 34 an
 - A sole member took about 3 s to restart, half of it waiting for peers that might know a later disk. With a lease of 3 s, a node was
   fenced for a second. `status` said so truly, and the oracle called it wrong because the pause was under its threshold. The oracle now looks
   at refused probes too.
+- The coordinators' memory made `etcd-majority` fail, with nothing wrong in the system. The primary's coordinators now gave the first rebuild
+  the whole ledger, so the returning standby needed no second one, and the scenario waited for that advice in vain. It now restarts them first,
+  and expects the advice exactly when the standby holds sync points inside the gap.
