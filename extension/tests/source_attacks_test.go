@@ -43,8 +43,13 @@ func TestATrialByAnotherRoleHasTheOwnersSchema(t *testing.T) {
 		CREATE FUNCTION app.helper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
 		CREATE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN helper($1); END';
 		CREATE TABLE t (i int); CREATE INDEX ON t (f(i)); GRANT INSERT ON t TO writer`)
-	w.exec(w.primary.Connect("writer"), `SET search_path = s, app; INSERT INTO t VALUES (1)`)
+	writer := w.primary.Connect("writer")
+	w.exec(writer, `SET search_path = s, app; INSERT INTO t VALUES (1)`)
 	w.ship()
+
+	// The standby would call it as the owner.
+	w.exec(w.app, `REVOKE EXECUTE ON FUNCTION f FROM PUBLIC, app; GRANT EXECUTE ON FUNCTION f TO writer`)
+	w.refuses(writer, `INSERT INTO t VALUES (2)`)
 }
 
 func TestGateLendsNoSuperuserToAnApplicationsDomain(t *testing.T) {
@@ -132,4 +137,15 @@ func TestADomainsNewCheckMustHoldInsideOtherTypes(t *testing.T) {
 	w.replicates(`CREATE DOMAIN whole AS int; CREATE TABLE plain AS SELECT 1::whole; CREATE TABLE t (list whole[] PRIMARY KEY); INSERT INTO t VALUES ('{3}')`)
 	w.refuses(w.app, `ALTER DOMAIN whole ADD CHECK (VALUE > 5) NOT VALID`)
 	w.replicates(`ALTER DOMAIN whole ADD CHECK (VALUE > 2) NOT VALID`, `DELETE FROM t`)
+}
+
+// The standby's sequences do not move, so they are not where the primary's were when it checked the new bounds.
+func TestASequencesBoundsMayLeaveItsOldPositionOutside(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE SEQUENCE raised; CREATE SEQUENCE kept; ALTER SEQUENCE kept RESTART 70;
+		CREATE TABLE t (narrowed bigint GENERATED ALWAYS AS IDENTITY (START 5000000000), raised int GENERATED ALWAYS AS IDENTITY)`)
+	w.replicates(`SELECT setval('raised', 500); ALTER SEQUENCE raised MINVALUE 100 START 100; ALTER SEQUENCE kept MAXVALUE 1000`,
+		`SELECT setval('t_narrowed_seq', 5); ALTER TABLE t ALTER narrowed SET START 1; ALTER TABLE t ALTER narrowed TYPE int`,
+		`SELECT setval('t_raised_seq', 500); ALTER TABLE t ALTER raised SET MINVALUE 100 SET START 100`)
+	w.expect(w.reader, `SELECT last_value FROM s.kept`, "70")
 }

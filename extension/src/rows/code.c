@@ -204,6 +204,19 @@ choose_role(Relation rel, TmCode *code)
 	return OidIsValid(author) ? author : rel->rd_rel->relowner;
 }
 
+/* For a trial that runs as another role than the standby's, and so would not notice. */
+void
+tm_check_rights_to_code(Relation rel)
+{
+	TmCode	   *code = code_of(rel, tm_layout(rel));
+	Oid			role = choose_role(rel, code);
+	ListCell   *cell;
+
+	foreach(cell, code->functions)
+		if (tm_function_aclcheck(lfirst_oid(cell), role, ACL_EXECUTE) != ACLCHECK_OK)
+			aclcheck_error(ACLCHECK_NO_PRIV, OBJECT_FUNCTION, get_func_name(lfirst_oid(cell)));
+}
+
 /*
  * The code never gets rights that the caller lacks.  An application's session
  * has a say in what runs, through its temporary objects and through the functions

@@ -98,6 +98,7 @@ extern void tm_restore_settings(int level);
  * table's indexes.  Pass the result to tm_gate_leave.
  */
 extern int	tm_enter_code_of(Relation rel);
+extern void tm_check_rights_to_code(Relation rel);
 
 /* If set, this is called before each delta is applied. */
 extern void (*tm_before_delta) (int64 table_id, const char *delta, int length);

@@ -26,11 +26,13 @@
 #include "commands/tablecmds.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
+#include "nodes/makefuncs.h"
 #include "storage/lmgr.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
+#include "utils/resowner.h"
 
 #include "gate/gate.h"
 #include "rows/rows.h"
@@ -110,6 +112,58 @@ run(Utility *utility)
 	(next_utility ? next_utility : standard_ProcessUtility)
 		(utility->plan, utility->source, utility->read_only_tree, utility->context,
 		 utility->params, utility->environment, utility->dest, utility->completion);
+}
+
+static bool
+moves_bounds(AlterSeqStmt *alter)
+{
+	return !tm_has_option(alter->options, "restart") &&
+		(tm_has_option(alter->options, "minvalue") || tm_has_option(alter->options, "maxvalue") || tm_has_option(alter->options, "as"));
+}
+
+/*
+ * A standby's sequences stand still until a promotion moves them to where the
+ * samples say.  So one may lie outside new bounds that the primary's was within,
+ * and then goes back to its start.  Otherwise it stays, as a floor for that move.
+ */
+static void
+replay_new_bounds(Utility *utility)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	ResourceOwner owner = CurrentResourceOwner;
+	PlannedStmt *restarting = copyObject(utility->plan);
+	AlterSeqStmt *alter = (AlterSeqStmt *) restarting->utilityStmt;
+	volatile bool outside = false;
+
+	alter->options = lappend(alter->options, makeDefElem("restart", NULL, -1));
+	BeginInternalSubTransaction(NULL);
+	MemoryContextSwitchTo(memory);
+	PG_TRY();
+	{
+		run(utility);
+		ReleaseCurrentSubTransaction();
+	}
+	PG_CATCH();
+	{
+		ErrorData  *error;
+
+		MemoryContextSwitchTo(memory);
+		error = CopyErrorData();
+		FlushErrorState();
+		RollbackAndReleaseCurrentSubTransaction();
+		CurrentResourceOwner = owner;
+		if (error->sqlerrcode != ERRCODE_INVALID_PARAMETER_VALUE)
+			ReThrowError(error);
+		outside = true;
+	}
+	PG_END_TRY();
+	MemoryContextSwitchTo(memory);
+	CurrentResourceOwner = owner;
+	if (outside)
+	{
+		utility->plan = restarting;
+		run(utility);
+	}
 }
 
 /* pg_locks shows this as a lock on the extension, with objsubid 1. */
@@ -543,8 +597,10 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 			tm_adapt_script_statement(utility.plan->utilityStmt);
 	}
 
+	if (is_replaying() && !tm_in_helper && IsA(tree, AlterSeqStmt) && moves_bounds((AlterSeqStmt *) tree))
+		replay_new_bounds(&utility);
 	/* A read-only transaction is about to refuse it, and should not wait first. */
-	if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
+	else if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
 		(XactReadOnly && !maintains))
 		run(&utility);
 	else if (!tm_internal && !tm_in_gate() && tm_is_beside_enrolled())

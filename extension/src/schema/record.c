@@ -169,17 +169,6 @@ first_of_class(List *addresses, Oid class)
 	return InvalidOid;
 }
 
-static bool
-has_option(List *options, const char *name)
-{
-	ListCell   *cell;
-
-	foreach(cell, options)
-		if (strcmp(lfirst_node(DefElem, cell)->defname, name) == 0)
-			return true;
-	return false;
-}
-
 /* The statement with another clause for its password, or NULL if it has none. */
 static char *
 with_password(TmStatement *statement, const char *clause)
@@ -212,7 +201,7 @@ with_version(TmStatement *statement)
 
 	if (tm_scripted_extension(tree) == NULL)
 		return statement->sql;
-	if (has_option(creates ? ((CreateExtensionStmt *) tree)->options : ((AlterExtensionStmt *) tree)->options,
+	if (tm_has_option(creates ? ((CreateExtensionStmt *) tree)->options : ((AlterExtensionStmt *) tree)->options,
 				   "new_version"))
 		return statement->sql;
 	return psprintf("%s\n%s %s", statement->sql, creates ? "VERSION" : "TO",

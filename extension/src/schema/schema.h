@@ -108,6 +108,7 @@ extern List *tm_target_relations(Node *tree);
 extern bool tm_is_built_in(Oid class, Oid object);
 extern PartitionCmd *tm_partition_command(Node *tree);
 extern bool tm_has_subcommand(Node *tree, AlterTableType type);
+extern bool tm_has_option(List *options, const char *name);
 extern bool tm_is_concurrent(Node *tree);
 extern bool tm_names_only_local_relations(Node *tree);
 extern int	tm_statement_scope(Node *tree);

@@ -63,6 +63,17 @@ tm_has_subcommand(Node *tree, AlterTableType type)
 	return false;
 }
 
+bool
+tm_has_option(List *options, const char *name)
+{
+	ListCell   *cell;
+
+	foreach(cell, options)
+		if (strcmp(lfirst_node(DefElem, cell)->defname, name) == 0)
+			return true;
+	return false;
+}
+
 /* Does it run as several transactions? */
 bool
 tm_is_concurrent(Node *tree)

@@ -61,6 +61,7 @@ prepare_indexes(TmTrial *trial, Relation rel)
 	ListCell   *cell;
 
 	Assert(tm_in_gate());
+	tm_check_rights_to_code(rel);
 	foreach(cell, RelationGetIndexList(rel))
 	{
 		HeapTuple	tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(lfirst_oid(cell)));
