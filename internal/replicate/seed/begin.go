@@ -122,6 +122,7 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 const dropStatements = `
 	SELECT statement FROM (
 		SELECT 1, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) FROM pg_namespace n WHERE ` + replicatedSchema + `
+		   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = n.tableoid AND objid = n.oid AND deptype = 'e') -- it goes with its extension
 		UNION ALL
 		SELECT 2, format('DROP EXTENSION IF EXISTS %I CASCADE', extname) FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace
 		WHERE e.oid >= 16384 AND NOT ` + localExtension + `

@@ -231,3 +231,14 @@ func TestAUserMappingLosesOnlyItsSecretsForTheArchive(t *testing.T) {
 		t.Errorf("the mappings are %s", got)
 	}
 }
+
+// The scripts of pgq and pg_repack create such schemas, and PostgreSQL drops one only together with its extension.
+func TestASchemaThatBelongsToAnExtensionDoesNotStopACopy(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE a AS SELECT 1 i`)
+	w.finish()
+	w.onStandby(`CREATE EXTENSION citext SCHEMA pg_catalog; CREATE SCHEMA owned; ALTER EXTENSION citext ADD SCHEMA owned; CREATE VIEW owned.added AS SELECT`)
+	w.recopy()
+	w.mustBeEqual()
+	w.mustAgree(`SELECT to_regnamespace('owned') IS NULL`)
+}
