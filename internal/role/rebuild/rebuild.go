@@ -97,7 +97,7 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	}
 	role := plan.Role
 
-	// Once one server is fenced the primary begins to lose its leases, so first make sure that all of them can be.
+	// Once one server is fenced the primary has lost a lease, so first make sure that all of them can be.
 	if err := eachLeader(before, role, func(r record) error { return tryWrite(ctx, r) }); err != nil {
 		return Result{}, problem.New(problem.Unreachable, "cannot rebuild: a leader cannot make a commit durable: %w", err).
 			WithDetail("Nothing was changed.").WithHint("Start a synchronous replica of that node, and run this again.")
@@ -192,11 +192,10 @@ func fence(ctx context.Context, r record, role fleet.Role) error {
 	if err := database.PinRole(ctx, conn, role); err != nil {
 		return err
 	}
-	if r.Cluster != role.Primary {
-		// An etcd that had gone back may have given it a lease. This also voids the tokens of renewals in flight.
-		if _, err := conn.Exec(ctx, `SELECT tidemark.void_lease(true)`); err != nil {
-			return err
-		}
+	// An etcd that had gone back may have given a deposed server a lease. The primary's leases end too, or one of its nodes
+	// would still accept the old epoch after another had opened the new one. This also voids the tokens of renewals in flight.
+	if _, err := conn.Exec(ctx, `SELECT tidemark.void_lease(true)`); err != nil {
+		return err
 	}
 	if r.state.Side == fleet.Standby {
 		_, err = history.TakeTerm(ctx, conn) // see database.RequireCurrent
