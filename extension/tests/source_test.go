@@ -93,6 +93,13 @@ func TestARowTooLargeToDecodeIsRefused(t *testing.T) {
 	w.replicates(`CREATE TABLE t (id int PRIMARY KEY, a bytea, b bytea); INSERT INTO t VALUES (1, 'small')`)
 	w.refuses(w.app, `UPDATE t SET a = half, b = half FROM (SELECT repeat(repeat('x', 1000), 130000)::bytea OFFSET 0) big (half)`)
 	w.replicates(`UPDATE t SET a = repeat('x', 17000000)::bytea`)
+
+	// An update of a number alone is not checked, unless a trigger could make more of it.
+	w.replicates(`UPDATE t SET id = 2`)
+	w.replicates(`CREATE FUNCTION inflate() RETURNS trigger LANGUAGE plpgsql AS $$
+		BEGIN NEW.a := repeat(repeat('x', 1000), 130000)::bytea; NEW.b := NEW.a; RETURN NEW; END $$;
+		CREATE TRIGGER inflate BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION inflate()`)
+	w.refuses(w.app, `UPDATE t SET id = 3`)
 }
 
 func TestAnIndexThatWouldFailOnTheStandbyIsRefused(t *testing.T) {

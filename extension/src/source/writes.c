@@ -89,13 +89,37 @@ tidemark_admit(PG_FUNCTION_ARGS)
 	PG_RETURN_BOOL(true);
 }
 
+/*
+ * An UPDATE that assigns only columns of a fixed length, such as a balance, adds
+ * at most a few bytes to a row's text, and the limit on that leaves room for them.
+ * A trigger or a generated column could change any other column too.
+ */
+static bool
+may_enlarge_rows(Query *query, Relation rel)
+{
+	TupleDesc	columns = RelationGetDescr(rel);
+	ListCell   *cell;
+
+	if (query->commandType != CMD_UPDATE || (rel->trigdesc != NULL && rel->trigdesc->trig_update_before_row) ||
+		(columns->constr != NULL && columns->constr->has_generated_stored))
+		return true;
+	foreach(cell, query->targetList)
+	{
+		TargetEntry *assignment = lfirst_node(TargetEntry, cell);
+
+		if (!assignment->resjunk && TupleDescAttr(columns, assignment->resno - 1)->attlen < 0)
+			return true;
+	}
+	return false;
+}
+
 /* A parent's plan outlives changes to its partitions, so it always has the check. */
 static bool
-may_need_admission(Oid relid)
+may_need_admission(Query *query)
 {
-	Relation	rel = relation_open(relid, NoLock);
+	Relation	rel = relation_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
 	bool		needs = rel->rd_rel->relkind == RELKIND_PARTITIONED_TABLE ||
-		(rel->rd_rel->relkind == RELKIND_RELATION && (rel->rd_rel->relhassubclass || tm_needs_admission(rel, true)));
+		(rel->rd_rel->relkind == RELKIND_RELATION && (rel->rd_rel->relhassubclass || tm_needs_admission(rel, may_enlarge_rows(query, rel))));
 
 	relation_close(rel, NoLock);
 	return needs;
@@ -120,7 +144,7 @@ add_check(Query *query)
 
 	if (query->commandType != CMD_INSERT && query->commandType != CMD_UPDATE && query->commandType != CMD_MERGE)
 		return;
-	if (!may_need_admission(rt_fetch(target, query->rtable)->relid) || !OidIsValid(function = admit_function()) ||
+	if (!may_need_admission(query) || !OidIsValid(function = admit_function()) ||
 		!tm_has_registry())
 		return;
 	check = makeNode(WithCheckOption);
