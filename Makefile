@@ -68,6 +68,9 @@ deps-test: deps-build
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
+		postgresql-15-dirtyread postgresql-15-hll postgresql-15-hypopg postgresql-15-ip4r postgresql-15-orafce postgresql-15-periods \
+		postgresql-15-pglogical postgresql-15-pgtap postgresql-15-plpgsql-check postgresql-15-rum postgresql-15-semver \
+		postgresql-15-tdigest postgresql-15-unit postgresql-plpython3-15 \
 		postgresql-15-partman python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
 	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/
 	npm install --prefix build/tools --silent --ignore-scripts --no-audit --no-fund

@@ -84,5 +84,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Migrations amid the random faults](migrations-amid-faults.md)
 - [Judging machines that really fail](real-faults.md)
 - [A suite of real tools](real-tools.md)
+- [Extensions that the suite lacked](unfamiliar-extensions.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)

@@ -103,7 +103,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	c.addFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
-	var acceptDamage bool
+	var acceptDamage, acceptDifferences bool
 	var holdFor time.Duration
 	var wish handoff.Wish
 	var at string
@@ -115,6 +115,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
+		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
 	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -156,6 +157,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		var damaged []string
 		if !plan.Begun && !plan.Needless && plan.Course == fleet.Across {
 			if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
+				return err
+			}
+		}
+		if kind == fleet.Switchover && !plan.Begun && !plan.Needless && !acceptDifferences {
+			if err := requireSameSchemas(cmd.Context(), d, plan.Role); err != nil {
 				return err
 			}
 		}

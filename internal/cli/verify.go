@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -65,7 +66,7 @@ scans the rows that both clusters store, and all of the standby's history, and n
 writes or replication. The exit code is 6 if anything differs.
 
 --deep also compares the two clusters' schemas and roles, and names the objects that differ. --schemas does only that,
-which takes seconds whatever the size of the tables.
+which takes seconds whatever the size of the tables. If they cannot be compared, the exit code is 1.
 
 With --archive it hashes the archive's rows instead, which reaches every sync point that is kept. The part of a node that
 has been retired is always read from there.`,
@@ -88,10 +89,7 @@ has been retired is always read from there.`,
 			if err != nil {
 				return err
 			}
-			if nodes := slices.Sorted(maps.Keys(report.Uncompared)); scan.schemas && report.OK && len(nodes) > 0 {
-				return problem.New(verify.Interrupted, "could not compare the schemas of node %q: %s", nodes[0], report.Uncompared[nodes[0]]).
-					WithHint("Try again when sync points flow and no migration is running.")
-			}
+			report.OK = report.OK && len(report.Uncompared) == 0
 			print := printReport
 			if scan.schemas {
 				print = printSchemaReport
@@ -116,16 +114,39 @@ has been retired is always read from there.`,
 	return cmd
 }
 
+// requireSameSchemas refuses a switchover to a standby whose schemas or roles are known to differ from the primary's.
+func requireSameSchemas(ctx context.Context, d *deployment, role fleet.Role) error {
+	found, err := d.fleet().LastingDifferences(ctx, role)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot switch over to %q: %s differs between the clusters", role.Standby, found[0].Subject()).
+		WithDetail(`"tidemark verify --schemas" lists all that differs. Nothing was changed.`).
+		WithHint("%s To go ahead anyway, pass --accept-schema-differences.", found[0].Hint())
+}
+
 func unproven(r verify.Report) error {
+	if len(r.Mismatches) == 0 {
+		node := slices.Min(slices.Collect(maps.Keys(r.Uncompared)))
+		return problem.New(verify.Interrupted, "could not compare the schemas of node %q: %s", node, r.Uncompared[node]).
+			WithHint("Try again when sync points flow and no migration is running.")
+	}
 	return problem.New(problem.Diverged, "cannot prove sync point %d: %s", r.Point, mismatches(len(r.Mismatches))).WithHint("%s", r.Mismatches[0].Hint())
 }
 
 func mismatches(n int) string { return english.Plural(n, "mismatch", "") }
 
+func failure(r verify.Report) string {
+	if len(r.Mismatches) == 0 {
+		return "INCOMPLETE, though nothing that was compared differs"
+	}
+	return "FAILED, " + mismatches(len(r.Mismatches))
+}
+
 func printReport(w io.Writer, r verify.Report) {
 	verdict, sides := "OK, checksum "+r.Checksum.Short(), "the standby"
 	if !r.OK {
-		verdict = "FAILED, " + mismatches(len(r.Mismatches))
+		verdict = failure(r)
 	}
 	if r.Deep {
 		sides = "both clusters"
@@ -145,7 +166,7 @@ func printReport(w io.Writer, r verify.Report) {
 func printSchemaReport(w io.Writer, r verify.Report) {
 	verdict := "OK"
 	if !r.OK {
-		verdict = "FAILED, " + mismatches(len(r.Mismatches))
+		verdict = failure(r)
 	}
 	fmt.Fprintf(w, "Schemas and roles of %s: %s\n", english.Plural(r.Nodes, "node", ""), verdict)
 	printUncompared(w, r)

@@ -14,9 +14,13 @@
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_extension.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "fmgr.h"
 #include "utils/inval.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
 
 #include "schema/schema.h"
 
@@ -65,34 +69,81 @@ changes_shape(AlterTableStmt *alter)
 	return false;
 }
 
-/* The relation whose name or columns the statement would change, or NULL. */
+/* The relation whose name, columns or query the statement would change, or NULL. */
 static RangeVar *
 reshaped_relation(Node *tree)
 {
 	if (IsA(tree, AlterTableStmt))
 		return changes_shape((AlterTableStmt *) tree) ? ((AlterTableStmt *) tree)->relation : NULL;
-	if (IsA(tree, RenameStmt) && (((RenameStmt *) tree)->renameType == OBJECT_TABLE || ((RenameStmt *) tree)->renameType == OBJECT_COLUMN))
+	if (IsA(tree, RenameStmt) &&
+		(((RenameStmt *) tree)->renameType == OBJECT_TABLE || ((RenameStmt *) tree)->renameType == OBJECT_COLUMN ||
+		 ((RenameStmt *) tree)->renameType == OBJECT_VIEW))
 		return ((RenameStmt *) tree)->relation;
 	if (IsA(tree, AlterObjectSchemaStmt))
 		return ((AlterObjectSchemaStmt *) tree)->relation;
+	if (IsA(tree, ViewStmt) && ((ViewStmt *) tree)->replace)
+	{
+		RangeVar   *view = copyObject(((ViewStmt *) tree)->view);
+
+		/* It replaces only a view in the schema where it would create one, and not any that the search path finds. */
+		view->schemaname = get_namespace_name(RangeVarGetCreationNamespace(view));
+		return view;
+	}
 	return NULL;
+}
+
+static void
+refuse_if_replicated(Oid extension)
+{
+	if (!creating_extension && OidIsValid(extension) && tm_object_scope(ExtensionRelationId, extension) == TM_REPLICATED)
+		tm_refuse(psprintf("a change to the objects of extension \"%s\"", get_extension_name(extension)),
+				  "A copy and a restore make an extension's objects by running its script, as pg_dump does, so they would lack this change.",
+				  "Make the change in an update script of the extension, or use objects of your own.");
 }
 
 /* For a statement on the primary that is about to run. */
 void
 tm_check_extension_members(Node *tree)
 {
-	const char *detail = "A copy and a restore make an extension's objects by running its script, as pg_dump does, so they would lack this change.";
-	RangeVar   *relation = reshaped_relation(tree);
-	Oid			extension = InvalidOid;
+	RangeVar   *relation = creating_extension ? NULL : reshaped_relation(tree);
+
+	if (IsA(tree, AlterExtensionContentsStmt))
+		refuse_if_replicated(get_extension_oid(((AlterExtensionContentsStmt *) tree)->extname, true));
+	else if (relation != NULL)
+		refuse_if_replicated(getExtensionOfObject(RelationRelationId, RangeVarGetRelid(relation, NoLock, true)));
+}
+
+/*
+ * For an object that the statement has just made or altered.  A function that
+ * was replaced is reported as made, and still belongs to its extension.
+ */
+void
+tm_check_changed_member(Node *tree, Oid class, Oid object)
+{
+	bool		renames = IsA(tree, RenameStmt) ||
+		(IsA(tree, AlterObjectSchemaStmt) && ((AlterObjectSchemaStmt *) tree)->objectType != OBJECT_EXTENSION);
+	bool		redefines = IsA(tree, CreateFunctionStmt) || IsA(tree, AlterFunctionStmt) || IsA(tree, DefineStmt);
 
 	if (creating_extension)
 		return;
-	if (IsA(tree, AlterExtensionContentsStmt))
-		extension = get_extension_oid(((AlterExtensionContentsStmt *) tree)->extname, true);
-	else if (relation != NULL)
-		extension = getExtensionOfObject(RelationRelationId, RangeVarGetRelid(relation, NoLock, true));
-	if (OidIsValid(extension) && tm_object_scope(ExtensionRelationId, extension) == TM_REPLICATED)
-		tm_refuse(psprintf("a change to the objects of extension \"%s\"", get_extension_name(extension)), detail,
-				  "Make the change in an update script of the extension, or use objects of your own.");
+	if ((class == ProcedureRelationId && (renames || redefines)) || (class == TypeRelationId && renames))
+		refuse_if_replicated(getExtensionOfObject(class, object));
+}
+
+/*
+ * For a table that is being given an identity.  An extension that declares a table to be a catalog writes to it past the
+ * executor, where we cannot refuse or order the writes.  pglogical does so in the middle of a DROP, and on a standby too.
+ */
+void
+tm_check_member_table(Relation rel)
+{
+	Oid			extension;
+
+	if (!RelationIsUsedAsCatalogTable(rel))
+		return;
+	extension = getExtensionOfObject(RelationRelationId, RelationGetRelid(rel));
+	if (OidIsValid(extension))
+		tm_refuse(psprintf("table \"%s\" of extension \"%s\"", RelationGetRelationName(rel), get_extension_name(extension)),
+				  "The extension uses it as a catalog of this one server, and changes it by itself when the schema changes.",
+				  "Put the extension's schema in exclude_schemas.");
 }

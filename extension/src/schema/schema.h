@@ -133,6 +133,8 @@ extern void tm_refuse_collation_import(void);
 
 /* members.c */
 extern void tm_check_extension_members(Node *tree);
+extern void tm_check_member_table(Relation rel);
+extern void tm_check_changed_member(Node *tree, Oid class, Oid object);
 
 /* detaching.c */
 extern List *tm_half_detached_tables(void);

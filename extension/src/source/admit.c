@@ -273,8 +273,10 @@ void
 tm_admit_table(Oid relid, int64 limit)
 {
 	Relation	rel = relation_open(relid, AccessShareLock);
+	bool		may_be_circular = tm_may_be_circular(rel);
 
-	if (tm_needs_admission(rel, limit > TM_SAMPLE_ROWS))
+	tm_check_member_table(rel);
+	if (may_be_circular || tm_needs_admission(rel, limit > TM_SAMPLE_ROWS))
 	{
 		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
 		MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
@@ -289,6 +291,8 @@ tm_admit_table(Oid relid, int64 limit)
 			tm_try_indexes(admission->trial, rel, NULL);
 		for (int64 rows = 0; rows < limit && tm_scan_next(scan); rows++)
 		{
+			if (may_be_circular)
+				tm_check_circular(rel, scan->slot);
 			admit(admission, rel, scan->slot, true);
 			MemoryContextReset(per_row);
 		}

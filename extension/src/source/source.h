@@ -12,6 +12,7 @@
  * lacking.c	notices code that uses what only the primary has
  * writes.c		has each row that a query stores checked
  * copied.c		and each that COPY stores
+ * circular.c	a table whose rows are needed to read its rows
  */
 #ifndef TIDEMARK_SOURCE_H
 #define TIDEMARK_SOURCE_H
@@ -53,5 +54,8 @@ extern void tm_begin_lacking(void);
 extern void tm_end_lacking(void);	/* also after an error */
 extern void tm_lacking_init(void);
 extern void tm_copied_init(void);
+extern bool tm_may_be_circular(Relation rel);
+extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
+extern void tm_circular_init(void);
 
 #endif							/* TIDEMARK_SOURCE_H */

@@ -176,4 +176,5 @@ tm_source_init(void)
 	planner_hook = plan;
 	tm_copied_init();
 	tm_lacking_init();
+	tm_circular_init();
 }

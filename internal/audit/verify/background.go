@@ -80,6 +80,11 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		s.Log.Warn("verification could not compare the schemas and roles", "reason", a.uncompared)
 	}
 	found := []Mismatch{}
+	for _, m := range s.Scans().Mismatches {
+		if a.uncompared != "" && m.isOfObjects() { // nothing has shown that it is gone
+			found = append(found, m)
+		}
+	}
 	for _, m := range a.found {
 		s.Log.Error("verification found damage", "in", m.In, "shard", m.Shard, "table", m.Table, "object", m.Object, "detail", m.Detail, "hint", m.Hint())
 		m.Rows = nil // those who may see the status may not see rows
@@ -98,6 +103,30 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		s.mu.Lock()
 		s.scans.Err = nil
 		s.mu.Unlock()
+		return s.load(ctx, conn, a.role.Reign)
+	})
+}
+
+// recordSchemas replaces what is known of the schemas and roles, and keeps all that the last deep scan found otherwise.
+func (s *Service) recordSchemas(ctx context.Context, a *audit) error {
+	return a.connected(ctx, func(conn *pgx.Conn) error {
+		if err := s.load(ctx, conn, a.role.Reign); err != nil {
+			return err
+		}
+		last := s.Scans()
+		found := slices.DeleteFunc(append([]Mismatch{}, last.Mismatches...), Mismatch.isOfObjects)
+		for _, m := range a.found {
+			if m.isOfObjects() {
+				found = append(found, m)
+			}
+		}
+		if _, err := conn.Exec(ctx, `
+			INSERT INTO tidemark.scans (reign, finished, mismatches, good_point)
+			SELECT reign, $2, $1, 0 FROM tidemark.node WHERE side = 'standby' AND reign = $3
+			ON CONFLICT (singleton) DO UPDATE SET reign = excluded.reign, finished = excluded.finished, mismatches = excluded.mismatches`,
+			found, last.Finished, int64(a.role.Reign)); err != nil {
+			return err
+		}
 		return s.load(ctx, conn, a.role.Reign)
 	})
 }

@@ -51,6 +51,9 @@ func inTable(d change.Definition, place Place, detail string) Mismatch {
 	return Mismatch{Shard: d.Schema, Table: d.Name, TableID: d.ID, In: place, Detail: detail}
 }
 
+// isOfObjects says that the comparison of schemas and roles found it, and not a scan of rows.
+func (m Mismatch) isOfObjects() bool { return m.In == InRoles || m.In == InSchema && m.TableID == 0 }
+
 // Subject names what is damaged, for people.
 func (m Mismatch) Subject() string {
 	switch {

@@ -64,6 +64,18 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
+// readMembers describes the functions and views of the replicated extensions, which pg_dump leaves to their scripts. A
+// superuser may have replaced one before enrolment, or the twins' packages may differ.
+const readMembers = `
+	WITH members AS (
+		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + seed.LocalExtension + `)
+	SELECT 'EXTENSION FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid)
+	FROM members JOIN pg_proc p ON (p.tableoid, oid) = (classid, objid) WHERE prokind <> 'a'
+	UNION ALL
+	SELECT 'EXTENSION VIEW', oid::regclass::text, pg_get_viewdef(oid)
+	FROM members JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relkind = 'v'`
+
 const (
 	kindRole       = "ROLE"
 	kindGroupInUse = "GROUP IN USE"
@@ -128,11 +140,11 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 			return err
 		}
 		if detaching { // The standby has detached it already, and pg_dump shows it as attached.
-			return errors.New("a partition is being detached")
+			return errors.New("a partition is being detached; if that was interrupted, run ALTER TABLE ... DETACH PARTITION ... FINALIZE")
 		}
 		var o object
 		var text string
-		rows, _ := tx.Query(ctx, readRoles, found.ownRoles)
+		rows, _ := tx.Query(ctx, readRoles+` UNION ALL (`+readMembers+`)`, found.ownRoles)
 		if _, err := pgx.ForEachRow(rows, []any{&o.kind, &o.name, &text}, func() error {
 			texts[o] = []string{text}
 			return nil

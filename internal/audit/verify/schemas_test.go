@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -36,6 +37,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	pgtest.Must(t, err)
 	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Populate: func(ctx context.Context, lab *rig.Lab) error {
 		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, string(reprinted), `
+			CREATE EXTENSION earthdistance SCHEMA public CASCADE;
 			CREATE ROLE readers; CREATE ROLE clerk LOGIN PASSWORD 'hush' IN ROLE readers; CREATE ROLE hoarder LOGIN;
 			CREATE TABLE accounts (id int PRIMARY KEY, cents int DEFAULT 0); CREATE INDEX by_cents ON accounts (cents);
 			GRANT SELECT ON accounts TO readers; GRANT UPDATE ON accounts TO clerk;
@@ -68,12 +70,26 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	s.run(&report, "verify", "--deep")
 	stop()
 	migrating.Wait()
-	if !report.OK {
+	// It may be unable to compare them, and must not say that all is well then.
+	if len(report.Mismatches) > 0 || report.OK != (len(report.Uncompared) == 0) {
 		t.Fatalf("amid migrations, verify gave %+v", report)
 	}
 
+	// A switchover is refused for as long as a difference that was found is still there.
 	s.fresh()
+	s.tamper(`ALTER ROLE clerk NOLOGIN`)
+	s.run(&report, "verify", "--schemas")
+	if _, err := s.Output(t.Context(), "switchover", "--dry-run"); err == nil || !strings.Contains(err.Error(), "clerk on node n0 differs") {
+		t.Fatalf("a switchover to a standby where clerk cannot log in gave %v", err)
+	}
+	_, err = s.Output(t.Context(), "switchover", "--dry-run", "--accept-schema-differences")
+	pgtest.Must(t, err)
+	s.tamper(`ALTER ROLE clerk LOGIN`)
+	_, err = s.Output(t.Context(), "switchover", "--dry-run")
+	pgtest.Must(t, err)
+
 	s.tamper(`
+		CREATE OR REPLACE FUNCTION earth() RETURNS float8 RETURN 1;
 		DROP MATERIALIZED VIEW totals; CREATE VIEW totals AS SELECT; DROP INDEX by_cents; ALTER TABLE accounts ALTER cents SET DEFAULT 1;
 		GRANT DELETE ON accounts TO clerk; ALTER POLICY p ON t USING (true); CREATE OR REPLACE FUNCTION g() RETURNS text RETURN 'other';
 		CREATE ROLE leaver LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
@@ -81,7 +97,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	s.expectObjects(
 		"roles: membership clerk in pg_read_all_data", "roles: password clerk", "roles: privilege SET on the parameter log_statement of clerk",
 		"roles: role leaver", "roles: role readers", "roles: setting work_mem for clerk",
-		"schema: accounts", "schema: acl public.TABLE accounts", "schema: function public.g()", "schema: index public.by_cents",
+		"schema: accounts", "schema: acl public.TABLE accounts", "schema: extension function public.earth()", "schema: function public.g()", "schema: index public.by_cents",
 		"schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
 
 	_, err = s.Output(t.Context(), "recopy", "--node", "n0", "--yes")

@@ -109,6 +109,8 @@ func (s *Service) Check(request *wire.CheckRequest, stream grpc.ServerStreamingS
 		var err error
 		if digest, tables, err = a.check(ctx, request); err == nil && request.Deep && request.Shard == "" {
 			err = s.record(ctx, a, request.Point.GetNumber())
+		} else if err == nil && request.Schemas && a.uncompared == "" {
+			err = s.recordSchemas(ctx, a)
 		}
 		done <- err
 	}()

@@ -15,6 +15,8 @@ func (c serverCheck) noteWhatStaysLocal() {
 			"None is needed. To keep the rows: ALTER TABLE ... SET LOGGED."},
 		{c.Views, "the contents of materialized views stay local, so these cannot be read after a handoff until the agent has refreshed them",
 			"None is needed. The refresh begins once the node takes writes, and takes as long as it does now."},
+		{c.Transactions, "transaction ids stay local, so after a handoff new ones may be lower than those in these columns",
+			"If a queue or an outbox goes by their order, as PgQ does, drain it before a switchover, and start its consumers afresh after any handoff."},
 		{c.Excluded, "excluded schemas stay local", "Create on the twin whatever of them it needs."},
 		{c.Tablespaces, "tablespaces stay local, so the twin stores a table in its default one unless it has one of the same name",
 			"If the placement matters, create them on the twin, with tidemark.internal on."},

@@ -44,7 +44,8 @@ type Applier struct {
 	lanes        []*pgx.Conn // opened when first needed
 	term         history.Term
 	decompressor *zstd.Decoder
-	replacements map[string]*time.Time // read at the first schema change
+	replacements map[string]*time.Time   // read at the first schema change
+	lookups      map[change.TableID]bool // see lookupTables; nil until the first row, and after each schema change
 
 	state       history.State
 	roller      *history.Roller         // follows state from the first seal on

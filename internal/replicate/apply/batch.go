@@ -124,7 +124,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:
-			b.chunk.add(r.Table, r.Row)
+			return b.addRow(ctx, r.Table, r.Row)
 		case r.Kind == change.KindSchema:
 			return b.changeSchema(ctx, at, r.Schema)
 		}
@@ -247,6 +247,7 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	b.state.Redefine(s)
+	b.lookups = nil
 	b.expectRows(s.Emptied)
 	return nil
 }

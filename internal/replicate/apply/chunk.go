@@ -20,6 +20,8 @@ type chunk struct {
 	tables map[change.TableID]*fold
 	bytes  int // of images
 	memory int // held, with the messages that the images point into
+	// storesLookups says that it stores a row which the types of later rows may look up.
+	storesLookups bool
 }
 
 func (c *chunk) add(table change.TableID, p change.Pair) {

@@ -125,7 +125,7 @@ const dropStatements = `
 		   AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = n.tableoid AND objid = n.oid AND deptype = 'e') -- it goes with its extension
 		UNION ALL
 		SELECT 2, format('DROP EXTENSION IF EXISTS %I CASCADE', extname) FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE e.oid >= 16384 AND NOT ` + localExtension + `
+		WHERE e.oid >= 16384 AND NOT ` + LocalExtension + `
 		UNION ALL
 		SELECT 3, format('DROP %s IF EXISTS %s CASCADE', word, name) FROM (
 			SELECT tableoid, oid, 'EVENT TRIGGER', quote_ident(evtname) FROM pg_event_trigger

@@ -30,8 +30,8 @@ const replicatedSchema = `
 	n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'tidemark')
 	AND n.nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])`
 
-// localExtension is a condition on pg_extension, and on the extension's schema n.
-const localExtension = `(extname = 'tidemark' OR n.nspname <> 'pg_catalog' AND NOT (` + replicatedSchema + `))`
+// LocalExtension is a condition on pg_extension, and on the extension's schema n.
+const LocalExtension = `(extname = 'tidemark' OR n.nspname <> 'pg_catalog' AND NOT (` + replicatedSchema + `))`
 
 // DumpSchema runs pg_dump under an exported snapshot, and gives the statements that create the replicated schemas.
 // purpose shows in pg_stat_activity.
@@ -58,7 +58,7 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	if err := q.QueryRow(ctx, `
 		SELECT (SELECT setting FROM pg_config WHERE name = 'BINDIR'), (SELECT excluded_schemas FROM tidemark.node),
 		       ARRAY(SELECT extname::text FROM pg_extension e JOIN pg_namespace n ON n.oid = e.extnamespace
-		             WHERE `+localExtension+`)`).Scan(&binDir, &excluded, &localExtensions); err != nil {
+		             WHERE `+LocalExtension+`)`).Scan(&binDir, &excluded, &localExtensions); err != nil {
 		return nil, err
 	}
 	conninfo, password := withoutPassword(server.Conninfo)

@@ -92,7 +92,7 @@ func (c *copier) runScript(ctx context.Context, conn *pgx.Conn, s step) (err err
 const memberStatements = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + localExtension + `
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + LocalExtension + `
 	), tables AS (
 		SELECT c.oid, nspname, relname, pg_get_userbyid(relowner) AS owner
 		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')

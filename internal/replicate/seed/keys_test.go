@@ -1,6 +1,7 @@
 package seed_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver"
@@ -71,4 +72,43 @@ func TestACopyLacksTheKeysThatADetachLostOnThePrimary(t *testing.T) {
 		`CREATE TABLE three PARTITION OF whole FOR VALUES IN (3)`)
 	w.finish()
 	w.mustHaveTheSameKeys()
+}
+
+func TestACopyFinishesADetachThatWasInterrupted(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id);
+		CREATE TABLE day1 PARTITION OF days FOR VALUES IN (1);
+		CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2);
+		INSERT INTO days VALUES (1), (2)`)
+	reader, migration := w.primary.Connect(pgserver.Superuser), w.primary.Connect(pgserver.Superuser)
+	onPrimary := w.connect(w.server("east", w.primary))
+	_, err := reader.Exec(t.Context(), `BEGIN; LOCK days IN ACCESS SHARE MODE`)
+	pgtest.Must(t, err)
+	_, err = migration.Exec(t.Context(), `SET tidemark.internal = on`) // no agent gives these twins a lease
+	pgtest.Must(t, err)
+	ended := make(chan error)
+	go func() {
+		_, err := migration.Exec(t.Context(), `ALTER TABLE days DETACH PARTITION day1 CONCURRENTLY`)
+		ended <- err
+	}()
+	pgtest.Eventually(t, "the detach waits for the reader", func() (pending bool) {
+		pgtest.Must(t, onPrimary.QueryRow(t.Context(), `SELECT bool_or(inhdetachpending) FROM pg_inherits`).Scan(&pending))
+		return pending
+	})
+	if err := w.run(1 << 30); err == nil || !strings.Contains(err.Error(), "a partition is being detached") {
+		t.Fatalf("a copy should leave a running detach alone, and gave %v", err)
+	}
+
+	_, err = onPrimary.Exec(t.Context(), `SELECT pg_cancel_backend($1)`, migration.PgConn().PID())
+	if pgtest.Must(t, err); <-ended == nil {
+		t.Fatal("the detach was not interrupted")
+	}
+	_, err = reader.Exec(t.Context(), `COMMIT`)
+	pgtest.Must(t, err)
+	w.finish()
+	w.mustBeEqual()
+	if got := w.ask(`SELECT ((SELECT count(*) FROM public.days), (SELECT count(*) FROM public.day1))`); got != "(1,1)" {
+		t.Fatalf("the parent and the detached table have %s rows", got)
+	}
 }

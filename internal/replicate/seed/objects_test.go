@@ -134,6 +134,9 @@ func TestWhatWasAddedToAnExtensionsTableIsCopied(t *testing.T) {
 	for _, sql := range []string{
 		`ALTER TABLE spatial_ref_sys ADD note text`, `ALTER TABLE spatial_ref_sys RENAME srtext TO wkt`,
 		`ALTER EXTENSION postgis ADD TABLE a`, `ALTER EXTENSION postgis DROP TABLE spatial_ref_sys`,
+		`CREATE OR REPLACE FUNCTION postgis_version() RETURNS text RETURN 'patched'`, `ALTER FUNCTION postgis_version SECURITY DEFINER`,
+		`ALTER FUNCTION postgis_version RENAME TO gis_version`, `ALTER FUNCTION postgis_version SET SCHEMA topology`, `ALTER TYPE box2d RENAME TO flat_box`,
+		`CREATE OR REPLACE VIEW geometry_columns AS TABLE geometry_columns`, `ALTER VIEW geometry_columns RENAME TO shapes`,
 	} {
 		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "cannot replicate a change to the objects of extension") {
 			t.Errorf("%s, which no copy could reproduce, gave %v", sql, err)

@@ -54,6 +54,9 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 	if err := trackStrays(ctx, guard); err != nil {
 		return nil, err
 	}
+	if err := finishAbandonedDetaches(ctx, guard); err != nil {
+		return nil, err
+	}
 	// A commit is in the log before it is visible, for as long as the synchronous replica takes to answer.
 	if err := database.AwaitRunning(ctx, guard); err != nil {
 		return nil, err
@@ -120,6 +123,30 @@ func trackStrays(ctx context.Context, conn *pgx.Conn) error {
 	}
 }
 
+// finishAbandonedDetaches ends each concurrent detach that was interrupted, since no dump can be made while one is pending.
+//
+// PostgreSQL has no way back from that state, and queries already pass the partition over. A detach that may still be running is
+// left alone, because it would fail if we finished first.
+func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, `
+		SELECT format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
+		FROM pg_inherits WHERE inhdetachpending AND NOT EXISTS (
+			SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
+			AND (state = 'active' AND query ~* '\mdetach\M' OR state = 'disabled' AND wait_event = 'virtualxid'))`)
+	statements, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		// It waits for older transactions, and users of the partition queue behind it. It must not fire event triggers.
+		if _, err := conn.Exec(ctx, `SET LOCAL lock_timeout = 500; SET LOCAL session_replication_role = replica; `+statement); err != nil {
+			return problem.New(problem.Refused, "could not finish an interrupted detach, which a copy needs: %w", err).
+				WithHint("The copy tries again by itself. If long transactions keep it out, run this on the primary: %s", statement)
+		}
+	}
+	return nil
+}
+
 // describe exports the snapshot and reads the schema under it.
 func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
@@ -136,7 +163,7 @@ func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	// The detach is in the log already, but pg_dump would show the partition as attached.
 	if len(detaching) > 0 {
 		return problem.New(problem.Refused, "could not copy server %q: a partition is being detached", server.Name).
-			WithDetail("It is one of %q.", detaching).WithHint("If the statement was interrupted, run ALTER TABLE ... DETACH PARTITION ... FINALIZE.")
+			WithDetail("It is one of %q.", detaching).WithHint("The copy starts by itself once that statement has ended.")
 	}
 	if _, err := s.holder.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
 		return err

@@ -19,6 +19,11 @@ first() {
 again() {
 	app -c "INSERT INTO terminals (place, surveyed)
 		SELECT ST_Point(n / 100.0, 50, 4326), ST_Point(-n / 100.0, 40, 4269) FROM generate_series(1, 1500) n"
+	# A reference system, and in the same transaction so many values in it that they would be applied first.
+	admin -c "CREATE TABLE IF NOT EXISTS surveys (place geography)" -c "DO \$\$ DECLARE own int := 990002 + (SELECT count(DISTINCT ST_SRID(place)) FROM surveys); BEGIN
+		INSERT INTO spatial_ref_sys SELECT own, 'ours', own, srtext, proj4text FROM spatial_ref_sys WHERE srid = 4269;
+		INSERT INTO surveys SELECT ST_Point(n / 100.0, 40, own) FROM generate_series(1, 2000) n; END \$\$"
+	synced
 	admin -c "SELECT topology.TopoGeo_AddPoint('regions', ST_Point(random(), random(), 4326))" -c 'ALTER EXTENSION postgis UPDATE'
 	expect t 'SELECT count(*) > 0 FROM terminals WHERE ST_Transform(place, 3857) && ST_MakeEnvelope(0, 0, 1e6, 1e7, 3857)'
 }

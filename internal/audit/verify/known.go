@@ -1,0 +1,74 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// askTimeout bounds the look at what the standby's servers remember.
+const askTimeout = 10 * time.Second
+
+// LastingDifferences gives the objects and roles that a verification has found to differ between the clusters, and that still do.
+// It compares them again only if a node remembers a difference, so it usually costs one query on each.
+func (f Fleet) LastingDifferences(ctx context.Context, role fleet.Role) ([]Mismatch, error) {
+	known, err := f.rememberedDifferences(ctx, role)
+	if err != nil || len(known) == 0 {
+		return nil, err
+	}
+	report, err := f.Run(ctx, Options{Schemas: true})
+	if err != nil {
+		return nil, problem.New(Interrupted, "could not tell whether %s still differs between the clusters: %w", known[0].Subject(), err)
+	}
+	known = slices.DeleteFunc(known, func(m Mismatch) bool { return report.Uncompared[m.Node] == "" })
+	return slices.DeleteFunc(append(report.Mismatches, known...), func(m Mismatch) bool { return !m.isOfObjects() }), nil
+}
+
+func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (known []Mismatch, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	overview, err := f.Store.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var nodes errgroup.Group
+	for _, node := range role.Nodes {
+		nodes.Go(func() error {
+			server, err := f.Config.Server(overview.Leader(role.Standby, node))
+			if err != nil {
+				return err
+			}
+			conn, err := database.Connect(ctx, server, "verify")
+			if err != nil {
+				return err
+			}
+			defer database.Close(conn)
+			var found []Mismatch
+			err = conn.QueryRow(ctx, `SELECT mismatches FROM tidemark.scans WHERE reign = $1`, int64(role.Reign)).Scan(&found)
+			if errors.Is(err, pgx.ErrNoRows) {
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, m := range found {
+				if m.isOfObjects() {
+					m.Node = node
+					known = append(known, m)
+				}
+			}
+			return err
+		})
+	}
+	err = nodes.Wait()
+	return known, err
+}
