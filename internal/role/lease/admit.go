@@ -128,7 +128,7 @@ func judge(candidate Observation, incumbent store.Incumbent, listed bool) error 
 	refusal := problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", me.Server).
 		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
 	switch {
-	case incumbent.System != me.System:
+	case incumbent.System != "" && incumbent.System != me.System: // a rebuild that could not ask the node knows none
 		return refusal.WithDetail("Its system identifier is %s, and the node's is %s.", me.System, incumbent.System)
 	case incumbent.Timeline > me.Timeline:
 		return refusal.WithDetail("It is on timeline %d, and the node had reached timeline %d.", me.Timeline, incumbent.Timeline)

@@ -90,3 +90,12 @@ func TestWhoMayReplaceALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterARebuildThatCouldNotAskANodeItsDiskIsJudgedByItsAge(t *testing.T) {
+	for vouched, admitted := range map[fleet.Timestamp]bool{99: false, 100: true} {
+		candidate := Observation{Leader: store.Leader{Server: "a", System: "7", Timeline: 1}, Vouched: vouched}
+		if err := judge(candidate, store.Incumbent{Ceiling: 100}, false); (err == nil) != admitted {
+			t.Errorf("a disk that has come to %d, of 100: %v", vouched, err)
+		}
+	}
+}

@@ -310,7 +310,8 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	return c
 }
 
-// incumbent keeps out a deposed leader of the node, and a primary's disk that lacks what the standby has.
+// incumbent keeps out a deposed leader of the node, and a primary's disk that lacks what the standby has. A node
+// that does not answer needs that most, since it is the likeliest to come back with another disk.
 func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, head fleet.Marker) store.NodeIncumbent {
 	in := store.NodeIncumbent{Cluster: cluster, Node: node, Reign: role.Reign}
 	r, found := e.leaderOf(cluster, node)
@@ -322,7 +323,9 @@ func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fle
 	case cluster != role.Primary && r.state.Side == fleet.Primary && !neverLeased:
 		// An old primary that has not rejoined. A rejoin, or a way back to it, asks whether its disk is its latest.
 		in.Reign, in.Ceiling = r.state.Reign, role.Origin().U
-	case cluster != role.Primary || !found || neverLeased:
+	case cluster != role.Primary || neverLeased:
+	case !found && slices.Contains(role.Added, node) && head.Nodes < len(role.Nodes):
+		in.Ceiling = 1 // the head may not cover it, so its own disk need not have come that far
 	case head.Epoch >= role.Reign:
 		in.Ceiling = head.U
 	case !r.enrolled || r.state.Epoch >= role.Reign:

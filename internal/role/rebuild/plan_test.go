@@ -171,3 +171,17 @@ func TestAProposalIsKeptOnlyIfNoOtherCanHaveHadItsNumber(t *testing.T) {
 		}
 	}
 }
+
+// With no ceiling, the node would be admitted with any old disk, and an empty one would be refilled at the reign's base.
+func TestAPrimaryThatDoesNotAnswerIsJudgedWhenItReturns(t *testing.T) {
+	e := lost()
+	e.silence(1)
+	plan := mustPlan(t, e, "east-n1")
+	if in := e.incumbent(plan.Role, "east", "n1", plan.Head); in.Ceiling != plan.Head.U {
+		t.Errorf("it is judged against %+v", in)
+	}
+	plan.Role.Reign = 2
+	if in := e.incumbent(plan.Role, "east", "n1", plan.Head); in.Ceiling == 0 {
+		t.Error("before the reign's first sync point, it counts as having acknowledged nothing")
+	}
+}
