@@ -47,6 +47,8 @@ type Memory struct {
 	verdict      error
 	verdictFor   fleet.RoleVersion
 	verdictUntil time.Time
+	// handoffUntil is how long the handoff that this process has followed can stand in for a lease. See mayBegin.
+	handoffUntil time.Time
 }
 
 // sawLease notes what was left of a server's lease, if its epoch shows it to be from the etcd of this role record. asked is a
