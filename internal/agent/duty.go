@@ -125,6 +125,11 @@ func (d duty) awaitPromotion(ctx context.Context, conn *pgx.Conn) error {
 // takeSide does what is left of the node's part in the last handoff.
 func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) error {
 	if side == fleet.Primary {
+		state, err := database.ReadState(ctx, conn)
+		if err != nil || state.Side == fleet.Primary && state.Reign == d.role.Reign {
+			return err
+		}
+		defer d.endBlockers(ctx)()
 		refill := func(ctx context.Context) error { return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log) }
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
@@ -135,6 +140,22 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		return err
 	}
 	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
+}
+
+// endBlockers keeps the server's readers from holding up its promotion, until stop has returned. A promotion that is quick does
+// not even cost a connection.
+func (d duty) endBlockers(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	done, patience := make(chan struct{}), d.config.Agent.ReaderPatience
+	go func() {
+		defer close(done)
+		if supervise.Pause(ctx, patience) == nil {
+			_ = supervise.Retry(ctx, d.log, "ending the sessions that block the promotion", func(ctx context.Context) error {
+				return session.EndBlockers(ctx, d.server, patience)
+			})
+		}
+	}()
+	return func() { cancel(); <-done }
 }
 
 // finish runs work until it has succeeded once, without ending the duty when it fails.
