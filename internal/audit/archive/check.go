@@ -49,7 +49,7 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 	k := &checker{View: v, audit: Audit{Span: v.Span(), Findings: []Finding{}}}
 	// The ends come first, while etcd still has them.
 	for _, c := range v.Catalogs {
-		k.checkCoverage(c)
+		k.checkCoverage(ctx, c)
 		if err := k.checkEnds(ctx, c, published); err != nil {
 			return k.audit, err
 		}
@@ -112,15 +112,31 @@ func (k *checker) isGone(ctx context.Context, node fleet.NodeName, key string) b
 }
 
 // checkCoverage finds sync points within retention that no route leads to.
-func (k *checker) checkCoverage(c *Catalog) {
+func (k *checker) checkCoverage(ctx context.Context, c *Catalog) {
 	span := c.Span()
 	reached := Point{span.From.Number - 1, span.From.U}
 	for _, r := range append(c.Restorable(), Run{From: Point{span.To.Number + 1, span.To.U}}) {
-		if r.From.Number > reached.Number+1 && r.From.U > c.Horizon && len(c.Segments) > 0 {
+		if r.From.Number > reached.Number+1 && r.From.U > c.Horizon && len(c.Segments) > 0 && !k.onlyForks(ctx, reached.Number+1, r.From.Number) {
 			k.add(Finding{Node: c.Node, Detail: "No segments lead to these sync points from a base snapshot.", First: reached.Number + 1, Last: r.From.Number - 1})
 		}
 		reached = r.To
 	}
+}
+
+// onlyForks reports whether the ledger has nothing but records of forks from one number up to another, which is not included. Such
+// a record stands for the rows of the point that it names, so a node that was copied again after it lacks nothing.
+func (k *checker) onlyForks(ctx context.Context, from, until uint64) bool {
+	for from < until {
+		markers, err := k.Markers(ctx, from, 1)
+		if err != nil || len(markers) == 0 || !markers[0].IsFirstFrom(from) {
+			return false
+		}
+		if markers[0].Number < until && markers[0].BackTo == 0 {
+			return false
+		}
+		from = markers[0].Number + 1
+	}
+	return true
 }
 
 // checkEnds compares the last marker of each run, which vouches for all before it, with every other copy.
