@@ -96,7 +96,8 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		} else if time.Since(applyingAt) > stuckAfter {
 			report.Stuck = obstacle
 		}
-		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") {
+		sameCopy := (report.Earliest == endOfTime) == (told.Earliest == endOfTime)
+		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy {
 			return nil
 		}
 		told = report

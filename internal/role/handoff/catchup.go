@@ -24,6 +24,9 @@ func (s situation) reach() fleet.Timestamp {
 	held := map[fleet.NodeName]barrier.Secured{}
 	for _, node := range s.Role.Nodes {
 		if report, reported := s.Holding[node]; reported {
+			if s.watermarkLost() {
+				report.Earliest = 0 // an agent that has just started may take its node for one that is still being copied
+			}
 			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach}
 		}
 	}
@@ -50,10 +53,17 @@ func (s situation) catchingUpFor() time.Duration {
 	return 0
 }
 
+// watermarkLost reports whether an earlier etcd may have shown a higher watermark than this one does. A rebuild cannot restore
+// it, but it cannot have been above the time of the rebuild.
+func (s situation) watermarkLost() bool {
+	return s.Role.FirstNumber != 0 && s.Secured.Through < s.Role.Identity.At
+}
+
 // keptAll: the head holds all that every node has received, or as much of it as can be had.
 //
 // Without an operator's consent the head is never below the secured watermark. That does not rest on the nodes' reports, which
 // may be stale or missing. They only let the failover save what the watermark had not counted yet, as when there was no coordinator.
+// If the watermark was lost with etcd, the reports are all that there is, so every node must make one.
 func keptAll(s situation) (bool, string) {
 	if s.Secured.Under < s.Role.Revision {
 		return false, "etcd" // the watermark may have risen between that reading and the first fence
@@ -64,7 +74,7 @@ func keptAll(s situation) (bool, string) {
 	drained := len(away) == 0 && s.Head.U >= reach
 	switch {
 	case secured && drained,
-		secured && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
+		secured && !s.watermarkLost() && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
 		s.Handoff.AcceptLoss && leaseOver && (drained || len(away) > 0 || stuck != ""),
 		s.Handoff.AcceptLoss && s.catchingUpFor() >= s.Handoff.Deadline:
 		return true, ""

@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ import (
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
 //	sealed node=A clock=N, opened node=A
 //	secured u=N                       the watermark
-//	holding node=A u=N [stuck]        a standby node's report to a failover
+//	rebuilt u=N                       etcd was rebuilt at that time
+//	holding node=A u=N [stuck] [copying]
+//	                                  a standby node's report to a failover
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -55,8 +58,13 @@ func TestTranscripts(t *testing.T) {
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
 				case "secured":
 					etcd.Secured.Through = fleet.Timestamp(number)
+				case "rebuilt":
+					etcd.Role.FirstNumber, etcd.Role.Identity.At = 1000, fleet.Timestamp(number)
 				case "holding":
 					report := store.Report{Reach: fleet.Timestamp(number)}
+					if event.HasArg("copying") {
+						report.Earliest = math.MaxInt64
+					}
 					if event.HasArg("stuck") {
 						report.Stuck = "a statement fails"
 					}

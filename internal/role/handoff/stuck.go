@@ -17,10 +17,18 @@ import (
 
 // Unopened lists the nodes of the primary that have not opened since the last handoff.
 func Unopened(ctx context.Context, s *store.Store, role fleet.Role, head fleet.Marker) ([]fleet.NodeName, error) {
-	if role.Reign == 1 || role.Epoch != role.Reign || head.Epoch >= role.Reign {
+	if role.Reign == 1 || head.Epoch >= role.Reign {
 		return nil, nil
 	}
-	opened, err := s.Reports(ctx, role.Reign, store.Opened)
+	// A rebuild starts a new epoch and loses the reports. The nodes make them again, but one that is away cannot. That it had
+	// opened is then shown only by the standby, which does not follow before every node has.
+	if role.Epoch != role.Reign {
+		following, err := s.Reports(ctx, role.Reign, store.Following)
+		if err != nil || len(following.Missing(role.Nodes)) == 0 {
+			return nil, err
+		}
+	}
+	opened, err := s.Reports(ctx, role.Epoch, store.Opened)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +60,7 @@ func (p Planner) adviseAgain(ctx context.Context, plan *Plan) error {
 	}
 	defer s.close()
 	origin := plan.Role.Origin()
-	opened, err := p.Store.Reports(ctx, plan.Role.Reign, store.Opened)
+	opened, err := p.Store.Reports(ctx, plan.Role.Epoch, store.Opened)
 	if err != nil {
 		return err
 	}
