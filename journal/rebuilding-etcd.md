@@ -37,6 +37,16 @@ ever end it. The memory is now kept for each identity. With that, the model has 
 with a lost or restored etcd, and 1,356,255 with two failovers and two rebuilds. Its header lists five assumptions. One of them we added
 only after a counter-example: a reign's first leases are exempt, because an ordinary failover cannot ask a dead primary.
 
+**That exemption was too wide.** An [independent review](../evidence/disasters.md) left a failover half done, took its region and the witness
+down, and rebuilt etcd for the old primary. When they returned, their coordinators finished the failover, and both sides took writes. Always
+asking the old primary would end every ordinary failover in `unfence`. Having the command give its word would not help a failover whose command
+had been stopped. So the exemption now belongs to a process that saw the handoff begin and has heard from etcd within every short lapse since.
+A process that restarts in the first 18 s goes by the wall clock in the handoff's record. The model still has the wide exemption, with its
+assumption; the narrow one is checked only by a test on a lab.
+
+The same review found three things that a rebuild forgot, and each time the missing record read as permission: no ceiling meant "has
+acknowledged nothing", no watermark meant "nothing is secured", and a new epoch meant "every node has opened".
+
 ## The numbers
 
 Servers store markers late and unsynced, so the newest that they have may not be the last that was published. Each sync point takes a line

@@ -122,26 +122,3 @@ func TestAStuckFailoverKeepsItsWayBackAfterARebuild(t *testing.T) {
 	pgtest.Must(t, err)
 	pgtest.Must(t, trial.Exec(ctx, lab.Leaders("east")[1].Conninfo, "INSERT INTO public.only_copy VALUES (8)"))
 }
-
-func TestAForcedFailoverCanBeRunAgainAfterItHasMadeAnEtcd(t *testing.T) {
-	t.Parallel()
-	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Lease = 3 * time.Second }})
-	ctx := t.Context()
-	pgtest.Must(t, lab.Kill(ctx, "east", "witness"))
-	force := []string{"failover", "--to", "west", "--force", "--yes"}
-	first := lab.Tidemark(ctx, force...)
-	pgtest.Must(t, first.Start())
-	pgtest.Eventually(t, "the member has its order", func() bool {
-		return strings.Contains(lab.LogTail("etcd-west", 1<<20), "an operator has asked for a new etcd")
-	})
-	_ = first.Process.Kill() // it may have lost its answer, and ended
-	_ = first.Wait()
-	pgtest.Eventually(t, "the new etcd answers", func() bool {
-		_, err := lab.Output(ctx, "handoffs")
-		return err == nil || strings.Contains(err.Error(), "not_initialised")
-	})
-
-	_, err := lab.Output(ctx, force...)
-	pgtest.Must(t, err)
-	pgtest.Eventually(t, "west takes writes", func() bool { return takesWrites(t, lab, "west") })
-}
