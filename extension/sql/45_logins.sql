@@ -3,7 +3,8 @@
 -- no rights but these functions.
 --
 --   tidemark_peer    the agents of other nodes, which finish transactions across nodes and fill in old sync points
---   tidemark_lease   the cluster's coordinators and one neighbour, which renew the lease while the server's agent is down
+--   tidemark_lease   the coordinators, which renew the lease while the server's agent is down. The server cannot check
+--                    that etcd allowed a lease, so no agent may have this password.
 --
 -- Anyone may call the functions, and each checks who has logged in. Grants would tie the extension to roles that a copy
 -- replaces, and would show in every dump.

@@ -160,16 +160,6 @@ func (c Cluster) Node(name fleet.NodeName) Node {
 	return Node{}
 }
 
-// NodeAfter gives the next node in a ring. An unknown name gives one with no servers.
-func (c Cluster) NodeAfter(name fleet.NodeName) Node {
-	for i, node := range c.Nodes {
-		if node.Name == name {
-			return c.Nodes[(i+1)%len(c.Nodes)]
-		}
-	}
-	return Node{}
-}
-
 // Servers lists every server of the cluster.
 func (c Cluster) Servers() []Server {
 	var servers []Server

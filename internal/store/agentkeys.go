@@ -15,7 +15,7 @@ func keyPrefix(deployment string) string { return "/tidemark/" + deployment + "/
 // agentKey is one kind of key that an agent may put. An agent may never delete a key, or put one that is not listed.
 type agentKey struct {
 	// pattern is the key below the deployment's prefix. {cluster} and {node} stand for the agent's own, which its
-	// certificate names. {ward} stands for the node whose lease it backs up. {epoch} stands for any epoch that has begun.
+	// certificate names. {epoch} stands for any epoch that has begun.
 	pattern string
 	// side is the side that the agent's cluster must have in {epoch}, or in the role record if the pattern has no epoch.
 	// It is what tells an agent from its twin in a key that has no {cluster}. If it is empty, either side may write.
@@ -29,10 +29,9 @@ type agentKey struct {
 func agentKeys() []agentKey {
 	return []agentKey{
 		{pattern: "sync", valid: isEmpty},
-		{pattern: "leaders/{cluster}/{node}", valid: parses[Leader]},
+		{pattern: "leaders/{cluster}/{node}", valid: namesOwnServer},
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
-		{pattern: "epochs/{epoch}/ceilings/{cluster}/{ward}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}", side: fleet.Primary, valid: parses[Report]},
@@ -49,8 +48,8 @@ type Agent struct {
 	Deployment string
 	Cluster    fleet.ClusterName
 	Node       fleet.NodeName
-	// Ward is the node of the same cluster whose lease the agent renews if that node's own agent does not.
-	Ward fleet.NodeName
+	// Servers are the agent's own, and the others that the configuration lists for its node.
+	Servers []fleet.ServerName
 }
 
 // MayPut reports whether the agent may store a value under a key. With it, the key of one database machine cannot speak
@@ -69,7 +68,7 @@ func (a Agent) MayPut(role fleet.Role, key string, value []byte) bool {
 	// The role record does not say who was the primary before its reign. Nothing is decided by those keys any more, and
 	// an agent that has missed a handoff must get etcd's ordinary answer, which tells it of the new record.
 	bygone := hasEpoch && epoch < role.Reign
-	fill := strings.NewReplacer("{cluster}", string(a.Cluster), "{node}", string(a.Node), "{ward}", string(a.Ward), "{epoch}", fmt.Sprintf("%020d", epoch))
+	fill := strings.NewReplacer("{cluster}", string(a.Cluster), "{node}", string(a.Node), "{epoch}", fmt.Sprintf("%020d", epoch))
 	return slices.ContainsFunc(agentKeys(), func(k agentKey) bool {
 		onItsSide := k.side == "" || bygone || role.SideOf(a.Cluster) == k.side
 		return onItsSide && fill.Replace(k.pattern) == name && k.valid(a, role, value)
@@ -90,6 +89,12 @@ func isEmpty(_ Agent, _ fleet.Role, value []byte) bool { return len(value) == 0 
 
 func parses[T any](_ Agent, _ fleet.Role, value []byte) bool {
 	return json.Unmarshal(value, new(T)) == nil
+}
+
+// namesOwnServer matters because commands and the twin turn to whichever server is named as a node's leader.
+func namesOwnServer(a Agent, _ fleet.Role, value []byte) bool {
+	var l Leader
+	return json.Unmarshal(value, &l) == nil && (l.Server == "" || slices.Contains(a.Servers, l.Server))
 }
 
 func isObstacle(_ Agent, _ fleet.Role, value []byte) bool {

@@ -52,9 +52,6 @@ type Renewal struct {
 	Ceiling fleet.Timestamp
 	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
 	Sealed bool
-	// ByNeighbour says that the caller is the agent of another node. It may only prolong the lease of the server that is
-	// the holder already, since etcd lets it write nothing of this node's but the ceiling.
-	ByNeighbour bool
 }
 
 // Verdict answers a Renewal, with the records as they stand after it.
@@ -78,9 +75,7 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 		when = append(when, unchanged(s.sealKey(r.Role.Epoch, r.Node), 0))
 	}
 	writes := []clientv3.Op{put(s.ceilingKey(r.Role.Reign, cluster, r.Node), r.Ceiling)}
-	if !r.Holder.Is(r.Leader) && r.ByNeighbour {
-		when = append(when, unchanged(s.roleKey(), 0)) // never true, so the verdict is a refusal that names the holder
-	} else if !r.Holder.Is(r.Leader) {
+	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
 	}
 	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}

@@ -111,10 +111,13 @@ func (g guard) allows(ctx context.Context, caller identity.Identity, method stri
 // allowsAgent checks each write against the allow-list in package store.
 //
 // It first tries this member's own copy of the role record, which costs no round trip. That copy may lack the newest
-// epoch, and the configuration the newest node, so both are read afresh before a request is refused.
+// epoch, and the configuration the newest server, so both are read afresh before a request is refused.
 func (g guard) allowsAgent(ctx context.Context, caller identity.Identity, changes []change) (bool, error) {
 	under := func(cfg *config.Config, role fleet.Role) bool {
-		agent := store.Agent{Deployment: caller.Deployment, Cluster: caller.Cluster, Node: caller.Node, Ward: cfg.Cluster(caller.Cluster).NodeAfter(caller.Node).Name}
+		agent := store.Agent{Deployment: caller.Deployment, Cluster: caller.Cluster, Node: caller.Node, Servers: []fleet.ServerName{fleet.ServerName(caller.Name)}}
+		for _, server := range cfg.Cluster(caller.Cluster).Node(caller.Node).Servers {
+			agent.Servers = append(agent.Servers, server.Name)
+		}
 		return !slices.ContainsFunc(changes, func(c change) bool { return !c.plainPut || !agent.MayPut(role, c.key, c.value) })
 	}
 	role, err := g.readRole(ctx, true)

@@ -57,6 +57,9 @@ func TestAnAgentWritesOnlyTheKeysOfItsOwnNode(t *testing.T) {
 	for _, c := range []struct{ key, value, writers string }{
 		{"leaders/east/n1", "{}", "east-n1"},
 		{"leaders/west/n1", "{}", "west-n1"},
+		{"leaders/west/n1", `{"server": "west-n1"}`, "west-n1"},
+		{"leaders/west/n1", `{"server": "west-n0"}`, ""},
+		{"leaders/west/n1", `{"server": "east-n1"}`, ""},
 		{"leaders/west/n1", "not JSON", ""},
 		{"leaders/west/n1/more", "{}", ""},
 		{epoch(3, "sealed/n1"), "{}", "east-n1"},
@@ -65,7 +68,7 @@ func TestAnAgentWritesOnlyTheKeysOfItsOwnNode(t *testing.T) {
 		{epoch(3, "opened/n1"), "{}", "east-n1"},
 		{epoch(3, "opened/n1/obstacle"), `{"obstacle": {}}`, "east-n1"},
 		{epoch(2, "holders/n1"), "{}", "east-n1"},
-		{epoch(2, "ceilings/east/n1"), `"1"`, "east-n1 east-n0"},
+		{epoch(2, "ceilings/east/n1"), `"1"`, "east-n1"},
 		{epoch(2, "following/n1"), "{}", "west-n1"},
 		{epoch(2, "quarantine/n1"), `[{"node": "n1"}]`, "west-n1"},
 		{epoch(2, "quarantine/n1"), `[{"node": "n0"}]`, ""},

@@ -43,7 +43,7 @@ func TestTheGuideLeadsToASwitchoverAndOutAgain(t *testing.T) {
 		for _, b := range blocksOf(t, guide) {
 			sites, known := map[string][]string{
 				// One machine plays them all.
-				"on every machine": {"east"}, "at your desk": {"east"}, "on the machine that each belongs to": {"east"},
+				"on every machine": {"east"}, "on every coordinator's machine": {"east"}, "at your desk": {"east"}, "on the machine that each belongs to": {"east"},
 				"on every PostgreSQL server": {"east", "west"}, "on a server of the standby": {standby}, "on a server of the primary": {primary},
 			}[b.where]
 			if !known {

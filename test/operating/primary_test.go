@@ -114,7 +114,7 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 	}
 
 	// Only superusers can keep an agent out.
-	must(t, d.Kill(ctx, "agent:east", "coordinator:east"))
+	must(t, d.Kill(ctx, "agent:east", "coordinator:all"))
 	release := d.crowd(east.AdminConninfo)
 	must(t, d.Mend(ctx))
 	awaitHealth("too many clients")

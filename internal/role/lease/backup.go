@@ -9,16 +9,27 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 )
 
-// Wards are the servers that an agent backs up: those of the next node, in a ring. With the cluster's coordinators,
-// which back up every server, each has a few watchers however large the cluster is.
-func Wards(cfg *config.Config, self config.Server) []config.Server {
-	return slices.DeleteFunc(slices.Clone(cfg.Cluster(self.Cluster).NodeAfter(self.Node).Servers), func(s config.Server) bool { return s.Name == self.Name })
+// A server cannot tell whether etcd has allowed the lease that it is given. So whoever may renew a lease can also keep a
+// deposed server writable, or lift its seal, and the backups are only those who are trusted with the server anyway.
+
+// WardsOfAgent are the other servers of an agent's own node, whose superuser's password it has.
+func WardsOfAgent(cfg *config.Config, self config.Server) []config.Server {
+	return slices.DeleteFunc(slices.Clone(cfg.Cluster(self.Cluster).Node(self.Node).Servers), func(s config.Server) bool { return s.Name == self.Name })
+}
+
+// WardsOfCoordinator are the servers of both clusters, so that writes outlive the primary's coordinators and an agent together.
+func WardsOfCoordinator(cfg *config.Config) (wards []config.Server) {
+	for _, cluster := range cfg.Clusters {
+		for _, server := range cluster.Servers() {
+			wards = append(wards, server.As(database.LeaseLogin))
+		}
+	}
+	return wards
 }
 
 // BackUp renews the lease of any ward whose own agent has missed a renewal, until ctx ends. While the agents are well it
-// asks nothing of etcd. env.Server is the agent's own server, or zero for a coordinator.
+// asks nothing of etcd.
 func BackUp(ctx context.Context, env Env, wards []config.Server) error {
-	own := env.Server.Node
 	tenures := make([]Tenure, len(wards))
 	defer func() {
 		for i := range tenures {
@@ -35,11 +46,8 @@ func BackUp(ctx context.Context, env Env, wards []config.Server) error {
 			handoffs.follow(ctx, env, role)
 			for i, ward := range wards {
 				if tenures[i].Follow(role); ward.Cluster == role.Primary {
-					env.Server = ward.As(database.LeaseLogin)
-					tenures[i].start(ctx, env, role, func(k *keeper, ctx context.Context) {
-						k.neighbour = own != "" && own != ward.Node
-						k.standBy(ctx)
-					})
+					env.Server = ward
+					tenures[i].start(ctx, env, role, (*keeper).standBy)
 				}
 			}
 		}

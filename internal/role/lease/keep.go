@@ -25,8 +25,6 @@ type keeper struct {
 	roles    chan fleet.Role // the newest record that the renewer has not been given
 	conn     *pgx.Conn
 	lastNews string
-	// neighbour says that this process is the agent of another node. See store.Renewal.ByNeighbour.
-	neighbour bool
 }
 
 func newKeeper(env Env, role fleet.Role) *keeper {
@@ -130,7 +128,6 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 			return refused, err
 		}
 	}
-	renewal.ByNeighbour = k.neighbour
 	verdict, err := k.env.Store.Renew(ctx, renewal)
 	if err != nil {
 		return refused, err
@@ -138,9 +135,6 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	result, err := k.hear(time.Now(), o, renewal, verdict)
 	switch result {
 	case claim:
-		if k.neighbour {
-			return refused, nil // only the node's own agents and the coordinators may name its leader
-		}
 		_, err = Admit(ctx, k.env, k.conn, k.role)
 		return askAnew, err
 	case grant:

@@ -38,7 +38,7 @@ func TestAnOldDiskGetsNoLeaseHoweverOftenItStarts(t *testing.T) {
 		return end > then+(10*time.Second).Microseconds()
 	})
 
-	pgtest.Must(t, lab.Kill(ctx, "agent:east", "coordinator:east"))
+	pgtest.Must(t, lab.Kill(ctx, "agent:east", "coordinator:all"))
 	pgtest.Must(t, lab.RollBackDisk(ctx, "server:east"))
 	pgtest.Eventually(t, "its ceiling has caught up", func() bool {
 		ok, _ := trial.Ask[bool](ctx, conninfo, "SELECT ceiling > boot_ceiling FROM tidemark.state()")

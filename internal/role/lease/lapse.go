@@ -34,8 +34,9 @@ const Lapsed problem.Code = "lease_lapsed"
 // OutlastLapse is how long a primary must get no lease, so that it never gets one again without the standby's consent.
 func OutlastLapse(lease time.Duration) time.Duration { return Outlast((1 + shortLapseLeases) * lease) }
 
-// Memory is what one process has seen of its cluster's leases, on its own monotonic clock. Its renewers share it, so a server
-// that restarts is covered by the lease of its neighbour. The zero Memory has seen nothing. It is safe for concurrent use.
+// Memory is what one process has seen of its cluster's leases, on its own monotonic clock. Its renewers share it, so a
+// coordinator covers a server that restarts by the leases of the others.
+// The zero Memory has seen nothing. It is safe for concurrent use.
 type Memory struct {
 	asking sync.Mutex // held while the standby is asked, so that one answer serves all renewers
 

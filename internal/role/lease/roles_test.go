@@ -18,7 +18,7 @@ import (
 // A lock holds a renewal up while the role record changes. The connection that began it must be the one that ends it.
 func TestARenewalOutlivesAChangeOfTheRoleRecord(t *testing.T) {
 	t.Parallel()
-	for renewer, other := range map[string]string{"the agent": "coordinator:east", "a backup": "agent:east"} {
+	for renewer, other := range map[string]string{"the agent": "coordinator:all", "a backup": "agent:east"} {
 		t.Run(renewer, func(t *testing.T) {
 			t.Parallel()
 			// A renewal is given as long as a lease, which must be enough on a busy machine.
