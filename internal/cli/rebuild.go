@@ -48,13 +48,17 @@ on a member that answers, and the others join it when they return. It is safe to
 
 The leader of every node must answer, in both clusters. --without gives your word that some are down. Tidemark cannot
 check that: if they are only cut off and still have a quorum of the old etcd, they go on taking writes. To promote the
-standby when the primary's region and the witness are both gone, use "tidemark failover --force".`,
+standby when the primary's region and the witness are both gone, use "tidemark failover --force".
+
+It refuses a handoff or a sync point that only one node knows of, since one stolen machine could forge that. --believe
+gives your word that it happened.`,
 		Example: "  tidemark rebuild --dry-run\n  tidemark rebuild\n  tidemark rebuild --without west",
 		Args:    cobra.NoArgs,
 	}
 	var c consent
 	c.addFlags(cmd)
 	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
+	believe := cmd.Flags().StringSlice("believe", nil, "the `NAME` of a server whose records are right, though no other node confirms them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		d, err := o.connect()
 		if err != nil {
@@ -65,6 +69,7 @@ standby when the primary's region and the witness are both gone, use "tidemark f
 			return err
 		}
 		builder := o.rebuilder(d, *without)
+		builder.Believe = *believe
 		plan, err := builder.Plan(cmd.Context())
 		if err != nil {
 			return err

@@ -47,7 +47,7 @@ func (e evidence) plan(without []string) (Plan, error) {
 		if r.role.Version().Compare(newest.Version()) > 0 {
 			newest = r.role
 		}
-		highest = max(highest, r.role.Epoch, r.state.Epoch, r.state.Reign, r.state.SealedEpoch)
+		highest = max(highest, r.highestEpoch())
 	}
 	switch {
 	case e.etcd.Removed || newest.Epoch != 0 && len(newest.Nodes) == 0:
@@ -70,6 +70,9 @@ func (e evidence) plan(without []string) (Plan, error) {
 	}
 	if chain := e.ledger(newest); len(chain) > 0 {
 		p.Head = chain[len(chain)-1]
+	}
+	if err := e.requireSecondWord(newest, p.Head); err != nil {
+		return p, err
 	}
 
 	p.Role = newest

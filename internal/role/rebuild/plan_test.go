@@ -2,6 +2,8 @@ package rebuild
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +68,7 @@ func TestOneNodeThatHasHeardOfAHandoffDecides(t *testing.T) {
 	swapped.Epoch, swapped.Reign, swapped.Primary, swapped.Standby = 2, 2, "west", "east"
 	// An etcd that was restored from the middle of that handoff has aborted it, in the same epoch.
 	e.servers[0].role.Epoch = 2
+	e.believed = []string{"west-n1"}
 	if role := mustPlan(t, e).Role; role.Primary != "west" || role.Epoch != 3 || role.Reign != 2 || role.Identity.Since != 3 {
 		t.Errorf("planned %+v", role)
 	}
@@ -77,6 +80,38 @@ func TestOneNodeThatHasHeardOfAHandoffDecides(t *testing.T) {
 	}
 	if plan := mustPlan(t, e, "west-n1"); len(plan.Unheard) != 1 || plan.Role.Epoch < 10 {
 		t.Errorf("on the operator's word: %+v", plan)
+	}
+}
+
+func TestOneNodesWordIsNotEnough(t *testing.T) {
+	appended := func(u fleet.Timestamp, number uint64) func(*record) {
+		return func(r *record) {
+			r.markers = []fleet.Marker{lost().servers[2].markers[9].Next(1, u, 2, fleet.Digest{}, u.Time()).NumberedFrom(number)}
+		}
+	}
+	for name, forge := range map[string]func(*record){
+		"another primary":         func(r *record) { r.role.Epoch, r.role.Reign, r.role.Primary, r.role.Standby = 2, 2, "west", "east" },
+		"a node retired":          func(r *record) { r.role = r.role.Retire("n0") },
+		"a lease of a year":       func(r *record) { r.role.Epoch, r.role.Lease = 2, 365*24*time.Hour },
+		"the last epoch":          func(r *record) { r.state.SealedEpoch = math.MaxInt64 },
+		"the last number":         appended(line(10), math.MaxInt64),
+		"a point that is not one": appended(line(11), 0),
+		"a point in the future":   appended(line(1_000_000), 0),
+	} {
+		e := lost()
+		forge(&e.servers[1]) // a machine has power over its twin
+		forge(&e.servers[3])
+		if _, err := e.plan(nil); !strings.Contains(fmt.Sprint(err), `"east-n1" alone`) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+
+	// The other node has applied the point, and has not stored its marker yet.
+	e := lost()
+	appended(line(11), 0)(&e.servers[3])
+	e.servers[2].sealed[line(11)] = fleet.Digest{}
+	if head := mustPlan(t, e).Head; head.Number != 11 {
+		t.Errorf("the head is %d", head.Number)
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Every leader keeps the newest role record that its agent has acted on, and the standby's nodes keep the ledger. A rebuild:
 //
-//  1. reads all of them, and takes the newest role record. It never chooses a primary itself.
+//  1. reads all of them, and takes the newest role record. It never chooses a primary itself, nor on one node's word.
 //  2. fences each of them with that record in a new epoch and with a new identity. From then on no other etcd, however old
 //     or new, can give them a lease, promote them or roll them back.
 //  3. waits, if some do not answer, until those cannot resume their leases without the others' consent.
@@ -49,6 +49,8 @@ type Rebuilder struct {
 	Time      *truetime.Clock
 	// Without names the clusters and servers that the operator says are down.
 	Without []string
+	// Believe names the servers whose records count even if no other node confirms them.
+	Believe []string
 	// Say is told each step as it begins.
 	Say func(format string, args ...any)
 }
@@ -221,6 +223,9 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	var head fleet.Marker
 	if chain := e.ledger(role); len(chain) > 0 {
 		head = chain[len(chain)-1]
+	}
+	if err := e.requireSecondWord(role, head); err != nil { // the markers have been read again
+		return e, err
 	}
 	// The digest of a prepared batch cannot be read. It is about to be published, so it may be committed.
 	u, nodes := e.furthestCommon(role, head)

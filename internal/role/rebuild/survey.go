@@ -41,6 +41,8 @@ type evidence struct {
 	// coordinators has an entry for each that is configured. Their markers may have holes, so they only continue what the rest has.
 	coordinators []recollection
 	now          time.Time
+	// believed names the servers whose word the operator accepts, though no other node confirms it.
+	believed []string
 }
 
 // recollection is what one coordinator's process remembers. It is empty if that did not answer.
@@ -70,7 +72,7 @@ type record struct {
 
 func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	cfg, s := b.Config, b.Store
-	var e evidence
+	e := evidence{believed: b.Believe}
 	for _, cluster := range cfg.Clusters {
 		for _, server := range cluster.Servers() {
 			e.servers = append(e.servers, record{Server: server})

@@ -1,0 +1,99 @@
+package rebuild
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// Whoever has one machine can write what they like into its server's records, and into its twin's. A rebuild would then name
+// another primary, roll every node back, or move every clock. But one node may also be the only one that has heard of a handoff.
+// The records cannot tell the two apart, so what rests on one node's word, against that of the others, needs the operator's too.
+
+const (
+	// An honest node is never this far ahead of all the others.
+	leapOfEpochs  = 1000
+	leapOfNumbers = 1 << 40
+	leapOfTime    = time.Minute
+)
+
+// requireSecondWord refuses a role record, a head or a count that only one node vouches for.
+func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
+	for _, r := range e.servers {
+		rest := e
+		rest.servers = slices.DeleteFunc(slices.Clone(e.servers), func(other record) bool { return other.Node == r.Node || !other.enrolled })
+		isBelieved := slices.ContainsFunc(e.servers, func(other record) bool {
+			return other.Node == r.Node && slices.Contains(e.believed, string(other.Name))
+		})
+		if !r.enrolled || len(rest.servers) == 0 || isBelieved {
+			continue
+		}
+		refuse := func(claim string, args ...any) error {
+			return problem.New(problem.Refused, "cannot rebuild on the word of server %q alone", r.Name).WithDetail("No other node confirms "+claim+".", args...).
+				WithHint(`If that is what happened, run "tidemark rebuild --believe %s". If not, its records may be forged: stop it, and name it in --without.`, r.Name)
+		}
+		switch {
+		case saysTheSame(r.role, role) && !rest.confirmsRole(role):
+			return refuse("its role record, by which %s has been the primary since epoch %d, with the nodes %v", role.Primary, role.Reign, role.Nodes)
+		case slices.ContainsFunc(r.markers, func(m fleet.Marker) bool { return m.Hash() == head.Hash() }) && !rest.confirmsHead(role, head):
+			return refuse("its sync point %d, at %v", head.Number, head.U)
+		case rest.isLeftBehindBy(r):
+			return refuse("its epoch, %d, or its count of sync points, %d", r.highestEpoch(), r.highestNumber())
+		}
+	}
+	return nil
+}
+
+// saysTheSame compares two role records, apart from what a rebuild sets anew.
+func saysTheSame(a, b fleet.Role) bool {
+	a.Epoch, a.Phase, a.CatchingUp, a.Revision = b.Epoch, b.Phase, b.CatchingUp, b.Revision
+	a.Identity, a.FirstNumber, a.AddedAfter = b.Identity, b.FirstNumber, b.AddedAfter
+	return reflect.DeepEqual(a, b)
+}
+
+func (e evidence) confirmsRole(role fleet.Role) bool {
+	return saysTheSame(e.etcd.Role, role) || slices.ContainsFunc(e.servers, func(r record) bool { return saysTheSame(r.role, role) })
+}
+
+// confirmsHead allows for servers that store their markers late. Every node of the standby has applied a sync point before it
+// is published.
+func (e evidence) confirmsHead(role fleet.Role, head fleet.Marker) bool {
+	known := slices.Concat(e.others, []fleet.Marker{role.Base, e.etcd.Head})
+	for _, c := range e.coordinators {
+		known = append(known, c.overheard...)
+	}
+	latest, comparable := fleet.TimestampAt(e.now), false
+	for _, r := range e.servers {
+		if r.holds(head.U) {
+			return true
+		}
+		known, latest = append(known, r.markers...), max(latest, r.state.Clock)
+		comparable = comparable || r.Cluster == role.Standby && len(r.sealed) > 0
+	}
+	hash := head.Hash()
+	return slices.ContainsFunc(known, func(m fleet.Marker) bool { return m.Hash() == hash }) || !comparable && head.U <= latest+fleet.Timestamp(leapOfTime.Microseconds())
+}
+
+// isLeftBehindBy finds a count that could overflow, or use up the numbers for good.
+func (e evidence) isLeftBehindBy(r record) bool {
+	epoch, number := e.etcd.Role.Epoch, e.etcd.Head.Number
+	for _, other := range e.servers {
+		epoch, number = max(epoch, other.highestEpoch()), max(number, other.highestNumber())
+	}
+	return r.highestEpoch() > epoch+leapOfEpochs || r.highestNumber() > number+leapOfNumbers
+}
+
+func (r record) highestEpoch() fleet.Epoch {
+	return max(r.role.Epoch, r.state.Epoch, r.state.Reign, r.state.SealedEpoch)
+}
+
+func (r record) highestNumber() uint64 {
+	number := r.role.FirstNumber
+	for _, m := range r.markers {
+		number = max(number, m.Number)
+	}
+	return number
+}
