@@ -53,10 +53,18 @@ type run struct {
 // Run measures a steady spell, then the death of the coordinator, then a switchover.
 func Run(ctx context.Context, o Options) (_ Report, err error) {
 	r := &run{Options: o, report: Report{Pairs: o.Pairs, Interval: measure.Milliseconds(o.Interval), Commit: o.Commit}}
+	servers, err := openDoorman()
+	if err != nil {
+		return Report{}, err
+	}
+	defer servers.Close()
 	r.say("starting etcd and the coordinators")
 	if r.lab, err = rig.Up(ctx, rig.Options{
 		Dir: o.Dir, BinDir: o.BinDir, Mode: rig.ControlOnly, Nodes: o.Pairs, RTT: roundTrip, Tethered: true,
-		Tune: func(c *config.Config) { c.Interval = o.Interval },
+		Tune: func(c *config.Config) {
+			c.Interval = o.Interval
+			servers.standIn(c)
+		},
 	}); err != nil {
 		return Report{}, err
 	}

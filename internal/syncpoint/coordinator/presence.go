@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -10,15 +12,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-const presenceTimeout = 2 * time.Second
+const (
+	presenceTimeout      = 10 * time.Second
+	invalidAuthorization = "28" // a class of SQLSTATEs
+)
 
 // requirePresence asks a node's servers whether the agent that told us a secret is at work in one of them.
 //
 // Whoever has only an agent's TLS key could otherwise take the twin's stream, pass on the primary's word, and report as
 // applied what is in no table. It is asked once a session, beside the session's own start, so it delays no sync point.
 //
-// If none of the servers can be asked, the agent is believed. A coordinator that cannot log in to them must not stop
-// replication, and a TLS key is not enough to bring that about.
+// A leader that is down, slow or full vouches for nobody: a thief can wait for that, or bring it about. Only if the servers turn
+// the coordinator's login away is the agent believed, so that a wrong password does not stop replication.
 func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, secret []byte) error {
 	if c.Config == nil {
 		return nil
@@ -47,20 +52,25 @@ func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, 
 	for _, server := range servers {
 		go func() { answers <- ask(server) }()
 	}
-	denied := false
+	var failures []error
+	denied, turnedAway := false, false
 	for range servers {
 		a := <-answers
-		if a.present {
+		if a.present && a.leader {
 			return nil
 		}
 		denied = denied || a.err == nil && a.leader
-		if a.err != nil {
-			err = a.err
-		}
+		turnedAway = turnedAway || strings.HasPrefix(database.ServerError(a.err).Code, invalidAuthorization)
+		failures = append(failures, a.err)
 	}
-	if !denied {
-		c.log.Warn("could not ask a node's leader whether its agent is the one at the barrier", "node", name, "error", err)
+	err = errors.Join(failures...)
+	switch {
+	case !denied && turnedAway:
+		c.log.Warn("could not log in to a node's leader to ask whether its agent is the one at the barrier", "node", name, "error", err)
 		return nil
+	case !denied && err != nil:
+		return problem.New(problem.Unreachable, "cannot accept reports for node %q: its leader cannot be asked who sends them: %w", name, err).
+			WithHint("This passes by itself after a restart. If it does not, let coordinator %q connect to that node's servers.", c.self.Name)
 	}
 	return problem.New(problem.Forbidden, "cannot accept reports for node %q: their sender is not at work in its leader", name).
 		WithHint("This passes by itself after a leader move. If it does not, the key of this node's agent may be in other hands.")
