@@ -5,17 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // finish ends a prepared transaction as its home decided. It is the only place where Tidemark ends an application's.
 //
 // A client that has broken the protocol must not hold back the sync points of the whole fleet, so there is an outcome for
 // every case. The worst that it can do is to part the halves of that client's own transaction, which the client could do by
-// hand anyway. Each such case is logged as a warning.
+// hand anyway. Each such case is logged as a warning. Only a home whose clock is far ahead makes it wait: see checkLead.
 func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
 	err := end(ctx, local, d, log)
 	const gone, busy = "42704", "55000"
@@ -46,6 +49,10 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 		return err
 	}
 
+	if err := checkLead(ctx, local, *d.Timestamp); err != nil {
+		return err
+	}
+
 	const tooEarly = "22023"
 	err = run("COMMIT", fmt.Sprintf("%s@%d", d.GID, *d.Timestamp))
 	if database.ServerError(err).Code != tooEarly {
@@ -59,6 +66,22 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 			"hint", "Sync points between the two hold only the home's part. The client must pass this node's clock to tidemark.decide().")
 	}
 	return err
+}
+
+// maxLead is how far a home's timestamp may lie beyond the agreed time. It is far more than an honest clock runs ahead.
+const maxLead = time.Minute
+
+// checkLead keeps one node from moving another's clock, which could never be undone. Rolling back, or committing at another
+// timestamp, would part the transaction's halves, so it stays prepared. The bound is not on the server's own clock, because
+// many small jumps would add up.
+func checkLead(ctx context.Context, local *pgx.Conn, decided int64) error {
+	var furthest int64
+	err := local.QueryRow(ctx, `SELECT greatest(clock, coalesce(tidemark.agreed_time(), clock) + $1) FROM tidemark.state()`, maxLead.Microseconds()).Scan(&furthest)
+	if err != nil || decided <= furthest {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot commit it at %v, as its home decided: that is over %v ahead of the time", fleet.Timestamp(decided), maxLead).
+		WithHint("Find out why that node's clock is ahead. docs/runbooks/wrong-clock.md says how to go on.")
 }
 
 // checkDecider says whether the role that committed the home may speak for the role that prepared here. Any role can read an

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -86,6 +87,27 @@ func TestAFormerPrimaryEndsThemLikewise(t *testing.T) {
 	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()))
+	expectOutcomes(t, local)
+}
+
+func TestAHomeCannotMoveTheClockOfAnotherNode(t *testing.T) {
+	cluster, local, home := abandon(t)
+	const day = "86400e6::bigint"
+	home.Exec(`UPDATE tidemark.decisions SET ts = ts + ` + day + ` WHERE gid = 'tidemark:n1:own!'`)
+	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	if err := resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()); !problem.Has(err, problem.Refused) {
+		t.Errorf("a decision that is a day ahead gave %v", err)
+	}
+	var ahead bool
+	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.clock() > tidemark.agreed_time() + 3600e6`).Scan(&ahead))
+	if ahead {
+		t.Fatal("the clock has followed it")
+	}
+
+	local.Exec(`SELECT tidemark.advance_clock(tidemark.clock() + ` + day + `)`) // the operator levels the fleet
 	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()))
 	expectOutcomes(t, local)
 }
