@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -26,10 +26,12 @@ const (
 	maxScanning   = 2  // requests with such a range that run at once; the others wait
 	maxWatches    = 64 // on one stream
 
-	// Each write stays in etcd's file until it is compacted, and is a round of Raft however small it is.
-	writtenPerSecond = 1 << 20
-	writtenBurst     = 4 << 20
-	leastWrite       = 4 << 10
+	// Each write is a round of Raft, however small it is.
+	writesPerSecond = 256
+	writesBurst     = 1024
+	// What is stored stays until it is compacted, and every watch from an old revision takes a copy of it into memory.
+	storedPerSecond = 32 << 10
+	storedBurst     = maxRequest
 )
 
 // costs paces each viewer and agent by itself, so that one cannot crowd out the others.
@@ -41,6 +43,7 @@ type costs struct {
 type allowance struct {
 	scanning chan struct{}
 	writing  *rate.Limiter
+	storing  *rate.Limiter
 }
 
 func (c *costs) of(caller identity.Identity) *allowance {
@@ -50,7 +53,7 @@ func (c *costs) of(caller identity.Identity) *allowance {
 		c.byHolder = map[identity.Identity]*allowance{}
 	}
 	if c.byHolder[caller] == nil {
-		c.byHolder[caller] = &allowance{make(chan struct{}, maxScanning), rate.NewLimiter(writtenPerSecond, writtenBurst)}
+		c.byHolder[caller] = &allowance{make(chan struct{}, maxScanning), rate.NewLimiter(writesPerSecond, writesBurst), rate.NewLimiter(storedPerSecond, storedBurst)}
 	}
 	return c.byHolder[caller]
 }
@@ -67,8 +70,12 @@ func (c *costs) pay(ctx context.Context, caller identity.Identity, request any) 
 			WithHint("Use an operator's certificate, with --as.")
 	}
 	a := c.of(caller)
-	if len(writes(request)) > 0 {
-		if err := a.writing.WaitN(ctx, max(proto.Size(request.(proto.Message)), leastWrite)); err != nil {
+	if changes := writes(request); len(changes) > 0 {
+		stored := 0
+		for _, c := range changes {
+			stored += len(c.key) + len(c.value)
+		}
+		if err := errors.Join(a.writing.Wait(ctx), a.storing.WaitN(ctx, stored)); err != nil {
 			return nil, err
 		}
 	}

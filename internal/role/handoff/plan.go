@@ -107,9 +107,7 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 // ahead if the operator has accepted that. It gives the damaged tables.
 func (p Planner) RequireWhole(ctx context.Context, role fleet.Role, kind fleet.HandoffKind, accepted bool) (tables []string, err error) {
 	damaged, err := p.Store.Quarantine(ctx, role)
-	for _, d := range damaged {
-		tables = append(tables, d.String())
-	}
+	tables = nameDamaged(damaged)
 	if err != nil || len(tables) == 0 || kind == fleet.Failover && accepted {
 		return tables, err
 	}
@@ -120,6 +118,18 @@ func (p Planner) RequireWhole(ctx context.Context, role fleet.Role, kind fleet.H
 	}
 	return tables, refusal.WithHint(`If the primary can still be reached, run "tidemark repair" first. If not, pass --accept-damage: ` +
 		`applications will then see those rows, and "tidemark restore --shard" can give the right ones.`)
+}
+
+// nameDamaged bounds the list, which goes into the handoff's record. One that was too large for etcd would block the failover.
+func nameDamaged(damaged []store.DamagedTable) (names []string) {
+	const most = 200
+	for _, d := range damaged[:min(len(damaged), most)] {
+		names = append(names, fmt.Sprintf("%.250s", d))
+	}
+	if len(damaged) > most {
+		names = append(names, fmt.Sprintf("each of %d more tables", len(damaged)-most))
+	}
+	return names
 }
 
 // Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.
