@@ -34,6 +34,7 @@ const (
 	operators audience = "operators"
 	agents    audience = "the agents of this cluster"
 	twins     audience = "the agents of this node"
+	peers     audience = "the agents of this node in this cluster"
 )
 
 // audienceOf keeps whatever carries rows between twins. A method that is not named here is for operators alone.
@@ -43,8 +44,10 @@ func audienceOf(method string) audience {
 		return everyone
 	case service == "Barrier", service == "Gossip":
 		return agents
-	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"), service == "Spool" && call != "Unapplied":
+	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"):
 		return twins
+	case service == "Spool" && call != "Unapplied":
+		return peers
 	}
 	return operators
 }
@@ -58,7 +61,8 @@ func (t *Transport) admit(ctx context.Context, method string) error {
 		}
 		switch a, isAgent := audienceOf(method), caller.Role == identity.Agent; {
 		case a == everyone, a == operators && caller.Role == identity.Operator, a == agents && isAgent && caller.Cluster == t.who.Cluster,
-			a == twins && isAgent && caller.Node == t.who.Node:
+			a == twins && isAgent && caller.Node == t.who.Node,
+			a == peers && isAgent && caller.Node == t.who.Node && caller.Cluster == t.who.Cluster:
 		default:
 			return problem.New(problem.Forbidden, "cannot let %v call %s", caller, method).WithDetail("It is for %s.", a).
 				WithHint("A person needs an operator's certificate, with --as. For a process, check the addresses in its configuration.")
@@ -95,6 +99,16 @@ func RequireAgentOf(ctx context.Context, node fleet.NodeName) error {
 	}
 	return problem.New(problem.Forbidden, "cannot let %v of node %q act for node %q", caller, caller.Node, node).
 		WithHint(`Check the addresses in the configuration. If the server has moved to another node, run "tidemark certs issue %s".`, caller.Name)
+}
+
+// IsFrom reports whether a call to a handler of NewServer was made by the agent of this server. In plain text it may have been.
+func IsFrom(ctx context.Context, server fleet.ServerName) bool {
+	chain := callerChain(ctx)
+	if chain == nil {
+		return true
+	}
+	caller, err := identity.Of(chain[0])
+	return err == nil && caller.Name == string(server)
 }
 
 // expected says who should answer at an address. A server may have been added since the configuration was read. An

@@ -11,10 +11,12 @@ import (
 
 // readRoles gives, as JSON, what pg_dump leaves out because it lies outside the database: the roles, their memberships,
 // the settings of roles and of the database, and who may do what with the database and with the server's parameters.
+//
+// The twin's key is enough to ask for this, so the passwords with which Tidemark commands the server are left out.
 const readRoles = `
 	SELECT jsonb_build_object(
-		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC',
-		                                                                'comment', shobj_description(oid, 'pg_authid'))
+		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
+		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'))
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),

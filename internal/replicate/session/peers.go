@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -73,12 +74,12 @@ func (r *Receiver) holding() *wire.Holding {
 }
 
 // Compare implements wire.SpoolServer.
-func (r *Receiver) Compare(_ context.Context, caller *wire.Holding) (*wire.Holding, error) {
+func (r *Receiver) Compare(ctx context.Context, caller *wire.Holding) (*wire.Holding, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	lineage := spool.LineageOf(caller.Lineage)
 	current := lineage.Reign == r.reign || lineage.Reign == 0
-	if caller.Checked && current && r.leader != "" && r.leader != r.server.Name && fleet.ServerName(caller.Server) == r.leader {
+	if caller.Checked && current && r.leader != "" && r.leader != r.server.Name && transport.IsFrom(ctx, r.leader) && fleet.ServerName(caller.Server) == r.leader {
 		r.spool.Release(lineage, fleet.Position{U: fleet.Timestamp(caller.Final)})
 		r.spool.CloseHoles()
 	}
