@@ -13,7 +13,7 @@ The guard had a list of what agents may not write. It now has a list of what the
 member's own copy will do, and only a refusal costs a round of Raft. Putting the cluster into every key would have needed no read, but every
 reader would have had to change, and a drain could still have been written ahead of its epoch.
 
-A neighbour still backs up a lease. It may write its ward's ceiling, and no longer its leader or holder. So it can prolong a lease but not
+At first a neighbour still backed up a lease (see the end). It may write its ward's ceiling, and no longer its leader or holder. So it can prolong a lease but not
 start one. The coordinators do that.
 
 ## The primary's word
@@ -53,3 +53,25 @@ The agent decoded a request before it looked at the caller's role. The role is n
 request's bytes was not enough: an empty message in a list is two bytes, and a hundred once decoded. The first counter of such parts used no
 schema, and refused an honest value of 64 KiB of the letter x, which happens to parse as fields. It now follows the message's descriptor. Nor
 was a bound on calls enough, since gRPC keeps a reply that the caller does not read after the call has ended.
+
+## After an independent review
+
+2027-01-05. [The review](../evidence/stolen-keys.md) showed that "it can prolong a lease but not start one" was true only of an honest
+neighbour. The rule was in the agent and in etcd, and the server would take any epoch and any length from the role.
+
+| Option | Why not |
+|---|---|
+| Bound the epoch and the length in the server | A thief would renew in a loop. |
+| Have etcd sign each renewal, and the server check it | The right end, but it needs a key and signatures in the extension. Not tried. |
+| No backup but the cluster's coordinators | Writes would stop with one agent and those coordinators, which `stays-writable` forbids. |
+
+So the neighbour is gone, and the standby's coordinators back up the primary too. They are trusted anyway, and fail apart from the primary's. It
+costs each of them a connection to every server of the primary, and two statements a second on it. With all coordinators down, a node
+without replicas now depends on its own agent.
+
+The coordinator had believed an agent whose server it could not reach, on the ground that a key cannot bring that about. A thief need only wait for a restart.
+
+A rebuild took the newest record of any server, because one node may be the only one that has heard of a handoff. A forged record looks just
+the same, so the operator now decides. The twin is no second witness, since a primary's machine has power over it.
+
+A home's timestamp that is far ahead could be committed at another time, or be rolled back. Both would part a transaction's halves, so it waits.
