@@ -82,6 +82,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [An oracle that can be trusted](oracle.md)
 - [PostgreSQL's own suites as workloads](postgresql-suites.md)
 - [Migrations amid the random faults](migrations-amid-faults.md)
+- [Faults in pairs, and an operator who knows nothing](faults-in-pairs.md)
 - [Judging machines that really fail](real-faults.md)
 - [A suite of real tools](real-tools.md)
 - [Extensions that the suite lacked](unfamiliar-extensions.md)
