@@ -20,6 +20,25 @@ groups:
           summary: A node of the new primary cannot reach the promoted sync point, and takes no writes
           runbook: region-loss.md
 
+      - alert: TidemarkNoStandby
+        expr: max by (deployment) (tidemark_verdict{verdict="no standby"})
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: The new primary takes writes, but has no standby until the old one has rejoined
+          runbook: region-loss.md
+
+      # The other nodes go on committing, and a failover would give all of that up. So this cannot wait.
+      - alert: TidemarkPrimaryNodeDown
+        expr: >-
+          max by (deployment, node) (tidemark_holding_back{stage=~"mark|ship", code=~"agent_down|server_down|no_leader|not_enrolled"})
+          and on (deployment) tidemark_primary_state{state="alive"}
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} of the primary is down, or its agent is. Its shards may take no writes, and nothing is secured"
+          runbook: lost-node.md
+
       - alert: TidemarkOpenTransaction
         expr: max by (deployment) (tidemark_warnings{code="open_transaction"})
         for: 1m
@@ -45,7 +64,9 @@ groups:
           runbook: link-cut.md
 
       - alert: TidemarkPrimaryUnknown
-        expr: max by (deployment) (tidemark_primary_state{state="unknown"}) unless max by (deployment) (tidemark_primary_state{state!="unknown"})
+        expr: >-
+          max by (deployment) (tidemark_primary_state{state="unknown"}) unless max by (deployment) (tidemark_primary_state{state!="unknown"})
+          unless on (deployment) tidemark_verdict{verdict="stale etcd"}
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -72,7 +93,7 @@ groups:
       - alert: TidemarkSyncPointsStalled
         expr: >-
           min by (deployment) (tidemark_sync_point_age_seconds) > 30
-          unless on (deployment) ALERTS{alertname=~"TidemarkPrimaryLost|TidemarkLinkCut", alertstate="firing"}
+          unless on (deployment) ALERTS{alertname=~"Tidemark(PrimaryLost|PrimaryNodeDown|LinkCut|NoStandby|HandoffStuck)", alertstate="firing"}
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -83,7 +104,7 @@ groups:
       - alert: TidemarkNotSecured
         expr: >-
           min by (deployment) (tidemark_secured_age_seconds) > 10
-          unless on (deployment) ALERTS{alertname=~"TidemarkPrimaryLost|TidemarkLinkCut", alertstate="firing"}
+          unless on (deployment) ALERTS{alertname=~"Tidemark(PrimaryLost|PrimaryNodeDown|LinkCut|NoStandby|HandoffStuck)", alertstate="firing"}
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -105,8 +126,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No coordinator of the standby can be scraped, so sync points may have stopped unseen
-          runbook: stalled-sync-points.md
+          summary: No coordinator reports on the deployment, so sync points may have stopped unseen. The standby's region may be lost
+          runbook: region-loss.md
 
       - alert: TidemarkSlotNearItsLimit
         expr: tidemark_retained_wal_bytes / (tidemark_retained_wal_limit_bytes > 0) > 0.5

@@ -93,6 +93,29 @@ tests:
             exp_annotations: {summary: "The standby reaches no quorum of etcd, so it cannot tell whether the primary takes writes", runbook: region-loss.md}
       - {alertname: TidemarkSyncPointsStalled, eval_time: 2m, exp_alerts: []}
 
+  - name: a lost node, a missing standby and an emptied etcd each raise their own alert, and none that misleads
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_holding_back{deployment="node",node="n3",stage="ship",code="agent_down"}', values: 1x8}
+      - {series: 'tidemark_holding_back{deployment="node",node="n4",stage="apply",code="agent_down"}', values: 1x8}
+      - {series: 'tidemark_primary_state{deployment="node",state="alive"}', values: 1x8}
+      - {series: 'tidemark_secured_age_seconds{deployment="node"}', values: 0+15x8}
+      - {series: 'tidemark_holding_back{deployment="alone",node="n3",stage="ship",code="agent_down"}', values: 1x8}
+      - {series: 'tidemark_primary_state{deployment="alone",state="unknown"}', values: 1x8}
+      - {series: 'tidemark_verdict{deployment="failed over",verdict="no standby"}', values: 1x8}
+      - {series: 'tidemark_secured_age_seconds{deployment="failed over"}', values: 60+15x8}
+      - {series: 'tidemark_sync_point_age_seconds{deployment="failed over"}', values: 60+15x8}
+      - {series: 'tidemark_verdict{deployment="emptied",verdict="stale etcd"}', values: 1x8}
+      - {series: 'tidemark_primary_state{deployment="emptied",state="unknown"}', values: 1x8}
+    promql_expr_test:
+      - expr: count by (alertname, deployment, node) (ALERTS{alertstate="firing", alertname!="TidemarkHeldBack"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TidemarkPrimaryNodeDown",deployment="node",node="n3"}', value: 1}
+          - {labels: '{alertname="TidemarkPrimaryUnknown",deployment="alone"}', value: 1}
+          - {labels: '{alertname="TidemarkNoStandby",deployment="failed over"}', value: 1}
+          - {labels: '{alertname="TidemarkStaleEtcd",deployment="emptied"}', value: 1}
+
   - name: every other rule fires for its own cause
     interval: 15s
     input_series:

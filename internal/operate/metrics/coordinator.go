@@ -19,7 +19,8 @@ const maxHoldups = 10
 // coordinator publishes.
 //
 // The standby's coordinators speak for the whole deployment, elected or not, so that an alert can name the cause even
-// when that is the loss of the elected one.
+// when that is the loss of the elected one. The primary's speak while none of those answers. That is so after every failover
+// from a lost region, when nobody else could report a node that cannot open.
 func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator config.Coordinator, self *probe.Service) func(fleet.Marker) {
 	ages := prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "tidemark_published_age_seconds", Help: "How old each sync point's U was when it was published.",
@@ -30,8 +31,14 @@ func MountCoordinator(mux *http.ServeMux, from status.Sources, coordinator confi
 		p, _ := self.Describe(context.Background(), nil)
 		s.process(p)
 		s.flag("tidemark_coordinator_publishing", "Whether this coordinator is running the barrier.", p.Publishing)
-		if self.Role().Primary != coordinator.Cluster {
-			s.deployment(status.Diagnose(status.Take(context.Background(), from.Reloaded(), status.Patience)))
+		role, sources := self.Role(), from.Reloaded()
+		onPrimary := role.Primary == coordinator.Cluster
+		if onPrimary && status.AnyCoordinatorAnswers(context.Background(), sources, role.Standby, status.Patience/2) {
+			return
+		}
+		// A primary that is cut off from etcd too knows less than the standby, and must not contradict it.
+		if report := status.Diagnose(status.Take(context.Background(), sources, status.Patience)); !onPrimary || !report.Hearsay {
+			s.deployment(report)
 		}
 	}))
 	return func(m fleet.Marker) { ages.Observe(m.Time.Sub(m.TrueU()).Seconds()) }

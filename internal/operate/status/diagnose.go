@@ -157,6 +157,7 @@ func (d *diagnosis) findHoldups() {
 			r.HoldingBack[i].Hint += " " + d.doNotFailOver()
 		}
 	}
+	d.warnOfLostNodes()
 	// What is certain comes first.
 	slices.SortStableFunc(r.HoldingBack, func(a, b Holdup) int { return cmp.Compare(a.vagueness(), b.vagueness()) })
 }

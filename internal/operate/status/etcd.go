@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -17,6 +18,9 @@ const codeLapsed = "lease_lapsed"
 
 // contradiction says how some server knows more than etcd does, if one does.
 func (s *Survey) contradiction() string {
+	if s.EtcdErr != nil && s.etcdIsAnother() {
+		return "a majority of etcd's members now form another cluster than the one that this process has used"
+	}
 	if s.EtcdErr != nil || s.Removed {
 		return ""
 	}
@@ -37,10 +41,23 @@ func (s *Survey) contradiction() string {
 	return ""
 }
 
+// etcdIsAnother is how a process that has run for a while sees an etcd that was emptied: its store takes no answers from the
+// new cluster, so it seems to have no quorum.
+func (s *Survey) etcdIsAnother() bool {
+	foreign := 0
+	for _, member := range s.Etcd {
+		if p := problem.From(member.Err); p != nil && p.Code == store.ForeignEtcd {
+			foreign++
+		}
+	}
+	return foreign > len(s.Etcd)/2
+}
+
 // crossCheck sets Contradiction. A server that answered after etcd did is ahead of it as a matter of course, so only a
 // reading of etcd that began after all answers counts.
 func (s *Survey) crossCheck(ctx context.Context, from *store.Store, patience time.Duration) {
-	if s.contradiction() == "" {
+	if found := s.contradiction(); found == "" || s.EtcdErr != nil {
+		s.Contradiction = found
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

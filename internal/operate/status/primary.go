@@ -36,6 +36,9 @@ const (
 	codeLinkDown    = "link_down"
 )
 
+// streamsStartWithin is how long the nodes may take to find each other in a new epoch before the link is blamed.
+const streamsStartWithin = 4 * time.Second
+
 // watchLeases fills in the Pulse, unless ctx ends first. The caller ends it once a server has shown a fresh lease.
 func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.Role, patience time.Duration) {
 	if role.Epoch == 0 || role.Phase == fleet.Revoked {
@@ -94,6 +97,11 @@ func (d *diagnosis) silent(name fleet.ClusterName) bool {
 	return true
 }
 
+// siteAnswers reports whether a member of etcd at the site that has this cluster's name is up.
+func (d *diagnosis) siteAnswers(name fleet.ClusterName) bool {
+	return slices.ContainsFunc(d.Etcd, func(m store.MemberHealth) bool { return m.Site == string(name) && m.Err == nil })
+}
+
 // primaryIsLost is false for a primary whose servers answer, and only lack their leases. That one is fenced, and mending its
 // way to etcd loses nothing.
 func (d *diagnosis) primaryIsLost() bool {
@@ -119,6 +127,9 @@ func (d *diagnosis) regionHoldup() (Holdup, bool) {
 		h.Region, h.Stage, h.Code = role.Primary, StageMark, codePrimaryLost
 		h.Cause = fmt.Sprintf("no node of %s has renewed its lease in etcd for %s, so it takes no more writes", role.Primary, span(d.unrenewedFor()))
 		h.Hint = fmt.Sprintf(`Unless %s can be back at once, run "tidemark failover --to %s". It says what would be lost, and asks first.`, role.Primary, role.Standby)
+		if d.siteAnswers(role.Primary) {
+			h.Hint = fmt.Sprintf(`The member of etcd in %s still answers, so only its agents or servers may be down. "tidemark doctor" names them, and starting them loses nothing. `, role.Primary) + h.Hint
+		}
 		if d.Head.Epoch < role.Reign {
 			h.Hint = fmt.Sprintf(`Bring %s back. %s has not followed it yet; "tidemark failover --to %s --dry-run" says whether it could take over.`,
 				role.Primary, role.Standby, role.Standby)
@@ -155,8 +166,26 @@ func (d *diagnosis) linkIsCut() bool {
 	if len(holdups) == 0 || d.report.PrimaryState != PrimaryAlive || slices.ContainsFunc(holdups, func(h Holdup) bool { return h.Code != codeLinkDown }) {
 		return false
 	}
-	// A stream that has only just broken is starting again, and has not been silent for long.
-	return holdups[0].Region != "" || len(holdups) == len(d.pairs) && d.At.Sub(d.Head.Time) > LateAfter(d.Role)
+	// A stream that has only just broken is starting again, and has not been silent for long. After a handoff all of them start anew.
+	patience := LateAfter(d.Role)
+	if d.Head.Epoch < d.Role.Epoch {
+		patience += streamsStartWithin
+	}
+	return holdups[0].Region != "" || len(holdups) == len(d.pairs) && d.At.Sub(d.Head.Time) > patience
+}
+
+// warnOfLostNodes adds to the hint for a node of the primary that is down while the others take writes. Waiting is not free then:
+// nothing is secured past the moment when it stopped, so a later failover gives up more.
+func (d *diagnosis) warnOfLostNodes() {
+	if d.report.PrimaryState != PrimaryAlive {
+		return
+	}
+	for i, h := range d.report.HoldingBack {
+		onPrimary := h.Stage == StageMark || h.Stage == StageShip
+		if onPrimary && slices.Contains([]string{"agent_down", "server_down", "no_leader", string(database.NotEnrolled)}, h.Code) {
+			d.report.HoldingBack[i].Hint += " If the node is gone for good, decide soon: a failover loses all that the other nodes commit meanwhile. See docs/runbooks/lost-node.md."
+		}
+	}
 }
 
 // stuckNodes finds the nodes of a new primary that have neither the promoted point nor a way to it. The advice to rejoin, which

@@ -11,6 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 )
 
 // These bounds keep a report to 24 lines for a fleet of any size, with one thing wrong or with everything.
@@ -22,7 +25,7 @@ const (
 	shownSecuredLead = time.Second
 )
 
-// Print lays the report out for people. With all, nothing is left out.
+// Print lays the report out for people. With all, nothing is left out. Codes are shown, because the runbooks go by them.
 func (r *Report) Print(w io.Writer, all bool) {
 	if r.Epoch == 0 {
 		fmt.Fprintf(w, "%s: %s, %s\n", r.Deployment, strings.ToUpper(string(r.Verdict)), r.Summary)
@@ -46,6 +49,9 @@ func (r *Report) printFacts(w io.Writer) {
 	if r.Point == 0 {
 		point = "No sync point yet"
 	}
+	if r.Point == 0 && r.Hearsay {
+		point = "The newest sync point is not known" // only the standby's processes hear of sync points
+	}
 	fmt.Fprintf(w, "%s, epoch %d", point, r.Epoch)
 	if r.Verified > 0 {
 		fmt.Fprintf(w, ", scanned at %d", r.Verified)
@@ -57,7 +63,7 @@ func (r *Report) printFacts(w io.Writer) {
 		fmt.Fprint(w, ", as last heard without etcd")
 	}
 	if r.Secured > r.Marker.U && r.AgeMillis-r.SecuredAgeMillis >= shownSecuredLead.Milliseconds() {
-		fmt.Fprintf(w, "\nSecured up to %s ago: a failover would first apply that, in about %s", span(r.SecuredAge()), span(max(millis(r.CatchUpMillis), time.Second)))
+		fmt.Fprintf(w, "\nSecured up to %s ago: %s", span(r.SecuredAge()), r.catchUpOutlook())
 	} else if r.Point != 0 {
 		fmt.Fprintf(w, ", secured up to %s ago", span(r.SecuredAge()))
 	}
@@ -67,6 +73,14 @@ func (r *Report) printFacts(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\n%s %s, %s, %d of %d etcd members up, coordinator %s\n",
 		humanize.Comma(int64(shards)), english.PluralWord(shards, "shard", ""), r.writableNodes(), r.EtcdAnswering, r.EtcdMembers, cmp.Or(r.Coordinator, "none"))
+}
+
+// catchUpOutlook says what a failover could do with the spools. It promises no time while a node cannot pass some change.
+func (r *Report) catchUpOutlook() string {
+	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return apply.Stops(problem.Code(h.Code)) }) {
+		return "a failover cannot apply that until the fault below is mended"
+	}
+	return "a failover would first apply that, in about " + span(max(millis(r.CatchUpMillis), time.Second))
 }
 
 // writableNodes never counts a node as closed only because it could not be asked.
@@ -112,7 +126,7 @@ func (r *Report) printHoldups(w io.Writer, limit int) {
 		if len(group) > 1 {
 			where += fmt.Sprintf(", and %d more nodes likewise", len(group)-1)
 		}
-		fmt.Fprintf(w, "held at %s: %s\n  cause: %s\n  hint:  %s\n", h.Stage, where, cause, h.Hint)
+		fmt.Fprintf(w, "held at %s: %s [%s]\n  cause: %s\n  hint:  %s\n", h.Stage, where, h.Code, cause, h.Hint)
 	}
 }
 
@@ -157,7 +171,7 @@ func (r *Report) printWarnings(w io.Writer, limit, subjects int) {
 		if i == limit-1 && len(r.Warnings) > limit {
 			more = fmt.Sprintf(" (--all shows %d more warnings)", len(r.Warnings)-limit)
 		}
-		fmt.Fprintf(w, "warning: %s: %s\n  hint:  %s%s\n", warning.Fact, some(warning.Subjects, subjects), warning.Hint, more)
+		fmt.Fprintf(w, "warning: %s: %s [%s]\n  hint:  %s%s\n", warning.Fact, some(warning.Subjects, subjects), warning.Code, warning.Hint, more)
 	}
 }
 

@@ -137,6 +137,23 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	return s
 }
 
+// AnyCoordinatorAnswers reports whether one of a cluster's coordinators can be reached within patience.
+func AnyCoordinatorAnswers(ctx context.Context, from Sources, cluster fleet.ClusterName, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	coordinators := from.Config.Cluster(cluster).Coordinators
+	answered := make(chan bool, len(coordinators))
+	for _, coordinator := range coordinators {
+		go func() { answered <- ask(ctx, from.Transport, coordinator.Address).Err == nil }()
+	}
+	for range coordinators {
+		if <-answered {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitSilence returns once patience is over and no answer has come for a third of it. On a busy machine the caller may
 // be the slow one, and must not report a fleet as down that it has had no time to ask. So time is counted in ticks, which
 // are dropped while this process does not run.

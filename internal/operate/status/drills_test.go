@@ -1,0 +1,72 @@
+package status
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Each case is a screen that misled an operator in a drill.
+func TestTheScreenLeadsToTheRightAction(t *testing.T) {
+	silent := Answer{At: now, Err: context.DeadlineExceeded}
+	eachAgent := func(s *Survey, cluster string, change func(*Answer)) {
+		for name, answer := range s.Agents {
+			if strings.HasPrefix(string(name), cluster) {
+				change(&answer)
+				s.Agents[name] = answer
+			}
+		}
+	}
+	losePrimary := func(s *Survey, member error) {
+		eachAgent(s, "east", func(a *Answer) { *a = silent })
+		s.Pulse, s.Etcd[0] = &lease.Pulse{Watched: stall}, store.MemberHealth{Site: "east", Err: member}
+	}
+	handOver := func(s *Survey) {
+		s.Head.Epoch--
+		eachAgent(s, "west", func(a *Answer) { a.Status.Applying.Stage = "connecting" })
+	}
+	replaceMembers := func(s *Survey, members int) {
+		s.EtcdErr = context.DeadlineExceeded
+		for i := range members {
+			s.Etcd[i].Err = problem.New(store.ForeignEtcd, "the member belongs to another etcd cluster")
+		}
+		s.crossCheck(t.Context(), nil, Patience)
+	}
+	for name, c := range map[string]struct {
+		age         time.Duration
+		spoil       func(*Survey)
+		says, never string
+	}{
+		"the runbooks' code is shown": {stall, func(s *Survey) { s.Agents["west-n3"] = silent }, "[agent_down]", "lost-node.md"},
+		"waiting for a lost node has a price": {stall, func(s *Survey) {
+			s.Agents["east-n3"], s.Agents["west-n3"].Status.Applying.Stage = silent, "connecting"
+		}, "a failover loses all that the other nodes commit meanwhile", "LINK CUT"},
+		"only the primary's agents are down": {stall, func(s *Survey) { losePrimary(s, nil) }, "starting them loses nothing", "LINK CUT"},
+		"its whole region is":                {stall, func(s *Survey) { losePrimary(s, context.DeadlineExceeded) }, "PRIMARY LOST", "still answers"},
+		"a failed statement stops the catching up": {stall, func(s *Survey) {
+			s.Secured, s.Agents["west-n3"].Status.Applying.Failure = fleet.Timestamp(ago(0)), &wire.Failure{Code: "schema_change_failed"}
+		}, "cannot apply that until", "would first apply"},
+		"a primary without etcd knows no sync point": {stall, func(s *Survey) {
+			s.EtcdErr, s.Head = context.DeadlineExceeded, fleet.Marker{}
+		}, "is not known", "No sync point yet"},
+		"streams start anew after a handoff": {1500 * time.Millisecond, handOver, "STALLED", "LINK CUT"},
+		"but not for long":                   {stall, handOver, "LINK CUT", "STALLED"},
+		"a coordinator sees an emptied etcd": {stall, func(s *Survey) { replaceMembers(s, 2) }, "STALE ETCD", "no_quorum"},
+		"one foreign member is not that":     {stall, func(s *Survey) { replaceMembers(s, 1) }, "no_quorum", "STALE ETCD"},
+	} {
+		s := dense(c.age)
+		c.spoil(s)
+		var screen strings.Builder
+		Diagnose(s).Print(&screen, false)
+		if !strings.Contains(screen.String(), c.says) || strings.Contains(screen.String(), c.never) {
+			t.Errorf("%s: want %q and not %q in\n%s", name, c.says, c.never, &screen)
+		}
+	}
+}
