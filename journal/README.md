@@ -61,6 +61,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 
 - [Naming the laggard](naming-the-laggard.md)
 - [A status that does not guess](status-does-not-guess.md)
+- [Who reports the verdict](who-reports-the-verdict.md)
 - [Who may do what](who-may-do-what.md)
 - [One stolen machine is not the whole fleet](one-stolen-machine.md)
 - [Which clock to believe](agreed-time.md)
