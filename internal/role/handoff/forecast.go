@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,19 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
 			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
 	}
+	if err == nil && f.blindAfterRebuild(plan.Role, plan.Head) {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and cannot be worked out again (%s). "+
+			"%s may have received changes that this failover would leave behind.", slices.Concat(f.Obstacles, f.Delays)[0], plan.Role.Standby))
+	}
 	return err
+}
+
+// blindAfterRebuild reports whether the old etcd may have had a higher secured watermark than a failover would now wait for.
+// A rebuild cannot restore the watermark. It comes back from the spools, which takes a report from every node.
+func (f Forecast) blindAfterRebuild(role fleet.Role, head fleet.Marker) bool {
+	// The first sync point after the gap may be the rebuild's own, so it does not show that the agents have reported.
+	reported := f.Secured > f.Applied || head.Epoch >= role.Identity.Since && head.Skipped == 0
+	return role.Identity.Since > 1 && !reported && len(f.Obstacles)+len(f.Delays) > 0
 }
 
 // Describe says what each choice would lose.
