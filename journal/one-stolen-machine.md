@@ -67,7 +67,8 @@ neighbour. The rule was in the agent and in etcd, and the server would take any 
 
 So the neighbour is gone, and the standby's coordinators back up the primary too. They are trusted anyway, and fail apart from the primary's. It
 costs each of them a connection to every server of the primary, and two statements a second on it. With all coordinators down, a node
-without replicas now depends on its own agent.
+without replicas now depends on its own agent. One full run of `stays-writable`, unchanged and on a busy machine, passed, and used at most 3.6 s
+of a 6 s lease.
 
 The coordinator had believed an agent whose server it could not reach, on the ground that a key cannot bring that about. A thief need only wait for a restart.
 
