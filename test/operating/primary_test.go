@@ -105,7 +105,8 @@ func TestWhatStopsAPrimaryIsNamedAndWhatNeedNotDoesNot(t *testing.T) {
 	for _, table := range []string{"pins", "node"} {
 		d.exec(admin, `BEGIN; LOCK tidemark.`+table)
 		pgtest.Eventually(t, "the lease has run out", func() bool {
-			_, err := app.Exec(ctx, `SELECT FROM shard_0000.accounts FOR UPDATE`)
+			// On a connection of its own, which the server closes if the lease runs out in the middle of this very commit.
+			err := trial.Exec(ctx, east.Conninfo, `SELECT FROM shard_0000.accounts FOR UPDATE`)
 			return database.ServerError(err).Code == "25006"
 		})
 		d.awaitWords(table, fmt.Sprintf("pg_terminate_backend(%d)", admin.PgConn().PID()))
