@@ -16,6 +16,7 @@ member's stale state. It compares the role record, the node's leader, and the la
 - **The rules have no owner.** The agent, its neighbour and the coordinators run the same code, with no election. A backup only
   looks at the lease once a second, and acts below two thirds. In `stays-writable` (the standby's region, the link, the witness,
   etcd's leader, one agent, all agents; a busy machine) the most that was ever used of a 6 s lease was 2.8 s in two runs, and no transfer failed.
+  The neighbour was [later replaced](one-stolen-machine.md) by the standby's coordinators.
 
 ## Telling an old disk: the first idea had a hole
 
