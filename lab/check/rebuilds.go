@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -60,7 +59,9 @@ func rebuildScenarios() []Scenario {
 	}, {
 		Name: "etcd-majority", Summary: "the standby's region is down, the witness has lost its disk, and the primary goes on after a rebuild without them",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: shortLeases,
-		Play: inTurn(copying(nothing, standbyAndWitnessLost(true)), copying(nothing, standbyAndWitnessLost(false))),
+		Play: repeat(func(ctx context.Context, r *Run) error {
+			return copying(nothing, standbyAndWitnessLost(r.faultCount()%2 == 0))(ctx, r)
+		}),
 	}, {
 		Name: "lapsed-leases", Summary: "the primary's region restarts while the standby's is down, and takes writes only on the operator's word",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1}, Setup: fewShards,
@@ -120,14 +121,7 @@ func (r *Run) rebuildOnce(ctx context.Context, site string, flags ...string) (or
 		Primary string
 	}
 	began := time.Now()
-	command := append([]string{"rebuild", "--yes"}, flags...)
-	err := r.Tidemark(ctx, site, &told, command...)
-	// Nobody forges records here, so a node that alone knows of a handoff is right.
-	if lone := regexp.MustCompile(`--believe ([\w-]+)`).FindStringSubmatch(fmt.Sprint(err)); lone != nil {
-		r.Logf("%v", err)
-		err = r.Tidemark(ctx, site, &told, append(command, "--believe", lone[1])...)
-	}
-	if err != nil {
+	if err := r.Tidemark(ctx, site, &told, append([]string{"rebuild", "--yes"}, flags...)...); err != nil {
 		return told.Rebuild, err
 	}
 	r.AddRebuild(told.Rebuild)
@@ -348,7 +342,7 @@ func standbyAndWitnessLost(restartCoordinators bool) func(context.Context, *Run)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.rebuildIfGapHoldsPoints(ctx, gap)); err != nil {
+		if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.rebuildIfGapHoldsPoints(ctx, gap, restartCoordinators)); err != nil {
 			return err
 		}
 		return r.awaitWholeEtcd(ctx)
@@ -357,7 +351,7 @@ func standbyAndWitnessLost(restartCoordinators bool) func(context.Context, *Run)
 
 // rebuildIfGapHoldsPoints requires the advice to rebuild again if the standby has sync points that the new ledger lacks. If it
 // has none, it must go on unaided.
-func (r *Run) rebuildIfGapHoldsPoints(ctx context.Context, gap oracle.Rebuild) error {
+func (r *Run) rebuildIfGapHoldsPoints(ctx context.Context, gap oracle.Rebuild, mustHoldSome bool) error {
 	query := fmt.Sprintf(`SELECT count(*) FROM tidemark.sync_points WHERE number > %d AND number < %d`, gap.Point, gap.FirstNumber)
 	var most int64
 	for _, server := range r.Lab.Leaders(r.Standby()) {
@@ -370,6 +364,9 @@ func (r *Run) rebuildIfGapHoldsPoints(ctx context.Context, gap oracle.Rebuild) e
 		}
 	}
 	r.Logf("the standby has returned with %d sync points that the new ledger lacks", most)
+	if most == 0 && mustHoldSome {
+		return errors.New("the standby has no sync point in the gap, though nobody else remembered the last ones")
+	}
 	if most == 0 {
 		_, err := r.AwaitFresh(ctx)
 		return err
