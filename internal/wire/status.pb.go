@@ -1156,7 +1156,8 @@ type Copy struct {
 	Total         int64                  `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
 	Rows          int64                  `protobuf:"varint,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"` // the gap in the stream that called for it, if one did
+	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                              // the gap in the stream that called for it, if one did
+	LastFailure   *Failure               `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"` // what ended the last attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1232,13 @@ func (x *Copy) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Copy) GetLastFailure() *Failure {
+	if x != nil {
+		return x.LastFailure
+	}
+	return nil
 }
 
 var File_internal_wire_status_proto protoreflect.FileDescriptor
@@ -1359,14 +1367,15 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\vcatch_up_ms\x18  \x01(\x03R\tcatchUpMs\x1a:\n" +
 	"\fChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason2L\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x127\n" +
+	"\flast_failure\x18\a \x01(\v2\x14.tidemark.v1.FailureR\vlastFailure2L\n" +
 	"\x06Status\x12B\n" +
 	"\bDescribe\x12\x1a.tidemark.v1.StatusRequest\x1a\x1a.tidemark.v1.ProcessStatusB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
@@ -1423,13 +1432,14 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	2,  // 20: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
 	10, // 21: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
 	12, // 22: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	0,  // 23: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 24: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 23: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 24: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 25: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

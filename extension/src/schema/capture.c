@@ -32,6 +32,7 @@
 #include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
+#include "utils/plancache.h"
 #include "utils/resowner.h"
 
 #include "gate/gate.h"
@@ -104,6 +105,14 @@ tm_statement_evaluates_on_standby(void)
 		return false;
 	return IsA(statement->tree, AlterDomainStmt) ||
 		(IsA(statement->tree, AlterTableStmt) && (change->emptied == NIL || !tm_has_subcommand(statement->tree, AT_AlterColumnType)));
+}
+
+/* PostgreSQL is about to call or inline a function that is not built in.  CREATE TABLE inlines those of a generated column. */
+void
+tm_note_function_loaded(void)
+{
+	if ((tm_statement_evaluates_on_standby() || (is_evaluating() && IsA(statement->tree, CreateStmt))) && statement->event_trigger == NULL)
+		statement->loaded_function = true;
 }
 
 static void
@@ -503,6 +512,10 @@ follow(Utility *utility)
 			statement->former_version = tm_extension_version(tm_scripted_extension(tree));
 	}
 	MemoryContextSwitchTo(caller);
+
+	/* We hear of a call only when its expression is prepared, which PL/pgSQL does once in a transaction unless its plans go. */
+	if (may_replicate && (IsA(tree, AlterTableStmt) || IsA(tree, AlterDomainStmt)))
+		ResetPlanCache();
 
 	command = GetCurrentCommandId(false);
 	if (builds)

@@ -28,6 +28,8 @@ is_event_trigger_of_a_statement(Oid function)
 static bool
 needs_hook(Oid function)
 {
+	if (tm_statement_in_progress() != NULL && get_func_rettype(function) != EVENT_TRIGGEROID)
+		tm_note_function_loaded();
 	return is_event_trigger_of_a_statement(function) || (next_needs_hook != NULL && next_needs_hook(function));
 }
 

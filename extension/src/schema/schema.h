@@ -65,6 +65,7 @@ typedef struct TmStatement
 	FmgrInfo   *event_trigger;	/* the one that it has fired and that is running */
 	char	   *nested_deed;	/* the first change that one of its expressions made */
 	bool		reads_settings; /* one of its expressions called current_setting() */
+	bool		loaded_function;	/* from now on, a name may come from a function's body */
 	char	   *former_version; /* of the extension that it updates */
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
@@ -95,6 +96,7 @@ typedef struct TmChange
 extern bool tm_is_captured(void);
 extern TmStatement *tm_statement_in_progress(void);
 extern bool tm_statement_evaluates_on_standby(void);
+extern void tm_note_function_loaded(void);
 extern void tm_lock_schema_changes(void);
 extern void tm_unlock_schema_changes(void);
 extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char *sql);

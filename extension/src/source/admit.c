@@ -267,6 +267,8 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 
 	/* A heap-only update changed nothing that an index reads. */
 	admit(admission, rel, ExecStoreHeapTuple(copy, admission->slot, false), !HeapTupleIsHeapOnly(copy));
+	if (admission->trial != NULL && !HeapTupleIsHeapOnly(copy))
+		tm_compare_unique_entries(admission->trial, rel);
 }
 
 void

@@ -96,6 +96,15 @@ is_watched(void)
 	return in_trial ? !tm_in_helper : tm_statement_evaluates_on_standby();
 }
 
+/* A statement's own text may name an excluded schema, as after LIKE.  Those names are looked up before its functions are loaded. */
+static bool
+may_parse_a_body(void)
+{
+	TmStatement *statement = tm_statement_in_progress();
+
+	return in_trial ? !tm_in_helper : statement != NULL && statement->loaded_function;
+}
+
 static void
 note_use(const char *verb, Oid class, Oid object)
 {
@@ -137,7 +146,7 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 		note_use("calls", class, object);
 
 	/* The body of a function in SQL is parsed for inlining, even if there is no row to call it for. */
-	if (access == OAT_NAMESPACE_SEARCH && in_trial && !tm_in_helper && ((ObjectAccessNamespaceSearch *) arg)->ereport_on_violation &&
+	if (access == OAT_NAMESPACE_SEARCH && may_parse_a_body() && ((ObjectAccessNamespaceSearch *) arg)->ereport_on_violation &&
 		tm_standby_lacks(class, object))
 		note_use("names an object in", class, object);
 	if (next_object_access)

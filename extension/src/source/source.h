@@ -47,6 +47,7 @@ extern void tm_admit_holders_of(Oid domain);
 typedef struct TmTrial TmTrial;
 extern TmTrial *tm_begin_trial(Relation rel);
 extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
+extern void tm_compare_unique_entries(TmTrial *trial, Relation rel);
 pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
 extern char *tm_take_error(MemoryContext memory);
 extern bool tm_standby_lacks(Oid class, Oid object);

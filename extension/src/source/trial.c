@@ -6,14 +6,21 @@
  * only the owner's rights and settings, and lets them write nothing.  No analysis
  * of a function's text can tell whether it needs more, so it is simply run again,
  * inside the gate.
+ *
+ * A unique index must also get the same entry there.  If its function depends on
+ * a setting, two rows that differ for their writers could collide on the standby.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
 #include "catalog/pg_index.h"
 #include "executor/executor.h"
+#include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
 #include "optimizer/optimizer.h"
 #include "utils/builtins.h"
+#include "utils/datum.h"
+#include "utils/lsyscache.h"
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
@@ -21,10 +28,23 @@
 #include "rows/rows.h"
 #include "source/source.h"
 
-typedef struct TriedIndex
+/* What an index computes from a row. */
+typedef struct Entry
 {
 	ExprState  *predicate;		/* or NULL */
 	List	   *expressions;	/* ExprState */
+
+	/* For the row that is being tried. */
+	bool		exists;
+	NullableDatum values[INDEX_MAX_KEYS];
+} Entry;
+
+typedef struct TriedIndex
+{
+	HeapTuple	definition;
+	bool		is_compared;	/* it computes something, and two of its entries can conflict */
+	Entry	   *standbys;
+	Entry	   *writers;		/* NULL until it is first compared */
 } TriedIndex;
 
 struct TmTrial
@@ -32,6 +52,7 @@ struct TmTrial
 	MemoryContext memory;
 	ExprContext *context;		/* NULL until the indexes have been prepared */
 	List	   *indexes;
+	bool		compares;		/* some index is compared */
 };
 
 TmTrial *
@@ -53,6 +74,19 @@ planned_part(HeapTuple index, AttrNumber column)
 	return isnull ? NULL : (Node *) expression_planner(stringToNode(TextDatumGetCString(stored)));
 }
 
+static Entry *
+prepare_entry(TmTrial *trial, HeapTuple index)
+{
+	MemoryContext caller = MemoryContextSwitchTo(trial->memory);
+	Entry	   *entry = palloc(sizeof(Entry));
+
+	entry->predicate = ExecInitExpr((Expr *) planned_part(index, Anum_pg_index_indpred), NULL);
+	entry->expressions = ExecInitExprList((List *) planned_part(index, Anum_pg_index_indexprs), NULL);
+	Assert(list_length(entry->expressions) <= INDEX_MAX_KEYS);
+	MemoryContextSwitchTo(caller);
+	return entry;
+}
+
 /* The standby has only the indexes that are valid. */
 static void
 prepare_indexes(TmTrial *trial, Relation rel)
@@ -65,12 +99,16 @@ prepare_indexes(TmTrial *trial, Relation rel)
 	foreach(cell, RelationGetIndexList(rel))
 	{
 		HeapTuple	tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(lfirst_oid(cell)));
-		TriedIndex *index = palloc(sizeof(TriedIndex));
+		Form_pg_index form = tuple ? (Form_pg_index) GETSTRUCT(tuple) : NULL;
+		TriedIndex *index = palloc0(sizeof(TriedIndex));
 
-		if (tuple == NULL || !((Form_pg_index) GETSTRUCT(tuple))->indisvalid)
+		if (form == NULL || !form->indisvalid)
 			continue;
-		index->predicate = ExecInitExpr((Expr *) planned_part(tuple, Anum_pg_index_indpred), NULL);
-		index->expressions = ExecInitExprList((List *) planned_part(tuple, Anum_pg_index_indexprs), NULL);
+		index->definition = tuple;
+		index->standbys = prepare_entry(trial, tuple);
+		index->is_compared = (form->indisunique || form->indisexclusion) &&
+			(index->standbys->predicate != NULL || index->standbys->expressions != NIL);
+		trial->compares |= index->is_compared;
 		trial->indexes = lappend(trial->indexes, index);
 	}
 	trial->context = CreateStandaloneExprContext();
@@ -78,23 +116,32 @@ prepare_indexes(TmTrial *trial, Relation rel)
 }
 
 static void
+compute(Entry *entry, ExprContext *context)
+{
+	bool		isnull = false;
+	ListCell   *cell;
+
+	entry->exists = entry->predicate == NULL || (DatumGetBool(ExecEvalExprSwitchContext(entry->predicate, context, &isnull)) && !isnull);
+	if (!entry->exists)
+		return;
+	foreach(cell, entry->expressions)
+	{
+		NullableDatum *result = &entry->values[foreach_current_index(cell)];
+
+		result->value = ExecEvalExprSwitchContext(lfirst(cell), context, &result->isnull);
+	}
+}
+
+/* The results last until the next row is tried. */
+static void
 evaluate(TmTrial *trial, TupleTableSlot *row)
 {
 	ListCell   *cell;
 
+	ResetExprContext(trial->context);
 	trial->context->ecxt_scantuple = row;
 	foreach(cell, trial->indexes)
-	{
-		TriedIndex *index = lfirst(cell);
-		bool		isnull = false;
-		ListCell   *expression;
-
-		if (index->predicate != NULL && (!DatumGetBool(ExecEvalExprSwitchContext(index->predicate, trial->context, &isnull)) || isnull))
-			continue;
-		foreach(expression, index->expressions)
-			(void) ExecEvalExprSwitchContext(lfirst(expression), trial->context, &isnull);
-	}
-	ResetExprContext(trial->context);
+		compute(((TriedIndex *) lfirst(cell))->standbys, trial->context);
 }
 
 /* With no row, this only loads the expressions, which calls the functions whose arguments are constant. */
@@ -121,5 +168,56 @@ tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row)
 	}
 	PG_END_TRY();
 	tm_end_lacking();
+	tm_gate_leave(gate);
+}
+
+static bool
+have_same_values(Entry *a, Entry *b)
+{
+	ListCell   *cell;
+
+	foreach(cell, a->expressions)
+	{
+		NullableDatum *ours = &a->values[foreach_current_index(cell)];
+		NullableDatum *theirs = &b->values[foreach_current_index(cell)];
+		int16		length;
+		bool		by_value;
+
+		get_typlenbyval(exprType((Node *) ((ExprState *) lfirst(cell))->expr), &length, &by_value);
+		if (ours->isnull != theirs->isnull || (!ours->isnull && !datum_image_eq(ours->value, theirs->value, by_value, length)))
+			return false;
+	}
+	return true;
+}
+
+/*
+ * Follows tm_try_indexes, for a row that this session has just stored.  The role
+ * and the settings are those with which PostgreSQL made the row's entries.  An
+ * entry that only the primary has cannot stop the standby.
+ */
+void
+tm_compare_unique_entries(TmTrial *trial, Relation rel)
+{
+	ListCell   *cell;
+	int			gate;
+
+	if (!trial->compares)
+		return;
+	gate = tm_gate_enter(GetUserId());
+	foreach(cell, trial->indexes)
+	{
+		TriedIndex *index = lfirst(cell);
+
+		if (!index->is_compared || !index->standbys->exists)
+			continue;
+		if (index->writers == NULL)
+			index->writers = prepare_entry(trial, index->definition);
+		compute(index->writers, trial->context);
+		if (!index->writers->exists || !have_same_values(index->standbys, index->writers))
+			tm_refuse_row(rel, psprintf("Its entry in index \"%s\" would be another on the standby, where it could conflict with that of another row.",
+										get_rel_name(((Form_pg_index) GETSTRUCT(index->definition))->indexrelid)),
+						  "A function in the index depends on a setting, such as TimeZone, and the standby uses the defaults of the table's owner. "
+						  "Give the function a SET clause for that setting, and rebuild the index.");
+	}
 	tm_gate_leave(gate);
 }

@@ -32,7 +32,8 @@ func Applying(p session.Progress) *wire.Applying {
 		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(),
 	}
 	if p.Stage == session.Copying {
-		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap}
+		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap,
+			LastFailure: Failure(p.CopyErr)}
 	}
 	var all, most int64
 	for schema, changes := range p.LastBatch {

@@ -136,7 +136,12 @@ func (p pair) broken() (Holdup, bool) {
 		if c.Reason != "" {
 			cause += " (" + c.Reason + ")"
 		}
-		return p.holdup(p.standby, StageCopy, codeCopying, cause, `Wait. "tidemark init --wait" shows the progress.`), true
+		hint := `Wait. "tidemark init --wait" shows the progress.`
+		if f := c.GetLastFailure(); f != nil {
+			cause += "; the last attempt failed: " + oneLine(f.Fact)
+			hint = cmp.Or(f.Hint, "The agent is trying again. If the copy does not get further, remove the cause of that failure. The agent's log has more.")
+		}
+		return p.holdup(p.standby, StageCopy, codeCopying, cause, hint), true
 	}
 	return Holdup{}, false
 }

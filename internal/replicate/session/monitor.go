@@ -48,6 +48,8 @@ type Progress struct {
 	LastBatchTook time.Duration
 	// Err ended the last stream, until the next frame comes, or the last session, until the next seal.
 	Err error
+	// CopyErr ended the last attempt at a copy, until one succeeds.
+	CopyErr error
 	// Gap says why the node is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
 	Gap string
 
@@ -144,7 +146,14 @@ func (m *Monitor) update(change func(*Progress)) {
 	change(&m.progress)
 }
 
-func (m *Monitor) enter(stage Stage) { m.update(func(p *Progress) { p.Stage = stage }) }
+func (m *Monitor) enter(stage Stage) {
+	m.update(func(p *Progress) {
+		p.Stage = stage
+		if stage == FindingCoordinator { // only a node with a complete copy comes this far
+			p.CopyErr = nil
+		}
+	})
+}
 
 func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 	m.update(func(p *Progress) {
@@ -168,6 +177,9 @@ func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 func (m *Monitor) ended(err error) {
 	m.update(func(p *Progress) {
 		p.Sessions++
+		if p.Stage == Copying && !errors.Is(err, context.Canceled) {
+			p.CopyErr = err
+		}
 		p.Stage, p.BatchBegan = Starting, time.Time{}
 		// A divergence is what an operator must hear of, whatever else goes wrong while it lasts.
 		if !errors.Is(err, context.Canceled) && (problem.Has(err, problem.Diverged) || !problem.Has(p.Err, problem.Diverged)) {
