@@ -12,6 +12,8 @@
  *   - A rebuild is forced only in a reign that has had a sync point.
  *   - The operator's word is true: the first etcd has no quorum from the start of a forced rebuild to its end.
  *
+ * FORCED rebuilds without the primary. STRANDED rebuilds without the standby, while a failover lies half done in the first etcd.
+ *
  * Each WITHOUT_ switch removes one safeguard. rebuild_test.go checks that Spin then finds the failure.
  */
 #ifndef NODES
@@ -59,6 +61,7 @@ byte stored[SERVERS];	/* the newest sync point in its table */
 byte leased[SERVERS];	/* the last reign in which it had a lease */
 byte lease[SERVERS];
 byte memory[4];			/* how long a cluster's agents still count a lapse as short, for each etcd */
+byte followed;			/* how long a handoff still stands in for a lease, in the processes that saw it begin */
 
 /* The operator's command. */
 mtype = { idle, fencing, waiting };
@@ -113,10 +116,17 @@ hidden byte i, j;
 #else
 #define CONFIRMED(e) (!LATER(pin[STANDBY(e, 0)], etcd[e].role) && !LATER(pin[STANDBY(e, NODES - 1)], etcd[e].role))
 #endif
+/* lease.mayBegin. A reign's first leases need no consent if init began it, or a handoff that was followed without a long gap. */
+#ifdef WITHOUT_FOLLOWING
+#define MAY_BEGIN(e) true
+#else
+#define MAY_BEGIN(e) (etcd[e].role.reign == 1 || followed > 0)
+#endif
+#define HANDING_OVER(e) (LIVE(e) && (etcd[e].revoked || !etcd[e].flowing && etcd[e].role.reign > 1 && etcd[e].role.reign == etcd[e].role.epoch))
 #ifdef WITHOUT_CONSENT
 #define MAY_RESUME(s, e) true
 #else
-#define MAY_RESUME(s, e) (leased[s] < etcd[e].role.reign && !etcd[e].flowing || MEMORY(CLUSTER(s), e) > 0 || CONFIRMED(e))
+#define MAY_RESUME(s, e) (leased[s] < etcd[e].role.reign && !etcd[e].flowing && MAY_BEGIN(e) || MEMORY(CLUSTER(s), e) > 0 || CONFIRMED(e))
 #endif
 
 inline copy_role(to, from) {
@@ -201,7 +211,7 @@ end:
 		points++
 	}
 	:: d_step { LIVE(e) && !etcd[e].revoked && etcd[e].flowing && failovers < FAILOVERS && command == idle && CONFIRMED(e) && LEDGER_WHOLE(e) ->
-		etcd[e].revoked = 1; etcd[e].wait = LEASE; failovers++
+		etcd[e].revoked = 1; etcd[e].wait = LEASE; followed = LAPSE; failovers++
 	}
 	:: d_step { LIVE(e) && etcd[e].revoked && etcd[e].wait == 0 && command == idle ->
 		etcd[e].role.epoch++; etcd[e].role.reign = etcd[e].role.epoch; etcd[e].role.primary = 1 - etcd[e].role.primary;
@@ -217,9 +227,15 @@ end:
 		for (i : 0 .. SERVERS - 1) { lease[i] = (lease[i] > 0 -> lease[i] - 1 : 0) };
 		for (i : 0 .. 3) { memory[i] = (memory[i] > 0 -> memory[i] - 1 : 0) };
 		for (i : 0 .. 1) { etcd[i].wait = (etcd[i].wait > 0 -> etcd[i].wait - 1 : 0) };
+		followed = (followed > 0 && !HANDING_OVER(0) && !HANDING_OVER(1) -> followed - 1 : followed);
 		command_wait = (command_wait > 0 -> command_wait - 1 : 0)
 	}
-#ifndef FORCED
+#if defined(STRANDED)
+	/* The standby's region and the witness go before the new primary has had a lease. They may return, cut off from the old one. */
+	:: d_step { HANDING_OVER(0) && highest_reign == 1 && losses < LOSSES -> etcd[0].quorum = 0; losses++ }
+	:: d_step { !etcd[0].quorum && command == idle -> etcd[0].quorum = 1 }
+	:: d_step { command == idle && rebuilds < REBUILDS && !etcd[0].quorum -> forced = 1; survey(((1 << NODES) - 1) << NODES) }
+#elif !defined(FORCED)
 	:: d_step { snapshot.role.since == 0 && LIVE(0) && losses < LOSSES -> copy_etcd(snapshot, etcd[0]) }
 	:: d_step { snapshot.role.since > 0 && losses < LOSSES && command == idle &&
 		(snapshot.role.reign == etcd[0].role.reign || memory[snapshot.role.primary] == 0) &&

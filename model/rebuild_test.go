@@ -11,6 +11,7 @@ func TestARebuildKeepsThePromisesInEveryState(t *testing.T) {
 	for name, size := range map[string][]string{
 		"two nodes, etcd lost or rolled back":      nil,
 		"two nodes, a forced failover":             {"-DFORCED"},
+		"two nodes, a failover outlives its etcd":  {"-DSTRANDED"},
 		"one node, two failovers and two rebuilds": {"-DNODES=1", "-DFAILOVERS=2", "-DLOSSES=2", "-DREBUILDS=2", "-DPOINTS=3"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,26 +28,27 @@ func TestARebuildKeepsThePromisesInEveryState(t *testing.T) {
 func TestEverySafeguardOfARebuildIsNeeded(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		without, failure string
-		forced           bool
+		without, failure, variant string
 	}{
-		{"PINS", "two_primaries", false},
-		{"LEDGER_CHECK", "point_undone", false},
-		{"GAP", "number_repeated", false},
-		{"CONSENT", "revived", false},
-		{"ALL_ANSWERS", "revived", false},
-		{"EVERY_NODE", "revived", false},
-		{"CONSENT", "two_primaries", true},
-		{"FENCE", "two_primaries", true},
-		{"LAPSE_WAIT", "two_primaries", true},
-		{"MEMORY_OF_IDENTITY", "two_primaries", true},
-		{"TRUE_WORD", "two_primaries", true}, // no safeguard, but the reason for the command's warning
+		{"PINS", "two_primaries", ""},
+		{"LEDGER_CHECK", "point_undone", ""},
+		{"GAP", "number_repeated", ""},
+		{"CONSENT", "revived", ""},
+		{"ALL_ANSWERS", "revived", ""},
+		{"EVERY_NODE", "revived", ""},
+		{"CONSENT", "two_primaries", "FORCED"},
+		{"FENCE", "two_primaries", "FORCED"},
+		{"LAPSE_WAIT", "two_primaries", "FORCED"},
+		{"MEMORY_OF_IDENTITY", "two_primaries", "FORCED"},
+		{"FOLLOWING", "two_primaries", "STRANDED"},
+		{"LAPSE_WAIT", "two_primaries", "STRANDED"},
+		{"TRUE_WORD", "two_primaries", "FORCED"}, // no safeguard, but the reason for the command's warning
 	} {
-		t.Run(c.without+" "+c.failure, func(t *testing.T) {
+		t.Run(strings.TrimSpace(c.without+" "+c.failure+" "+c.variant), func(t *testing.T) {
 			t.Parallel()
 			switches := []string{"-DWITHOUT_" + c.without, "-DONLY=" + c.failure}
-			if c.forced {
-				switches = append(switches, "-DFORCED")
+			if c.variant != "" {
+				switches = append(switches, "-D"+c.variant)
 			}
 			if report := search(t, "rebuild.pml", switches...); !strings.Contains(report, "assertion violated") {
 				t.Fatalf("Spin did not find %s:\n%s", c.failure, report)
