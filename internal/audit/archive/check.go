@@ -69,6 +69,9 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 			group.Go(func() error { return k.checkBase(groupCtx, c, b) })
 		}
 	}
+	for _, number := range v.forks {
+		group.Go(func() error { return k.checkFork(groupCtx, number) })
+	}
 	err := group.Wait()
 	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
 		return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Object, b.Object))
@@ -168,6 +171,18 @@ func (k *checker) checkEnds(ctx context.Context, c *Catalog, published Published
 			}
 		}
 	}
+	return nil
+}
+
+func (k *checker) checkFork(ctx context.Context, number uint64) error {
+	err := k.readAll(ctx, forkKey(number))
+	if err == nil {
+		_, err = k.fork(ctx, number)
+	}
+	if !problem.Has(err, Damaged) {
+		return err
+	}
+	k.add(Finding{Object: forkKey(number), Detail: problem.From(err).Detail, First: number, Last: number})
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 type View struct {
 	*Archive
 	Catalogs []*Catalog // by node
+	forks    []uint64   // the records that are stored by themselves
 }
 
 // View lists every node.
@@ -25,7 +26,7 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{a, make([]*Catalog, len(nodes))}
+	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes))}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
 	for i, node := range nodes {
@@ -34,6 +35,10 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 			return err
 		})
 	}
+	group.Go(func() (err error) {
+		v.forks, err = a.listForks(ctx)
+		return err
+	})
 	return v, group.Wait()
 }
 
@@ -56,7 +61,8 @@ func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Mar
 	if failure != nil {
 		return nil, failure
 	}
-	return best, nil
+	best, err := v.withForks(ctx, best, from)
+	return best[:min(len(best), limit)], err
 }
 
 // markersOf reads the object that has the node's first marker at or after from.

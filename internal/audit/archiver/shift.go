@@ -130,6 +130,11 @@ func (s *shift) survey(ctx context.Context) (err error) {
 	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
 		return err
 	}
+	if record := s.role.Base; record.BackTo != 0 && !s.catalog.Contradicts(archive.PointOf(record)) {
+		if err := s.archive.KeepFork(ctx, record, s.scratch); err != nil {
+			return err
+		}
+	}
 	s.listedAt, s.cursor, s.writtenAt = time.Now(), archive.Point{}, time.Time{}
 	return nil
 }
