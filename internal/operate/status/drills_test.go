@@ -58,6 +58,12 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 		}, "is not known", "No sync point yet"},
 		"streams start anew after a handoff": {1500 * time.Millisecond, handOver, "STALLED", "LINK CUT"},
 		"but not for long":                   {stall, handOver, "LINK CUT", "STALLED"},
+		"a failover is still stuck after a rebuild": {stall, func(s *Survey) {
+			handOver(s)
+			s.Role.Diverged, s.Role.Reign, s.Unopened = true, s.Role.Epoch, []fleet.NodeName{"n3"}
+			s.Role.Epoch++
+			s.Agents["east-n3"].Status.Database.Failure = &wire.Failure{Code: "not_enrolled"}
+		}, "HANDOFF STUCK", "tidemark rejoin"},
 		"a coordinator sees an emptied etcd": {stall, func(s *Survey) { replaceMembers(s, 2) }, "STALE ETCD", "no_quorum"},
 		"one foreign member is not that":     {stall, func(s *Survey) { replaceMembers(s, 1) }, "no_quorum", "STALE ETCD"},
 	} {

@@ -196,6 +196,10 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 			h := p.failed(p.primary, StageMark, f)
 			h.Hint = "Give it back its disk, a replica that holds the point, or the archive. Or else: " + handoff.WaysOut(d.Role)
 			holdups = append(holdups, h)
+		} else if d.Role.Phase == fleet.Open && slices.Contains(d.Unopened, p.name) && p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
+			// The archive is no help, since the rebuilt etcd cannot tell that the node never took writes.
+			holdups = append(holdups, p.holdup(p.primary, StageMark, string(reign.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",
+				"Give it back its disk, or a replica that holds the point. Or else: "+handoff.WaysOut(d.Role)))
 		}
 	}
 	return holdups

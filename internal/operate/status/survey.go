@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -63,6 +64,8 @@ type Survey struct {
 	OwnClockError time.Duration
 	// Contradiction says how a server knows more than etcd does, if one does.
 	Contradiction string
+	// Unopened are the nodes of the primary that have not opened since a failover. It is known only if a rebuild has followed that.
+	Unopened []fleet.NodeName
 
 	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
 	Pulse *lease.Pulse
@@ -127,6 +130,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	}
 	s.correctOwnClock()
 	s.crossCheck(watching, from.Store, patience)
+	s.findUnopened(watching, from.Store, patience)
 	if s.showsFreshLease() || s.Contradiction != "" {
 		stopWatching()
 	}
@@ -194,6 +198,17 @@ func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan s
 		case <-time.After(200 * time.Millisecond):
 		}
 	}
+}
+
+// findUnopened asks what a rejoin would ask. After a rebuild, a node that has lost its disk says only that it is not enrolled, and
+// not that the failover is stuck on it.
+func (s *Survey) findUnopened(ctx context.Context, from *store.Store, patience time.Duration) {
+	if s.EtcdErr != nil || s.Role.Epoch == s.Role.Reign || !s.Role.AwaitsRejoin(s.Head) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s.Unopened, _ = handoff.Unopened(ctx, from, s.Role, s.Head) // without an answer a rejoin is advised, and it asks again
 }
 
 // recall stands in for etcd.

@@ -112,13 +112,38 @@ func TestAStuckFailoverKeepsItsWayBackAfterARebuild(t *testing.T) {
 	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west-n1"))
 	pgtest.Must(t, lab.Mend(ctx))
 	pgtest.Must(t, lab.LoseEtcd(ctx))
-	_, err := lab.Output(ctx, "rebuild", "--yes")
+	// n0 is the only node that has heard of the failover, so the operator must vouch for it.
+	_, err := lab.Output(ctx, "rebuild", "--yes", "--believe", lab.Leaders("west")[0].Name)
 	pgtest.Must(t, err)
 
 	if _, err := lab.Output(ctx, "rejoin", "--dry-run"); err == nil || !strings.Contains(err.Error(), "has not opened") {
 		t.Errorf("a rejoin would undo the only whole copy, and gave: %v", err)
 	}
+	pgtest.Eventually(t, "status names the ways out, and not a rejoin", func() bool {
+		screen, _ := lab.Tidemark(ctx, "status").Output() // it exits with a failure, since the deployment is not healthy
+		said := string(screen)
+		return strings.Contains(said, "HANDOFF STUCK") && strings.Contains(said, "returns to it") && !strings.Contains(said, "tidemark rejoin")
+	})
 	_, err = lab.Output(ctx, "failover", "--to", "east", "--yes", "--accept-loss")
 	pgtest.Must(t, err)
 	pgtest.Must(t, trial.Exec(ctx, lab.Leaders("east")[1].Conninfo, "INSERT INTO public.only_copy VALUES (8)"))
+}
+
+// The only node is restored from the archive and its twin is copied again, so no history leads up to the fork's record.
+func TestAForkThatHasEveryNodeCopiedAgainLeavesTheArchiveWhole(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
+	before := fmt.Sprint(pointAfter(t, lab, "CREATE TABLE public.dropped AS SELECT 7 AS id"))
+	pointAfter(t, lab, "DROP TABLE public.dropped")
+	pgtest.Eventually(t, "the archive has the point", func() bool {
+		_, err := lab.Output(ctx, "verify", "--archive", "--point", before)
+		return err == nil
+	})
+	_, err := lab.Output(ctx, "failover", "--to", "west", "--point", before, "--accept-loss", "--yes")
+	pgtest.Must(t, err)
+	_, err = lab.Output(ctx, "rejoin", "--yes", "--deadline", trial.Patience.String())
+	pgtest.Must(t, err)
+	if out, err := lab.Output(ctx, "archive", "check"); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
 }
