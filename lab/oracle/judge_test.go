@@ -256,6 +256,12 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.Probes[1].Sent, s.Probes[1].Ended = 60e6-100, 60e6-90
 			s.Probes[0].Sent, s.Probes[0].Timestamp, s.Probes[0].Ended = 60e6-80, 60e6-75, 60e6-70
 		}, []Rule{WrongStatus}},
+		"it is called lost while every node refuses": {func(s *story) { s.lapse("west-n0-a"); s.Statuses[0].PrimaryState = "lost" }, nil},
+		"it is called lost while only one node refuses": {func(s *story) {
+			s.lapse("west-n0-a")
+			s.Statuses[0].PrimaryState = "lost"
+			s.Statuses[0].Nodes = append(s.Statuses[0].Nodes, NodeStatus{Name: "n1"})
+		}, []Rule{WrongStatus}},
 		"only its replica refused":  {func(s *story) { s.lapse("west-n0-b") }, []Rule{WrongStatus}},
 		"a stall is called healthy": {func(s *story) { s.status("alive").Verdict = "healthy" }, []Rule{WrongStatus}},
 		"a deposed primary is called healthy": {func(s *story) {

@@ -94,7 +94,7 @@ func judgeStatuses(v *Verdict, h History, points map[int64]Point) {
 		wrong := func(format string, args ...any) {
 			v.Add(WrongStatus, "asked from %s between %d and %d, status "+format, append([]any{s.Site, s.Asked, s.Answered}, args...)...)
 		}
-		if s.PrimaryState == "lost" && commits.steady(s.Primary, s) {
+		if s.PrimaryState == "lost" && commits.steady(s.Primary, s) && !h.everyNodeRefusedDuring(s) {
 			wrong("called %s lost, and it was committing all the while", s.Primary)
 		}
 		for _, node := range s.Nodes {
@@ -180,6 +180,11 @@ func judgeSecured(v *Verdict, h History, rs reigns) {
 				handoff.Epoch, rs[n].keptThrough, highest.Answered, highest.Secured)
 		}
 	}
+}
+
+// everyNodeRefusedDuring reports whether the whole primary had lost its leases at the time of a status, however briefly.
+func (h History) everyNodeRefusedDuring(s Status) bool {
+	return len(s.Nodes) > 0 && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return !h.refusedDuring(s, node.Name) })
 }
 
 // refusedDuring reports whether a node's leader was seen to refuse writes in a span that reaches into a status. A lease can lapse for
