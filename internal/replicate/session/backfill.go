@@ -3,6 +3,8 @@ package session
 import (
 	"context"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -38,10 +40,14 @@ func (b *books) backfill(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if err := history.SaveMarkers(ctx, conn, page); err != nil {
+		// In one transaction, because a page that is stored is never fetched again, so nothing would lower first_point later.
+		if err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			if err := history.SaveMarkers(ctx, tx, page); err != nil {
+				return err
+			}
+			_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET first_point = $1 WHERE first_point > $1`, int64(page[0].Number))
 			return err
-		}
-		if _, err := conn.Exec(ctx, `UPDATE tidemark.copy SET first_point = $1 WHERE first_point = $2`, int64(page[0].Number), int64(first)); err != nil {
+		}); err != nil {
 			return err
 		}
 	}
