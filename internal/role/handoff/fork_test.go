@@ -19,7 +19,8 @@ func (o operator) blockOpening(cluster string, node int) *pgx.Conn {
 	conn, err := pgx.Connect(o.t.Context(), o.Leaders(cluster)[node].AdminConninfo)
 	pgtest.Must(o.t, err)
 	o.t.Cleanup(func() { conn.Close(o.t.Context()) })
-	_, err = conn.Exec(o.t.Context(), "SET tidemark.internal = on; BEGIN; LOCK tidemark.reigns IN SHARE MODE")
+	// A promotion ends any session that blocks it, unless that is one of Tidemark's own.
+	_, err = conn.Exec(o.t.Context(), "SET application_name = 'tidemark test'; SET tidemark.internal = on; BEGIN; LOCK tidemark.reigns IN SHARE MODE")
 	pgtest.Must(o.t, err)
 	return conn
 }
