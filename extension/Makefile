@@ -8,10 +8,15 @@ DATA_built = tidemark--1.0.sql
 PG_CPPFLAGS = -Isrc
 override with_llvm = no
 
+# Calls within the library are direct, and hot.ld says why functions are placed by name.
+PG_CFLAGS = -fno-semantic-interposition -fno-plt -ffunction-sections
+SHLIB_LINK = -Wl,-Bsymbolic-functions -Wl,-T,hot.ld
+
 PGXS := $(shell $(PG_CONFIG) --pgxs)
 include $(PGXS)
 
-$(OBJS): $(wildcard src/*.h src/*/*.h)
+$(OBJS): $(wildcard src/*.h src/*/*.h) Makefile
+$(shlib): hot.ld
 
 tidemark--1.0.sql: $(sort $(wildcard sql/*.sql))
 	cat $^ > $@

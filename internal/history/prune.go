@@ -93,5 +93,8 @@ func (r Retention) Enforce(ctx context.Context, q database.Querier, term Term, u
 	if err := Prune(ctx, q, term, rows); err != nil {
 		return err
 	}
+	if _, err := q.Exec(ctx, `SELECT tidemark.prune_discarded_tables()`); err != nil {
+		return err
+	}
 	return PruneMarkers(ctx, q, markers)
 }

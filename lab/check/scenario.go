@@ -69,6 +69,7 @@ func Scenarios() []Scenario {
 		clockScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),
+		choreScenarios(),
 		leaderScenarios(),
 		patroniScenarios(),
 		diskScenarios(),

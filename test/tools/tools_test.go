@@ -38,6 +38,7 @@ var tools = []tool{
 	{name: "pg-boss"},
 	{name: "graphile-worker"},
 	{name: "river"},
+	{name: "pgq", light: true},
 	// Extensions.
 	{name: "contrib", light: true},
 	{name: "postgres_fdw", light: true},

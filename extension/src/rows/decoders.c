@@ -49,18 +49,14 @@ decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 }
 
 static void
-prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
+prepare_abort(LogicalDecodingContext *ctx, XLogReaderState *record)
 {
-	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
-	xl_xact_parsed_commit commit;
+	xl_xact_parsed_abort abort;
 
-	if (operation == XLOG_XACT_COMMIT)
-		tm_forget_replaced_catalog_rows(ctx->reorder, XLogRecGetXid(record));
-	else if (operation == XLOG_XACT_COMMIT_PREPARED)
-	{
-		ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
-		tm_forget_replaced_catalog_rows(ctx->reorder, commit.twophase_xid);
-	}
+	if ((XLogRecGetInfo(record) & XLOG_XACT_OPMASK) != XLOG_XACT_ABORT)
+		return;
+	ParseAbortRecord(XLogRecGetInfo(record), (xl_xact_abort *) XLogRecGetData(record), &abort);
+	tm_forget_aborted_catalog_rows(ctx->reorder, XLogRecGetXid(record), &abort);
 }
 
 /*
@@ -72,7 +68,7 @@ static void
 decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 {
 	if (tm_is_our_decoder(ctx))
-		prepare_commit(ctx, record->record);
+		prepare_abort(ctx, record->record);
 	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
 		record->record->record->record_origin = InvalidRepOriginId;
 	next_decode_transaction(ctx, record);

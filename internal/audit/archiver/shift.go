@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -38,10 +39,12 @@ type shift struct {
 	cursor    archive.Point
 	newest    archive.Point
 	writtenAt time.Time
+	// doubted is the U up to which a base may not lead to the node's present rows. See history.DoubtBases.
+	doubted fleet.Timestamp
 
 	chores     sync.WaitGroup
-	choreDone  chan error    // nil while none runs
-	baseAt     archive.Point // the earliest that a running base snapshot can be at
+	choreDone  chan error      // nil while none runs
+	baseAt     fleet.Timestamp // the earliest that a running base snapshot can be at
 	choreAfter time.Time
 	chorePause time.Duration
 	expiredAt  time.Time
@@ -77,6 +80,9 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	}
 	newest, err := lastStop(ctx, s.conn)
 	if err != nil {
+		return err
+	}
+	if s.doubted, err = history.DoubtedBases(ctx, s.conn); err != nil {
 		return err
 	}
 	quiet := newest == s.newest
@@ -131,7 +137,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 		return err
 	}
 	if record := s.role.Base; record.BackTo != 0 && !s.catalog.Contradicts(archive.PointOf(record)) {
-		if err := s.archive.KeepFork(ctx, record, s.scratch); err != nil {
+		if err := s.archive.KeepFork(ctx, s.server.Node, record, s.scratch); err != nil {
 			return err
 		}
 	}
@@ -181,9 +187,11 @@ func (s *shift) review(ctx context.Context) {
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
-			s.startBase(ctx, run.From)
+			s.startBase(ctx, run.From.U)
+		case standby && anchored && base.At.U <= s.doubted && s.doubted <= s.cursor.U:
+			s.startBase(ctx, s.doubted+1)
 		case standby && anchored && s.cursor.U.Sub(base.At.U) >= period:
-			s.startBase(ctx, s.cursor)
+			s.startBase(ctx, s.cursor.U)
 		case standby && anchored && time.Since(s.expiredAt) >= s.surveyEvery():
 			s.expiredAt = time.Now()
 			s.startChore(func() error {
@@ -199,8 +207,8 @@ func (s *shift) review(ctx context.Context) {
 		prunable = min(s.newest.U, s.catalog.Horizon)
 	case !s.gapSince.IsZero():
 		prunable = 0 // a first base snapshot needs every schema change since the copy
-	case s.baseAt.Number != 0:
-		prunable = min(prunable, s.baseAt.U)
+	case s.baseAt != 0:
+		prunable = min(prunable, s.baseAt)
 	}
 	s.update(func(p *Progress) {
 		if s.prunable, p.segmentErr = prunable, nil; anchored {
@@ -209,7 +217,7 @@ func (s *shift) review(ctx context.Context) {
 	})
 }
 
-func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
+func (s *shift) startBase(ctx context.Context, earliest fleet.Timestamp) {
 	s.baseAt = earliest
 	s.startChore(func() error { return s.takeBase(ctx, earliest) })
 }
@@ -224,8 +232,8 @@ func (s *shift) startChore(work func() error) {
 func (s *shift) collectChore() bool {
 	select {
 	case err := <-s.choreDone:
-		based := s.baseAt.Number != 0 && err == nil
-		s.choreDone, s.baseAt = nil, archive.Point{}
+		based := s.baseAt != 0 && err == nil
+		s.choreDone, s.baseAt = nil, 0
 		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
 			s.chorePause = 0
 		} else {

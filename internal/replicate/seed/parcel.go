@@ -17,21 +17,23 @@ const (
 	maxUnpacked = 1 << 30
 )
 
-// packer sends byte strings of any size, compressed.
-type packer struct {
+// Packer sends byte strings of any size, compressed.
+type Packer struct {
 	send    func(*wire.Parcel) error
 	encoder *zstd.Encoder
 }
 
-func newPacker(send func(*wire.Parcel) error) packer {
+// NewPacker gives a Packer that hands its parcels to send.
+func NewPacker(send func(*wire.Parcel) error) Packer {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return packer{send, encoder}
+	return Packer{send, encoder}
 }
 
-func (p packer) pack(b []byte) error {
+// Pack sends one byte string.
+func (p Packer) Pack(b []byte) error {
 	for frame := p.encoder.EncodeAll(b, nil); len(frame) > 0; {
 		n := min(len(frame), parcelSize)
 		if err := p.send(&wire.Parcel{Data: frame[:n], More: n < len(frame)}); err != nil {
@@ -43,7 +45,7 @@ func (p packer) pack(b []byte) error {
 }
 
 // packLong sends a delta of the given size in pieces, as write produces it.
-func (p packer) packLong(size int64, write func(io.Writer) error) error {
+func (p Packer) packLong(size int64, write func(io.Writer) error) error {
 	if err := p.send(&wire.Parcel{LongSize: size}); err != nil {
 		return err
 	}
@@ -54,33 +56,34 @@ func (p packer) packLong(size int64, write func(io.Writer) error) error {
 	return pieces.Flush()
 }
 
-func (p packer) Write(piece []byte) (int, error) { return len(piece), p.pack(piece) }
+func (p Packer) Write(piece []byte) (int, error) { return len(piece), p.Pack(piece) }
 
-// unpacker is the inverse of packer.
-type unpacker struct {
+// Unpacker is the inverse of Packer.
+type Unpacker struct {
 	receive func() (*wire.Parcel, error)
 	decoder *zstd.Decoder
 }
 
-func newUnpacker(receive func() (*wire.Parcel, error)) unpacker {
+// NewUnpacker gives an Unpacker that takes its parcels from receive.
+func NewUnpacker(receive func() (*wire.Parcel, error)) Unpacker {
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked))
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return unpacker{receive, decoder}
+	return Unpacker{receive, decoder}
 }
 
 // long reads what follows a parcel with a LongSize.
-func (u unpacker) long(size int64) io.Reader { return io.LimitReader(&longReader{from: u}, size) }
+func (u Unpacker) long(size int64) io.Reader { return io.LimitReader(&longReader{from: u}, size) }
 
 type longReader struct {
-	from  unpacker
+	from  Unpacker
 	piece bytes.Reader
 }
 
 func (r *longReader) Read(b []byte) (int, error) {
 	for r.piece.Len() == 0 {
-		piece, other, err := r.from.unpack()
+		piece, other, err := r.from.Unpack()
 		if err != nil {
 			return 0, err
 		} else if other != nil {
@@ -91,8 +94,8 @@ func (r *longReader) Read(b []byte) (int, error) {
 	return r.piece.Read(b)
 }
 
-// unpack gives the next byte string, or else a parcel that holds something other than data.
-func (u unpacker) unpack() (b []byte, other *wire.Parcel, err error) {
+// Unpack gives the next byte string, or else a parcel that holds something other than data.
+func (u Unpacker) Unpack() (b []byte, other *wire.Parcel, err error) {
 	var frame []byte
 	for more := true; more; {
 		parcel, err := u.receive()
