@@ -25,12 +25,9 @@ lease: 6s
 agent:
   memory_mib: 512  # for changes in flight; what does not fit waits in the spool
   spool_mib: 4096  # on disk, on each server; what does not fit waits in the primary's WAL, where a failover loses it
-  large_transaction_kib: 16384 # a transaction that outgrows this in the decoder is shipped and applied while it runs
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
-  copy_rate_mib: 200        # the most that a copy or a resync reads from the primary in a second
-  scan_pages: 512  # the most pages of a table with a key that a verification or a base backup reads under one snapshot
-  reader_patience: 500ms # in all, for one batch; then the sessions on the standby that hold up a schema change are ended
+  reader_patience: 2s # then a session on the standby that holds up a schema change is ended
   keep_idle_transactions: false # true never ends one that sits idle on the primary while it holds half of max_slot_wal_keep_size
 
 # Optional. How far back sync points can be read.
@@ -42,7 +39,6 @@ retention:
 archive:
   # A folder that the agents of both clusters share, or s3://bucket/prefix?endpoint=https://host&region=name, with
   # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment. The folder or the bucket must exist.
-  # Give each node credentials of its own: docs/reference/archive.md says how.
   url: file:///mnt/tidemark-archive
   every: 5s       # optional; each node writes a segment this often
   base_every: 24h # optional; and a snapshot of all its rows this often, from which a restore starts
@@ -53,7 +49,6 @@ verify:
   disabled: false
   every: 1h   # from the end of one scan to the start of the next
   rate_mib: 8 # read a second, on each server
-  opening_rate_mib: 32 # the same for the scan of a large table that has lost a column, which cannot be disabled
 
 # Optional. All traffic between Tidemark's processes and to etcd uses mutual TLS.
 tls:

@@ -8,15 +8,10 @@ DATA_built = tidemark--1.0.sql
 PG_CPPFLAGS = -Isrc
 override with_llvm = no
 
-# Calls within the library are direct, and hot.ld says why functions are placed by name.
-PG_CFLAGS = -fno-semantic-interposition -fno-plt -ffunction-sections
-SHLIB_LINK = -Wl,-Bsymbolic-functions -Wl,-T,hot.ld
-
 PGXS := $(shell $(PG_CONFIG) --pgxs)
 include $(PGXS)
 
-$(OBJS): $(wildcard src/*.h src/*/*.h) Makefile
-$(shlib): hot.ld
+$(OBJS): $(wildcard src/*.h src/*/*.h)
 
 tidemark--1.0.sql: $(sort $(wildcard sql/*.sql))
 	cat $^ > $@

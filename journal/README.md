@@ -14,25 +14,19 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Misuse of the protocol across nodes](misusing-the-protocol.md)
 - [The output plugin](output-plugin.md)
 - [Messages that nobody else can write or read](messages-without-a-database.md)
-- [Capturing old rows](capturing-old-rows.md)
 - [Where rows are encoded and hashed](decoding-ceiling.md)
 - [What Tidemark costs the primary](cost-to-the-primary.md)
-- [Where the primary's extra CPU went](the-last-five-percent.md)
 - [What the two sides hash and compare](what-is-compared.md)
-- [The second specification of the checksum](second-checksum.md)
 - [Applying rows below the executor](applying-rows.md)
 - [One gate for an application's code](one-gate.md)
 - [Refusing a row before it commits](refusing-rows.md)
-- [The last rows that stopped the stream](the-last-rows-that-stopped.md)
 - [Set-based SQL against applying in the extension](sql-apply.md)
 - [The barrier and the interval](barrier-and-interval.md)
 - [The marker's commit point](marker-commit-point.md)
 - [One way to recover](one-way-to-recover.md)
 - [Keeping the spool, and a failover with two fences](keeping-the-spool.md)
-- [A failover that catches up as far as it can](catching-up-as-far-as-it-can.md)
 - [Bounded memory](bounded-memory.md)
 - [Replicating schema changes](schema-changes.md)
-- [Truncating, dropping and rewriting a large table](generations.md)
 - [A statement replicates, or is refused](known-statements.md)
 - [Unlogged tables, materialized views and large objects](local-contents.md)
 - [Changes to roles from another database](roles-from-elsewhere.md)
@@ -40,7 +34,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Orders that the two sides do not share](index-order.md)
 - [Changes that leave no rows in the log](changes-that-leave-no-rows.md)
 - [The first copy](first-copy.md)
-- [Resync by difference](resync.md)
 - [Copying everything that the stream carries](copying-every-object.md)
 - [A slot that skips commits](copied-slots.md)
 
@@ -52,7 +45,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Failing over to an earlier point, and never wiping the only copy](forks.md)
 - [An etcd member that has forgotten](forgetful-members.md)
 - [An etcd that is lost, and a failover with no quorum](rebuilding-etcd.md)
-- [An etcd that was restored a moment ago](restored-etcd.md)
 - [A fence that outlives the database](lost-enrolment.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)
@@ -61,7 +53,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 
 - [Reading a table at D](reading-the-past.md)
 - [Verifying stored rows](deep-verification.md)
-- [Scans under short snapshots](short-snapshots.md)
 - [Comparing schemas and roles](comparing-schemas.md)
 - [The archive](archive.md)
 - [Restoring without replaying](restoring.md)
@@ -73,7 +64,6 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Who reports the verdict](who-reports-the-verdict.md)
 - [Who may do what](who-may-do-what.md)
 - [One stolen machine is not the whole fleet](one-stolen-machine.md)
-- [Whose word a handoff and a sync point rest on](whose-word.md)
 - [Which clock to believe](agreed-time.md)
 - [Checks that passed on what was not there](checks-that-passed.md)
 - [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
@@ -97,12 +87,5 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Judging machines that really fail](real-faults.md)
 - [A suite of real tools](real-tools.md)
 - [Extensions that the suite lacked](unfamiliar-extensions.md)
-- [Shipping and applying a large transaction while it runs](large-transactions.md)
-- [Transaction ids that never go back](transaction-ids.md)
-- [Narrowing what one key, one role and one copy can do](narrower-rights.md)
-- [The epoch after an abort](the-epoch-after-an-abort.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)
-- [Large values apart from their rows](large-values.md)
-- [Replaying a statement without reading the table](background-indexes.md)
-- [Adding and dropping a column without logging its rows](columns-without-rows.md)

@@ -31,7 +31,7 @@ must quote all of it.
 
 The last one took 210 faults to show three times. The rebuild's own scenarios had passed: a probe must fall into the window.
 An aborted switchover also gives the same primary a new epoch, node by node, if it is aborted before the nodes have drained. We have not
-seen a probe fall into that window, and have not closed it. Both sides are never writable in it. It was [closed later](the-epoch-after-an-abort.md).
+seen a probe fall into that window, and have not closed it. Both sides are never writable in it.
 
 ## Judging `status`
 

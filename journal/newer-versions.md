@@ -25,7 +25,7 @@ Both checksums come after the decoder, so they would have agreed. Only a deep ve
 We could have required 15.20. But fleets run older minor releases for years, and 16.15, 17.11 and 18.6 lack the fix too. So the
 plugin corrects the decoder's table before each transaction (`extension/src/rows/savepoints.c`). That relies on the first three
 fields of a private struct, which are the same in all four versions. `TestSchemaChangeInThePlaceOfOneThatWasRolledBack` fails on
-15.18 without it. ([Streaming](large-transactions.md) later moved that correction to the savepoint's abort.) The decoder's two assertions come before our callback, so they are out of our test builds as well.
+15.18 without it. The decoder's two assertions come before our callback, so they are out of our test builds as well.
 
 Later, both were mended where they had been taken out: [a wrapper round the decoder](messages-without-a-database.md) hides the origin from
 `pgoutput`, and removes a place's earlier records before the decoder reads them, so the private struct is no longer needed either.

@@ -45,7 +45,7 @@ or the reading of the WAL after a `COPY`.
   index is loaded. The trial now loads the expressions even with no row.
 - We took everything in the schema `tidemark` for local, and so refused a `regclass` that named one of our tables. Every server has those.
 
-## What still got through
+## What still gets through
 
-Both were [mended the next day](the-last-rows-that-stopped.md). A subscription's worker runs neither a query nor `COPY`, so its rows are not checked. Size is judged only for a row whose values reach 16 MB
+A subscription's worker runs neither a query nor `COPY`, so its rows are not checked. Size is judged only for a row whose values reach 16 MB
 uncompressed, so an array of numbers like `1e131071`, which is small until it is printed, still stops the stream.

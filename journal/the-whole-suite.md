@@ -82,29 +82,3 @@ feedback now ends after a minute whatever the cause, and the copy is then droppe
 
 At 73023cf, `make demo` and all of `make test` then passed in one go on two cores, as an ordinary user, in 2 h 43 min. The other 30 cores were full of labs.
 `lab/check` took 100 minutes of that.
-
-## After the mechanisms for large tables
-
-On 2027-01-05 the suite had grown to 95 scenarios and about 140 other labs. We ran it once at a load average of 270, and then in parts.
-
-| Failure | Cause | Mended in |
-|---|---|---|
-| `forced-failover`: no lease after etcd's only member restarted | It served clients 2.55 s after its start, with 2.35 s of a lease left. It asks for its peers for 1.5 s. Raft then waits 0.1 to 1.1 s before an election, even with one member. | A member that is alone stands at once. We kept the 1.5 s, since a peer may know that the disk is old. |
-| A test of a forced founding panicked, once that election was quick | A member takes the order until it serves clients, and obeyed up to 125 ms later. In between, the doomed etcd confirmed writes. The slow election had mostly hidden this. | It looks at the order once more before it serves. The new test failed three times in three without that. |
-| A lost `ALTER ROLE` stayed in force after a rejoin | It was made from another database and never logged, so it had no number. The resync saw no change that the twin lacked, and left the roles alone. | Dropping such a note makes the node's schema changes unknown, so schema and roles are compared. |
-| `standby-disks`: `verify --deep` asked for a new copy | The primary now keeps its log until the archive has it, so a node with a recent disk catches up and passes over the sync points that it lost. Reads and the archive allowed for that, and verification did not. | The node records what it passed over. We did not force a copy instead: it costs a scan of the node, and catching up took under a second. |
-
-The other failures were the tests' own. Two assumed that the copy reads the oldest table first. One looked twice at lanes that come and go. One took a timeout for
-a wrong answer, and one did not allow for an answer that a restart cuts off. One rested on a coordinator's seat, which lapses after a stall of two seconds; that cause
-was read from the code, and not reproduced.
-
-In one run of `patroni`, at a load average near 290, the killed leader's node took 129 s to recover. It passed, so its logs were not kept. With the same seed on a
-quieter machine it took 29 s. We do not know why.
-
-### Where the time goes
-
-The first guess was that labs mostly wait, so that more of them could run. That is false for scenarios. Three at a time kept eight cores 83% busy, which is 2.2 cores
-each, and they took 14 to 134 s. The reader of sync points never rests, and slowing it would mean fewer checks. Many of the other labs carry no load.
-
-So the number of turns now follows the idle time: one for every three cores as before, and up to one for every two while a sixth of the cores is idle. The twelve
-slowest scenarios start first. No scenario's timing or load changed.

@@ -46,4 +46,3 @@ node remembers a difference. That also means that a difference which has been me
 
 PgQ stopped after the second switchover, because the new primary's transaction ids were lower than those in its ticks. Raising the epoch of the 64-bit id at each promotion
 would mend it, but that changes PostgreSQL's control data under running backends and replicas, and I did not try it. `doctor` names such columns.
-It was [mended later](transaction-ids.md).

@@ -68,7 +68,6 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"CATCHING_UP":  "lost_write",
 		"ROLE_COMPARE": "point_undone",
 
-		"ENDING_THE_OLD_EPOCH":   "two_epochs",
 		"FIRST_FENCE":            "two_primaries",
 		"SECOND_FENCE":           "point_undone",
 		"REACHING_THE_WATERMARK": "lost_secured",
@@ -83,9 +82,6 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 			switches := []string{"-DWITHOUT_" + without, "-DNODES=1", "-DONLY=" + failure}
 			if failure == "out_of_reach" {
 				switches = append(switches, "-DSPOOL", "-DEPOCHS=2")
-			}
-			if failure == "two_epochs" {
-				switches = append(switches[:1], "-DONLY="+failure, "-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1")
 			}
 			report := verify(t, switches...)
 			if !strings.Contains(report, "assertion violated") {

@@ -5,8 +5,10 @@
  * As there, every action is one atomic step and any may follow any other, so pauses and partitions need no code. There are
  * two etcds: the first, and the one that a forced rebuild founds. A server may hear from either.
  *
- * Three things are assumed, and docs/limits.md says what happens without them:
- *   - A snapshot that is restored lacks no sync point, or one that a server has stored or a coordinator remembers.
+ * Five things are assumed, and docs/limits.md says what happens without them:
+ *   - A snapshot that is restored lacks a sync point which some server has stored, or lacks none at all.
+ *   - Restoring etcd takes longer than a short lapse of a deposed primary's leases.
+ *   - The standby's agents answer the primary all together, or not at all.
  *   - A rebuild is forced only in a reign that has had a sync point.
  *   - The operator's word is true: the first etcd has no quorum from the start of a forced rebuild to its end.
  *
@@ -59,8 +61,6 @@ byte stored[SERVERS];	/* the newest sync point in its table */
 byte leased[SERVERS];	/* the last reign in which it had a lease */
 byte lease[SERVERS];
 byte memory[4];			/* how long a cluster's agents still count a lapse as short, for each etcd */
-bit unbroken[2];		/* the first etcd has not been restarted since a cluster's last lease ended */
-byte overheard;			/* the newest sync point that a coordinator remembers from before a restore */
 byte followed;			/* how long a handoff still stands in for a lease, in the processes that saw it begin */
 
 /* The operator's command. */
@@ -107,19 +107,12 @@ hidden byte i, j;
 #ifdef WITHOUT_LEDGER_CHECK
 #define LEDGER_WHOLE(e) true
 #else
-#define LEDGER_WHOLE(e) (stored[STANDBY(e, 0)] <= etcd[e].head && stored[STANDBY(e, NODES - 1)] <= etcd[e].head && !FORGOTTEN(e))
-#endif
-/* fleet.Role.HasForgotten. */
-#ifdef WITHOUT_OVERHEARD
-#define FORGOTTEN(e) false
-#else
-#define FORGOTTEN(e) (overheard > etcd[e].head && overheard >= etcd[e].role.first)
+#define LEDGER_WHOLE(e) (stored[STANDBY(e, 0)] <= etcd[e].head && stored[STANDBY(e, NODES - 1)] <= etcd[e].head)
 #endif
 
-/* One node of the standby knows no later record, while the other may be silent; or both know none. */
-#define ONE_CONFIRMS(e) (!LATER(pin[STANDBY(e, 0)], etcd[e].role) || !LATER(pin[STANDBY(e, NODES - 1)], etcd[e].role))
+/* lease.judgeLapse. The standby confirms, or is silent during a short lapse. */
 #ifdef WITHOUT_ALL_ANSWERS
-#define CONFIRMED(e) ONE_CONFIRMS(e)
+#define CONFIRMED(e) (!LATER(pin[STANDBY(e, 0)], etcd[e].role) || !LATER(pin[STANDBY(e, NODES - 1)], etcd[e].role))
 #else
 #define CONFIRMED(e) (!LATER(pin[STANDBY(e, 0)], etcd[e].role) && !LATER(pin[STANDBY(e, NODES - 1)], etcd[e].role))
 #endif
@@ -130,19 +123,11 @@ hidden byte i, j;
 #define MAY_BEGIN(e) (etcd[e].role.reign == 1 || followed > 0)
 #endif
 #define HANDING_OVER(e) (LIVE(e) && (etcd[e].revoked || !etcd[e].flowing && etcd[e].role.reign > 1 && etcd[e].role.reign == etcd[e].role.epoch))
-/* lease.judgeLapse. The standby confirms, or is silent during a short lapse. */
 #ifdef WITHOUT_CONSENT
-#define LAPSE_ALLOWED(s, e) true
+#define MAY_RESUME(s, e) true
 #else
-#define LAPSE_ALLOWED(s, e) (MEMORY(CLUSTER(s), e) > 0 || ONE_CONFIRMS(e))
+#define MAY_RESUME(s, e) (leased[s] < etcd[e].role.reign && !etcd[e].flowing && MAY_BEGIN(e) || MEMORY(CLUSTER(s), e) > 0 || CONFIRMED(e))
 #endif
-/* lease.ruleOutRestore. Only the first etcd is ever restored. */
-#ifdef WITHOUT_RESTORE_CHECK
-#define NOT_RESTORED(s, e) true
-#else
-#define NOT_RESTORED(s, e) (e == 1 || unbroken[CLUSTER(s)] || CONFIRMED(e))
-#endif
-#define MAY_RESUME(s, e) (leased[s] < etcd[e].role.reign && !etcd[e].flowing && MAY_BEGIN(e) || LAPSE_ALLOWED(s, e) && NOT_RESTORED(s, e))
 
 inline copy_role(to, from) {
 	to.since = from.since; to.epoch = from.epoch; to.reign = from.reign; to.primary = from.primary; to.first = from.first
@@ -157,19 +142,12 @@ inline grant(s, e, record) {
 	PROMISE(two_primaries, !HOLDS_LEASE(1 - CLUSTER(s)));
 	PROMISE(revived, record.reign >= highest_reign);
 	lease[s] = LEASE;
-	unbroken[CLUSTER(s)] = 1;
 	MEMORY(CLUSTER(s), e) = LEASE + LAPSE;
 	leased[s] = record.reign;
 	if
 	:: record.reign > highest_reign -> highest_reign = record.reign
 	:: else
 	fi
-}
-
-inline restore() {
-	copy_etcd(etcd[0], snapshot);
-	for (i : 0 .. 1) { unbroken[i] = HOLDS_LEASE(i) };
-	losses++
 }
 
 /* Reads the servers, apart from those in the mask, and takes the newest record. */
@@ -260,10 +238,10 @@ end:
 #elif !defined(FORCED)
 	:: d_step { snapshot.role.since == 0 && LIVE(0) && losses < LOSSES -> copy_etcd(snapshot, etcd[0]) }
 	:: d_step { snapshot.role.since > 0 && losses < LOSSES && command == idle &&
+		(snapshot.role.reign == etcd[0].role.reign || memory[snapshot.role.primary] == 0) &&
 		(snapshot.head == highest_number || stored[(1 - snapshot.role.primary) * NODES] > snapshot.head) ->
-		restore()
+		copy_etcd(etcd[0], snapshot); losses++
 	}
-	:: d_step { snapshot.role.since > 0 && losses < LOSSES && command == idle -> overheard = highest_number; restore() }
 	:: d_step { losses < LOSSES && command == idle ->
 		etcd[0].role.since = 0; etcd[0].role.epoch = 0; etcd[0].head = 0; etcd[0].revoked = 0; etcd[0].flowing = 0; losses++
 	}

@@ -68,59 +68,23 @@ def uvarint(n):
     return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + uvarint(n >> 7)
 
 
-LARGE = 512
+def image(ids, values):
+    return b"".join(uvarint(id) + uvarint(len(value)) + value for id, value in zip(ids, values) if value is not None)
 
 
-def birth(column):
-    return base64.b64decode(column["birth"]) if "birth" in column else None
-
-
-def elements(columns, binding, values):
-    """Gives a row's image, and then an element for each of its large values."""
-    image, key, large = b"", b"", []
-    for column, value in zip(columns, values):
-        id = uvarint(column["id"])
-        if value == birth(column):
-            entry = b""
-        elif value is None:
-            entry = b"\0N" + id
-        elif len(value) > LARGE and binding and column["id"] not in binding:
-            entry = b"\0L" + id
-            large.append((id, value))
-        else:
-            entry = id + uvarint(len(value)) + value
-        image += entry
-        key += entry if column["id"] in binding else b""
-    return [image] + [b"\0V" + id + uvarint(len(key)) + key + value for id, value in large]
-
-
-def rows_digest(rows):
-    """Takes pairs of a row's elements and how often it counts. Gives the digest and the number of rows."""
-    lanes, count = [0] * 1024, 0
-    for row, n in rows:
-        for element in row:
-            lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<1024H", blake3(element, 2048)))]
-        count += n
-    return blake3(struct.pack("<1024H", *(lane % 65536 for lane in lanes)) + struct.pack(">q", count)).hex(), count
-
-
-def text(data):
-    return struct.pack(">I", len(data)) + data
-
-
-def table_digest(rows, table):
-    parents, binding = sorted(name.encode() for name in table.get("parents", [])), table.get("binding", [])
-    shape = b"tidemark shape 2\0" + struct.pack(">QI", int(table["id"]), len(parents)) + b"".join(map(text, parents))
-    for column in sorted(table["columns"] or [], key=lambda column: column["id"]):
-        shape += struct.pack(">Q", column["id"]) + text(column["name"].encode()) + text(column["type"].encode())
-        shape += bytes([column["id"] in binding]) + (b"\0" if birth(column) is None else b"\1" + text(birth(column)))
-    return blake3(b"tidemark table 2\0" + bytes.fromhex(rows) + blake3(shape)).hex()
+def table_digest(images):
+    """Takes pairs of an image and how often it counts. Gives the digest and the number of rows."""
+    lanes, rows = [0] * 1024, 0
+    for row, n in images:
+        lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<1024H", blake3(row, 2048)))]
+        rows += n
+    return blake3(struct.pack("<1024H", *(lane % 65536 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
 
 
 def roll_up(level, parts):
-    data = f"tidemark {level} 2\0".encode()
+    data = f"tidemark {level} 1\0".encode()
     for name, digest in sorted((name.encode(), digest) for name, digest in parts):
-        data += text(name) + bytes.fromhex(digest)
+        data += struct.pack(">I", len(name)) + name + bytes.fromhex(digest)
     return blake3(data).hex()
 
 
@@ -190,30 +154,30 @@ def copy_out(conninfo, query):
         sys.exit(f"could not run: {query}")
 
 
-def own_rows(args, d, node, schema, name, columns, binding, sign=1):
+def own_images(args, d, node, schema, name, columns, sign=1):
     """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
     for values in copy_out(args.conninfo, f"SELECT {', '.join(quote(c['name']) for c in columns)} FROM {source}"):
-        yield elements(columns, binding, values), sign
+        yield image([c["id"] for c in columns], values), sign
     spellings = {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
             if spellings.intersection(heir.get("parents", [])):
-                yield from own_rows(args, d, node, shard["name"], heir["name"], columns, binding, -sign)
+                yield from own_images(args, d, node, shard["name"], heir["name"], columns, -sign)
 
 
 def same_layout(conninfo, shard):
-    """Compares the shard's tables, and their columns' names and types. Those that the bundle lacks would not be hashed at all."""
+    """Compares the names of the shard's tables and columns. Those that the bundle lacks would not be hashed at all."""
     rows = copy_out(conninfo, f"""
-        SELECT c.relname, c.relkind, a.attname, format_type(a.atttypid, a.atttypmod) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        SELECT c.relname, c.relkind, a.attname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
         LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
         WHERE convert_to(n.nspname, 'UTF8') = decode('{shard["name"].encode().hex()}', 'hex') AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'""")
-    listed = {table["name"]: sorted((column["name"], column["type"]) for column in table["columns"] or []) for table in shard["tables"]}
+    listed = {table["name"]: sorted(column["name"] for column in table["columns"] or []) for table in shard["tables"]}
     found = {}
-    for table, kind, column, type in rows:
+    for table, kind, column in rows:
         if kind == b"r" or table.decode() in listed:  # a partitioned table holds no rows of its own
-            found.setdefault(table.decode(), []).extend([(column.decode(), type.decode())] if column else [])
+            found.setdefault(table.decode(), []).extend([column.decode()] if column else [])
     differing = [name for name in sorted({*listed, *found}) if name not in found or sorted(found[name]) != listed.get(name)]
     for name in differing:
         print(f"DIFFERS {name}: the bundle has the columns {listed.get(name)}, and the server {found.get(name)}")
@@ -242,30 +206,22 @@ def main():
     if not same_layout(args.conninfo, shard):
         print(f"That is NOT sync point {marker['number']}. If the tables have been altered since, restore it and use --restored.")
         return 1
-    tables, unproved, ok = [], [], True
+    tables, ok = [], True
     for table in shard["tables"]:
-        columns = sorted(table["columns"] or [], key=lambda column: column["id"])
-        binding = table.get("binding", [])
-        digest, rows = rows_digest(own_rows(args, int(marker["d"]), node, shard["name"], table["name"], columns, binding))
-        if table.get("provisional"):  # its digest cannot be worked out from these rows
-            digest = table["digest"]
-            unproved.append(table["name"])
+        columns = sorted(table["columns"], key=lambda column: column["id"])
+        digest, rows = table_digest(own_images(args, int(marker["d"]), node, shard["name"], table["name"], columns))
         same = (digest, rows) == (table["digest"], table["rows"])
-        verdict = "DIFFERS" if not same else "unknown" if table["name"] in unproved else "ok     "
-        print(f"{verdict} {digest} {rows:12} {table['name']}")
-        tables.append((table["name"], table_digest(digest, table)))
+        print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {table['name']}")
+        tables += [(table["name"], digest)] if rows else []
         ok = ok and same
 
     # From here up, the digests of the other shards and nodes are the bundle's.
-    ours = roll_up("schema", tables)
+    ours, empty = roll_up("schema", tables), roll_up("schema", [])
     shards = [(s["name"], ours if s is shard else s["digest"]) for s in node["shards"]]
-    node_digest = roll_up("node", shards)
+    node_digest = roll_up("node", [part for part in shards if part[1] != empty])
     checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
     ok = ok and checksum == marker["checksum"]
     print(f"{shard['name']} has the digest {ours}, which gives the checksum {checksum}.")
-    if ok and unproved:
-        print(f"That is sync point {marker['number']}, but the rows of {', '.join(unproved)} are NOT proved. Ask for a proof of a later one.")
-        return 3
     print(f"That is {'' if ok else 'NOT '}sync point {marker['number']}.")
     if ok:
         print(f"Its U is {marker['u']}. That and its number rest on the signer's word, unless you know")

@@ -7,15 +7,12 @@ CREATE TABLE tidemark.tables (
     kind           text     NOT NULL CHECK (kind IN ('table', 'sequence')),
     column_ids     int[]    NOT NULL, -- by attnum; 0 for a dropped column
     last_column_id int      NOT NULL,
-    binding        int[]    NOT NULL, -- the ids of the columns that tie a large value to its row
     parents        oid[]    NOT NULL,
-    since          bigint   NOT NULL, -- the batch that created it on this standby, or 0
-    births         bytea    NOT NULL  -- the columns' birth values that are not NULL, laid out as an image
+    since          bigint   NOT NULL  -- the batch that created it on this standby, or 0
 ) WITH (user_catalog_table = true);
 
 -- Out-of-line values cannot be read while decoding.
-ALTER TABLE tidemark.tables ALTER column_ids SET STORAGE MAIN, ALTER binding SET STORAGE MAIN, ALTER parents SET STORAGE MAIN,
-    ALTER births SET STORAGE MAIN;
+ALTER TABLE tidemark.tables ALTER column_ids SET STORAGE MAIN, ALTER parents SET STORAGE MAIN;
 
 -- The last batch in which an existing table joined or left each parent, or a name that the relation now uses meant
 -- something else. It cannot be read before that.
@@ -42,9 +39,6 @@ CREATE FUNCTION tidemark.image(record) RETURNS bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image';
 CREATE FUNCTION tidemark.image_json(id bigint, image bytea) RETURNS jsonb
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_image_json';
--- Stands in for a new column's default while ADD COLUMN is replayed, as the application's role. It refuses any other call.
-CREATE FUNCTION tidemark.birth_value(typed_null anyelement, base64 text) RETURNS anyelement
-    LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_birth_value';
 
 REVOKE ALL ON FUNCTION tidemark.untracked, tidemark.track, tidemark.definition, tidemark.definitions, tidemark.bind,
     tidemark.sequence_values, tidemark.images, tidemark.image, tidemark.image_json FROM PUBLIC;

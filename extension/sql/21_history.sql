@@ -24,10 +24,7 @@ CREATE TABLE tidemark.batches (
     digest     bytea,
     is_full    boolean NOT NULL DEFAULT false,
     summary    bytea,
-    opens      boolean NOT NULL DEFAULT false, -- no history leads to it from the batch before
-    provisional int    NOT NULL DEFAULT 0, -- how many tables lack their opening sum after it
-    adjustments bytea, -- what it added to tables' sums other than by deltas
-    passed_over bigint -- the node went on from here after sync points up to this U were published, so it has no batches for them
+    opens      boolean NOT NULL DEFAULT false -- no history leads to it from the batch before
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
 -- The ledger.
@@ -47,13 +44,6 @@ CREATE INDEX markers_d ON tidemark.markers (d);
 
 -- Each row is a marker whose predecessor the node has missed, as the primary or with its disk, and not yet fetched.
 CREATE TABLE tidemark.marker_gaps (below bigint PRIMARY KEY);
-
--- The newest batch at which the archive may have other rows of a provisional table than the node goes on with. No base snapshot
--- up to that batch is to be relied on for later sync points.
-CREATE TABLE tidemark.doubted_bases (
-    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
-    through   bigint  NOT NULL
-);
 
 -- A checkpoint of each table's LtHash.
 CREATE TABLE tidemark.sums (

@@ -15,9 +15,6 @@ CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, mem
 CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
                                      key_column name DEFAULT NULL, key bigint DEFAULT NULL) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
--- The planner wraps a column in this if it was added with a default so recently that a read may reach back to before it.
-CREATE FUNCTION tidemark.at_column(value anyelement, d bigint, member oid, column_name name) RETURNS anyelement
-    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_at_column';
 
 CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images_at';

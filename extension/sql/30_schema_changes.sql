@@ -4,16 +4,14 @@ CREATE FUNCTION tidemark.apply_schema_change(term bigint, u bigint, step int, ch
 
 -- Ends the sessions that have kept a backend waiting for a lock for longer than the patience, and counts them.
 --
--- Two kinds get no patience. Our own background work (index builds, verification and the archive) tries again by itself.
--- A scan of rows is not among it, since that lets go by itself within a tenth of a second and then keeps its place.
--- Autovacuum would give way when the waiter looks for a deadlock, which the applier puts off; one that prevents wraparound
--- never gives way.
+-- Two kinds get no patience. The archive's dump is thrown away if the schema changes. Autovacuum would give way when the
+-- waiter looks for a deadlock, which the applier puts off; one that prevents wraparound never gives way.
 CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
     LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
     SELECT count(*) FILTER (WHERE pg_terminate_backend(a.pid))
     FROM pg_locks l JOIN pg_stat_activity a ON a.pid = ANY (pg_blocking_pids($1))
     WHERE l.pid = $1 AND NOT l.granted AND l.locktype IN ('relation', 'object') AND CASE a.backend_type
-        WHEN 'client backend' THEN l.waitstart < clock_timestamp() - patience OR a.application_name ~ '^tidemark (index|verify|archive)'
+        WHEN 'client backend' THEN l.waitstart < clock_timestamp() - patience OR a.application_name = 'tidemark archive dump'
         WHEN 'autovacuum worker' THEN a.query NOT LIKE '%(to prevent wraparound)'
     END
 $$;

@@ -19,19 +19,7 @@ BEGIN
     SELECT id::bigint, batch, (SELECT tidemark.definition(t.id) FROM tidemark.tables t WHERE t.id = changed.id::bigint)
     FROM (SELECT d->>'id' FROM jsonb_array_elements(change->'defined') d UNION SELECT jsonb_array_elements_text(change->'dropped')) changed (id)
     ON CONFLICT DO NOTHING;
-    IF change->'discarded' <> '[]' THEN
-        INSERT INTO tidemark.discarded_tables (table_id, u, successor, kept, rebound)
-        SELECT id::bigint, batch, (d->>'id')::bigint, coalesce(d->'follows'->>'rows' = 'kept', false), coalesce(d->'follows' ? 'rebinds', false)
-        FROM jsonb_array_elements_text(change->'discarded') id LEFT JOIN jsonb_array_elements(change->'defined') d ON d->'follows'->>'id' = id
-        ON CONFLICT (table_id) DO UPDATE SET u = excluded.u, successor = excluded.successor, kept = excluded.kept, rebound = excluded.rebound,
-            types = NULL;
-        -- A resync can bring a discarded id back into use. What was set aside under it then has lost its types above, and must go.
-        IF EXISTS (SELECT FROM tidemark.set_aside_tables WHERE id = ANY (ARRAY(SELECT jsonb_array_elements_text(change->'discarded')::bigint))) THEN
-            PERFORM tidemark.drop_set_aside_tables(0);
-        END IF;
-    END IF;
 
-    PERFORM tidemark.note_replayed_change((change->>'number')::bigint);
     IF change ? 'then' THEN
         change := jsonb_set(change, '{then}', (SELECT jsonb_agg(s - 'secret_sql') FROM jsonb_array_elements(change->'then') s));
     END IF;
@@ -44,27 +32,16 @@ CREATE FUNCTION tidemark.after_schema_change(batch bigint, change jsonb) RETURNS
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     present jsonb;
-    ids bigint[];
-    column_ids jsonb; -- by name
     until bigint;
 BEGIN
-    PERFORM tidemark.pass_on_quarantine(table_id) FROM tidemark.quarantine WHERE change->'discarded' ? table_id::text;
-    -- A TRUNCATE changes no name and no type. It may come every second, and the work below grows with each one that history has.
-    IF change ? 'skipped' AND NOT change ?| ARRAY['then', 'replaces'] THEN
-        RETURN NULL;
-    END IF;
-    IF EXISTS (SELECT FROM tidemark.set_aside_tables) THEN
-        PERFORM tidemark.drop_set_aside_tables(0);
-    END IF;
     FOR present IN SELECT jsonb_array_elements(change->'defined') LOOP
-        ids := tidemark.lineage((present->>'id')::bigint);
-        column_ids := (SELECT jsonb_object_agg(c->>'name', c->'id') FROM jsonb_array_elements(present->'columns') c);
         SELECT max(u) INTO until FROM (
             SELECT u FROM tidemark.former_definitions
-            WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> ALL (ids)
+            WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> (present->>'id')::bigint
             UNION ALL
-            SELECT u FROM tidemark.former_definitions, jsonb_array_elements(definition->'columns') was
-            WHERE table_id = ANY (ids) AND column_ids->(was->>'name') <> was->'id') reused;
+            SELECT u FROM tidemark.former_definitions,
+                jsonb_array_elements(definition->'columns') was, jsonb_array_elements(present->'columns') now
+            WHERE table_id = (present->>'id')::bigint AND was->'name' = now->'name' AND was->'id' <> now->'id') reused;
         CONTINUE WHEN until IS NULL;
         INSERT INTO tidemark.regroupings AS r
         SELECT unnest(relid::oid || parents), until FROM tidemark.tables WHERE id = (present->>'id')::bigint
@@ -75,7 +52,7 @@ END $$;
 
 CREATE FUNCTION tidemark.batch_at(d bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_batch_at';
-CREATE FUNCTION tidemark.former_rows(id bigint, u bigint, column_ids int[], column_names text[], births text[]) RETURNS SETOF jsonb
+CREATE FUNCTION tidemark.former_rows(id bigint, u bigint, column_ids int[], column_names text[]) RETURNS SETOF jsonb
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_former_rows';
 
 -- The tables that existed at a sync point, under the names of that time.
@@ -116,8 +93,7 @@ BEGIN
     FOREACH member IN ARRAY members LOOP
         RETURN QUERY SELECT * FROM tidemark.former_rows((member->>'id')::bigint, tidemark.batch_at(d),
             ARRAY(SELECT (c->>'id')::int FROM jsonb_array_elements(member->'columns') c),
-            ARRAY(SELECT c->>'name' FROM jsonb_array_elements(member->'columns') c),
-            ARRAY(SELECT c->>'birth' FROM jsonb_array_elements(member->'columns') c));
+            ARRAY(SELECT c->>'name' FROM jsonb_array_elements(member->'columns') c));
     END LOOP;
 END $$;
 

@@ -115,8 +115,7 @@ BEGIN
     FOR leftover IN
         SELECT ARRAY[indrelid] AS tables, format('DROP INDEX IF EXISTS %s', indexrelid::regclass) AS sql
         FROM pg_index JOIN tidemark.tables ON relid = indrelid
-        WHERE NOT indisvalid AND indexrelid NOT IN (SELECT index FROM tidemark.unbuilt_indexes)
-          AND indrelid NOT IN (SELECT p.relid FROM pg_stat_progress_create_index p WHERE command LIKE 'REINDEX%')
+        WHERE NOT indisvalid AND indrelid NOT IN (SELECT p.relid FROM pg_stat_progress_create_index p WHERE command LIKE 'REINDEX%')
         UNION ALL
         SELECT ARRAY[inhparent, inhrelid], format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
         FROM pg_inherits WHERE inhdetachpending

@@ -52,12 +52,10 @@ DECLARE
 BEGIN
     SELECT * INTO STRICT f FROM tidemark.failed_changes WHERE id = failed;
     SELECT jsonb_agg(jsonb_build_object('sql', sql, 'role', coalesce(f.replaced_as, f.role), 'time', original->'time',
-                                        'settings', original->'settings', 'builds_index', 'true',
-                                        'births', coalesce(original->'births', '{}')) ORDER BY n)
+                                        'settings', original->'settings', 'builds_index', 'true') ORDER BY n)
         INTO records FROM unnest(f.replacement) WITH ORDINALITY s (sql, n);
     replaced := jsonb_build_object('emptied', original->'emptied', 'defined', original->'defined', 'dropped', original->'dropped',
-                                   'number', original->'number',
-                                   'discarded', coalesce(original->'discarded', '[]'), 'replaces', f.statements, 'replaced_by', f.replaced_by)
+                                   'replaces', f.statements, 'replaced_by', f.replaced_by)
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
 

@@ -52,33 +52,6 @@ REVOKE ALL ON FUNCTION tidemark.incarnation, tidemark.vouch FROM PUBLIC;
 CREATE TRIGGER vouch BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.vouch();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
 
--- Where a primary's log ended when it was first seen to have no slot. Nothing beyond that can have been shipped, so a standby that
--- has come further followed another log. With a slot, the stream finds that out by itself. Without one, the length of the log
--- shows it only for a moment, since the log soon grows past what it has lost.
-ALTER TABLE tidemark.clock_ceiling ADD slotless_since pg_lsn, ADD raised_in bigint;
-
-CREATE FUNCTION tidemark.note_missing_slot() RETURNS trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    NEW.raised_in := tidemark.incarnation();
-    IF EXISTS (SELECT FROM pg_get_replication_slots() WHERE slot_name = 'tidemark') THEN
-        NEW.slotless_since := NULL;
-    ELSE
-        -- An incarnation that starts without a slot has only what it replayed.
-        NEW.slotless_since := coalesce(OLD.slotless_since,
-            CASE WHEN NEW.raised_in IS DISTINCT FROM OLD.raised_in THEN pg_last_wal_replay_lsn() END, pg_current_wal_insert_lsn());
-    END IF;
-    RETURN NEW;
-END $$;
-REVOKE ALL ON FUNCTION tidemark.note_missing_slot FROM PUBLIC;
-
-CREATE TRIGGER note_missing_slot BEFORE UPDATE OF ceiling ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.note_missing_slot();
-ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER note_missing_slot;
-
--- The clock when a stream last found that the standby had followed another log. The slot is then read no more, and once it has
--- overflowed nothing else would show the fork.
-ALTER TABLE tidemark.pins ADD fork_found_at bigint NOT NULL DEFAULT 0;
-
 -- The reigns that this node entered by a handoff.
 CREATE TABLE tidemark.reigns (
     reign  bigint PRIMARY KEY,

@@ -44,10 +44,6 @@ CREATE TABLE tidemark.copy_pieces (
 
 CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
-
--- Fails, naming the row, if these pages hold one that the primary would refuse today. It may be older than Tidemark.
-CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint) RETURNS void
-    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_admit_pages';
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
 
@@ -106,17 +102,7 @@ END $$;
 -- neither changes nor drops them, and a verification does not compare them. Enrolment fills it, and an operator may add to it.
 CREATE TABLE tidemark.local_roles (role regrole PRIMARY KEY);
 
--- The roles that this server knows to be the replicated database's: a primary had them at enrolment, or they came with a copy or with
--- a schema change. A copy drops such a role if the primary lacks it. Any other may be somebody's work on this server alone.
-CREATE TABLE tidemark.replicated_roles (role oid PRIMARY KEY);
-
--- It also forgets the roles that were dropped, so that the table does not grow and an OID that is used again means nothing.
-CREATE FUNCTION tidemark.note_replicated_roles(names text[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    DELETE FROM tidemark.replicated_roles WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role);
-    INSERT INTO tidemark.replicated_roles SELECT oid FROM pg_authid WHERE rolname = ANY (names) EXCEPT TABLE tidemark.replicated_roles;
-$$;
-
--- The local roles, the superuser that initdb made, and the roles that Tidemark's processes log in with.
+-- Those, the superuser that initdb made, and the roles that Tidemark's processes log in with.
 CREATE FUNCTION tidemark.own_roles() RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT oid FROM pg_authid
     WHERE oid = 10 OR rolname IN (session_user, 'tidemark_peer', 'tidemark_lease') OR oid IN (SELECT role FROM tidemark.local_roles)
@@ -125,19 +111,16 @@ $$;
 -- Takes the roles that a server has before it is copied into for its own. On a primary most are the applications', so only
 -- those that may replicate are.
 CREATE FUNCTION tidemark.note_local_roles(side text) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE oid >= 16384 AND (side = 'standby' OR rolreplication) ON CONFLICT DO NOTHING;
-    SELECT tidemark.note_replicated_roles(ARRAY(SELECT rolname::text FROM pg_authid WHERE oid >= 16384 AND oid NOT IN (SELECT tidemark.own_roles())));
+    INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE oid >= 16384 AND (side = 'standby' OR rolreplication) ON CONFLICT DO NOTHING
 $$;
 
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
-CREATE FUNCTION tidemark.rebuild_index(index regclass, checked boolean) RETURNS void
-    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rebuild_index';
 CREATE FUNCTION tidemark.announce_extension_tables() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_announce_extension_tables';
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
-REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.admit_pages, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
-    tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.note_replicated_roles,
-    tidemark.clear_table, tidemark.rebuild_index, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
+    tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles,
+    tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

@@ -24,24 +24,9 @@ CREATE TABLE tidemark.quarantine (
     table_id bigint      NOT NULL,
     reign    bigint      NOT NULL,
     below_u  bigint      NOT NULL, -- the highest bigint if the rows themselves are wrong
-    damaged  text        NOT NULL CHECK (damaged IN ('standby', 'history', 'either')), -- 'either': provisional, and not shown to equal its twin
+    damaged  text        NOT NULL CHECK (damaged IN ('standby', 'history')),
     shard    text        NOT NULL,
     name     text        NOT NULL,
     found    timestamptz NOT NULL DEFAULT now(),
     PRIMARY KEY (table_id, damaged)
 );
-
--- For an id that has been discarded. A table that keeps its rows under a new id keeps their damage too. The new id is provisional, so
--- only a scan of both twins can let it out.
-CREATE FUNCTION tidemark.pass_on_quarantine(former bigint) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    discarded tidemark.discarded_tables = (SELECT d FROM tidemark.discarded_tables d WHERE table_id = former);
-BEGIN
-    WITH passed AS (DELETE FROM tidemark.quarantine WHERE table_id = discarded.table_id AND damaged <> 'history' RETURNING *)
-    INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name, found)
-    SELECT discarded.successor, reign, below_u, 'either', shard, name, passed.found FROM passed WHERE discarded.kept ON CONFLICT DO NOTHING;
-    IF FOUND THEN
-        PERFORM tidemark.pass_on_quarantine(discarded.successor);
-    END IF;
-END $$;
-REVOKE ALL ON FUNCTION tidemark.pass_on_quarantine FROM PUBLIC;

@@ -15,10 +15,6 @@
 
 #include "storage/latch.h"
 
-#if PG_VERSION_NUM < 170000
-#define TransamVariables		ShmemVariableCache
-#endif
-
 #if PG_VERSION_NUM >= 160000
 
 #include "catalog/pg_namespace_d.h"
@@ -28,12 +24,12 @@
 #include "varatt.h"
 
 #define tm_free_option(text)	pfree(text)
-#define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, false, (RelFileLocator) {0})
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
 #define tm_function_aclcheck(function, role, mode) object_aclcheck(ProcedureRelationId, function, role, mode)
 #define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
+#define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
 #define tm_permissions(plan)	((plan)->permInfos)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	range_table, permissions, report
@@ -41,30 +37,28 @@
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
-#define tm_make_range(type, lower, upper) make_range(type, lower, upper, false, NULL)
-#define tm_index_tuples(target, slot, estate, update, which, lenient) \
-	ExecInsertIndexTuples(target, slot, estate, update, (lenient) != NIL, NULL, lenient, (which) == TU_Summarizing)
+#define tm_index_tuples(target, slot, estate, update, which) \
+	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL, (which) == TU_Summarizing)
 
 #else
 
 #include "utils/queryjumble.h"
 
 #define tm_free_option(text)	free(text)
-#define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, (RelFileNode) {0})
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
 #define tm_function_aclcheck(function, role, mode) pg_proc_aclcheck(function, role, mode)
 #define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
+#define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
 #define tm_permissions(plan)	((plan)->rtable)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	permissions, report
 #define TM_PUBLISHED_RELID_COLUMN 1
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
-#define tm_make_range(type, lower, upper) make_range(type, lower, upper, false)
-#define tm_index_tuples(target, slot, estate, update, which, lenient) \
-	ExecInsertIndexTuples(target, slot, estate, update, (lenient) != NIL, NULL, lenient)
+#define tm_index_tuples(target, slot, estate, update, which) \
+	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL)
 
 #define RTEPermissionInfo		RangeTblEntry
 #define TU_UpdateIndexes		bool

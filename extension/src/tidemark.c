@@ -25,17 +25,14 @@ _PG_init(void)
 				 errhint("Add tidemark to shared_preload_libraries and restart the server.")));
 
 	tm_copy_init();
-	tm_xid_epoch_init();
 
 	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */
 	tm_rows_init();
-	tm_capture_init();
 	tm_source_init();
 	tm_schema_init();
 	tm_restored_init();
 	tm_commit_init();
 	tm_gate_init();
-	tm_read_ahead_init();
 
 	MarkGUCPrefixReserved("tidemark");
 }

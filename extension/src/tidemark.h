@@ -5,9 +5,7 @@
  * commit/	the clock, the fence, resolved marks and cross-node commits
  * gate/	the one way in which Tidemark runs an application's code
  * rows/	table identities, row images, the output plugin, apply and history
- * capture/	getting the old row of an update or a delete into the log
  * schema/	capturing and replaying schema changes
- * indexes/	indexes that the standby builds in the background
  * source/	refusing, on the primary, a row that the standby could not store
  * copy/	reading pages and running pg_dump's statements, for the first copy
  *
@@ -45,16 +43,10 @@ extern bool tm_internal;
 
 extern void tm_commit_init(void);
 extern void tm_rows_init(void);
-extern void tm_capture_init(void);
-extern void tm_read_ahead_init(void);
 extern void tm_schema_init(void);
 extern void tm_source_init(void);
 extern void tm_copy_init(void);
-extern void tm_xid_epoch_init(void);
 extern void tm_restored_init(void);
-
-/* Gives every table REPLICA IDENTITY FULL if this server does not capture old rows.  Call it before anybody can write. */
-extern void tm_fall_back_at_start(void);
 
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);

@@ -113,9 +113,9 @@ func TestTheDecoderOutlivesMaintenance(t *testing.T) {
 	s.expectRecords(want[1:])
 }
 
-func TestAColumnListNeverBreaksUpdatesUnderFullIdentity(t *testing.T) {
+func TestAColumnListNeverBreaksUpdates(t *testing.T) {
 	t.Parallel()
-	s := rowsStart(t, "primary", captureFull)
+	s := rowsStart(t, "primary")
 	admin := s.as("postgres")
 	s.run(`CREATE TABLE t (id int PRIMARY KEY, v text, card text); INSERT INTO t VALUES (1); CREATE PUBLICATION early FOR TABLE t (id, v)`)
 	s.refuses("0A000", `SELECT tidemark.track('t')`)

@@ -97,7 +97,8 @@ func TestRowsPluginHaltsRatherThanGuess(t *testing.T) {
 	s.run(from, "from", start)
 	s.refuses("0A000", from, "format", "2")
 
-	s.run(`INSERT INTO t VALUES (1, 'a'); DELETE FROM t`)
+	s.run(`INSERT INTO t VALUES (1, 'a'); ALTER TABLE t REPLICA IDENTITY DEFAULT; DELETE FROM t`)
+	s.refuses("TM004", rowsPeekSQL)
 	skip()
 	s.refuses("TM003", from, "from", start)
 

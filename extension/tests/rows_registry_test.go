@@ -17,13 +17,13 @@ func TestRowsTrackAndBind(t *testing.T) {
 	s.refuses("42809", `SELECT tidemark.track('u')`)
 	s.define(`SELECT 1`)
 	s.expect("", `SELECT tidemark.untracked()`)
-	s.expect("d i", `SELECT relreplident FROM pg_class WHERE oid IN ('t'::regclass, 'leaf'::regclass) ORDER BY relname`)
-	s.expect("1", `SELECT count(*) FROM pg_index WHERE indisreplident`)
+	s.expect("f f", `SELECT relreplident FROM pg_class WHERE oid IN ('t'::regclass, 'leaf'::regclass)`)
+	s.expect("0", `SELECT count(*) FROM pg_index WHERE indisreplident`)
 
 	id := s.id("t")
 	s.define(`ALTER TABLE t RENAME TO renamed; ALTER TABLE renamed DROP last`)
 	s.define(`ALTER TABLE renamed ADD "New" varchar(3)[]`)
-	s.expect(`{"key": [2], "kind": "table", "name": "renamed", "schema": "public", "binding": [2], "columns": [{"id": 2, "name": "id", "type": "integer"}, `+
+	s.expect(`{"key": [2], "kind": "table", "name": "renamed", "schema": "public", "columns": [{"id": 2, "name": "id", "type": "integer"}, `+
 		`{"id": 4, "name": "New", "type": "character varying(3)[]"}], "splittable": true, "last_column_id": 4}`, `SELECT tidemark.definition($1) - 'id'`, id)
 	s.expect(`["public.p"]`, `SELECT tidemark.definition($1) -> 'parents'`, s.id("leaf"))
 	definition := rowsValue[string](s.rowsConn, `SELECT tidemark.definition($1)::text`, id)

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -154,6 +153,25 @@ func rowsDelta(pairs ...change.Pair) []byte {
 	return delta
 }
 
+// rowsFold joins each change to the one that made its old row.
+func rowsFold(changes []change.Pair) []byte {
+	var folded []change.Pair
+	makers := map[string][]int{}
+	for _, c := range changes {
+		at := len(folded)
+		if made := makers[string(c.Old)]; c.Old != nil && len(made) > 0 {
+			at, makers[string(c.Old)] = made[0], made[1:]
+			folded[at].New = c.New
+		} else {
+			folded = append(folded, c)
+		}
+		if c.New != nil {
+			makers[string(c.New)] = append(makers[string(c.New)], at)
+		}
+	}
+	return rowsDelta(slices.DeleteFunc(folded, func(p change.Pair) bool { return p.Old == nil && p.New == nil })...)
+}
+
 // rowsTwins plays the agents between a primary and a standby, and remembers what the primary held at each batch.
 type rowsTwins struct {
 	t                testing.TB
@@ -210,7 +228,7 @@ func (w *rowsTwins) sync() {
 	}
 	ids, deltas := []int64{}, [][]byte{}
 	for id, pairs := range changes {
-		ids, deltas = append(ids, int64(id)), append(deltas, apply.Fold(pairs))
+		ids, deltas = append(ids, int64(id)), append(deltas, rowsFold(pairs))
 	}
 	batch := len(w.held)
 	w.standby.run(`SELECT tidemark.apply($1, $2, 0, $3, $4)`, w.standby.term, rowsU(batch), ids, deltas)

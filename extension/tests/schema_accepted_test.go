@@ -85,7 +85,7 @@ func TestSchemaImportedForeignTablesAreLoggedAsTheyWereMade(t *testing.T) {
 func TestSchemaPostGISIsInstalledAndUpdated(t *testing.T) {
 	const settings = "SELECT setconfig FROM pg_db_role_setting WHERE setrole = 0"
 	w := startSchemaTwins(t)
-	needsPackagedServer(w.t, w.primary)
+	w.needsPackagedServer()
 	// As on an agent's connection.
 	w.applier = connectTo(t, w.standby.Conninfo("postgres")+" search_path=pg_catalog tidemark.internal=on")
 	w.exec(w.admin, "CREATE EXTENSION postgis_topology CASCADE", "SELECT topology.CreateTopology('roads', 4326)",
@@ -156,15 +156,15 @@ func connectTo(t *testing.T, conninfo string) *pgx.Conn {
 
 // needsPackagedServer skips a test on a PostgreSQL that is not Debian's. Those have neither its packages of extensions, nor its
 // setting for a private folder of them.
-func needsPackagedServer(t testing.TB, s *pgtest.Server) {
-	if !slices.ContainsFunc(s.Install.Settings, func(line string) bool { return strings.HasPrefix(line, "extension_destdir") }) {
-		t.Skip("this needs Debian's PostgreSQL")
+func (w *schemaTwins) needsPackagedServer() {
+	if !slices.ContainsFunc(w.primary.Install.Settings, func(line string) bool { return strings.HasPrefix(line, "extension_destdir") }) {
+		w.t.Skip("this needs Debian's PostgreSQL")
 	}
 }
 
 // installExtension gives both servers the files of an extension. The scripts are by version, or by "from--to".
 func (w *schemaTwins) installExtension(name string, scripts map[string]string) {
-	needsPackagedServer(w.t, w.primary)
+	w.needsPackagedServer()
 	for _, server := range []*pgtest.Server{w.primary, w.standby} {
 		base := filepath.Join(server.Install.ExtensionDir, name)
 		pgtest.Must(w.t, os.WriteFile(base+".control", nil, 0o644))

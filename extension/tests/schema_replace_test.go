@@ -2,7 +2,6 @@ package extension_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -16,11 +15,6 @@ const everyKindOfIndex = `
 	CREATE INDEX ON t (left(note, 4)) WHERE id > 10;
 	INSERT INTO t SELECT i, i, int4range(i, i + 1), (SELECT string_agg(md5((i * n)::text), '') FROM generate_series(1, 1 + 200 * (i % 2)) n), i
 	FROM generate_series(1, 50) i`
-
-// addLoggedColumn needs no rewrite, and its default is too long for a birth value, so every row is logged.
-func addLoggedColumn() string {
-	return "ALTER TABLE t ADD flag text DEFAULT '" + strings.Repeat("5", 513) + "'"
-}
 
 // prepareWhole is prepare, except that each run of rows goes to replace_rows as one delta.
 func (w *schemaTwins) prepareWhole() error {
@@ -73,7 +67,7 @@ func TestReplacingAllRowsSurvivesARollbackAndKeepsThePast(t *testing.T) {
 	early := w.standby.Connect(pgserver.Superuser)
 	w.exec(early, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1")
 
-	for _, sql := range []string{addLoggedColumn(), "ALTER TABLE t DROP extra", "ALTER TABLE t ADD luck float8 DEFAULT random()"} {
+	for _, sql := range []string{"ALTER TABLE t ADD flag int DEFAULT 5", "ALTER TABLE t DROP extra", "ALTER TABLE t ADD luck float8 DEFAULT random()"} {
 		file := w.standbyFile()
 		w.exec(w.app, sql)
 		pgtest.Must(t, w.prepareWhole())
@@ -96,7 +90,7 @@ func TestReplacingAllRowsSurvivesARollbackAndKeepsThePast(t *testing.T) {
 func TestReplacingAllRowsHidesNoDamage(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(everyKindOfIndex)
-	w.exec(w.app, addLoggedColumn())
+	w.exec(w.app, "ALTER TABLE t ADD flag int DEFAULT 5")
 	for _, damage := range [][2]string{
 		{"UPDATE s.t SET extra = 0 WHERE id = 7", "UPDATE s.t SET extra = 7 WHERE id = 7"},
 		{"CREATE TEMP TABLE aside AS SELECT * FROM s.t WHERE id = 7; DELETE FROM s.t WHERE id = 7", "INSERT INTO s.t TABLE aside; DROP TABLE aside"},
@@ -142,7 +136,7 @@ func TestReplacingAllRowsLeavesAnInvalidIndexAlone(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(everyKindOfIndex)
 	w.fails(w.applier, "CREATE UNIQUE INDEX CONCURRENTLY failed ON s.t ((id % 2))", "23505")
-	w.exec(w.app, addLoggedColumn())
+	w.exec(w.app, "ALTER TABLE t ADD flag int DEFAULT 5")
 	pgtest.Must(t, w.prepareWhole())
 	w.publish()
 	w.exec(w.applier, "DROP INDEX s.failed")
@@ -153,7 +147,7 @@ func TestReplacingAllRowsLeavesAnInvalidIndexAlone(t *testing.T) {
 func TestABatchKeepsNoLockOnTheIndexesThatItWrites(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(everyKindOfIndex)
-	w.exec(w.app, addLoggedColumn())
+	w.exec(w.app, "ALTER TABLE t ADD flag int DEFAULT 5")
 	w.read()
 	pgtest.Must(t, w.prepare())
 	w.expect(w.reader, `SELECT count(*) FROM pg_locks JOIN pg_index ON indexrelid = relation

@@ -26,7 +26,7 @@ func TestSchemaChangesCostWhatTheDocsSay(t *testing.T) {
 		{"ALTER TABLE t DROP c", 1, 0},
 		{"ALTER TABLE t DROP sparse", 1, 2},
 		{"ALTER TABLE t DROP needed", 1, 20},
-		{"ALTER TABLE t ADD d int DEFAULT 1", 1, 0},
+		{"ALTER TABLE t ADD d int DEFAULT 1", 1, 20},
 		{"ALTER TABLE t ALTER b TYPE bigint, ALTER n TYPE numeric(12, 1)", 1, 20},
 		{"TRUNCATE t", 0, 10},
 	} {
@@ -116,9 +116,6 @@ func TestSchemaRandomStatements(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := startSchemaTwins(t)
-			if seed >= 2 { // no table is read, and index builds are spread over the batches
-				w.exec(w.applier, "SET tidemark.inline_scan_limit = 0")
-			}
 			generator := migrate.NewGenerator("shard_", seed)
 			generator.Trace = func(sql string, err error) { t.Logf("%.250s -- %v", sql, err) }
 			past := map[int64]migrate.Memory{}
@@ -130,9 +127,6 @@ func TestSchemaRandomStatements(t *testing.T) {
 					past[w.replicates()] = memory
 				} else if step%7 == 0 {
 					w.ship()
-					if step%21 == 0 {
-						w.stepEachIndex()
-					}
 				}
 			}
 			for d, memory := range past {

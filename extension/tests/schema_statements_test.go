@@ -31,7 +31,7 @@ func TestSchemaObjectsOfEveryKind(t *testing.T) {
 		"ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME note TO remark; ALTER INDEX t_pkey RENAME TO u_pkey",
 		"ALTER TYPE mood RENAME TO temper; ALTER TYPE pair SET SCHEMA shard_1; ALTER SEQUENCE tickets RENAME TO numbers",
 		"ALTER SCHEMA shard_1 RENAME TO shard_2; ALTER TABLE child SET SCHEMA shard_2; DELETE FROM u WHERE id < 5",
-		"ALTER TABLE u REPLICA IDENTITY NOTHING; UPDATE u SET remark = 'its old row is logged all the same'",
+		"ALTER TABLE u REPLICA IDENTITY NOTHING; UPDATE u SET remark = 'still logged in full'",
 	)
 	w.replicates("DROP SCHEMA shard_2 CASCADE", "DROP SCHEMA s CASCADE")
 }

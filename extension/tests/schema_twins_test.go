@@ -156,25 +156,9 @@ func (w *schemaTwins) publish() int64 {
 	return w.u
 }
 
-// compare checks that both sides have the same schema, rows and identities, both before and after the standby has built its indexes.
+// compare checks that both sides have the same schema, rows and identities.
 func (w *schemaTwins) compare() {
 	w.t.Helper()
-	w.compareAsDeclared()
-	if w.text(w.reader, unbuiltIndexes) != "" {
-		w.buildIndexes()
-		w.compareAsDeclared()
-	}
-}
-
-func (w *schemaTwins) compareAsDeclared() {
-	w.t.Helper()
-	// The checksum covers the definitions that the stream carried, so a statement must send each one that it changes.
-	w.expect(w.reader, `
-		SELECT coalesce(string_agg(sent::text, E'\n'), 'none is stale') FROM (
-			SELECT DISTINCT ON (d->>'id') d FROM tidemark.history, jsonb_array_elements(convert_from(delta, 'UTF8')::jsonb->'defined') d
-			WHERE table_id = 0 ORDER BY d->>'id', u DESC, step DESC) latest (sent)
-		JOIN tidemark.definitions() present ON present->'id' = sent->'id'
-		WHERE sent - 'splittable' - 'follows' <> present - 'splittable'`, "none is stale")
 	var sides [2][]string
 	for i, conn := range []*pgx.Conn{w.admin, w.reader} {
 		lines, err := migrate.Describe(w.t.Context(), conn, "", schemaExcluded)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime/debug"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
-	"github.com/tidemark-db/tidemark/internal/replicate/indexes"
-	"github.com/tidemark-db/tidemark/internal/replicate/resync"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
@@ -56,10 +52,6 @@ type Agent struct {
 	lastError *probe.LastError
 	leases    lease.Memory
 
-	// hasLed closes led. A duty calls it once it has found the server enrolled and leading.
-	led    chan struct{}
-	hasLed func()
-
 	// admitted is this server's entry as its node's leader, while no duty has failed since. It belongs to the duty.
 	admitted store.Leader
 	// tenure is started by a primary's duty, and outlives it unless it fails. It too belongs to the duty.
@@ -72,13 +64,11 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	log = lastError.Watch(log)
 	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server, t.Keyring())}
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
-	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Scanning: scan.OptionsFor(cfg, server), Admit: a.feed.Admit})
+	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
 	a.time = truetime.New(cfg, t)
 	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)
-	a.led = make(chan struct{})
-	a.hasLed = sync.OnceFunc(func() { close(a.led) })
 	return a
 }
 
@@ -99,7 +89,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.receiver.Register(server)
 	a.feed.Register(server)
 	a.seeds.Register(server)
-	resync.NewService(a.config, a.server, a.feed.RoleFor).Register(server)
 	a.audits.Register(server)
 	a.clocks.Register(server)
 	truetime.Register(server)
@@ -119,7 +108,6 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, lease.WardsOfAgent(a.config, a.server))
 	})
-	group.Go(func() error { return a.buildIndexes(ctx) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })
 	group.Go(func() error {
@@ -139,17 +127,6 @@ func (a *Agent) Run(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-// buildIndexes is no part of a duty, because a failover starts several of those. Each would begin the present build again, and its
-// table may be closed until that is done.
-func (a *Agent) buildIndexes(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-a.led:
-	}
-	return supervise.Retry(ctx, a.log, "building indexes", func(ctx context.Context) error { return indexes.Run(ctx, a.server, a.log) })
 }
 
 // receive keeps the spool under one role record. Unlike a duty, it goes on while the server is down.

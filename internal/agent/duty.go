@@ -78,7 +78,6 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 
 	side := role.SideOf(a.server.Cluster)
 	a.standing.set(nil)
-	a.hasLed()
 	a.log.Info("taking up duty", "side", side, "epoch", role.Epoch, "phase", role.Phase)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.whileLeading(ctx, leader) })
@@ -264,7 +263,7 @@ func (d duty) feedTwin(ctx context.Context) error {
 func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	env := session.Env{
 		Config: d.config, Server: d.server, Store: d.store, Transport: d.transport, Log: d.log, Monitor: &d.sessions, Receiver: d.receiver,
-		Archive: d.archiver, Openings: d.audits.Openings(),
+		Archive: d.archiver,
 	}
 	group.Go(func() error {
 		return supervise.Retry(ctx, d.log, "replication", func(ctx context.Context) error {

@@ -15,15 +15,9 @@ const (
 	KindRow    Kind = 'R'
 	KindSchema Kind = 'S'
 	KindMark   Kind = 'M'
-	// These two end a transaction whose records were sent while it was open. Each has a message to itself.
-	KindCommit Kind = 'C'
-	KindAbort  Kind = 'A'
 )
 
 // Commit identifies a committed transaction.
-//
-// For the records of a transaction that is still open, Timestamp is 0 and LSN says where they lie in the log. An abort takes back
-// the records from its LSN on. If that is 0, it ends the transaction.
 type Commit struct {
 	Timestamp fleet.Timestamp
 	LSN       fleet.LSN // where its commit record starts
@@ -53,9 +47,6 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 		case KindBegin:
 			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32()}
 			inCommit, valid = true, true
-		case KindCommit, KindAbort:
-			r.Commit = Commit{fleet.Timestamp(c.uint64()), fleet.LSN(c.uint64()), c.uint32()}
-			inCommit, valid = false, true
 		case KindRow:
 			r.Table, r.Row = TableID(c.uint64()), c.pair()
 		case KindSchema:
@@ -77,22 +68,12 @@ func EachRecord(message []byte, visit func(*Record) error) error {
 	return nil
 }
 
-// IsOfOpenTransaction reports whether a message has the records or the end of a transaction that is sent while it is open. Such
-// a message has nothing else.
-func IsOfOpenTransaction(message []byte) bool {
-	if len(message) < 1+8 {
-		return false
-	}
-	kind := Kind(message[0])
-	return kind == KindCommit || kind == KindAbort || kind == KindBegin && binary.BigEndian.Uint64(message[1:]) == 0
-}
-
 // AppendTo encodes the record as the output plugin does.
 func (r Record) AppendTo(b []byte) []byte {
 	be := binary.BigEndian
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
-	case KindBegin, KindCommit, KindAbort:
+	case KindBegin:
 		b = be.AppendUint32(be.AppendUint64(be.AppendUint64(b, uint64(r.Commit.Timestamp)), uint64(r.Commit.LSN)), r.Commit.XID)
 	case KindRow:
 		b = Delta(be.AppendUint64(b, uint64(r.Table))).Append(r.Row)

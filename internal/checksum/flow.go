@@ -41,7 +41,7 @@ func (s *Sum) ApplyFrom(delta io.Reader) error {
 	buffer := make([]byte, 64<<10)
 	return change.EachImage(delta, func(image io.Reader, size int64, isNew bool) error {
 		if size > int64(len(buffer)) {
-			return s.ChangeFrom(image, size, isNew)
+			return s.ChangeFrom(image, isNew)
 		}
 		if _, err := io.ReadFull(image, buffer[:size]); err != nil {
 			return err
@@ -56,19 +56,18 @@ func (s *Sum) ApplyFrom(delta io.Reader) error {
 }
 
 // ChangeFrom puts one image in, or takes it out.
-func (s *Sum) ChangeFrom(image io.Reader, size int64, isNew bool) error {
-	buffer := make([]byte, 64<<10)
-	return change.EachPiece(image, size, func(p change.Piece) error {
-		hasher, rows := blake3.New(len(lanes{}), nil), int64(1)
-		if p.ValueOf != 0 {
-			hasher.Write(change.AppendElementHead(nil, p.ValueOf, p.Key))
-			rows = 0
-		}
-		if _, err := io.CopyBuffer(hasher, struct{ io.Reader }{p.Body}, buffer); err != nil {
-			return err
-		}
-		stretched := lanes(hasher.Sum(nil))
-		s.count(&stretched, isNew, rows)
-		return nil
-	})
+func (s *Sum) ChangeFrom(image io.Reader, isNew bool) error {
+	var stretched lanes
+	hasher := blake3.New(len(stretched), nil)
+	if _, err := io.CopyBuffer(hasher, image, make([]byte, 64<<10)); err != nil {
+		return err
+	}
+	if stretched = lanes(hasher.Sum(nil)); isNew {
+		addLanes(&s.lanes, &stretched)
+		s.Rows++
+	} else {
+		subtractLanes(&s.lanes, &stretched)
+		s.Rows--
+	}
+	return nil
 }

@@ -13,7 +13,7 @@ import (
 // Level says what a roll-up stands for, so that digests of different levels cannot be confused.
 type Level string
 
-// The levels. A schema's parts are its tables, empty or not, and a node's parts are its schemas that have tables.
+// The levels. A schema's parts are its tables that have rows, and a node's parts are its schemas that have such tables.
 const (
 	Schema Level = "schema"
 	Node   Level = "node"
@@ -29,9 +29,10 @@ type Part struct {
 // RollUp hashes parts in the byte order of their names. It sorts them in place.
 func RollUp(level Level, parts []Part) fleet.Digest {
 	slices.SortFunc(parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
-	b := append(make([]byte, 0, 32+64*len(parts)), "tidemark "+level+" 2\x00"...)
+	b := append(make([]byte, 0, 32+64*len(parts)), "tidemark "+level+" 1\x00"...)
 	for _, p := range parts {
-		b = append(appendText(b, p.Name), p.Digest[:]...)
+		b = binary.BigEndian.AppendUint32(b, uint32(len(p.Name)))
+		b = append(append(b, p.Name...), p.Digest[:]...)
 	}
 	return blake3.Sum256(b)
 }
@@ -59,15 +60,5 @@ func (t Tag) Plus(other Tag) Tag {
 		le.PutUint16(t[i:], le.Uint16(t[i:])+le.Uint16(other[i:]))
 	}
 	le.PutUint32(t[tagLaneBytes:], le.Uint32(t[tagLaneBytes:])+le.Uint32(other[tagLaneBytes:]))
-	return t
-}
-
-// Minus gives the tag of t's changes without other's.
-func (t Tag) Minus(other Tag) Tag {
-	le := binary.LittleEndian
-	for i := 0; i < tagLaneBytes; i += 2 {
-		le.PutUint16(t[i:], le.Uint16(t[i:])-le.Uint16(other[i:]))
-	}
-	le.PutUint32(t[tagLaneBytes:], le.Uint32(t[tagLaneBytes:])-le.Uint32(other[tagLaneBytes:]))
 	return t
 }

@@ -18,7 +18,7 @@ import (
 // lanes is 1,024 little-endian 16-bit integers.
 type lanes [2048]byte
 
-// Sum is the LtHash of a multiset of row images and large values, and the count of the rows. The zero Sum is an empty table.
+// Sum is the LtHash of a multiset of row images, and their count. The zero Sum is an empty table.
 //
 // Each image is stretched by BLAKE3 to 1,024 lanes of 16 bits, which are added lane by lane. The count is kept because
 // 65,536 copies of one row add up to zero. A Sum may also be a difference between two tables, with a negative count.
@@ -30,11 +30,6 @@ type Sum struct {
 // Change takes the old row out and puts the new one in.
 func (s *Sum) Change(p change.Pair) {
 	var stretched lanes
-	if p.Old.IsWide() || p.New.IsWide() {
-		s.changeWide(p.Old, false)
-		s.changeWide(p.New, true)
-		return
-	}
 	if p.Old != nil {
 		stretch(&stretched, p.Old)
 		subtractLanes(&s.lanes, &stretched)
@@ -44,39 +39,6 @@ func (s *Sum) Change(p change.Pair) {
 		stretch(&stretched, p.New)
 		addLanes(&s.lanes, &stretched)
 		s.Rows++
-	}
-}
-
-// changeWide puts in, or takes out, an image that may carry large values. Each is an element of its own, and is not counted.
-func (s *Sum) changeWide(image change.Image, isNew bool) {
-	var stretched lanes
-	w, wide := image.Widen()
-	if !wide {
-		w = change.Wide{Row: image}
-	}
-	for _, v := range w.Values {
-		var small [guts.ChunkSize]byte
-		head := change.AppendElementHead(small[:0], v.ID, w.Key)
-		if len(head)+len(v.Text) <= len(small) {
-			stretch(&stretched, append(head, v.Text...))
-		} else {
-			stretchLong(&stretched, head, v.Text)
-		}
-		s.count(&stretched, isNew, 0)
-	}
-	if len(w.Row) > 0 || !wide && image != nil {
-		stretch(&stretched, w.Row)
-		s.count(&stretched, isNew, 1)
-	}
-}
-
-func (s *Sum) count(stretched *lanes, isNew bool, rows int64) {
-	if isNew {
-		addLanes(&s.lanes, stretched)
-		s.Rows += rows
-	} else {
-		subtractLanes(&s.lanes, stretched)
-		s.Rows -= rows
 	}
 }
 
@@ -117,29 +79,14 @@ func (s *Sum) Digest() fleet.Digest {
 	return blake3.Sum256(s.AppendTo(b[:0]))
 }
 
-// ProvisionalDigest is the digest of a table whose lanes hold only the changes since a column was dropped. origin is the digest
-// that its rows had just before, so this too fixes which rows it holds.
-func (s *Sum) ProvisionalDigest(origin fleet.Digest) fleet.Digest {
-	b := append(make([]byte, 0, 64+SumSize), "tidemark provisional 2\x00"...)
-	return blake3.Sum256(s.AppendTo(append(b, origin[:]...)))
-}
-
 // stretch gives the first 2,048 bytes of BLAKE3's output for the image.
 func stretch(out *lanes, image []byte) {
 	if len(image) > guts.ChunkSize {
-		stretchLong(out, nil, image)
+		stretchLong(out, image)
 		return
 	}
+	// Nearly every row fits one chunk. Going straight to the compression function saves the hasher's set-up.
 	const half = len(out) / 2
-	root := rootOf(image)
-	guts.CompressBlocks((*[half]byte)(out[:half]), root)
-	root.Counter = guts.MaxSIMD
-	guts.CompressBlocks((*[half]byte)(out[half:]), root)
-}
-
-// rootOf gives the node that BLAKE3's output comes from, for an image of at most one chunk. Nearly every row is that short, and
-// going straight to the compression function saves the hasher's set-up.
-func rootOf(image []byte) guts.Node {
 	root := guts.Node{CV: guts.IV, Flags: guts.FlagChunkStart, BlockLen: guts.BlockSize}
 	for ; len(image) > guts.BlockSize; image = image[guts.BlockSize:] {
 		root.Block = guts.PadBlock(image[:guts.BlockSize])
@@ -147,13 +94,14 @@ func rootOf(image []byte) guts.Node {
 	}
 	root.Block, root.BlockLen = guts.PadBlock(image), uint32(len(image))
 	root.Flags |= guts.FlagChunkEnd | guts.FlagRoot
-	return root
+	guts.CompressBlocks((*[half]byte)(out[:half]), root)
+	root.Counter = guts.MaxSIMD
+	guts.CompressBlocks((*[half]byte)(out[half:]), root)
 }
 
-func stretchLong(out *lanes, head, rest []byte) {
+func stretchLong(out *lanes, image []byte) {
 	hasher := blake3.New(len(out), nil)
-	hasher.Write(head)
-	hasher.Write(rest)
+	hasher.Write(image)
 	*out = lanes(hasher.Sum(nil))
 }
 

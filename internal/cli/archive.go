@@ -166,8 +166,7 @@ The hold keeps the base snapshot before the point, and the segments between the 
 	return cmd
 }
 
-// placeHold succeeds only if the sync point can be restored once it is held. A hold that is there already stays as it is,
-// and gets back an object that it has lost.
+// placeHold succeeds only if the sync point can be restored once it is held. A hold that is there already stays as it is.
 func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) error {
 	placed := false
 	_, _, err := choice.Find(ctx, func(m fleet.Marker) error {
@@ -175,8 +174,7 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 		holds, err := choice.Archive.Holds(ctx)
 		if i := slices.IndexFunc(holds, h.Same); i >= 0 && !holds[i].Lapsed(time.Now()) {
 			*h = holds[i]
-			h.Missing = false
-			return choice.Archive.StoreHold(ctx, *h)
+			return nil
 		} else if i >= 0 {
 			err = choice.Archive.Release(ctx, holds[i])
 		}

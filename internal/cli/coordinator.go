@@ -26,12 +26,10 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
 		probe.DescribeTime(clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
-		status.MostSecured = int64(c.MostSecured())
 	})
 	service.Register(server)
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)
-	c.Transport = d.transport
 	c.OnPropose = service.NoteProposal
 	c.OnPublish = func(m fleet.Marker) {
 		newest.Store(wire.NewMarker(m))

@@ -69,9 +69,6 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 		lost = d.config.Clusters[1].Name
 	}
 	builder := o.rebuilder(d, []string{string(lost)})
-	if builder.Disbelieved, err = o.disbelieved(cmd, d.config); err != nil {
-		return false, err
-	}
 	plan, err := builder.Plan(ctx)
 	if err != nil {
 		return false, err

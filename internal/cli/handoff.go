@@ -8,15 +8,12 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/indexes"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/truetime"
@@ -58,16 +55,14 @@ them later.
 
 The standby first applies what it has received, up to the secured watermark at least. The command says beforehand how long
 that should take. If it has not caught up by the deadline, the command exits with 4 and the standby goes on trying. With
---accept-loss it still catches up as far as it can, and for as long as sync points keep coming. It falls short when they have
-stopped and the deadline has passed, or sooner if a node is away or stuck. It then says by how much (shortfall_ms).
+--accept-loss, the newest sync point is promoted then, or as soon as a node is found to be away or stuck.
 
 It needs a quorum of etcd, and nothing from the primary's region. It revokes the epoch and waits until the last lease has
 run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
 cannot be called off. It is safe to repeat.
 
 It first watches the leases in etcd. If the primary is alive, as when only the link is cut, it is refused unless you pass
---leave-living-primary, which gives up nothing that is secured, or --accept-loss. If that was the only reason for --accept-loss,
-a node that is away or stuck gets the whole deadline. A dry run says whether consent is needed.
+--accept-loss. A dry run says whether that is needed.
 
 It also checks that every node of the standby can reach the point, from its tables or from the archive. If one cannot, it offers
 the newest point that all can, and --accept-loss takes that. --point and --at choose an earlier point, as after a bad DELETE or
@@ -93,9 +88,6 @@ type handoffResult struct {
 	Rebuild   *rebuildResult    `json:"rebuild,omitempty"` // with which a forced failover began
 	// Losses are the reasons for which a failover needs --accept-loss.
 	Losses []string `json:"losses,omitempty"`
-	// Secured is the secured watermark that a failover had to reach, and ShortfallMillis how far below it the promoted point lies.
-	Secured         fleet.Timestamp `json:"secured,omitempty"`
-	ShortfallMillis *int64          `json:"shortfall_ms,omitempty"`
 	// Forecast is what the dry run of a failover expects of the catching up.
 	Forecast *handoff.Forecast `json:"forecast,omitempty"`
 	// Fork is the number of the record that a failover to an earlier point appended to the ledger.
@@ -111,9 +103,8 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	c.addFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
-	addDisbelieve(cmd)
 	var acceptDamage, acceptDifferences bool
-	var holdFor, indexTimeout time.Duration
+	var holdFor time.Duration
 	var wish handoff.Wish
 	var at string
 	if kind == fleet.Failover {
@@ -121,11 +112,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
-		cmd.Flags().BoolVar(&wish.LeaveAlive, "leave-living-primary", false, "go ahead although the primary is alive, but keep all that is secured")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
-		cmd.Flags().DurationVar(&indexTimeout, "wait-for-indexes", time.Hour, "how long to wait, before the deadline starts, for the standby's index builds")
 		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
 	}
 	cmd.Args = cobra.NoArgs
@@ -155,16 +144,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		timeAsked := make(chan struct{})
 		go func() { clock.Ask(cmd.Context()); close(timeAsked) }()
 		planner, started := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}, time.Now()
-		if planner.Disbelieved, err = o.disbelieved(cmd, d.config); err != nil {
-			return err
-		}
 		var plan handoff.Plan
 		if kind == fleet.Switchover {
-			if !c.dryRun {
-				planner.IndexTimeout, planner.Awaiting = indexTimeout, announceIndexWait(o.commentary())
-			}
 			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
-			started = started.Add(plan.IndexWait)
 		} else {
 			wish.To, wish.Patience = fleet.ClusterName(*to), *deadline/6
 			plan, err = planner.Failover(cmd.Context(), wish)
@@ -242,7 +224,6 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				return err
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
-			machine.Request.Unforeseen = plan.OnlyLeavesAlive()
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
 		}
@@ -321,19 +302,11 @@ const milliseconds = "2006-01-02 15:04:05.000 MST"
 
 // driveHandoff fails unless the handoff does what was asked, or had already swapped the clusters before the asking.
 func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Machine, hold *handoff.Hold, asked fleet.HandoffKind, wish handoff.Wish, past bool, patience time.Duration) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
-	defer timeout.Stop()
-	var progress int64
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
-	v, err := handoff.Drive(ctx, d.store, handoff.AskServers(d.config), m, func(v handoff.View, waitingFor string) {
+	v, err := handoff.Drive(ctx, d.store, m, func(v handoff.View, waitingFor string) {
 		hold.Follow(v.Handoff.Step())
-		// A standby that is still getting nearer to the watermark may go on beyond the deadline.
-		if revision := max(v.Head.Revision, v.Role.Revision); v.Role.CatchingUp && revision > progress {
-			progress = revision
-			timeout.Reset(patience)
-		}
 		for ; shown < len(v.Handoff.Timeline); shown++ {
 			printStep(o.commentary(), v.Handoff, shown)
 		}
@@ -370,12 +343,6 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	result := handoffResult{Primary: h.To, Epoch: h.Epoch + 1, Point: h.Point.Number, SyncPoint: h.Point, Kind: h.Kind, Timeline: h.Timeline}
 	result.Fork, result.Course = h.Fork, h.Course
 	result.Rebuild = o.forced
-	if h.Secured != 0 {
-		result.Secured, result.ShortfallMillis = h.Secured, new((h.Shortfall() + time.Millisecond - 1).Milliseconds())
-	}
-	if h.Shortfall() > 0 {
-		fmt.Fprintf(o.commentary(), "WARNING: %v of commits that had been secured are not in the promoted point.\n", h.Shortfall().Round(time.Millisecond))
-	}
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
 		if h.Course == fleet.Back {
@@ -390,8 +357,8 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 			fmt.Fprintf(w, "Sync point %d records the fork. \"tidemark lost-writes FILE\" lists what %s undid.\n", h.Fork, h.To)
 		}
 		if h.Kind == fleet.Failover {
-			if h.Shortfall() > 0 {
-				fmt.Fprintf(w, "That is %v below the secured watermark.\n", h.Shortfall().Round(time.Millisecond))
+			if p.U < h.Secured {
+				fmt.Fprintf(w, "That is %v below the secured watermark.\n", h.Secured.Sub(p.U).Round(time.Millisecond))
 			}
 			fmt.Fprintf(w, "\"tidemark unapplied\" lists what %s had received after U.\n", h.To)
 			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", v.Role.Standby)
@@ -409,6 +376,9 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 		meaning = fmt.Sprintf("%s refuses new writes and finishes the rest", h.From)
 	case fleet.CatchingUp:
 		meaning = fmt.Sprintf("epoch %d gets no more leases; %s applies what it has received", h.Epoch, h.To)
+		if i > 0 && h.Timeline[i-1].Step == fleet.CatchingUp {
+			meaning = entry.By + " accepts the loss of what cannot be applied in time"
+		}
 	case fleet.Closed:
 		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)
 	case fleet.Swapped:
@@ -420,7 +390,7 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 	case fleet.Aborted:
 		meaning = fmt.Sprintf("every node of %s takes writes again", h.From)
 	}
-	fmt.Fprintf(w, "  %6.2fs  %-11s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, cmp.Or(entry.Note, meaning))
+	fmt.Fprintf(w, "  %6.2fs  %-11s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, meaning)
 }
 
 // waitNotice says what a command is waiting for, once that has lasted long enough for a person to wonder.
@@ -490,14 +460,4 @@ func handoffsCommand(o *options) *cobra.Command {
 		return err
 	}
 	return cmd
-}
-
-// announceIndexWait tells the operator why a switchover does not begin yet.
-func announceIndexWait(w io.Writer) func(fleet.NodeName, []indexes.Build) {
-	var mu sync.Mutex
-	return func(node fleet.NodeName, builds []indexes.Build) {
-		mu.Lock()
-		defer mu.Unlock()
-		fmt.Fprintf(w, "Waiting for node %s to build %s, such as %s. Writes go on.\n", node, english.Plural(len(builds), "index", "indexes"), builds[0].Index)
-	}
 }

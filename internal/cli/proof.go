@@ -225,12 +225,8 @@ func (o *options) printProof(s proof.Statement, key ed25519.PublicKey) error {
 	m := s.Marker
 	return o.print(map[string]any{
 		"ok": true, "point": m.Number, "u": m.U, "d": m.D, "checksum": m.Checksum, "rows": s.Rows(), "rows_checked": s.RowsChecked, "key": proof.Fingerprint(key),
-		"unproved_tables": append([]string{}, s.Unproved()...),
 	}, func(w io.Writer) {
 		fmt.Fprintf(w, "Sync point %d of %s: OK, checksum %s\n%s rows on %s, as of %s\nSigned with the key %s\n", m.Number, s.Deployment,
 			m.Checksum.Short(), humanize.Comma(s.Rows()), english.Plural(len(s.Nodes), "node", ""), m.U.Time().Format(time.RFC3339Nano), proof.Fingerprint(key))
-		for _, name := range s.Unproved() {
-			fmt.Fprintf(w, "The contents of %s are NOT proved: a column had just been dropped from it. A later sync point proves them.\n", name)
-		}
 	})
 }

@@ -51,7 +51,7 @@ check that: if they are only cut off and still have a quorum of the old etcd, th
 standby when the primary's region and the witness are both gone, use "tidemark failover --force".
 
 It refuses a handoff or a sync point that only one node knows of, since one stolen machine could forge that. --believe
-gives your word that it happened. --disbelieve gives your word that it did not, and that server then counts as down.`,
+gives your word that it happened.`,
 		Example: "  tidemark rebuild --dry-run\n  tidemark rebuild\n  tidemark rebuild --without west",
 		Args:    cobra.NoArgs,
 	}
@@ -59,7 +59,6 @@ gives your word that it happened. --disbelieve gives your word that it did not, 
 	c.addFlags(cmd)
 	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
 	believe := cmd.Flags().StringSlice("believe", nil, "the `NAME` of a server whose records are right, though no other node confirms them")
-	addDisbelieve(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		d, err := o.connect()
 		if err != nil {
@@ -71,9 +70,6 @@ gives your word that it happened. --disbelieve gives your word that it did not, 
 		}
 		builder := o.rebuilder(d, *without)
 		builder.Believe = *believe
-		if builder.Disbelieved, err = o.disbelieved(cmd, d.config); err != nil {
-			return err
-		}
 		plan, err := builder.Plan(cmd.Context())
 		if err != nil {
 			return err
@@ -137,15 +133,13 @@ func unfenceCommand(o *options) *cobra.Command {
 		Short: "Let a primary whose leases have lapsed write again, while the standby is away",
 		Long: `Once all of the primary's leases have lapsed for long, as after a loss of power, it asks the standby before it takes
 writes again. The standby may have been promoted by force meanwhile, which the old etcd would not know. If no agent of the
-standby answers, the primary stays fenced, and "tidemark status" shows lease_lapsed. If etcd was restarted while the leases
-were out, it may have been restored, so every node of the standby must answer however short the lapse was.
+standby answers, the primary stays fenced, and "tidemark status" shows lease_lapsed.
 
 This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
-It is refused if the standby answers and says so, unless --disbelieve names each server that does.`,
+It is refused if the standby answers and says so.`,
 		Example: "  tidemark unfence",
 		Args:    cobra.NoArgs,
 	}
-	addDisbelieve(cmd)
 	var c consent
 	c.addFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -168,11 +162,7 @@ It is refused if the standby answers and says so, unless --disbelieve names each
 		if role.Phase == fleet.Revoked {
 			return problem.New(problem.Refused, "cannot unfence %q: a handoff has revoked its epoch", role.Primary).WithHint(`"tidemark status" shows more.`)
 		}
-		disbelieved, err := o.disbelieved(cmd, d.config)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
+		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s by force, both will.\n", role.Primary, role.Epoch, role.Standby)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
 		if c.dryRun {
 			told["dry_run"] = true
@@ -189,7 +179,7 @@ It is refused if the standby answers and says so, unless --disbelieve names each
 		}
 		clock := truetime.New(d.config, d.transport)
 		clock.Ask(cmd.Context())
-		if err := rebuild.Unfence(cmd.Context(), lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock, Disbelieved: disbelieved}, role, leaders); err != nil {
+		if err := rebuild.Unfence(cmd.Context(), lease.Env{Config: d.config, Store: d.store, Transport: d.transport, Time: clock}, role, leaders); err != nil {
 			return err
 		}
 		return o.print(told, func(w io.Writer) { fmt.Fprintf(w, "%s takes writes.\n", role.Primary) })

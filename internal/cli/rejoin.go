@@ -128,7 +128,7 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		if why := reports[node].Recopy; why != "" {
 			result.Recopied[node] = why
-			step("copying", "%s is compared with its twin, and takes what differs: %s", node, why)
+			step("copying", "%s is copied again: %s", node, why)
 		}
 	}
 	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)

@@ -44,9 +44,9 @@ before it follows the primary there.`,
 			if consent.dryRun || report.OK {
 				return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "\nNothing was changed.") })
 			}
-			follow := slices.ContainsFunc(report.Mismatches, func(m verify.Mismatch) bool { return m.In.NeedsChoice() })
+			follow := slices.ContainsFunc(report.Mismatches, func(m verify.Mismatch) bool { return m.In == verify.InPrimary })
 			if follow {
-				fmt.Fprintln(o.commentary(), "\nWhere the primary's rows are not those of its log, or no checksum says which side is right, the standby's will be replaced with them.")
+				fmt.Fprintln(o.commentary(), "\nWhere the primary's rows are not those of its log, the standby's will be replaced with them.")
 				follow = consent.ask(cmd) == nil
 			}
 			if result, err = d.fleet().Repair(cmd.Context(), report.Mismatches, follow, scan.rateMiB<<20); err != nil {
@@ -62,11 +62,11 @@ before it follows the primary there.`,
 			}
 			left := result.Remaining[0]
 			hint := `Run "tidemark recopy --node ` + string(left.Node) + `".`
-			if left.In.NeedsChoice() && !follow {
+			if left.In == verify.InPrimary && !follow {
 				hint = "To follow the primary, pass --yes."
 			} else if left.In == verify.InMarkers {
 				hint = "Neither etcd nor another node has a good copy. The archive keeps the markers of its sync points."
-			} else if left.In != verify.InStandby && !left.In.NeedsChoice() {
+			} else if left.In != verify.InStandby && left.In != verify.InPrimary {
 				hint = left.Hint()
 			}
 			return problem.New(problem.Diverged, "cannot mend %s", mismatches(len(result.Remaining))).
@@ -89,8 +89,6 @@ func recopyCommand(o *options) *cobra.Command {
 Until the copy has caught up, no sync point is published and a failover cannot open that node. Afterwards its earlier
 sync points can be read only from the archive. "tidemark repair" is far cheaper, where it is enough.
 
-If status says needs_recopy, this command is your consent, and the node keeps the rows that are right.
-
 The command returns once the node's agent has the order. "tidemark status" shows the copy's progress.`,
 		Example: "  tidemark recopy --node n3",
 		Args:    cobra.NoArgs,
@@ -110,7 +108,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
 			}
 			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
-				"It also drops the roles that the primary has dropped, and disables others that it lacks, unless they are in tidemark.local_roles.\n"+
+				"It also drops the roles that the primary lacks, apart from those in tidemark.local_roles.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
 			if !consent.dryRun {
 				if err := consent.ask(cmd); err != nil {

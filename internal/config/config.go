@@ -32,22 +32,13 @@ type Config struct {
 	digest [sha256.Size]byte // of that file
 }
 
-// DefaultScanPages is 4 MiB, which takes a few hundredths of a second to read.
-const DefaultScanPages = 512
-
 // Agent bounds what each agent may use.
 type Agent struct {
 	MemoryMiB    int `yaml:"memory_mib,omitempty"`
 	SpoolMiB     int `yaml:"spool_mib,omitempty"`
 	ApplyWorkers int `yaml:"apply_workers,omitempty"`
 	CopyWorkers  int `yaml:"copy_workers,omitempty"`
-	// ScanPages is the most pages of a table with a key that a verification or a base backup reads under one snapshot.
-	ScanPages int `yaml:"scan_pages,omitempty"`
-	// LargeTransactionKiB is how much memory the decoder may fill with open transactions before it sends on the largest.
-	LargeTransactionKiB int `yaml:"large_transaction_kib,omitempty"`
-	// CopyRateMiB bounds how many MiB of rows a copy or a resync reads from the primary in a second.
-	CopyRateMiB int `yaml:"copy_rate_mib,omitempty"`
-	// ReaderPatience is how long readers on the standby may keep one batch of schema changes waiting before their sessions are ended.
+	// ReaderPatience is how long a reader on the standby may keep a schema change waiting before its session is ended.
 	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
 	// KeepIdleTransactions leaves an idle transaction on the primary alone, even if it is about to cost the node its slot.
 	KeepIdleTransactions bool `yaml:"keep_idle_transactions,omitempty"`
@@ -72,8 +63,6 @@ type Verify struct {
 	Disabled bool          `yaml:"disabled,omitempty"`
 	Every    time.Duration `yaml:"every,omitempty"` // from the end of one scan to the start of the next
 	RateMiB  int           `yaml:"rate_mib,omitempty"`
-	// OpeningRateMiB paces the scan of a table that has lost a column. No checksum covers its contents until that scan ends.
-	OpeningRateMiB int `yaml:"opening_rate_mib,omitempty"`
 }
 
 // TLS protects the traffic between Tidemark's processes and to etcd.

@@ -53,10 +53,10 @@ func Parse(text []byte) (*Config, error) {
 		StateDir:  "/var/lib/tidemark",
 		Interval:  20 * time.Millisecond,
 		Lease:     6 * time.Second,
-		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4, CopyRateMiB: 200, LargeTransactionKiB: 16 << 10, ScanPages: DefaultScanPages, ReaderPatience: 500 * time.Millisecond},
+		Agent:     Agent{MemoryMiB: 512, SpoolMiB: 4096, ApplyWorkers: 4, CopyWorkers: 4, ReaderPatience: 2 * time.Second},
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
 		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64},
-		Verify:    Verify{Every: time.Hour, RateMiB: 8, OpeningRateMiB: 32},
+		Verify:    Verify{Every: time.Hour, RateMiB: 8},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
@@ -136,17 +136,14 @@ func (c *Config) check() error {
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)
 	k.require(c.Lease >= time.Second, "lease must be at least 1s, not %v", c.Lease)
 	k.require(c.Agent.MemoryMiB >= 64, "agent.memory_mib must be at least 64")
-	k.require(c.Agent.LargeTransactionKiB >= 64 && c.Agent.LargeTransactionKiB <= 1<<30, "agent.large_transaction_kib must be from 64 to 1073741824")
-	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1 && c.Agent.ScanPages >= 1,
-		"agent.spool_mib, apply_workers, copy_workers and scan_pages must be at least 1")
-	k.require(c.Agent.CopyRateMiB >= 1, "agent.copy_rate_mib must be at least 1")
+	k.require(c.Agent.SpoolMiB >= 1 && c.Agent.ApplyWorkers >= 1 && c.Agent.CopyWorkers >= 1,
+		"agent.spool_mib, apply_workers and copy_workers must be at least 1")
 	k.require(c.Agent.ReaderPatience > 0, "agent.reader_patience must be above 0")
 	k.require(c.Retention.History >= time.Second, "retention.history must be at least 1s")
 	k.require(c.Retention.Archive >= time.Second, "retention.archive must be at least 1s")
 	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
 		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
-	k.require(c.Verify.Every >= time.Second && min(c.Verify.RateMiB, c.Verify.OpeningRateMiB) >= 1,
-		"verify.every must be at least 1s, and verify.rate_mib and verify.opening_rate_mib at least 1")
+	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
 		k.process("etcd member", member.Name)

@@ -76,11 +76,11 @@ func RequireCurrent(ctx context.Context, q Querier, role fleet.Role, head fleet.
 // pinsTimeout is what a server that hangs may cost a handoff.
 const pinsTimeout = 1500 * time.Millisecond
 
-// PinsOf asks servers what they remember. It passes over those that do not answer in time.
-func PinsOf(ctx context.Context, servers []config.Server) map[fleet.ServerName]Pins {
+// NewestPins gives the latest role record and sync point that any of these servers knows. It passes over those that do not
+// answer in time. Commands check etcd against the result before they act on what etcd says.
+func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
-	known := map[fleet.ServerName]Pins{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, server := range servers {
@@ -93,21 +93,12 @@ func PinsOf(ctx context.Context, servers []config.Server) map[fleet.ServerName]P
 			pins, _ := ReadPins(ctx, conn) // a server that is not enrolled knows nothing
 			mu.Lock()
 			defer mu.Unlock()
-			known[server.Name] = pins
+			newest.Point = max(newest.Point, pins.Point)
+			if pins.Role.Compare(newest.Role) > 0 {
+				newest.Role = pins.Role
+			}
 		})
 	}
 	all.Wait()
-	return known
-}
-
-// NewestPins gives the latest role record and sync point that any of these servers knows. Commands check etcd against the
-// result before they act on what etcd says.
-func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
-	for _, pins := range PinsOf(ctx, servers) {
-		newest.Point = max(newest.Point, pins.Point)
-		if pins.Role.Compare(newest.Role) > 0 {
-			newest.Role = pins.Role
-		}
-	}
 	return newest
 }

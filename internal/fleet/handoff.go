@@ -38,9 +38,6 @@ type Handoff struct {
 	Deadline time.Duration `json:"deadline_ns,omitempty"`
 	// AcceptLoss is an operator's consent to a failover that promotes a point below the secured watermark.
 	AcceptLoss bool `json:"accept_loss,omitempty"`
-	// Unforeseen says that the consent was given when the only loss in sight was that of leaving a living primary. The failover
-	// then waits out its whole deadline before it gives up anything that is secured.
-	Unforeseen bool `json:"unforeseen,omitempty"`
 	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
 	Secured Timestamp `json:"secured,omitempty"`
 	// Course and Target are what the operator of a failover chose. Without a Target it promotes the last sync point.
@@ -65,8 +62,6 @@ type Entry struct {
 	Step Step      `json:"step"`
 	At   time.Time `json:"at"`
 	By   string    `json:"by"`
-	// Note says what changed, if the step is the same as the one before.
-	Note string `json:"note,omitempty"`
 }
 
 // Step is the last one taken.
@@ -76,9 +71,6 @@ func (h Handoff) Step() Step {
 	}
 	return h.Timeline[len(h.Timeline)-1].Step
 }
-
-// Shortfall is how far the promoted point lies below the secured watermark.
-func (h Handoff) Shortfall() time.Duration { return max(h.Secured.Sub(h.Point.U), 0) }
 
 // Over reports whether nothing is left to do.
 func (h Handoff) Over() bool { return h.Step() == Done || h.Step() == Aborted }

@@ -56,9 +56,3 @@ func (v RoleVersion) Outdates(role Role) bool {
 	v.Changes = other.Changes
 	return v.Compare(other) > 0
 }
-
-// HasForgotten reports whether a ledger that ends at head, under this record, has gone back behind a sync point that somebody saw
-// in it. One from before the last rebuild does not count: it may lie in the gap, where no number is used again.
-func (r Role) HasForgotten(seen, head Marker) bool {
-	return seen.Number > head.Number && seen.Epoch >= r.Identity.Since
-}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -17,33 +16,25 @@ type Batch struct {
 	Digest  fleet.Digest
 	Full    bool // whether Summary stands alone, or only amends the batch before
 	Summary []byte
-	// Provisional counts the tables that are so after it. Adjustments are explained in provisional.go.
-	Provisional int
-	Adjustments checksum.Sums
 }
 
 // Queue adds the statement that stores the batch.
 func (b Batch) Queue(statements *pgx.Batch) {
 	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, provisional, adjustments)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7, $8, $9)`,
-		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary,
-		b.Provisional, encodeAdjustments(b.Adjustments))
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, $6, $7)`,
+		int64(b.U), int64(b.Resume), int64(b.Anchor.Resolved), int64(b.Anchor.LSN), b.Digest[:], b.Full, b.Summary)
 }
 
 // readBatches gives the batches that a tail of SQL selects.
 func readBatches(ctx context.Context, q database.Querier, tail string, args ...any) ([]Batch, error) {
 	rows, _ := q.Query(ctx, `
-		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary, provisional, adjustments
+		SELECT u, (resume_lsn - '0/0')::bigint, mark, (mark_lsn - '0/0')::bigint, digest, is_full, summary
 		FROM tidemark.batches `+tail, args...)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (b Batch, err error) {
-		var digest, adjustments []byte
-		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary, &b.Provisional, &adjustments)
+		var digest []byte
+		err = row.Scan(&b.U, &b.Resume, &b.Anchor.Resolved, &b.Anchor.LSN, &digest, &b.Full, &b.Summary)
 		b.Digest = fleet.DigestFrom(digest)
-		if err == nil && adjustments != nil {
-			b.Adjustments = checksum.Sums{}
-			err = addAdjustments(b.Adjustments, adjustments)
-		}
 		return b, err
 	})
 }

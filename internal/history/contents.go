@@ -30,8 +30,6 @@ type Contents struct {
 type Table struct {
 	Rows   int64
 	Digest fleet.Digest
-	// Origin is zero unless the table is provisional. It is then the last Digest of the generation before.
-	Origin fleet.Digest
 }
 
 // NewContents gives the contents of an empty node.
@@ -39,13 +37,12 @@ func NewContents() Contents {
 	return Contents{map[change.TableID]change.Definition{}, map[change.TableID]Table{}, map[change.TableID]Range{}}
 }
 
-// SetTable records a table's Sum. A table that is provisional stays so.
+// SetTable records a table's Sum.
 func (c Contents) SetTable(id change.TableID, sum *checksum.Sum) {
-	origin := c.Tables[id].Origin
-	if origin == (fleet.Digest{}) && *sum == (checksum.Sum{}) {
+	if *sum == (checksum.Sum{}) {
 		delete(c.Tables, id)
 	} else {
-		c.Tables[id] = Table{sum.Rows, digestOf(sum, origin), origin}
+		c.Tables[id] = Table{sum.Rows, sum.Digest()}
 	}
 }
 
@@ -60,22 +57,12 @@ func (c Contents) Redefine(s change.SchemaChange) {
 	}
 }
 
-// RowsDigest is the digest of a table's Sum.
-func (c Contents) RowsDigest(id change.TableID) fleet.Digest {
-	if table, hasRows := c.Tables[id]; hasRows {
-		return table.Digest
-	}
-	return new(checksum.Sum).Digest()
-}
-
-// Schemas gives the digest of each schema that has tables.
+// Schemas gives the digest of each schema that has rows.
 func (c Contents) Schemas() []checksum.Part {
 	tables := map[string][]checksum.Part{}
-	for id, d := range c.Definitions {
-		if d.IsTable() {
-			digest := checksum.Table(c.RowsDigest(id), checksum.Shape(d))
-			tables[d.Schema] = append(tables[d.Schema], checksum.Part{Name: d.Name, Digest: digest})
-		}
+	for id, table := range c.Tables {
+		d := c.Definitions[id]
+		tables[d.Schema] = append(tables[d.Schema], checksum.Part{Name: d.Name, Digest: table.Digest})
 	}
 	schemas := make([]checksum.Part, 0, len(tables))
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
@@ -107,9 +94,6 @@ func (c Contents) summary(tables, sequences []change.TableID) *wire.Summary {
 		entry := &wire.TableSummary{Id: int64(id)}
 		if table, ok := c.Tables[id]; ok {
 			entry.Rows, entry.Digest = table.Rows, table.Digest[:]
-			if table.Origin != (fleet.Digest{}) {
-				entry.Origin = table.Origin[:]
-			}
 		}
 		s.Tables = append(s.Tables, entry)
 	}
@@ -151,7 +135,7 @@ func (c Contents) Advance(b Batch) error {
 		if len(t.Digest) == 0 {
 			delete(c.Tables, change.TableID(t.Id))
 		} else {
-			c.Tables[change.TableID(t.Id)] = Table{t.Rows, fleet.DigestFrom(t.Digest), fleet.DigestFrom(t.Origin)}
+			c.Tables[change.TableID(t.Id)] = Table{t.Rows, fleet.DigestFrom(t.Digest)}
 		}
 	}
 	for _, r := range s.Sequences {

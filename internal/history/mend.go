@@ -56,8 +56,7 @@ func OrderMends(ctx context.Context, conn *pgx.Conn, reign fleet.Epoch, u fleet.
 func MendsPending(ctx context.Context, q database.Querier) (pending bool, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT EXISTS (SELECT FROM `+mendsOfThisReign+`
-		               AND (u <= (SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1)) IS NOT TRUE)
-		    OR EXISTS (SELECT FROM tidemark.resync JOIN tidemark.node USING (reign) WHERE damaged IS NOT NULL)`).Scan(&pending)
+		               AND (u <= (SELECT u FROM tidemark.markers ORDER BY number DESC LIMIT 1)) IS NOT TRUE)`).Scan(&pending)
 	return pending, err
 }
 
@@ -66,12 +65,10 @@ func restore(ctx context.Context, q database.Querier, term Term) error {
 	rows, _ := q.Query(ctx, `SELECT table_id FROM `+mendsOfThisReign+` AND NOT is_change`)
 	tables, err := pgx.CollectRows(rows, pgx.RowTo[int64])
 	for i := 0; err == nil && i < len(tables); i++ {
-		statements := term.Statements()
-		NoteUnrecorded(statements)
-		statements.Queue(`
+		_, err = q.Exec(ctx, `
 			WITH mend AS (DELETE FROM tidemark.mends WHERE table_id = $2 RETURNING delta)
 			SELECT tidemark.apply($1, NULL, 0, ARRAY[$2], ARRAY[delta]) FROM mend`, int64(term), tables[i])
-		err = dropIfUnfit(ctx, q, term, tables[i], q.SendBatch(ctx, statements).Close())
+		err = dropIfUnfit(ctx, q, term, tables[i], err)
 	}
 	return err
 }

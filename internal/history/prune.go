@@ -93,8 +93,5 @@ func (r Retention) Enforce(ctx context.Context, q database.Querier, term Term, u
 	if err := Prune(ctx, q, term, rows); err != nil {
 		return err
 	}
-	if _, err := q.Exec(ctx, `SELECT tidemark.prune_discarded_tables()`); err != nil {
-		return err
-	}
 	return PruneMarkers(ctx, q, markers)
 }

@@ -14,63 +14,71 @@ import (
 // batches a second, and may have ten thousand tables. It is good until a definition changes.
 type Roller struct {
 	contents Contents
-	schemas  []checksum.Part // by name
-	tables   map[change.TableID]rolledTable
+	schemas  []*rolledSchema // by name
+	schemaOf map[change.TableID]*rolledSchema
+	parts    []checksum.Part // scratch
 }
 
 type rolledSchema struct {
-	part   *checksum.Part  // in Roller.schemas
-	tables []checksum.Part // by name, so that RollUp leaves each where it is
+	name   string
+	tables []namedTable // by name, the empty ones too
+	stale  bool
+	digest *fleet.Digest // nil if it has no rows
 }
 
-type rolledTable struct {
-	schema *rolledSchema
-	index  int // in schema.tables
-	shape  fleet.Digest
+type namedTable struct {
+	id   change.TableID
+	name string
 }
 
-// NewRoller follows contents, which the caller goes on changing.
+// NewRoller follows contents, which the caller goes on changing. Every table with rows must have a definition.
 func NewRoller(contents Contents) *Roller {
-	r := &Roller{contents: contents, tables: map[change.TableID]rolledTable{}}
-	bySchema := map[string][]change.TableID{}
+	r := &Roller{contents: contents, schemaOf: map[change.TableID]*rolledSchema{}}
+	byName := map[string]*rolledSchema{}
 	for id, d := range contents.Definitions {
-		if d.IsTable() {
-			bySchema[d.Schema] = append(bySchema[d.Schema], id)
+		s := byName[d.Schema]
+		if s == nil {
+			s = &rolledSchema{name: d.Schema, stale: true}
+			byName[d.Schema] = s
 		}
+		s.tables, r.schemaOf[id] = append(s.tables, namedTable{id, d.Name}), s
 	}
-	r.schemas = make([]checksum.Part, len(bySchema))
-	for i, name := range slices.Sorted(maps.Keys(bySchema)) {
-		ids := bySchema[name]
-		slices.SortFunc(ids, func(a, b change.TableID) int {
-			return cmp.Compare(contents.Definitions[a].Name, contents.Definitions[b].Name)
-		})
-		r.schemas[i].Name = name
-		schema := &rolledSchema{part: &r.schemas[i], tables: make([]checksum.Part, len(ids))}
-		for index, id := range ids {
-			d := contents.Definitions[id]
-			schema.tables[index].Name = d.Name
-			r.tables[id] = rolledTable{schema, index, checksum.Shape(d)}
-		}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		slices.SortFunc(byName[name].tables, func(a, b namedTable) int { return cmp.Compare(a.name, b.name) })
+		r.schemas = append(r.schemas, byName[name])
 	}
-	r.refresh(slices.Collect(maps.Keys(r.tables)))
 	return r
 }
 
 // Digest must be told of every table that has changed since the last call.
 func (r *Roller) Digest(changed []change.TableID) fleet.Digest {
-	r.refresh(changed)
-	return checksum.RollUp(checksum.Node, r.schemas)
-}
-
-func (r *Roller) refresh(changed []change.TableID) {
-	stale := map[*rolledSchema]bool{}
 	for _, id := range changed {
-		if t, exists := r.tables[id]; exists { // else it has just been dropped
-			t.schema.tables[t.index].Digest = checksum.Table(r.contents.RowsDigest(id), t.shape)
-			stale[t.schema] = true
+		if s := r.schemaOf[id]; s != nil { // else it has just been dropped
+			s.stale = true
 		}
 	}
-	for schema := range stale {
-		schema.part.Digest = checksum.RollUp(checksum.Schema, schema.tables)
+	schemas := make([]checksum.Part, 0, len(r.schemas))
+	for _, s := range r.schemas {
+		if s.stale {
+			s.digest, s.stale = r.roll(s), false
+		}
+		if s.digest != nil {
+			schemas = append(schemas, checksum.Part{Name: s.name, Digest: *s.digest})
+		}
 	}
+	return checksum.RollUp(checksum.Node, schemas)
+}
+
+func (r *Roller) roll(s *rolledSchema) *fleet.Digest {
+	r.parts = r.parts[:0]
+	for _, t := range s.tables {
+		if table, hasRows := r.contents.Tables[t.id]; hasRows {
+			r.parts = append(r.parts, checksum.Part{Name: t.name, Digest: table.Digest})
+		}
+	}
+	if len(r.parts) == 0 {
+		return nil
+	}
+	digest := checksum.RollUp(checksum.Schema, r.parts)
+	return &digest
 }

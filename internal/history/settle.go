@@ -75,10 +75,7 @@ func Settle(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) (
 // Undo takes back all history above u, in steps that each commit.
 func Undo(ctx context.Context, conn *pgx.Conn, term Term, u fleet.Timestamp) error {
 	for done := false; !done; {
-		statements := term.Statements()
-		noteUndo(statements, u)
-		statements.Queue(`SELECT tidemark.undo($1, $2, $3)`, int64(term), int64(u), undoStep).QueryRow(func(row pgx.Row) error { return row.Scan(&done) })
-		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		if err := conn.QueryRow(ctx, `SELECT tidemark.undo($1, $2, $3)`, int64(term), int64(u), undoStep).Scan(&done); err != nil {
 			return fmt.Errorf("could not undo the history above %v: %w", u, err)
 		}
 	}
@@ -104,12 +101,4 @@ func finishHeld(ctx context.Context, conn *pgx.Conn, u fleet.Timestamp) error {
 		}
 	}
 	return nil
-}
-
-// NotePassedOver records that the node's newest batch is at from, although sync points up to through are published. It has come
-// back with an old disk. Its next batch will end beyond them, and verification must not take their absence for damage.
-func NotePassedOver(ctx context.Context, conn *pgx.Conn, term Term, from, through fleet.Timestamp) error {
-	statements := term.Statements()
-	statements.Queue(`UPDATE tidemark.batches SET passed_over = $2 WHERE u = $1`, int64(from), int64(through))
-	return conn.SendBatch(ctx, statements).Close()
 }

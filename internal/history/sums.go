@@ -59,11 +59,11 @@ func Start(ctx context.Context, q database.Querier, term Term, s State) error {
 	digest := s.Digest()
 	// After a reign with no sync point the node has this batch already, and the history below still leads to it.
 	statements.Queue(`
-		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, opens, provisional)
-		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, true, $6, true, $7)
-		ON CONFLICT (u) DO UPDATE SET (resume_lsn, mark, mark_lsn, digest, is_full, summary, provisional) =
-			(excluded.resume_lsn, excluded.mark, excluded.mark_lsn, excluded.digest, true, excluded.summary, excluded.provisional)`,
-		int64(s.U), int64(s.Resume), int64(s.Anchor.Resolved), int64(s.Anchor.LSN), digest[:], s.FullSummary(), len(s.ProvisionalTables()))
+		INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn, digest, is_full, summary, opens)
+		VALUES ($1, pg_lsn($2::bigint), $3, pg_lsn($4::bigint), $5, true, $6, true)
+		ON CONFLICT (u) DO UPDATE SET (resume_lsn, mark, mark_lsn, digest, is_full, summary) =
+			(excluded.resume_lsn, excluded.mark, excluded.mark_lsn, excluded.digest, true, excluded.summary)`,
+		int64(s.U), int64(s.Resume), int64(s.Anchor.Resolved), int64(s.Anchor.LSN), digest[:], s.FullSummary())
 	return q.SendBatch(ctx, statements).Close()
 }
 
@@ -100,22 +100,12 @@ func Load(ctx context.Context, q database.Querier, b Batch) (s State, err error)
 	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return s.Sums.Of(id).ApplyFlow(delta) }); err != nil {
 		return s, err
 	}
-	adjustments, err := Adjustments(ctx, q, checkpoint, b.U)
-	if err != nil {
-		return s, err
-	}
-	for id, sum := range adjustments {
-		s.Sums.Of(id).Add(sum)
-	}
 	for id := range s.Tables {
 		s.Sums.Of(id)
 	}
+	rebuilt := NewContents()
 	for id, sum := range s.Sums {
-		// The sum of a dropped id is discarded, whatever it is. It stays in the map so that the next checkpoint removes it.
-		if _, exists := s.Definitions[id]; !exists {
-			*sum = checksum.Sum{}
-		}
-		if !s.Records(id, sum) || sum.Rows != s.Tables[id].Rows {
+		if rebuilt.SetTable(id, sum); rebuilt.Tables[id] != s.Tables[id] {
 			return s, problem.New(problem.Corrupt, "cannot rebuild the checksum of %v at batch %v", s.Definitions[id], b.U).
 				WithDetail("The checkpoint at %v and the history after it give another.", checkpoint).WithHint(copyAgain)
 		}

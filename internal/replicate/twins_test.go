@@ -3,12 +3,10 @@ package replicate_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 
@@ -27,29 +25,6 @@ type twins struct {
 	t                *testing.T
 	configPath       string
 	primary, standby *pgtest.Server
-	log              transcript // of the agents
-}
-
-// transcript is safe for concurrent use.
-type transcript struct {
-	mu   sync.Mutex
-	text []byte
-}
-
-func (l *transcript) Write(line []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.text = append(l.text, line...)
-	return len(line), nil
-}
-
-// take gives what has been written since the last call.
-func (l *transcript) take() string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	text := string(l.text)
-	l.text = nil
-	return text
 }
 
 const twinsConfig = `
@@ -69,7 +44,7 @@ clusters:
 `
 
 // newTwins runs the schema on the primary, and enrols both servers. It starts no agent.
-func newTwins(t *testing.T, schema string, moreConfig ...string) *twins {
+func newTwins(t *testing.T, schema string) *twins {
 	settings := []string{"fsync = on", "superuser_reserved_connections = 40", "max_slot_wal_keep_size = 1GB"}
 	dir := t.TempDir()
 	w := &twins{t: t, configPath: filepath.Join(dir, "tidemark.yaml"), primary: pgtest.Start(t, settings...), standby: pgtest.Start(t, settings...)}
@@ -77,7 +52,7 @@ func newTwins(t *testing.T, schema string, moreConfig ...string) *twins {
 	address := func() string { return fmt.Sprint("127.0.0.1:", pgtest.FreePort(t)) }
 	text := fmt.Sprintf(twinsConfig, dir, address(), address(),
 		address(), w.primary.Conninfo(pgserver.Superuser), address(), address(), w.standby.Conninfo(pgserver.Superuser), address())
-	pgtest.Must(t, os.WriteFile(w.configPath, []byte(text+strings.Join(moreConfig, "\n")), 0o600))
+	pgtest.Must(t, os.WriteFile(w.configPath, []byte(text), 0o600))
 	pgtest.Must(t, w.command("certs").Run())
 	for _, args := range [][]string{{"witness", "--name", "etcd"}, {"coordinator", "--name", "west-c0"}} {
 		process := w.command(args...)
@@ -106,7 +81,7 @@ func (w *twins) startAgent(name fleet.ServerName) (stop func()) {
 	pgtest.Must(w.t, err)
 
 	ctx, cancel := context.WithCancel(w.t.Context())
-	log := slog.New(slog.NewTextHandler(io.MultiWriter(w.t.Output(), &w.log), nil)).With("agent", name)
+	log := slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("agent", name)
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := agent.New(cfg, server, etcd, connections, log).Run(ctx); ctx.Err() == nil {

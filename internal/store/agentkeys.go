@@ -34,7 +34,6 @@ func agentKeys() []agentKey {
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},
-		{pattern: "epochs/{epoch}/fenced/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}/obstacle", side: fleet.Primary, valid: isObstacle},
 		{pattern: "epochs/{epoch}/following/{node}", side: fleet.Standby, valid: parses[Report]},

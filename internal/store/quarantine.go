@@ -17,8 +17,6 @@ type DamagedTable struct {
 	Shard string         `json:"shard"`
 	Table string         `json:"table"`
 	Found time.Time      `json:"found"`
-	// Unproved says that the table is provisional, and that its rows have not been shown to equal its twin's.
-	Unproved bool `json:"unproved,omitempty"`
 }
 
 func (d DamagedTable) String() string {

@@ -15,8 +15,6 @@ type securedRecord struct {
 	Reign    fleet.Epoch     `json:"reign"`
 	Through  fleet.Timestamp `json:"through"`
 	Stranded bool            `json:"stranded,omitempty"`
-	// RaisedUnder is the revision of the role record under which Through last rose.
-	RaisedUnder int64 `json:"raised_under,omitempty"`
 }
 
 // Secured is the secured watermark: every standby node holds all changes up to it durably, in its tables or its spool.
@@ -30,9 +28,6 @@ type Secured struct {
 	Stranded bool
 	// Under is the revision that the role record had when this was read.
 	Under int64
-	// RaisedUnder is the revision of the role record under which it last rose, and so says which nodes it counts. It is 0 unless
-	// the watermark is ahead of the ledger.
-	RaisedUnder int64
 
 	revision int64
 }
@@ -44,24 +39,8 @@ func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fle
 	if record.Reign == role.Reign {
 		secured.Through = max(secured.Through, record.Through)
 		secured.Stranded = record.Stranded && record.Through > head.U
-		if record.Through > head.U {
-			secured.RaisedUnder = record.RaisedUnder
-		}
 	}
 	return secured, err
-}
-
-// Latecomers lists the members that joined after the watermark last rose, if it is ahead of the ledger. Nothing of theirs is secured.
-func (now Standing) Latecomers() (nodes []fleet.NodeName) {
-	if now.Secured.RaisedUnder == 0 {
-		return nil
-	}
-	for _, node := range now.Role.Uncovered(now.Head.Marker, now.Head.Under) {
-		if now.Role.AddedAfter[node] >= now.Secured.RaisedUnder {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
 }
 
 // Secured reads the secured watermark.
@@ -76,11 +55,7 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 	if a.Role.Phase == fleet.Revoked {
 		return last, lapsed(a)
 	}
-	record := securedRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder}
-	if through > last.Through {
-		record.Through, record.RaisedUnder = through, a.Role.Revision
-	}
 	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
-		[]clientv3.Op{put(s.securedKey(), record)})
+		[]clientv3.Op{put(s.securedKey(), securedRecord{a.Role.Reign, max(through, last.Through), stranded})})
 	return now.Secured, err
 }

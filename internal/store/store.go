@@ -49,8 +49,7 @@ type Store struct {
 
 type member struct {
 	config.EtcdMember
-	client    *clientv3.Client
-	connected *connections
+	client *clientv3.Client
 }
 
 type detour struct {
@@ -70,13 +69,12 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			s.Close()
 			return nil, err
 		}
-		connected := new(connections)
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{m.Client}, TLS: security, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 			DialOptions: []grpc.DialOption{
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
-				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept), grpc.WithStatsHandler(connected),
+				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept),
 			},
 		})
 		if err != nil {
@@ -84,7 +82,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			return nil, problem.New(problem.BadConfig, "cannot use etcd member %q: %w", m.Name, err).
 				WithHint("Check its client address in %s.", cfg.Path)
 		}
-		s.members = append(s.members, member{m, client, connected})
+		s.members = append(s.members, member{m, client})
 	}
 	distance := func(m member) int {
 		switch name := fleet.ClusterName(m.Site); {

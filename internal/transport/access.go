@@ -44,7 +44,7 @@ func audienceOf(method string) audience {
 		return everyone
 	case service == "Barrier", service == "Gossip":
 		return agents
-	case service == "Feed", service == "Seed", service == "Resync", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"):
+	case service == "Feed", service == "Seed", service == "Reign", service == "Audit" && (call == "Scan" || call == "Inventory"):
 		return twins
 	case service == "Spool" && call != "Unapplied":
 		return peers

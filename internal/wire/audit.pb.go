@@ -374,9 +374,7 @@ type ScanReply struct {
 	Rows    int64             `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes   int64             `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Tables that should be replicated and have no identity.
-	Untracked []*TableName `protobuf:"bytes,8,rep,name=untracked,proto3" json:"untracked,omitempty"`
-	// Tables whose digests mean nothing, because a statement did away with their rows before they were read.
-	Gone          []int64 `protobuf:"varint,9,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	Untracked     []*TableName `protobuf:"bytes,8,rep,name=untracked,proto3" json:"untracked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,13 +461,6 @@ func (x *ScanReply) GetBytes() int64 {
 func (x *ScanReply) GetUntracked() []*TableName {
 	if x != nil {
 		return x.Untracked
-	}
-	return nil
-}
-
-func (x *ScanReply) GetGone() []int64 {
-	if x != nil {
-		return x.Gone
 	}
 	return nil
 }
@@ -753,7 +744,7 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
 	"\x04salt\x18\x04 \x01(\fR\x04salt\x12\x14\n" +
 	"\x05cells\x18\x05 \x01(\rR\x05cells\x12\x16\n" +
-	"\x06wanted\x18\x06 \x03(\x06R\x06wanted\"\xca\x02\n" +
+	"\x06wanted\x18\x06 \x03(\x06R\x06wanted\"\xb6\x02\n" +
 	"\tScanReply\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x18\n" +
@@ -762,8 +753,7 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\x06images\x18\x05 \x03(\v2\".tidemark.v1.ScanReply.ImagesEntryR\x06images\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x03R\x05bytes\x124\n" +
-	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x12\x12\n" +
-	"\x04gone\x18\t \x03(\x03R\x04gone\x1a9\n" +
+	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +

@@ -174,12 +174,10 @@ func (x *Twin) GetReign() uint64 {
 }
 
 type ShipOpen struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Twin    *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
-	From    *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	Overlap *Overlap               `protobuf:"bytes,3,opt,name=overlap,proto3" json:"overlap,omitempty"`
-	// How many bytes of pieces of open transactions the caller can keep. With 0, a transaction is sent only once it has committed.
-	RoomForPieces int64 `protobuf:"varint,4,opt,name=room_for_pieces,json=roomForPieces,proto3" json:"room_for_pieces,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Twin          *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
+	From          *Position              `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Overlap       *Overlap               `protobuf:"bytes,3,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,13 +231,6 @@ func (x *ShipOpen) GetOverlap() *Overlap {
 		return x.Overlap
 	}
 	return nil
-}
-
-func (x *ShipOpen) GetRoomForPieces() int64 {
-	if x != nil {
-		return x.RoomForPieces
-	}
-	return 0
 }
 
 // Position is fleet.Position.
@@ -439,14 +430,6 @@ type Frame struct {
 	// How many schema changes the message has, in its first frame. It only steers the size of batches, so it is outside the
 	// checksum, which a twin of an earlier release must be able to compute.
 	SchemaChanges uint32 `protobuf:"varint,9,opt,name=schema_changes,json=schemaChanges,proto3" json:"schema_changes,omitempty"`
-	// Set if the records belong to a transaction that is still open. The frame then has no timestamps and no cuts.
-	Piece *Piece `protobuf:"bytes,10,opt,name=piece,proto3" json:"piece,omitempty"`
-	// Set on the frame that ends such a transaction, which has no records and no cuts. A spool's reader is given the pieces with it.
-	Outcome *Outcome `protobuf:"bytes,11,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// In a spool's own files: the name of the file that has the outcome's pieces.
-	PiecesFile uint64 `protobuf:"fixed64,12,opt,name=pieces_file,json=piecesFile,proto3" json:"pieces_file,omitempty"`
-	// On every frame but a heartbeat. It is outside the checksum, being its own.
-	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,185 +527,6 @@ func (x *Frame) GetSchemaChanges() uint32 {
 	return 0
 }
 
-func (x *Frame) GetPiece() *Piece {
-	if x != nil {
-		return x.Piece
-	}
-	return nil
-}
-
-func (x *Frame) GetOutcome() *Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return nil
-}
-
-func (x *Frame) GetPiecesFile() uint64 {
-	if x != nil {
-		return x.PiecesFile
-	}
-	return 0
-}
-
-func (x *Frame) GetWord() *Word {
-	if x != nil {
-		return x.Word
-	}
-	return nil
-}
-
-// Piece places a frame in a large transaction that is sent while it runs.
-type Piece struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen at random by the primary's agent. A new stream sends the transaction again from its start, under another.
-	Transaction uint64 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// Counts from 0.
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Piece) Reset() {
-	*x = Piece{}
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Piece) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Piece) ProtoMessage() {}
-
-func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
-func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Piece) GetTransaction() uint64 {
-	if x != nil {
-		return x.Transaction
-	}
-	return 0
-}
-
-func (x *Piece) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-// Outcome ends a transaction that was sent in pieces. It stands where the transaction's records would have stood.
-type Outcome struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Transaction uint64                 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// The commit's, or 0 if the pieces are to be discarded. Then no other field is set.
-	Timestamp int64  `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Lsn       uint64 `protobuf:"varint,3,opt,name=lsn,proto3" json:"lsn,omitempty"`
-	Xid       uint32 `protobuf:"varint,4,opt,name=xid,proto3" json:"xid,omitempty"`
-	Pieces    uint64 `protobuf:"varint,5,opt,name=pieces,proto3" json:"pieces,omitempty"`
-	// The first and the last LSN of each range of records that a subtransaction took back, in rising order.
-	RolledBack []uint64 `protobuf:"varint,6,rep,packed,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	// The tables whose rows the initial copy holds already. 0 stands for the schema changes.
-	LeftOut       []int64 `protobuf:"varint,7,rep,packed,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Outcome) Reset() {
-	*x = Outcome{}
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Outcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Outcome) ProtoMessage() {}
-
-func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
-func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Outcome) GetTransaction() uint64 {
-	if x != nil {
-		return x.Transaction
-	}
-	return 0
-}
-
-func (x *Outcome) GetTimestamp() int64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *Outcome) GetLsn() uint64 {
-	if x != nil {
-		return x.Lsn
-	}
-	return 0
-}
-
-func (x *Outcome) GetXid() uint32 {
-	if x != nil {
-		return x.Xid
-	}
-	return 0
-}
-
-func (x *Outcome) GetPieces() uint64 {
-	if x != nil {
-		return x.Pieces
-	}
-	return 0
-}
-
-func (x *Outcome) GetRolledBack() []uint64 {
-	if x != nil {
-		return x.RolledBack
-	}
-	return nil
-}
-
-func (x *Outcome) GetLeftOut() []int64 {
-	if x != nil {
-		return x.LeftOut
-	}
-	return nil
-}
-
 // Cut says that every commit at or below a grid line has been sent.
 type Cut struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -732,14 +536,16 @@ type Cut struct {
 	// The sequences that have moved, sampled after the cut's commits.
 	Sequences map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The node's clock after that sample.
-	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
+	// On the last cut of a frame. It is outside the frame's checksum, being its own.
+	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +557,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +570,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cut) GetPosition() *Position {
@@ -795,29 +601,27 @@ func (x *Cut) GetSampledAt() int64 {
 	return 0
 }
 
-// Word is a primary's agent's signature over one frame. See package word.
+func (x *Cut) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// Word is a primary's agent's signature that its node has sent every commit at or below a timestamp. See package word.
 type Word struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The frame's last cut: the node has sent every commit at or below it. Zero if the frame has none.
-	Through   int64  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
-	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Through   int64                  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The signer's, in DER form.
-	Certificate []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// The stream's cut before this frame, or the U that the stream was asked to start from.
-	After int64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	// What else the caller asked for: where the log was read from, and up to when commits that a copy has seen are left out.
-	ReadFrom        uint64 `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
-	FilteredThrough int64  `protobuf:"varint,6,opt,name=filtered_through,json=filteredThrough,proto3" json:"filtered_through,omitempty"`
-	// SHA-256 of the frame's records, and of its cuts.
-	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
-	Cuts          []byte `protobuf:"bytes,8,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +633,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +646,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Word) GetThrough() int64 {
@@ -866,41 +670,6 @@ func (x *Word) GetCertificate() []byte {
 	return nil
 }
 
-func (x *Word) GetAfter() int64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *Word) GetReadFrom() uint64 {
-	if x != nil {
-		return x.ReadFrom
-	}
-	return 0
-}
-
-func (x *Word) GetFilteredThrough() int64 {
-	if x != nil {
-		return x.FilteredThrough
-	}
-	return 0
-}
-
-func (x *Word) GetRecords() []byte {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *Word) GetCuts() []byte {
-	if x != nil {
-		return x.Cuts
-	}
-	return nil
-}
-
 var File_internal_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_feed_proto_rawDesc = "" +
@@ -916,12 +685,11 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"deployment\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05reign\x18\x04 \x01(\x04R\x05reign\"\xb4\x01\n" +
+	"\x05reign\x18\x04 \x01(\x04R\x05reign\"\x8c\x01\n" +
 	"\bShipOpen\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.tidemark.v1.PositionR\x04from\x12.\n" +
-	"\aoverlap\x18\x03 \x01(\v2\x14.tidemark.v1.OverlapR\aoverlap\x12&\n" +
-	"\x0froom_for_pieces\x18\x04 \x01(\x03R\rroomForPieces\"_\n" +
+	"\aoverlap\x18\x03 \x01(\v2\x14.tidemark.v1.OverlapR\aoverlap\"_\n" +
 	"\bPosition\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\x04R\x06resume\x12\x12\n" +
@@ -932,7 +700,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xab\x03\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x89\x02\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -942,43 +710,21 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
-	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\x12(\n" +
-	"\x05piece\x18\n" +
-	" \x01(\v2\x12.tidemark.v1.PieceR\x05piece\x12.\n" +
-	"\aoutcome\x18\v \x01(\v2\x14.tidemark.v1.OutcomeR\aoutcome\x12\x1f\n" +
-	"\vpieces_file\x18\f \x01(\x06R\n" +
-	"piecesFile\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"A\n" +
-	"\x05Piece\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xc1\x01\n" +
-	"\aOutcome\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12\x10\n" +
-	"\x03lsn\x18\x03 \x01(\x04R\x03lsn\x12\x10\n" +
-	"\x03xid\x18\x04 \x01(\rR\x03xid\x12\x16\n" +
-	"\x06pieces\x18\x05 \x01(\x04R\x06pieces\x12\x1f\n" +
-	"\vrolled_back\x18\x06 \x03(\x04R\n" +
-	"rolledBack\x12\x19\n" +
-	"\bleft_out\x18\a \x03(\x03R\aleftOut\"\xe8\x01\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\x8f\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
 	"\tsequences\x18\x03 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12\x1d\n" +
 	"\n" +
-	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a<\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12%\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xec\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"`\n" +
 	"\x04Word\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x03R\x05after\x12\x1b\n" +
-	"\tread_from\x18\x05 \x01(\x04R\breadFrom\x12)\n" +
-	"\x10filtered_through\x18\x06 \x01(\x03R\x0ffilteredThrough\x12\x18\n" +
-	"\arecords\x18\a \x01(\fR\arecords\x12\x12\n" +
-	"\x04cuts\x18\b \x01(\fR\x04cuts2@\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate2@\n" +
 	"\x04Feed\x128\n" +
 	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
@@ -994,7 +740,7 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_feed_proto_goTypes = []any{
 	(*ShipRequest)(nil),  // 0: tidemark.v1.ShipRequest
 	(*Twin)(nil),         // 1: tidemark.v1.Twin
@@ -1003,11 +749,9 @@ var file_internal_wire_feed_proto_goTypes = []any{
 	(*Overlap)(nil),      // 4: tidemark.v1.Overlap
 	(*CopySnapshot)(nil), // 5: tidemark.v1.CopySnapshot
 	(*Frame)(nil),        // 6: tidemark.v1.Frame
-	(*Piece)(nil),        // 7: tidemark.v1.Piece
-	(*Outcome)(nil),      // 8: tidemark.v1.Outcome
-	(*Cut)(nil),          // 9: tidemark.v1.Cut
-	(*Word)(nil),         // 10: tidemark.v1.Word
-	nil,                  // 11: tidemark.v1.Cut.SequencesEntry
+	(*Cut)(nil),          // 7: tidemark.v1.Cut
+	(*Word)(nil),         // 8: tidemark.v1.Word
+	nil,                  // 9: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
@@ -1015,19 +759,17 @@ var file_internal_wire_feed_proto_depIdxs = []int32{
 	3,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
 	4,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
 	5,  // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
-	9,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
-	7,  // 6: tidemark.v1.Frame.piece:type_name -> tidemark.v1.Piece
-	8,  // 7: tidemark.v1.Frame.outcome:type_name -> tidemark.v1.Outcome
-	10, // 8: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
-	3,  // 9: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	11, // 10: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	0,  // 11: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	6,  // 12: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
+	3,  // 6: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
+	9,  // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	8,  // 8: tidemark.v1.Cut.word:type_name -> tidemark.v1.Word
+	0,  // 9: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	6,  // 10: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_feed_proto_init() }
@@ -1045,7 +787,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

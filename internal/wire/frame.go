@@ -20,11 +20,6 @@ func (f *Frame) LastCut() fleet.Timestamp {
 	return f.Cuts[len(f.Cuts)-1].GetPosition().Value().U
 }
 
-// IsHeartbeat reports whether the frame carries nothing.
-func (f *Frame) IsHeartbeat() bool {
-	return f.RecordsSize == 0 && len(f.Cuts) == 0 && f.Outcome == nil
-}
-
 // Sum is what the frame's checksum should be. Protobuf has no canonical encoding, so the fields are listed here.
 func (f *Frame) Sum() uint32 {
 	table := crc32.MakeTable(crc32.Castagnoli)
@@ -37,9 +32,6 @@ func (f *Frame) Sum() uint32 {
 		sum = crc32.Update(crc32.Update(sum, table, b), table, data)
 	}
 	add(f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
-	if placement := f.Placement(); placement != nil {
-		add(placement)
-	}
 	for _, cut := range f.Cuts {
 		at := cut.GetPosition()
 		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(cut.SampledAt), uint64(len(cut.Sequences)))

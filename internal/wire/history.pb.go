@@ -84,12 +84,10 @@ func (x *Summary) GetDefinitions() [][]byte {
 }
 
 type TableSummary struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     int64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Rows   int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Digest []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Only while the table is provisional.
-	Origin        []byte `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,13 +139,6 @@ func (x *TableSummary) GetRows() int64 {
 func (x *TableSummary) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
-	}
-	return nil
-}
-
-func (x *TableSummary) GetOrigin() []byte {
-	if x != nil {
-		return x.Origin
 	}
 	return nil
 }
@@ -253,12 +244,11 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"\aSummary\x121\n" +
 	"\x06tables\x18\x01 \x03(\v2\x19.tidemark.v1.TableSummaryR\x06tables\x12:\n" +
 	"\tsequences\x18\x02 \x03(\v2\x1c.tidemark.v1.SequenceSummaryR\tsequences\x12 \n" +
-	"\vdefinitions\x18\x03 \x03(\fR\vdefinitions\"b\n" +
+	"\vdefinitions\x18\x03 \x03(\fR\vdefinitions\"J\n" +
 	"\fTableSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06origin\x18\x04 \x01(\fR\x06origin\"\xb1\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb1\x01\n" +
 	"\x0fSequenceSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x12R\x03low\x12\x12\n" +

@@ -25,9 +25,7 @@ type SeedOpen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The handle of the snapshot that the caller would like to go on with, if any.
-	Handle string `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
-	// The caller has finished every table that it began under that snapshot, and would rather have a newer one of the same schema.
-	Renew         bool `protobuf:"varint,3,opt,name=renew,proto3" json:"renew,omitempty"`
+	Handle        string `protobuf:"bytes,2,opt,name=handle,proto3" json:"handle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,13 +72,6 @@ func (x *SeedOpen) GetHandle() string {
 		return x.Handle
 	}
 	return ""
-}
-
-func (x *SeedOpen) GetRenew() bool {
-	if x != nil {
-		return x.Renew
-	}
-	return false
 }
 
 type SeedRead struct {
@@ -384,10 +375,8 @@ type CopyPlan struct {
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The length of each table.
-	Pages     map[int64]int64 `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Sequences map[int64]int64 `protobuf:"bytes,7,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The schema changes that the snapshot saw, as tidemark.known_changes() gives them.
-	KnownChanges  []int64 `protobuf:"varint,8,rep,packed,name=known_changes,json=knownChanges,proto3" json:"known_changes,omitempty"`
+	Pages         map[int64]int64 `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences     map[int64]int64 `protobuf:"bytes,7,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,13 +456,6 @@ func (x *CopyPlan) GetPages() map[int64]int64 {
 func (x *CopyPlan) GetSequences() map[int64]int64 {
 	if x != nil {
 		return x.Sequences
-	}
-	return nil
-}
-
-func (x *CopyPlan) GetKnownChanges() []int64 {
-	if x != nil {
-		return x.KnownChanges
 	}
 	return nil
 }
@@ -636,11 +618,10 @@ var File_internal_wire_seed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_seed_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/seed.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"_\n" +
+	"\x18internal/wire/seed.proto\x12\vtidemark.v1\x1a\x18internal/wire/feed.proto\"I\n" +
 	"\bSeedOpen\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
-	"\x06handle\x18\x02 \x01(\tR\x06handle\x12\x14\n" +
-	"\x05renew\x18\x03 \x01(\bR\x05renew\"y\n" +
+	"\x06handle\x18\x02 \x01(\tR\x06handle\"y\n" +
 	"\bSeedRead\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x16\n" +
 	"\x06handle\x18\x02 \x01(\tR\x06handle\x12.\n" +
@@ -659,7 +640,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb2\x03\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\x8d\x03\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
@@ -667,8 +648,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
-	"\tsequences\x18\a \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x12#\n" +
-	"\rknown_changes\x18\b \x03(\x03R\fknownChanges\x1a8\n" +
+	"\tsequences\x18\a \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x1a8\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +

@@ -76,10 +76,6 @@ type ProcessStatus struct {
 	CertificateExpiresUnix int64 `protobuf:"varint,4,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
 	// The newest marker that this process knows of.
 	Point *Marker `protobuf:"bytes,5,opt,name=point,proto3" json:"point,omitempty"`
-	// How long this process has run, and the most that it has passed on as secured in that time: an agent to a coordinator, and a
-	// coordinator to etcd. A rebuild bounds the lost watermark by them.
-	UptimeMs    int64 `protobuf:"varint,90,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	MostSecured int64 `protobuf:"varint,91,opt,name=most_secured,json=mostSecured,proto3" json:"most_secured,omitempty"`
 	// The time that most wall clocks agree on, or 0 if this process has found none.
 	AgreedTime   int64 `protobuf:"varint,71,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
 	TimeUnagreed bool  `protobuf:"varint,73,opt,name=time_unagreed,json=timeUnagreed,proto3" json:"time_unagreed,omitempty"`
@@ -105,8 +101,6 @@ type ProcessStatus struct {
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
 	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
 	ProposedPoints []*Marker `protobuf:"bytes,61,rep,name=proposed_points,json=proposedPoints,proto3" json:"proposed_points,omitempty"`
-	// The sync point with the highest number that etcd has ever shown it.
-	OverheardPoint *Marker `protobuf:"bytes,92,opt,name=overheard_point,json=overheardPoint,proto3" json:"overheard_point,omitempty"`
 	// The secured watermark that it last stored in etcd, in the reign of its role record, or 0. Callers use it while etcd is away.
 	Secured       int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -176,20 +170,6 @@ func (x *ProcessStatus) GetPoint() *Marker {
 		return x.Point
 	}
 	return nil
-}
-
-func (x *ProcessStatus) GetUptimeMs() int64 {
-	if x != nil {
-		return x.UptimeMs
-	}
-	return 0
-}
-
-func (x *ProcessStatus) GetMostSecured() int64 {
-	if x != nil {
-		return x.MostSecured
-	}
-	return 0
 }
 
 func (x *ProcessStatus) GetAgreedTime() int64 {
@@ -300,13 +280,6 @@ func (x *ProcessStatus) GetRecentPoints() []*Marker {
 func (x *ProcessStatus) GetProposedPoints() []*Marker {
 	if x != nil {
 		return x.ProposedPoints
-	}
-	return nil
-}
-
-func (x *ProcessStatus) GetOverheardPoint() *Marker {
-	if x != nil {
-		return x.OverheardPoint
 	}
 	return nil
 }
@@ -452,12 +425,10 @@ type Chore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The newest sync point that it has dealt with.
-	Point   uint64   `protobuf:"varint,2,opt,name=point,proto3" json:"point,omitempty"`
-	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	// For verification: the tables whose contents no checksum covers until it has scanned them.
-	ProvisionalTables []string `protobuf:"bytes,4,rep,name=provisional_tables,json=provisionalTables,proto3" json:"provisional_tables,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Point         uint64   `protobuf:"varint,2,opt,name=point,proto3" json:"point,omitempty"`
+	Failure       *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chore) Reset() {
@@ -511,13 +482,6 @@ func (x *Chore) GetFailure() *Failure {
 	return nil
 }
 
-func (x *Chore) GetProvisionalTables() []string {
-	if x != nil {
-		return x.ProvisionalTables
-	}
-	return nil
-}
-
 // Database is what the agent's server says. With a failure, only the shards are set, as they last were.
 type Database struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -553,11 +517,8 @@ type Database struct {
 	OldestWriter        *Hold `protobuf:"bytes,50,opt,name=oldest_writer,json=oldestWriter,proto3" json:"oldest_writer,omitempty"`
 	UnconfirmedWalBytes int64 `protobuf:"varint,51,opt,name=unconfirmed_wal_bytes,json=unconfirmedWalBytes,proto3" json:"unconfirmed_wal_bytes,omitempty"`
 	Pins                *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
-	// How many indexes are declared and not built yet, and the first few of them.
-	UnbuiltIndexes int64         `protobuf:"varint,90,opt,name=unbuilt_indexes,json=unbuiltIndexes,proto3" json:"unbuilt_indexes,omitempty"`
-	IndexBuilds    []*IndexBuild `protobuf:"bytes,91,rep,name=index_builds,json=indexBuilds,proto3" json:"index_builds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Database) Reset() {
@@ -744,113 +705,6 @@ func (x *Database) GetPins() *Pins {
 	return nil
 }
 
-func (x *Database) GetUnbuiltIndexes() int64 {
-	if x != nil {
-		return x.UnbuiltIndexes
-	}
-	return 0
-}
-
-func (x *Database) GetIndexBuilds() []*IndexBuild {
-	if x != nil {
-		return x.IndexBuilds
-	}
-	return nil
-}
-
-// An index that is built in the background. See status.IndexBuild.
-type IndexBuild struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         string                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
-	Enforces      bool                   `protobuf:"varint,3,opt,name=enforces,proto3" json:"enforces,omitempty"`
-	Phase         string                 `protobuf:"bytes,4,opt,name=phase,proto3" json:"phase,omitempty"`
-	Percent       int64                  `protobuf:"varint,5,opt,name=percent,proto3" json:"percent,omitempty"`
-	AgeMs         int64                  `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	Error         string                 `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IndexBuild) Reset() {
-	*x = IndexBuild{}
-	mi := &file_internal_wire_status_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IndexBuild) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IndexBuild) ProtoMessage() {}
-
-func (x *IndexBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IndexBuild.ProtoReflect.Descriptor instead.
-func (*IndexBuild) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *IndexBuild) GetIndex() string {
-	if x != nil {
-		return x.Index
-	}
-	return ""
-}
-
-func (x *IndexBuild) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *IndexBuild) GetEnforces() bool {
-	if x != nil {
-		return x.Enforces
-	}
-	return false
-}
-
-func (x *IndexBuild) GetPhase() string {
-	if x != nil {
-		return x.Phase
-	}
-	return ""
-}
-
-func (x *IndexBuild) GetPercent() int64 {
-	if x != nil {
-		return x.Percent
-	}
-	return 0
-}
-
-func (x *IndexBuild) GetAgeMs() int64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *IndexBuild) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
 // Pins is database.Pins: what the server remembers of etcd.
 type Pins struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -867,7 +721,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +733,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[7]
+	mi := &file_internal_wire_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +746,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pins) GetIdentity() string {
@@ -958,7 +812,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +824,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[8]
+	mi := &file_internal_wire_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +837,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hold) GetName() string {
@@ -1036,7 +890,7 @@ type Shipping struct {
 
 func (x *Shipping) Reset() {
 	*x = Shipping{}
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +902,7 @@ func (x *Shipping) String() string {
 func (*Shipping) ProtoMessage() {}
 
 func (x *Shipping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[9]
+	mi := &file_internal_wire_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +915,7 @@ func (x *Shipping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipping.ProtoReflect.Descriptor instead.
 func (*Shipping) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shipping) GetConnected() bool {
@@ -1133,7 +987,7 @@ type Applying struct {
 
 func (x *Applying) Reset() {
 	*x = Applying{}
-	mi := &file_internal_wire_status_proto_msgTypes[10]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +999,7 @@ func (x *Applying) String() string {
 func (*Applying) ProtoMessage() {}
 
 func (x *Applying) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[10]
+	mi := &file_internal_wire_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1012,7 @@ func (x *Applying) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applying.ProtoReflect.Descriptor instead.
 func (*Applying) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Applying) GetStage() string {
@@ -1310,7 +1164,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_status_proto_msgTypes[11]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1176,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_status_proto_msgTypes[11]
+	mi := &file_internal_wire_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1189,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_status_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Copy) GetStage() string {
@@ -1393,15 +1247,13 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbb\t\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbd\b\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
 	"\rrole_revision\x18\x03 \x01(\x03R\froleRevision\x128\n" +
 	"\x18certificate_expires_unix\x18\x04 \x01(\x03R\x16certificateExpiresUnix\x12)\n" +
-	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x1b\n" +
-	"\tuptime_ms\x18Z \x01(\x03R\buptimeMs\x12!\n" +
-	"\fmost_secured\x18[ \x01(\x03R\vmostSecured\x12\x1f\n" +
+	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x1f\n" +
 	"\vagreed_time\x18G \x01(\x03R\n" +
 	"agreedTime\x12#\n" +
 	"\rtime_unagreed\x18I \x01(\bR\ftimeUnagreed\x12U\n" +
@@ -1423,8 +1275,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
-	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
-	"\x0foverheard_point\x18\\ \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +
+	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12\x18\n" +
 	"\asecured\x18\x1e \x01(\x03R\asecured\x1a@\n" +
 	"\x12WrongClocksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1439,12 +1290,11 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
-	"totalBytes\"\x90\x01\n" +
+	"totalBytes\"a\n" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12-\n" +
-	"\x12provisional_tables\x18\x04 \x03(\tR\x11provisionalTables\"\xb2\a\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xcd\x06\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1470,18 +1320,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x126\n" +
 	"\roldest_writer\x182 \x01(\v2\x11.tidemark.v1.HoldR\foldestWriter\x122\n" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
-	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12'\n" +
-	"\x0funbuilt_indexes\x18Z \x01(\x03R\x0eunbuiltIndexes\x12:\n" +
-	"\findex_builds\x18[ \x03(\v2\x17.tidemark.v1.IndexBuildR\vindexBuilds\"\xb1\x01\n" +
-	"\n" +
-	"IndexBuild\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\tR\x05index\x12\x14\n" +
-	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1a\n" +
-	"\benforces\x18\x03 \x01(\bR\benforces\x12\x14\n" +
-	"\x05phase\x18\x04 \x01(\tR\x05phase\x12\x18\n" +
-	"\apercent\x18\x05 \x01(\x03R\apercent\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x03R\x05ageMs\x12\x14\n" +
-	"\x05error\x18\a \x01(\tR\x05error\"\xd7\x01\n" +
+	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\xd7\x01\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
@@ -1552,7 +1391,7 @@ func file_internal_wire_status_proto_rawDescGZIP() []byte {
 	return file_internal_wire_status_proto_rawDescData
 }
 
-var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_status_proto_goTypes = []any{
 	(*StatusRequest)(nil), // 0: tidemark.v1.StatusRequest
 	(*ProcessStatus)(nil), // 1: tidemark.v1.ProcessStatus
@@ -1560,50 +1399,47 @@ var file_internal_wire_status_proto_goTypes = []any{
 	(*Disk)(nil),          // 3: tidemark.v1.Disk
 	(*Chore)(nil),         // 4: tidemark.v1.Chore
 	(*Database)(nil),      // 5: tidemark.v1.Database
-	(*IndexBuild)(nil),    // 6: tidemark.v1.IndexBuild
-	(*Pins)(nil),          // 7: tidemark.v1.Pins
-	(*Hold)(nil),          // 8: tidemark.v1.Hold
-	(*Shipping)(nil),      // 9: tidemark.v1.Shipping
-	(*Applying)(nil),      // 10: tidemark.v1.Applying
-	(*Copy)(nil),          // 11: tidemark.v1.Copy
-	nil,                   // 12: tidemark.v1.ProcessStatus.WrongClocksMsEntry
-	nil,                   // 13: tidemark.v1.Applying.ChangesEntry
-	(*Marker)(nil),        // 14: tidemark.v1.Marker
+	(*Pins)(nil),          // 6: tidemark.v1.Pins
+	(*Hold)(nil),          // 7: tidemark.v1.Hold
+	(*Shipping)(nil),      // 8: tidemark.v1.Shipping
+	(*Applying)(nil),      // 9: tidemark.v1.Applying
+	(*Copy)(nil),          // 10: tidemark.v1.Copy
+	nil,                   // 11: tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	nil,                   // 12: tidemark.v1.Applying.ChangesEntry
+	(*Marker)(nil),        // 13: tidemark.v1.Marker
 }
 var file_internal_wire_status_proto_depIdxs = []int32{
-	14, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
-	12, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
+	13, // 0: tidemark.v1.ProcessStatus.point:type_name -> tidemark.v1.Marker
+	11, // 1: tidemark.v1.ProcessStatus.wrong_clocks_ms:type_name -> tidemark.v1.ProcessStatus.WrongClocksMsEntry
 	5,  // 2: tidemark.v1.ProcessStatus.database:type_name -> tidemark.v1.Database
 	2,  // 3: tidemark.v1.ProcessStatus.duty_failure:type_name -> tidemark.v1.Failure
-	9,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
-	10, // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
+	8,  // 4: tidemark.v1.ProcessStatus.shipping:type_name -> tidemark.v1.Shipping
+	9,  // 5: tidemark.v1.ProcessStatus.applying:type_name -> tidemark.v1.Applying
 	3,  // 6: tidemark.v1.ProcessStatus.data_disk:type_name -> tidemark.v1.Disk
 	3,  // 7: tidemark.v1.ProcessStatus.state_disk:type_name -> tidemark.v1.Disk
 	4,  // 8: tidemark.v1.ProcessStatus.chores:type_name -> tidemark.v1.Chore
 	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
-	14, // 10: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
-	14, // 11: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	14, // 12: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
-	2,  // 13: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 14: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	8,  // 15: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	8,  // 16: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	8,  // 17: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	8,  // 18: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	7,  // 19: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	6,  // 20: tidemark.v1.Database.index_builds:type_name -> tidemark.v1.IndexBuild
-	2,  // 21: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 22: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	11, // 23: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	13, // 24: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 25: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 26: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 27: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 10: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
+	13, // 11: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
+	2,  // 12: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 13: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	7,  // 14: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 15: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 16: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	7,  // 17: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 18: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	2,  // 19: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 20: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 21: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 22: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	2,  // 23: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 24: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 25: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	25, // [25:26] is the sub-list for method output_type
+	24, // [24:25] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }
@@ -1618,7 +1454,7 @@ func file_internal_wire_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_status_proto_rawDesc), len(file_internal_wire_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"go.yaml.in/yaml/v3"
-	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -73,17 +72,7 @@ func TestTheOldMajorityJoinsAnEtcdThatOneMemberWasForcedToFound(t *testing.T) {
 	}
 	r.stops[0]()
 	r.stops[2]()
-	// The member obeys by starting again, which can cut off its answer. It then has a quorum, and refuses a second order.
-	unanswered := false
-	pgtest.Eventually(t, "the survivor takes the order", func() bool {
-		err := r.found(survivor)
-		if unanswered && problem.Has(err, problem.Refused) {
-			reply, err := r.clients[survivor].Get(r.within(time.Second), "key")
-			return err == nil && reply.Header.ClusterId != old
-		}
-		unanswered = unanswered || wire.Unanswered(err)
-		return err == nil
-	})
+	pgtest.Eventually(t, "the survivor takes the order", func() bool { return r.found(survivor) == nil })
 	if r.clusterID(survivor) == old {
 		t.Fatal("the new etcd has the id of the old one")
 	}
@@ -172,29 +161,5 @@ func TestAMemberMovesToANewAddress(t *testing.T) {
 				return err == nil && health[moving].Err == nil
 			})
 		})
-	}
-}
-
-// A member takes the order until it serves clients, and by then it may have a leader. That etcd must never answer.
-func TestAnOrderToFoundAnEtcdTakesNoLaterWriteWithIt(t *testing.T) {
-	t.Parallel()
-	r := &trio{T: t, cfg: newConfig(t)}
-	r.cfg.TLS.Disabled, r.cfg.Etcd = true, r.cfg.Etcd[:1]
-	for delay := time.Duration(0); delay < 200*time.Millisecond; delay += 20 * time.Millisecond {
-		r.start(0)
-		time.Sleep(delay) // so that the order meets each step of the start
-		client, err := clientv3.New(clientv3.Config{
-			Endpoints: []string{r.cfg.Etcd[0].Client}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{transport.Reconnect()},
-		})
-		pgtest.Must(t, err)
-		r.clients[0] = client
-		taken := r.found(0) == nil
-		first := r.clusterID(0)
-		time.Sleep(pulseEvery) // in which the member would obey
-		if then := r.clusterID(0); taken && then != first {
-			t.Fatalf("after the order etcd %x took a write, and was then replaced by %x", first, then)
-		}
-		client.Close()
-		r.stops[0]()
 	}
 }

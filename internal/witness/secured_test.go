@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"testing"
@@ -18,14 +19,21 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { _ = Run(ctx, cfg, cfg.Etcd[0], false, slog.New(slog.DiscardHandler)) })
 	s := openStore(t, cfg, "coordinator")
-	// Term 0 holds while the seat is empty. A real term ends if the machine stalls for two seconds, and then every request is
-	// refused, whatever the watermark and the role record are.
 	var authority store.Authority
 	pgtest.Eventually(t, "the role record is written", func() (ok bool) {
 		var err error
 		authority.Role, err = s.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
 		return err == nil
 	})
+	terms := make(chan int64, 1)
+	running.Go(func() {
+		_ = s.Campaign(ctx, "east", "coordinator", func(ctx context.Context, term int64) error {
+			terms <- term
+			<-ctx.Done()
+			return nil
+		})
+	})
+	authority.Term = <-terms
 	secure := func(last store.Secured, through, want fleet.Timestamp) store.Secured {
 		t.Helper()
 		now, err := s.Secure(ctx, authority, last, through, false)

@@ -103,8 +103,7 @@ type process struct {
 
 func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	// Members that start together must answer each other before any of them can run etcd.
-	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.WaitForHandlers(true),
-		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return errStarting }))...)
+	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return errStarting }))...)
 	wire.RegisterWitnessServer(lobby, m.service)
 	defer lobby.Stop()
 	lobbyClosed := make(chan struct{})
@@ -154,11 +153,6 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	truetime.Register(clients)
 	lobby.Stop()
 	<-lobbyClosed
-	// The lobby may have taken an order to found a new etcd. Whatever this one then stored would be lost.
-	if now := m.pulses.read(); now.Alone && now.DataOf != now.Founding.Token {
-		<-ctx.Done() // watchStanding ends this life. Closing etcd before that would be taken for its failure.
-		return nil
-	}
 	m.log.Info("serving clients", "address", m.member.ListenClient)
 	return transport.Serve(ctx, clients, m.member.ListenClient)
 }
@@ -219,8 +213,10 @@ func (m *process) startAfresh(ctx context.Context, own founding) error {
 
 // catchUp returns once the member has a vote. The leader refuses that to a learner that is behind.
 func (m *process) catchUp(ctx context.Context, etcd *etcdserver.EtcdServer) error {
-	if err := awaitLeader(ctx, etcd); err != nil {
-		return err
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-etcd.ReadyNotify():
 	}
 	for etcd.IsLearner() {
 		call, cancel := context.WithTimeout(ctx, readmitPatience)

@@ -37,7 +37,7 @@ func TestAWeekDoesAndMeasuresEveryChore(t *testing.T) {
 	labtest.TakeTurn(t)
 	report, err := bench.Week(t.Context(), options(t, bench.Tidemark), bench.WeekOptions{Rows: 20_000, Bulk: true, Stock: true})
 	pgtest.Must(t, err)
-	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || report.SecuredP99 < floor*0.9 || len(report.Chores) != 17 {
+	if wrong(report.Findings) > 0 || report.RowsChecked == 0 || report.SecuredP99 < floor*0.9 || len(report.Chores) != 16 {
 		t.Fatalf("%v", report)
 	}
 	for _, chore := range report.Chores {

@@ -93,7 +93,6 @@ func chores() []chore {
 		}},
 		{name: "bulk-update", bulk: true, sql: []string{`UPDATE books.month6 SET state = 'settled'`}},
 		{name: "rewrite", bulk: true, sql: []string{`ALTER TABLE books.statements ALTER cents TYPE bigint`}},
-		{name: "rewrite-using", bulk: true, sql: []string{`ALTER TABLE books.statements ALTER cents TYPE numeric(14, 2) USING cents / 100.0`}},
 		{name: "bulk-delete", bulk: true, sql: []string{`DELETE FROM books.month6`}},
 	}
 }

@@ -39,8 +39,6 @@ type WeekOptions struct {
 	Bulk bool // do the bulk work too, after the measured window
 	// Stock first does the chores under the same load on PostgreSQL alone, to print its figures beside these.
 	Stock bool
-	// Chores names the chores to do, or is empty for all. Some need an earlier one: attach, for one, needs the changes of columns.
-	Chores []string
 }
 
 // ChoreCost is what one chore cost the primary.
@@ -90,11 +88,6 @@ func (r WeekReport) String() string {
 
 // Week measures the age of the standby while a DBA works on a large table, with every background job of Tidemark running.
 func Week(ctx context.Context, o Options, w WeekOptions) (report WeekReport, err error) {
-	for _, name := range w.Chores {
-		if !slices.ContainsFunc(chores(), func(c chore) bool { return c.name == name }) {
-			return report, fmt.Errorf("there is no chore named %q; a full run lists them all", name)
-		}
-	}
 	o.compressWeek(w)
 	var stock WeekReport
 	if w.Stock {
@@ -114,13 +107,6 @@ func Week(ctx context.Context, o Options, w WeekOptions) (report WeekReport, err
 		report.Chores[i].Stock = &stock.Chores[i].ChoreCost
 	}
 	return report, err
-}
-
-// chosen gives the wanted chores that are bulk work, or those that are not.
-func (w WeekOptions) chosen(bulk bool) []chore {
-	return slices.DeleteFunc(chores(), func(c chore) bool {
-		return c.bulk != bulk || len(w.Chores) > 0 && !slices.Contains(w.Chores, c.name)
-	})
 }
 
 // compressWeek makes each job that runs hourly or daily come round within the window. None is made lighter.
@@ -165,13 +151,11 @@ func playWeek(ctx context.Context, o Options, w WeekOptions) (report WeekReport,
 		return report, err
 	}
 
-	ordinary, bulk := w.chosen(false), w.chosen(true)
+	firstBulk := slices.IndexFunc(chores(), func(c chore) bool { return c.bulk })
+	ordinary, bulk := chores()[:firstBulk], chores()[firstBulk:]
 	// A run that fails still prints the chores that it did, since they may be the reason.
 	var failure error
 	window, err := r.measureWhile(ctx, func() error {
-		if len(ordinary) == 0 {
-			return trial.Sleep(ctx, o.For)
-		}
 		report.Chores, failure = r.doChores(ctx, ordinary, w.Rows, o.For)
 		return nil
 	})

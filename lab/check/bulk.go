@@ -28,11 +28,6 @@ func bulkScenarios() []Scenario {
 		Setup: func(s *Setup) { s.Lab.Tune = func(c *config.Config) { c.Agent.SpoolMiB = 64 } },
 		Play:  hugeTransaction,
 	}, {
-		Name: "large-transactions", Summary: "transactions that are shipped and applied while they run, with savepoints, amid every kind of fault",
-		Full: Extent{For: 5 * time.Minute}, Short: Extent{Faults: 3},
-		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate, s.Lab.Tune = 8, 300, streamSmallTransactions },
-		Play:  largeTransactions,
-	}, {
 		Name: "huge-row", Summary: "a row of 100 MB of random bytes is copied, inserted, updated, rewritten, verified and deleted",
 		Full: Extent{Bytes: 100e6}, Short: Extent{Bytes: 40e6},
 		Setup: func(s *Setup) {

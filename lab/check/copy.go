@@ -31,69 +31,7 @@ func copyScenarios() []Scenario {
 			}
 			return nil
 		},
-	}, {
-		Name: "resync-kills", Summary: "a slot is lost under load, and the resync finishes by itself through kills and leader moves",
-		Full: Extent{Faults: 40}, Short: Extent{Faults: 4},
-		Setup: func(s *Setup) {
-			s.Layout = payments.Layout{Nodes: 2, Shards: 6, Accounts: 50_000, Seed: s.Layout.Seed}
-			s.Lab.Replicas, s.Lab.Bandwidth = 1, 4<<20
-		},
-		Play: func(ctx context.Context, r *Run) error {
-			for r.More() {
-				if err := interruptResync(ctx, r, r.Random.IntN(r.Layout.Nodes)); err != nil {
-					return err
-				}
-			}
-			return nil
-		},
 	}}
-}
-
-func interruptResync(ctx context.Context, r *Run, node int) error {
-	if err := r.Linger(ctx, time.Second, 3*time.Second); err != nil {
-		return err
-	}
-	standby := func() rig.Server { return r.Lab.Leaders(r.Standby())[node] }
-	primary := func() rig.Server { return r.Lab.Leaders(r.Primary())[node] }
-	const resyncing = `SELECT EXISTS (SELECT FROM tidemark.resync)`
-	r.Fault("drop-slot", primary().Name)
-	if err := r.Lab.DropSlot(ctx, "server:"+primary().Name); err != nil {
-		return err
-	}
-	if err := awaitTrue(ctx, standby(), "it has the order to resync", resyncing); err != nil {
-		return err
-	}
-	for range killsPerCopy {
-		side, harm := []func() rig.Server{standby, primary}[r.Random.IntN(2)], []string{"agent", "server", "leader"}[r.Random.IntN(3)]
-		var underway bool
-		if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) (err error) {
-			underway, err = trial.Ask[bool](ctx, standby().AdminConninfo, resyncing)
-			return err
-		}); err != nil {
-			return err
-		}
-		if underway {
-			if err := r.disturb(ctx, side(), harm, "resync"); err != nil {
-				return err
-			}
-		}
-	}
-	return r.Recover(ctx)
-}
-
-// disturb moves a server's leadership, or restarts the server or its agent, and lets the work go on for a second.
-func (r *Run) disturb(ctx context.Context, victim rig.Server, harm, work string) (err error) {
-	if harm == "leader" {
-		r.Fault("move-leader-in-"+work, victim.Name)
-		err = r.Lab.MoveLeader(ctx, victim.Cluster+"-"+victim.Node, rig.Move{How: rig.Killed})
-	} else {
-		r.Fault("kill-"+harm+"-in-"+work, victim.Name)
-		err = r.Lab.Restart(ctx, harm+":"+victim.Name)
-	}
-	if err != nil {
-		return err
-	}
-	return trial.Sleep(ctx, time.Second)
 }
 
 func copyAgain(ctx context.Context, r *Run, node int) error {
@@ -110,15 +48,12 @@ func copyAgain(ctx context.Context, r *Run, node int) error {
 	var err error
 	release := r.HoldReads()
 	defer release()
-	// A lost slot alone is mended by a resync, which the scenario resync-kills interrupts. Here a copy is ordered on top of it.
 	if r.Random.IntN(2) == 0 {
 		r.Fault("recopy", standby().Name)
+		_, err = r.Lab.Output(ctx, "recopy", "--node", standby().Node, "--yes")
 	} else {
 		r.Fault("drop-slot", primary().Name)
 		err = r.Lab.DropSlot(ctx, "server:"+primary().Name)
-	}
-	if err == nil {
-		_, err = r.Lab.Output(ctx, "recopy", "--node", standby().Node, "--yes")
 	}
 	if err != nil {
 		return err
@@ -143,7 +78,18 @@ func copyAgain(ctx context.Context, r *Run, node int) error {
 		if !copying {
 			continue
 		}
-		if err := r.disturb(ctx, side(), harm, "copy"); err != nil {
+		victim := side()
+		if harm == "leader" {
+			r.Fault("move-leader-in-copy", victim.Name)
+			err = r.Lab.MoveLeader(ctx, victim.Cluster+"-"+victim.Node, rig.Move{How: rig.Killed})
+		} else {
+			r.Fault("kill-"+harm+"-in-copy", victim.Name)
+			err = r.Lab.Restart(ctx, harm+":"+victim.Name)
+		}
+		if err == nil {
+			err = trial.Sleep(ctx, time.Second)
+		}
+		if err != nil {
 			return err
 		}
 	}

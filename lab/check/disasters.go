@@ -42,7 +42,7 @@ func disasterScenarios() []Scenario {
 		Full: Extent{Faults: 6}, Short: once, Setup: lightly,
 		Play: repeat(stuckThenAgain),
 	}, {
-		Name: "only-copy", Summary: "a gap cannot be bridged while the archive is away; the node keeps its last sync point until an operator asks for a copy",
+		Name: "only-copy", Summary: "a slot is lost while the archive is away; the node keeps its last sync point until an operator asks for a copy",
 		Full: Extent{Faults: 3}, Short: once,
 		Setup: func(s *Setup) {
 			lightly(s)

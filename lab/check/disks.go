@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -33,17 +32,9 @@ func diskScenarios() []Scenario {
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 2}, Setup: small,
 		Play: inTurn(etcdDisk(oldDisk), etcdDisk(emptyDisk)),
 	}, {
-		Name: "lost-slot", Summary: "a slot is dropped, or reaches max_slot_wal_keep_size; that node resyncs, and none is copied",
+		Name: "lost-slot", Summary: "a slot is dropped, or reaches max_slot_wal_keep_size; only that node is copied again",
 		Full: Extent{Faults: 9}, Short: Extent{Faults: 3}, Setup: small,
 		Play: inTurn(dropSlot((*Run).Primary), overflowSlot, dropSlot((*Run).Standby)),
-	}, {
-		Name: "resync-failover", Summary: "the primary's region is lost in the middle of a resync, with no archive; the node is promoted from its tables",
-		Full: Extent{Faults: 18}, Short: Extent{Faults: 4},
-		Setup: func(s *Setup) {
-			lightly(s)
-			s.Lab.Tune = func(c *config.Config) { c.Archive.URL = "" }
-		},
-		Play: inTurn(failoverAmidResync(whileComparing), failoverAmidResync(whenApplied), failoverAmidResync(whenStaged)),
 	}}
 }
 
@@ -155,8 +146,7 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 			return err
 		}
 		lostSchemaChange := map[string]bool{} // which costs that node a copy too
-		var recopied map[string]string
-		err = onlyResyncing(placeOf(victim), copyingAlso(placeOf(victim), lostSchemaChange, func(ctx context.Context, r *Run) error {
+		return copyingAlso(placeOf(victim), lostSchemaChange, func(ctx context.Context, r *Run) error {
 			if err := lose(); err != nil {
 				return err
 			}
@@ -174,7 +164,6 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 			}
 			return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 				report, err := r.rejoinWithReport(ctx, "--discard-unreported")
-				recopied = report.Recopied
 				for _, line := range report.lines {
 					for _, change := range line.Changes {
 						if change.Op == "schema" {
@@ -184,14 +173,7 @@ func primaryDisk(loss diskLoss) func(context.Context, *Run) error {
 				}
 				return err
 			})
-		}))(ctx, r)
-		// A rejoin may resync a node in place of copying it, and no gap in a stream shows that.
-		for node, why := range recopied {
-			if err == nil && node != victim.Node && !lostSchemaChange[victim.Cluster+"-"+node] {
-				err = fmt.Errorf("the rejoin resynced %s too: %s", node, why)
-			}
-		}
-		return err
+		})(ctx, r)
 	}
 }
 
@@ -250,11 +232,11 @@ func etcdDisk(loss diskLoss) func(context.Context, *Run) error {
 
 func dropSlot(side func(*Run) string) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
-		victim, mayResync := r.pickLeader(side(r)), nothing
+		victim, mayCopy := r.pickLeader(side(r)), nothing
 		if victim.Cluster == r.Primary() {
-			mayResync = r.Standby() + "-" + victim.Node
+			mayCopy = r.Standby() + "-" + victim.Node
 		}
-		return resyncing(mayResync, func(ctx context.Context, r *Run) error {
+		return copying(mayCopy, func(ctx context.Context, r *Run) error {
 			r.Fault("drop-slot", victim.Name)
 			return r.Lab.DropSlot(ctx, victim.Name)
 		})(ctx, r)
@@ -265,7 +247,7 @@ func dropSlot(side func(*Run) string) func(context.Context, *Run) error {
 func overflowSlot(ctx context.Context, r *Run) error {
 	victim := r.pickLeader(r.Primary())
 	twin := r.Standby() + "-" + victim.Node
-	return resyncing(twin, func(ctx context.Context, r *Run) error {
+	return copying(twin, func(ctx context.Context, r *Run) error {
 		r.Fault("overflow-slot", victim.Name)
 		if err := r.Lab.Kill(ctx, "agent:"+twin); err != nil {
 			return err

@@ -316,9 +316,6 @@ func hardRejoins(ctx context.Context, r *Run) error {
 		if len(report.Recopied) != 1 || report.Recopied[server.Node] == "" {
 			return fmt.Errorf("only %s needed a copy, but these had one: %v", server.Node, report.Recopied)
 		}
-		if err := expectResynced(ctx, server); err != nil {
-			return err
-		}
 		if !slotLost {
 			if !strings.Contains(fmt.Sprint(report.lines), "lost_note text") {
 				return errors.New("the report lacks the schema change")

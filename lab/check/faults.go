@@ -14,7 +14,7 @@ func killScenarios() []Scenario {
 	return []Scenario{{
 		Name: "kills", Summary: "kill -9 of agents, coordinators and PostgreSQL servers on both sides, at random moments",
 		Full: Extent{Faults: 100, Points: 200}, Short: Extent{Faults: 10},
-		Play: onlyResyncing(nothing, Draw(killFaults())),
+		Play: Draw(killFaults()),
 	}}
 }
 

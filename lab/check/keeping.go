@@ -77,10 +77,6 @@ func onlyCopy(ctx context.Context, r *Run) error {
 	if err != nil {
 		return err
 	}
-	// As if the twins' schema changes had parted, so that no batch can lead across the gap.
-	if err := trial.Exec(ctx, standby.AdminConninfo, "SET tidemark.internal = on", "SELECT tidemark.note_replayed_change(1)"); err != nil {
-		return err
-	}
 	r.Fault("drop-slot", primary.Name)
 	if err := r.Lab.DropSlot(ctx, primary.Name); err != nil {
 		return err

@@ -29,11 +29,11 @@ func leaderScenarios() []Scenario {
 			moveOn((*Run).Standby, rig.Planned), moveOn((*Run).Primary, rig.Killed), moveOn((*Run).Standby, rig.Frozen),
 			copying(nothing, switchover)),
 	}, {
-		Name: "bare-slot-copy", Summary: "a leader moves to a replica whose slot lacks its saved snapshot: a resync at worst, and never a skipped commit",
+		Name: "bare-slot-copy", Summary: "a leader moves to a replica whose slot lacks its saved snapshot: a copy at worst, and never a skipped commit",
 		Full: Extent{Faults: 6}, Short: Extent{Faults: 2}, Setup: withReplicas,
 		Play: inTurn(bareSlotCopy(true), bareSlotCopy(false)),
 	}, {
-		Name: "slot-without-wal", Summary: "a leader moves to a replica whose slot lacks its WAL: no resync if its agent ran, and else one that status explains",
+		Name: "slot-without-wal", Summary: "a leader moves to a replica whose slot lacks its WAL: no copy if its agent ran, and else one that status explains",
 		Full: Extent{Faults: 12}, Short: Extent{Faults: 4},
 		Setup: func(s *Setup) {
 			s.Lab.Replicas, s.Layout.Shards, s.Layout.Accounts, s.Load.Rate = 1, 6, 50_000, 100
@@ -109,14 +109,9 @@ func (r *Run) copies(ctx context.Context) (map[string]string, error) {
 // nothing is the node that may be copied when none may.
 const nothing = ""
 
-// copying does harm, lets the lab recover, and fails if any node but the one at this place was copied again or resynced.
+// copying does harm, lets the lab recover, and fails if any node but the one at this place was copied again.
 func copying(place string, harm func(context.Context, *Run) error) func(context.Context, *Run) error {
-	return onlyResyncing(place, copyingAlso(place, nil, harm))
-}
-
-// resyncing allows the node at this place a resync, and no node a copy. So every earlier sync point can still be read.
-func resyncing(place string, harm func(context.Context, *Run) error) func(context.Context, *Run) error {
-	return onlyResyncing(place, copyingAlso(nothing, nil, harm))
+	return copyingAlso(place, nil, harm)
 }
 
 // copyingAlso also allows a copy at each place that the harm adds to others.
@@ -175,17 +170,17 @@ func (r *Run) readFirstPointOfCopy(ctx context.Context, place string) error {
 }
 
 // bareSlotCopy leaves a replica with only the slot's state file, as Patroni does, and promotes it. The twin is cut off, so
-// that the slot stays where it is. If the replica's agent runs it fetches the snapshot, and then no resync is allowed.
+// that the slot stays where it is. If the replica's agent runs it fetches the snapshot, and then no copy is allowed.
 func bareSlotCopy(agentRuns bool) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		leader := r.pickLeader(r.Primary())
 		servers := r.Lab.Servers()
 		replica := servers[slices.IndexFunc(servers, func(s rig.Server) bool { return placeOf(s) == placeOf(leader) && !s.Leader })]
-		twin, mayResync := r.Standby()+"-"+leader.Node, nothing
+		twin, mayCopy := r.Standby()+"-"+leader.Node, nothing
 		if !agentRuns {
-			mayResync = twin
+			mayCopy = twin
 		}
-		return resyncing(mayResync, func(ctx context.Context, r *Run) error {
+		return copying(mayCopy, func(ctx context.Context, r *Run) error {
 			r.Fault("bare-slot-copy", fmt.Sprintf("%s, agent runs: %t", replica.Name, agentRuns))
 			// A transaction that stays open puts off the consistent point, as any long report would.
 			held, err := r.holdTransaction(ctx, leader)

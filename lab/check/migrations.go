@@ -16,7 +16,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -42,28 +41,15 @@ func migrationScenarios() []Scenario {
 	return []Scenario{{
 		Name: "migrations", Summary: "random schemas, statements and migrations from several sessions, while processes are killed",
 		Full: Extent{For: 3 * time.Minute}, Short: Extent{Faults: 6},
-		Setup: func(s *Setup) { setUpMigrations("0")(s); s.Lab.Tune = streamSmallTransactions },
-		Play:  onlyResyncing(nothing, playMigrations(killFaults())),
+		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 8, 300 },
+		Play:  playMigrations(killFaults()),
 	}, {
 		Name: "migrations-any-fault", Summary: "the same with every kind of fault, handoffs among them",
 		Full: Extent{For: 5 * time.Minute}, Short: Extent{Faults: 3},
-		Setup: func(s *Setup) { setUpMigrations("8kB")(s); s.Lab.Tune = scanAllTheTime },
-		Play:  onlyResyncing(nothing, playMigrations(Faults())),
+		Setup: func(s *Setup) { s.Layout.Shards, s.Load.Rate = 8, 300 },
+		Play:  playMigrations(Faults()),
 	}}
 }
-
-// setUpMigrations takes the size above which the standby skips validations, and builds indexes in the background. The random
-// tables are small, so with the usual limit neither would ever happen. Other scenarios migrate under that one.
-func setUpMigrations(inlineScanLimit string) func(*Setup) {
-	return func(s *Setup) {
-		s.Layout.Shards, s.Load.Rate = 8, 300
-		s.Lab.Settings = append(s.Lab.Settings, "tidemark.inline_scan_limit = "+inlineScanLimit)
-	}
-}
-
-// scanAllTheTime has the background verification run throughout, and read even small tables in pieces. A false alarm would put
-// a table in quarantine, and handoffs would then be refused.
-func scanAllTheTime(c *config.Config) { c.Verify.Every, c.Agent.ScanPages = time.Second, 1 }
 
 // milestone is a sync point at which the migrated schemas were quiet, with what each node of the primary held.
 type milestone struct {
@@ -107,13 +93,6 @@ func (r *Run) judgeMigrations(ctx context.Context, random *rand.Rand) error {
 	latest, err := r.compareTwins(ctx)
 	if err != nil {
 		return err
-	}
-	// After a rejoin, a provisional table is refused until the scans of both twins agree. They must come to agree.
-	for _, server := range r.Lab.Leaders(r.Standby()) {
-		const proved = `SELECT NOT EXISTS (SELECT FROM tidemark.quarantine WHERE damaged = 'either')`
-		if err := awaitTrue(ctx, server, "its provisional tables equal its twin's", proved); err != nil {
-			return err
-		}
 	}
 	r.milestones = append(slices.DeleteFunc(r.milestones, func(m milestone) bool { return !r.sampler.readable(m.point) }), latest)
 	var readers errgroup.Group
@@ -272,9 +251,6 @@ func (r *Run) compareTwins(ctx context.Context) (milestone, error) {
 					} else {
 						// A read at the point waits until this node has committed the last of its schema changes.
 						_, err = conn.Exec(ctx, "SELECT FROM tidemark.tables_at($1)", point.D)
-					}
-					if err == nil {
-						err = migrate.AwaitIndexes(ctx, conn)
 					}
 					if err == nil {
 						lines[node][side], err = migrate.Describe(ctx, conn, migrationPrefix)

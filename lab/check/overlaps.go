@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/payments"
 	"github.com/tidemark-db/tidemark/lab/process"
@@ -168,20 +166,8 @@ func fastHome(ctx context.Context, r *Run) error {
 func heldApply(ctx context.Context, r *Run) error {
 	server := r.pickLeader(r.Standby())
 	r.Fault("held-apply", server.Name)
-	// A batch that changes the schema ends the sessions that keep it waiting for longer than agent.reader_patience. The lock is then
-	// taken again for the rest of the time. With no migration running, nothing may end the holder.
-	for end := time.Now().Add(1500 * time.Millisecond); time.Now().Before(end); {
-		migrating := r.migrating.Load()
-		err := holdApply(ctx, server, time.Until(end))
-		if pg := new(pgconn.PgError); !migrating || !errors.As(err, &pg) || pg.Code != adminShutdown {
-			return err
-		}
-	}
-	return nil
+	return holdApply(ctx, server, 1500*time.Millisecond)
 }
-
-// adminShutdown is the SQLSTATE of a session that pg_terminate_backend has ended.
-const adminShutdown = "57P01"
 
 func holdApply(ctx context.Context, server rig.Server, d time.Duration) error {
 	return trial.Exec(ctx, server.AdminConninfo, "SET tidemark.internal = on", "BEGIN", "LOCK tidemark.history IN SHARE MODE",

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -192,7 +194,20 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
 		return err
 	}
-	failover, err := r.Handoff(ctx, "failover")
+	// If the watermark was ahead of the ledger when the node joined, the standby cannot catch up to it, since sync points wait
+	// for the new node's copy. The failover then rightly asks for consent. It gets it for that reason and for no other.
+	var plan json.RawMessage
+	var consent []string
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
+	}); err != nil {
+		return err
+	}
+	if bytes.Contains(plan, []byte("cannot catch up to the secured watermark ("+node+" is being copied)")) {
+		r.Logf("the failover needs consent to fall short of the secured watermark")
+		consent = []string{"--accept-loss"}
+	}
+	failover, err := r.Handoff(ctx, "failover", consent...)
 	if err != nil {
 		return err
 	}

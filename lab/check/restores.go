@@ -29,10 +29,7 @@ func restoreScenarios() []Scenario {
 		Full: Extent{For: 4 * time.Minute}, Short: Extent{Faults: 2},
 		Setup: func(s *Setup) {
 			small(s)
-			s.Lab.Tune = func(c *config.Config) {
-				c.Archive.Every, c.Archive.BaseEvery = time.Second, 10*time.Second
-				c.Agent.ScanPages = 2 // so that all but the smallest tables are read in pieces
-			}
+			s.Lab.Tune = func(c *config.Config) { c.Archive.Every, c.Archive.BaseEvery = time.Second, 10*time.Second }
 		},
 		Play: playRestoresAfterFaults,
 	}, {

@@ -128,9 +128,6 @@ func Play(ctx context.Context, scenario Scenario, options Options) (report Repor
 	if failure == nil {
 		failure = errors.Join(r.Conclude(ctx), r.sampler.reread(ctx))
 	}
-	if failure == nil && setup.Audit {
-		failure = r.CaptureSettled(ctx)
-	}
 	if failure == nil {
 		unverified = r.Verify(ctx, "--deep")
 	}

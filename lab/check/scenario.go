@@ -69,7 +69,6 @@ func Scenarios() []Scenario {
 		clockScenarios(),
 		overlapScenarios(),
 		migrationScenarios(),
-		choreScenarios(),
 		leaderScenarios(),
 		patroniScenarios(),
 		diskScenarios(),

@@ -96,26 +96,22 @@ func (r *Run) promoteWithoutWAL(ctx context.Context, leader rig.Server) error {
 	return r.Lab.MoveLeader(ctx, placeOf(leader), rig.Move{How: rig.Killed})
 }
 
-// lostWALOnPrimary costs the twin a resync, which is held up until status has said why.
+// lostWALOnPrimary costs a copy of the twin. The link stays slow until status has said why.
 func lostWALOnPrimary(ctx context.Context, r *Run) error {
 	leader := r.pickLeader(r.Primary())
 	r.Fault("slot-without-wal", placeOf(leader))
-	return resyncing(r.Standby()+"-"+leader.Node, func(ctx context.Context, r *Run) error {
-		twins := r.Lab.Leaders(r.Standby())
-		release, err := holdResync(ctx, twins[slices.IndexFunc(twins, func(s rig.Server) bool { return s.Node == leader.Node })])
-		if err != nil {
+	return copying(r.Standby()+"-"+leader.Node, func(ctx context.Context, r *Run) error {
+		if err := r.Lab.SetLink(ctx, r.setup.Lab.RTT, 200_000); err != nil {
 			return err
 		}
-		defer release()
 		return r.amid(ctx, func() error { return r.promoteWithoutWAL(ctx, leader) }, func() error {
-			seen, err := r.awaitStatus(ctx, "why "+leader.Node+" resyncs", func(s fleetStatus) bool {
+			seen, err := r.awaitStatus(ctx, "why "+leader.Node+" is copied", func(s fleetStatus) bool {
 				return slices.ContainsFunc(s.HoldingBack, func(h holdup) bool {
 					return h.Node == leader.Node && h.Code == "copying" && strings.Contains(h.Cause, "lacks WAL that its slot needs")
 				})
 			})
 			r.Logf("status says: %+v", seen.HoldingBack)
-			release()
-			return err
+			return errors.Join(err, r.Lab.SetLink(ctx, r.setup.Lab.RTT, r.setup.Lab.Bandwidth))
 		})
 	})(ctx, r)
 }

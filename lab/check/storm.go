@@ -24,7 +24,7 @@ func stormScenarios() []Scenario {
 		},
 		Play: inTurn(storm(drawSplit, (*Run).Primary), storm(drawMove, (*Run).Standby), storm(drawMove, (*Run).Primary), storm(drawSplit, (*Run).Standby)),
 	}, {
-		Name: "copy-progress", Summary: "a node is copied again, and status names it and shows how far it has come",
+		Name: "copy-progress", Summary: "a slot is lost, and status names the node that is copied again and shows how far it has come",
 		Full: Extent{Faults: 4}, Short: Extent{Faults: 1},
 		Setup: func(s *Setup) {
 			s.Layout = payments.Layout{Nodes: 2, Shards: 6, Accounts: 50_000, Seed: s.Layout.Seed}
@@ -65,8 +65,8 @@ func storm(draw reshard, side func(*Run) string) func(context.Context, *Run) err
 func watchCopy(ctx context.Context, r *Run) error {
 	victim := r.pickLeader(r.Primary())
 	return copying(r.Standby()+"-"+victim.Node, func(ctx context.Context, r *Run) error {
-		r.Fault("recopy", victim.Node)
-		if err := errors.Join(r.Lab.SetLink(ctx, r.setup.Lab.RTT, 200_000), r.Tidemark(ctx, r.Standby(), new(any), "recopy", "--node", victim.Node, "--yes")); err != nil {
+		r.Fault("drop-slot", victim.Name)
+		if err := errors.Join(r.Lab.SetLink(ctx, r.setup.Lab.RTT, 200_000), r.Lab.DropSlot(ctx, victim.Name)); err != nil {
 			return err
 		}
 		var last copyStatus

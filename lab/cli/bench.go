@@ -92,7 +92,6 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&o.Replicas, "replicas", 0, "synchronous replicas of each node")
 	flags.IntVar(&week.Rows, "rows", 5_000_000, "with --workload week: rows in the large table")
 	flags.BoolVar(&week.Bulk, "bulk", true, "with --workload week: do the bulk work too, after the window")
-	flags.StringSliceVar(&week.Chores, "chores", nil, "with --workload week: do only these chores (default: all)")
 	flags.BoolVar(&week.Stock, "stock", true, "with --workload week: first do the chores on PostgreSQL alone, for comparison")
 	flags.DurationVar(&o.For, "for", time.Minute, "length of the measured window (10m for the workload week)")
 	flags.DurationVar(&o.Warmup, "warmup", 10*time.Second, "load before the window")

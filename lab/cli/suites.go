@@ -42,7 +42,6 @@ the stream stops or the two sides differ exits with 1, and keeps the logs of tho
 	cmd.Flags().StringVar(&o.RegressLibrary, "regress-library", "", "regress.so, from a build of that version")
 	cmd.Flags().IntVar(&o.Labs, "labs", max(1, runtime.NumCPU()/3), "how many labs run at once")
 	cmd.Flags().BoolVar(&o.Thorough, "thorough", false, "also compare the schemas before a test drops what it has made")
-	cmd.Flags().StringArrayVar(&o.Settings, "set", nil, "a line for every postgresql.conf, such as tidemark.small_table_size=0")
 	_ = cmd.MarkFlagRequired("source")
 	_ = cmd.MarkFlagRequired("regress-library")
 	return cmd

@@ -7,15 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 func texts(ctx context.Context, conn *pgx.Conn, sql string, args ...any) ([]string, error) {
@@ -66,17 +63,6 @@ func Describe(ctx context.Context, conn *pgx.Conn, prefix string, excluded ...st
 	return lines, nil
 }
 
-// AwaitIndexes waits until the server has built all its indexes, so that Describe checks what they hold.
-func AwaitIndexes(ctx context.Context, conn *pgx.Conn) error {
-	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-		unbuilt, err := texts(ctx, conn, `SELECT concat_ws(': ', index, error) FROM tidemark.index_builds`)
-		if len(unbuilt) > 0 {
-			return fmt.Errorf("some indexes are not built: %s", strings.Join(unbuilt, ", "))
-		}
-		return err
-	})
-}
-
 // checkIndexes borrows amcheck's function for one transaction, and so leaves the database as it was.
 func checkIndexes(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `BEGIN; SET LOCAL tidemark.internal = on;
@@ -90,7 +76,7 @@ func checkIndexes(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// dumpSchema uses the pg_dump that came with the server. An index that is still being built in the background counts.
+// dumpSchema uses the pg_dump that came with the server.
 func dumpSchema(ctx context.Context, conn *pgx.Conn, excluded []string) ([]string, error) {
 	var binDir string
 	if err := conn.QueryRow(ctx, "SELECT setting FROM pg_config WHERE name = 'BINDIR'").Scan(&binDir); err != nil {
@@ -100,9 +86,7 @@ func dumpSchema(ctx context.Context, conn *pgx.Conn, excluded []string) ([]strin
 	for _, schema := range excluded {
 		args = append(args, "--exclude-schema", schema)
 	}
-	dump := exec.CommandContext(ctx, filepath.Join(binDir, "pg_dump"), args...)
-	dump.Env = append(os.Environ(), "PGOPTIONS=-c tidemark.declared_indexes=on")
-	out, err := dump.CombinedOutput()
+	out, err := exec.CommandContext(ctx, filepath.Join(binDir, "pg_dump"), args...).CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("pg_dump failed: %w\n%s", err, out)
 	}

@@ -20,7 +20,6 @@ import (
 type Generator struct {
 	prefix string
 	random *rand.Rand
-	steps  int
 
 	// Ran counts the statements that succeeded, by template.
 	Ran map[string]int
@@ -43,11 +42,6 @@ func (g *Generator) Step(ctx context.Context, conn *pgx.Conn) error {
 		if g.random.IntN(2) == 0 {
 			statements = []string{"BEGIN ISOLATION LEVEL REPEATABLE READ", "", "", "", "COMMIT"}
 		}
-	}
-	// Every other step treats every table as a large one.
-	g.steps++
-	if _, err := conn.Exec(ctx, "SET tidemark.small_table_size = "+[]string{"0", "DEFAULT"}[g.steps%2]); err != nil {
-		return err
 	}
 	for _, sql := range statements {
 		var kind string
@@ -159,14 +153,7 @@ var sources = []source{
 	{[]string{"{schema}"}, "SELECT nspname::text FROM pg_namespace WHERE starts_with(nspname, $1)"},
 	{[]string{"{table}", "{table oid}"}, "SELECT " + relationName + ", c.oid::text" + ownRelations + "WHERE relkind IN ('r', 'p')"},
 	{[]string{"{other}"}, "SELECT " + relationName + ownRelations + "WHERE relkind IN ('r', 'p')"},
-	{[]string{"{papers}", "{text}"}, "SELECT " + relationName + ", quote_ident(attname)" + ownRelations +
-		"JOIN pg_attribute ON attrelid = c.oid WHERE relkind IN ('r', 'p') AND atttypid = 'text'::regtype AND attgenerated = ''"},
-	{[]string{"{owner}", "{pkey}"}, "SELECT " + relationName + ", quote_ident(conname)" + ownRelations + "JOIN pg_constraint ON conrelid = c.oid WHERE contype = 'p'"},
-	{[]string{"{keyless}"}, "SELECT " + relationName + ownRelations +
-		"WHERE relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)"},
 	{[]string{"{index}"}, "SELECT " + relationName + ownRelations + "WHERE relkind IN ('i', 'I')"},
-	{[]string{"{keyed}", "{key}"}, "SELECT " + relationName + ", (SELECT quote_ident(i.relname) FROM pg_class i WHERE i.oid = indexrelid)" +
-		ownRelations + "JOIN pg_index ON indrelid = c.oid WHERE indisunique AND indisvalid"},
 	{[]string{"{view}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'v'"},
 	{[]string{"{sequence}"}, "SELECT " + relationName + ownRelations + "WHERE relkind = 'S'"},
 	{[]string{"{triggered}", "{trigger}"}, "SELECT " + relationName + ", quote_ident(tgname)" + ownRelations + "JOIN pg_trigger ON tgrelid = c.oid WHERE NOT tgisinternal AND tgparentid = 0"},

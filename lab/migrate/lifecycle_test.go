@@ -29,9 +29,7 @@ type fleet struct {
 
 func start(t *testing.T) *fleet {
 	t.Parallel()
-	// The random tables are small. With this limit a batch reads one of them, and leaves the indexes of the rest to the background.
-	options := rig.Options{RTT: 20 * time.Millisecond, Settings: []string{"tidemark.inline_scan_limit = 8kB"}}
-	return &fleet{Lab: labtest.Start(t, options), t: t, primary: "east", standby: "west"}
+	return &fleet{Lab: labtest.Start(t, rig.Options{RTT: 20 * time.Millisecond}), t: t, primary: "east", standby: "west"}
 }
 
 func (f *fleet) tidemark(args ...string) {
@@ -96,9 +94,7 @@ func (f *fleet) catchUp() {
 func (f *fleet) describe(cluster string) (lines []string) {
 	f.t.Helper()
 	for _, server := range f.Leaders(cluster) {
-		conn := f.connect(server.AdminConninfo)
-		pgtest.Must(f.t, migrate.AwaitIndexes(f.t.Context(), conn))
-		node, err := migrate.Describe(f.t.Context(), conn, prefix)
+		node, err := migrate.Describe(f.t.Context(), f.connect(server.AdminConninfo), prefix)
 		pgtest.Must(f.t, err)
 		lines = append(lines, node...)
 	}
@@ -282,41 +278,5 @@ func TestReaderCannotHoldUpAMigration(t *testing.T) {
 	f.compare()
 	if reader.Ping(t.Context()) == nil {
 		t.Fatal("the reader's session outlived a change to its table")
-	}
-
-	f.readersTakeTurns()
-}
-
-// readersTakeTurns has a reader on each partition, which lets go a little before it alone would have used up the patience.
-func (f *fleet) readersTakeTurns() {
-	const partitions, turn = 10, 300 * time.Millisecond
-	t, app, standby := f.t, f.Leaders(f.primary)[0].Conninfo, f.Leaders(f.standby)[0].Conninfo
-	pgtest.Must(t, trial.Exec(t.Context(), app, "CREATE TABLE shard_1.p (i int) PARTITION BY LIST (i)"))
-	for i := range partitions {
-		pgtest.Must(t, trial.Exec(t.Context(), app, fmt.Sprintf("CREATE TABLE shard_1.p%d PARTITION OF shard_1.p FOR VALUES IN (%[1]d)", i)))
-	}
-	f.catchUp()
-	var readers sync.WaitGroup
-	var ended atomic.Int64
-	for i := range partitions {
-		reader := f.connect(standby)
-		_, err := reader.Exec(t.Context(), fmt.Sprintf("BEGIN; LOCK shard_1.p%d IN ACCESS SHARE MODE", i))
-		pgtest.Must(t, err)
-		readers.Go(func() {
-			var err error
-			for over := false; err == nil && !over; {
-				err = reader.QueryRow(t.Context(), `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = $1::regclass AND waitstart < clock_timestamp() - $2::interval)
-					FROM pg_sleep(0.02)`, fmt.Sprint("shard_1.p", i), turn).Scan(&over)
-			}
-			if _, err := reader.Exec(t.Context(), "COMMIT"); err != nil {
-				ended.Add(1)
-			}
-		})
-	}
-	pgtest.Must(t, trial.Exec(t.Context(), app, "ALTER TABLE shard_1.p ADD j int"))
-	readers.Wait()
-	f.catchUp()
-	if ended.Load() == 0 {
-		t.Errorf("readers kept one batch waiting for %v in all", partitions*turn)
 	}
 }

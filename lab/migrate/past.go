@@ -64,7 +64,7 @@ func Remember(ctx context.Context, conn *pgx.Conn, prefix string) (Memory, error
 }
 
 // Check reads the standby at the sync point of that moment, as a superuser. tidemark.rows_at must give every table as it
-// was, unless it refuses one whose rows were discarded. tidemark.at may refuse a table that has changed since, but what it gives must be right. Check counts those answers.
+// was. tidemark.at may refuse a table that has changed since, but what it gives must be right. Check counts those answers.
 func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int, err error) {
 	if _, err := conn.Exec(ctx, "SET TimeZone = 'UTC'"); err != nil {
 		return 0, err
@@ -72,9 +72,7 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 	for _, name := range slices.Sorted(maps.Keys(m)) {
 		rows, _ := conn.Query(ctx, "SELECT tidemark.rows_at($1, $2)", name, d)
 		found, err := pgx.CollectRows(rows, pgx.RowTo[row])
-		if isRefusal(err) && wasDiscarded(ctx, conn, name, d) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			return 0, fmt.Errorf("cannot read %s at %d: %w", name, d, err)
 		}
 		if difference := Difference(lines(m[name]), lines(found)); difference != "" {
@@ -111,19 +109,6 @@ func (m Memory) Check(ctx context.Context, conn *pgx.Conn, d int64) (answers int
 	return answers, nil
 }
 
-func isRefusal(err error) bool {
-	pg := new(pgconn.PgError)
-	return errors.As(err, &pg) && pg.Code == "55000" && strings.Contains(pg.Hint, "tidemark restore")
-}
-
-// wasDiscarded reports whether the table that had a name at a sync point has lost its id since, and its files were not kept.
-func wasDiscarded(ctx context.Context, conn *pgx.Conn, name string, d int64) (discarded bool) {
-	err := conn.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM tidemark.tables_at($2) t JOIN tidemark.discarded_tables ON table_id = (definition->>'id')::bigint
-		               WHERE t.name = $1 AND tidemark.stored_relation(table_id) IS NULL)`, name, d).Scan(&discarded)
-	return err == nil && discarded
-}
-
 // survivor is a childless table that existed at a sync point, under its names then and now.
 type survivor struct {
 	Was, Is string
@@ -136,7 +121,7 @@ func findSurvivors(ctx context.Context, conn *pgx.Conn, d int64) ([]survivor, er
 			SELECT coalesce(jsonb_object_agg(c->>'name', coalesce(f->>'name', '')), '{}')
 			FROM jsonb_array_elements(tidemark.definition(t.id)->'columns') c
 			LEFT JOIN jsonb_array_elements(former.definition->'columns') f ON f->'id' = c->'id')
-		FROM tidemark.tables_at($1) former JOIN tidemark.tables t ON (definition->>'id')::bigint = ANY (tidemark.lineage(t.id))
+		FROM tidemark.tables_at($1) former JOIN tidemark.tables t ON t.id = (definition->>'id')::bigint
 		WHERE t.relid NOT IN (SELECT inhparent FROM pg_inherits)`, d)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[survivor])
 }

@@ -94,7 +94,7 @@ func TestAnOperatorReplacesAStatementThatFailsOnTheStandby(t *testing.T) {
 		refusal string
 	}{
 		{[]string{"--skip"}, `Column "note" is missing here`},
-		{[]string{"--with", add + " DEFAULT 'x'"}, `have another value in the new column "note"`},
+		{[]string{"--with", add + " DEFAULT 'x'"}, "the replacement changes shard_1.fees"},
 		{[]string{"--with", add, "--with", "ALTER TABLE shard_1.fees ALTER rate TYPE int USING rate + 1"}, "the replacement changes shard_1.fees"},
 		{[]string{"--with", add, "--with", "ALTER TABLE shard_1.other ADD j int DEFAULT 1"}, "the replacement changes shard_1.other"},
 		{[]string{"--with", add, "--with", "DROP TABLE shard_1.other"}, "the replacement changes shard_1.other"},

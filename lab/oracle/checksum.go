@@ -23,99 +23,28 @@ type tableSum struct {
 	rows  uint64
 }
 
-// largeAbove is the length of text above which a value is an element of its own.
-const largeAbove = 512
-
-// shape is what the checksum says of a table besides its rows.
-type shape struct {
-	ID      uint64   `json:",string"`
-	Parents []string // every ancestor
-	Columns []column // by rising id
-	Binding []int
-}
-
-type column struct {
-	ID         int
-	Name, Type string
-	Birth      *[]byte
-}
-
-// add takes a row with no NULLs, birth values or large values, whose columns have the ids 1, 2 and so on.
+// add takes a row with no NULLs, whose columns have the ids 1, 2 and so on.
 func (t *tableSum) add(values ...string) {
 	var image []byte
 	for i, value := range values {
 		image = appendValue(image, i+1, value)
 	}
-	t.addElement(image)
-	t.rows++
-}
-
-// addRow takes any row, as its values by name. NULL is nil.
-func (t *tableSum) addRow(s shape, values map[string]*string) {
-	var image, key []byte
-	var large []column
-	for _, c := range s.Columns {
-		value, binds := values[c.Name], slices.Contains(s.Binding, c.ID)
-		var entry []byte
-		switch {
-		case value == nil && c.Birth == nil, value != nil && c.Birth != nil && *value == string(*c.Birth):
-		case value == nil:
-			entry = binary.AppendUvarint([]byte("\x00N"), uint64(c.ID))
-		case len(*value) > largeAbove && len(s.Binding) > 0 && !binds:
-			entry = binary.AppendUvarint([]byte("\x00L"), uint64(c.ID))
-			large = append(large, c)
-		default:
-			entry = appendValue(nil, c.ID, *value)
-		}
-		image = append(image, entry...)
-		if binds {
-			key = append(key, entry...)
-		}
-	}
-	t.addElement(image)
-	for _, c := range large {
-		t.addElement(append(appendValue([]byte("\x00V"), c.ID, string(key)), *values[c.Name]...))
-	}
-	t.rows++
+	t.addImage(image)
 }
 
 func appendValue(image []byte, column int, value string) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(image, uint64(column)), uint64(len(value))), value...)
 }
 
-func (t *tableSum) addElement(element []byte) {
+func (t *tableSum) addImage(image []byte) {
 	var stretched [2048]byte
 	hasher := blake3.New(len(stretched), nil)
-	hasher.Write(element)
+	hasher.Write(image)
 	hasher.Sum(stretched[:0])
 	for i := range t.lanes {
 		t.lanes[i] += binary.LittleEndian.Uint16(stretched[2*i:])
 	}
-}
-
-func appendText(b []byte, text string) []byte {
-	return append(binary.BigEndian.AppendUint32(b, uint32(len(text))), text...)
-}
-
-func (s shape) digest() digest {
-	flags := map[bool]byte{false: 0, true: 1}
-	text := binary.BigEndian.AppendUint64([]byte("tidemark shape 2\x00"), s.ID)
-	text = binary.BigEndian.AppendUint32(text, uint32(len(s.Parents)))
-	for _, parent := range slices.Sorted(slices.Values(s.Parents)) {
-		text = appendText(text, parent)
-	}
-	for _, c := range s.Columns {
-		text = appendText(appendText(binary.BigEndian.AppendUint64(text, uint64(c.ID)), c.Name), c.Type)
-		text = append(text, flags[slices.Contains(s.Binding, c.ID)], flags[c.Birth != nil])
-		if c.Birth != nil {
-			text = appendText(text, string(*c.Birth))
-		}
-	}
-	return blake3.Sum256(text)
-}
-
-func tableDigest(rows, shape digest) digest {
-	return blake3.Sum256(slices.Concat([]byte("tidemark table 2\x00"), rows[:], shape[:]))
+	t.rows++
 }
 
 func (t *tableSum) digest() digest {
@@ -127,16 +56,16 @@ func (t *tableSum) digest() digest {
 }
 
 func rollUp(level string, parts map[string]digest) digest {
-	text := []byte("tidemark " + level + " 2\x00")
+	text := []byte("tidemark " + level + " 1\x00")
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		part := parts[name]
-		text = append(appendText(text, name), part[:]...)
+		text = append(append(binary.BigEndian.AppendUint32(text, uint32(len(name))), name...), part[:]...)
 	}
 	return blake3.Sum256(text)
 }
 
-// rowDigests gives the digest of the rows of each of the shard's tables.
-func (s *Shard) rowDigests(layout payments.Layout) map[string]digest {
+// tables gives the digest of each of the shard's tables that has rows.
+func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	text := func(n int64) string { return strconv.FormatInt(n, 10) }
 	var bounds, accounts, ledger tableSum
 	if s.First != 0 || s.End != 0 {
@@ -149,41 +78,31 @@ func (s *Shard) rowDigests(layout payments.Layout) map[string]digest {
 		created := time.UnixMicro(row.CreatedAt).UTC().Format("2006-01-02 15:04:05.999999-07")
 		ledger.add(text(row.ID), text(row.Account), text(row.Counterparty), text(row.Amount), created, layout.Memo(row.ID))
 	}
-	return map[string]digest{"bounds": bounds.digest(), "accounts": accounts.digest(), "ledger": ledger.digest()}
-}
-
-// tablesOf gives the digest of each of a node's tables, by schema.
-func (s *Snapshot) tablesOf(node string, layout payments.Layout) map[string]map[string]digest {
-	ofShards := map[string]map[string]digest{}
-	for _, shard := range s.Shards {
-		if shard.Node == node {
-			ofShards[shard.Name] = shard.rowDigests(layout)
+	digests := map[string]digest{}
+	for name, sum := range map[string]*tableSum{"bounds": &bounds, "accounts": &accounts, "ledger": &ledger} {
+		if sum.rows > 0 {
+			digests[name] = sum.digest()
 		}
 	}
+	return digests
+}
+
+// tablesOf gives the digest of each of a node's tables that has rows, by schema.
+func (s *Snapshot) tablesOf(node string, layout payments.Layout) map[string]map[string]digest {
 	schemas := map[string]map[string]digest{}
-	for _, table := range s.Tables {
-		if table.Node != node {
-			continue
+	for _, shard := range s.Shards {
+		if shard.Node == node {
+			schemas[shard.Name] = shard.tables(layout)
 		}
-		rows := ofShards[table.Schema][table.Name]
-		if table.Rows != nil {
-			rows = *table.Rows
+	}
+	for _, table := range s.Others {
+		if table.Node != node || table.Rows == 0 {
+			continue
 		}
 		if schemas[table.Schema] == nil {
 			schemas[table.Schema] = map[string]digest{}
 		}
-		schemas[table.Schema][table.Name] = tableDigest(rows, table.Shape)
-	}
-	// A table that the snapshot has read is part of the sync point, even if the standby does not list it.
-	for schema, tables := range ofShards {
-		for name, rows := range tables {
-			if schemas[schema] == nil {
-				schemas[schema] = map[string]digest{}
-			}
-			if _, listed := schemas[schema][name]; !listed {
-				schemas[schema][name] = rows
-			}
-		}
+		schemas[table.Schema][table.Name] = table.Digest
 	}
 	return schemas
 }
@@ -197,7 +116,9 @@ func (s *Snapshot) checksum(layout payments.Layout) string {
 		group.Go(func() {
 			schemas := map[string]digest{}
 			for schema, tables := range s.tablesOf(node, layout) {
-				schemas[schema] = rollUp("schema", tables)
+				if len(tables) > 0 {
+					schemas[schema] = rollUp("schema", tables)
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -212,7 +133,7 @@ func (s *Snapshot) checksum(layout payments.Layout) string {
 // judgeChecksum ties the published checksum to rows that the other rules have tied to the clients' record.
 func judgeChecksum(v *Verdict, s *Snapshot, layout payments.Layout, published Point) {
 	v.Tried["checksums"]++
-	if slices.ContainsFunc(s.Tables, func(t Table) bool { return t.Rows != nil }) {
+	if len(s.Others) > 0 {
 		v.Tried["checksums_of_migrated_tables"]++
 	}
 	if want := s.checksum(layout); published.Checksum != want {

@@ -160,20 +160,6 @@ func (s *story) report(ids ...int) *LossReport {
 	return &s.Losses[0]
 }
 
-// halfFold has a fork's report give the two legs of a transfer at different timestamps: one from a log, and one in a batch.
-func (s *story) halfFold() []LostTransaction {
-	s.fork(true)
-	report := s.report(cross, lost)
-	whole := report.Lines[0]
-	report.Lines = []LostTransaction{
-		{Timestamp: whole.Timestamp, Moves: whole.Moves[:1], Entries: whole.Entries[:1]},
-		{Timestamp: 200, Folded: true, Moves: whole.Moves[1:], Entries: whole.Entries[1:]},
-		report.Lines[1],
-	}
-	report.Count = len(report.Lines)
-	return report.Lines
-}
-
 // judge goes through a folder, as a real run does.
 func (s *story) judge(t *testing.T) Verdict {
 	t.Helper()
@@ -299,12 +285,6 @@ func TestEachRuleCanFail(t *testing.T) {
 				s.Listings[i].Points[1].Checksum = "b"
 			}
 		}, []Rule{WrongHandover}},
-		"one leg of a transfer is in a batch":       {func(s *story) { s.halfFold() }, nil},
-		"the later leg is in no batch":              {func(s *story) { s.halfFold()[1].Folded = false }, []Rule{WrongReport}},
-		"the exact leg has another timestamp":       {func(s *story) { s.halfFold()[0].Timestamp++ }, []Rule{WrongReport}},
-		"the exact leg lacks its balance":           {func(s *story) { s.halfFold()[0].Moves = nil }, []Rule{WrongReport}},
-		"the exact leg has the other's balance":     {func(s *story) { l := s.halfFold(); l[0].Moves, l[1].Moves = l[1].Moves, l[0].Moves }, []Rule{WrongReport}},
-		"the two legs are in different batches":     {func(s *story) { s.halfFold()[0].Folded = true }, []Rule{WrongReport}},
 		"an ordinary report folds its transactions": {func(s *story) { s.report(lost).Lines[0].Folded = true }, []Rule{WrongReport}},
 
 		"a stray write meets the new primary": {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 390, 400}} }, nil},
@@ -419,30 +399,19 @@ func TestSharesNoCodeWithTheReplicator(t *testing.T) {
 
 func TestChecksumOfTheReferencePage(t *testing.T) {
 	t.Parallel()
-	accounts := shape{ID: 11, Binding: []int{1}, Columns: []column{{1, "id", "integer", nil}, {2, "balance", "numeric", nil}, {4, "holder", "text", nil}}}
-	documents := shape{ID: 13, Binding: []int{1}, Parents: []string{"public.papers"},
-		Columns: []column{{1, "id", "integer", nil}, {2, "body", "text", nil}, {3, "currency", "text", new([]byte("EUR"))}}}
-	table := func(s shape, rows ...map[string]*string) digest {
-		var sum tableSum
-		for _, row := range rows {
-			sum.addRow(s, row)
-		}
-		return tableDigest(sum.digest(), s.digest())
-	}
-	shard := rollUp("schema", map[string]digest{
-		"accounts": table(accounts, map[string]*string{"id": new("7"), "holder": new("Ann")},
-			map[string]*string{"id": new("8"), "balance": new("-12.50"), "holder": new("")}),
-		"ledger": table(shape{ID: 12}, nil, nil),
-		"documents": table(documents, map[string]*string{"id": new("9"), "body": new(strings.Repeat("x", 513))},
-			map[string]*string{"id": new("10"), "body": new(strings.Repeat("x", 512)), "currency": new("EUR")}),
-	})
+	var accounts, ledger tableSum
+	accounts.addImage([]byte("\x01\x017\x04\x03Ann"))
+	accounts.addImage([]byte("\x01\x018\x02\x06-12.50\x04\x00"))
+	ledger.add()
+	ledger.add()
+	shard := rollUp("schema", map[string]digest{"accounts": accounts.digest(), "ledger": ledger.digest()})
 	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
-	if got, want := hex.EncodeToString(fleet[:]), "caa7c32274e990b1e31ea9e5a6fe35d0f8b4ab0e912fb0665f64834a22e7374b"; got != want {
+	if got, want := hex.EncodeToString(fleet[:]), "56a4b4a3091a3b8f34c482d62227c0b95565020cc5b3c92661fdce7375c9aef2"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	first := Point{Number: 1, Epoch: 1, U: 1799051496000000, D: 1799051496100000, Checksum: hex.EncodeToString(fleet[:])}
 	got := markerHash(first, Link{Time: first.D, Nodes: 2, Previous: strings.Repeat("0", 64)})
-	if want := "ae82097ef9762942a0af3b094762fc959c3da9fb4005786867814ee93ebe19c6"; got != want {
+	if want := "382256d465d9e599f99ce7066a221cd5f0ef2f32d806f06db0e96c11dab35d74"; got != want {
 		t.Errorf("got the marker %s, want %s", got, want)
 	}
 }

@@ -25,11 +25,9 @@ type Snapshot struct {
 	U       int64
 	Existed int64 // a time by which this state is known to have existed, or 0
 	Shards  []Shard
-	// Nodes names the sync point's nodes, if Shards and Tables are all that they held. Its checksum is then worked out again.
+	// Nodes names the sync point's nodes, if Shards and Others are all that they held. Its checksum is then worked out again.
 	Nodes  []string
-	Tables []Table
-	// Provisional counts the tables whose digests cannot be worked out from their rows. With any, Nodes is empty.
-	Provisional int
+	Others []OtherTable
 }
 
 // Shard is the rows of one schema. It owns the accounts from First up to, but without, End.
@@ -88,18 +86,17 @@ func ReadWhole(ctx context.Context, standby Cluster, layout payments.Layout, at 
 				return err
 			}
 			defer conn.Close(ctx)
-			tables, err := s.readTables(ctx, conn, node, at.D)
+			others, err := s.readOthers(ctx, conn, node, at.D)
 			if err != nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			s.Tables = append(s.Tables, tables...)
-			return conn.QueryRow(ctx, "SELECT s.nodes, $2 + b.provisional FROM tidemark.sync_points s JOIN tidemark.batches b USING (u) WHERE d = $1",
-				at.D, s.Provisional).Scan(&nodes, &s.Provisional)
+			s.Others = append(s.Others, others...)
+			return conn.QueryRow(ctx, "SELECT nodes FROM tidemark.sync_points WHERE d = $1", at.D).Scan(&nodes)
 		})
 	}
-	if err = group.Wait(); nodes == len(standby) && s.Provisional == 0 {
+	if err = group.Wait(); nodes == len(standby) {
 		s.Nodes = slices.Sorted(maps.Keys(standby))
 	}
 	return s, err

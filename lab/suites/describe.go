@@ -16,12 +16,9 @@ import (
 // description is what a server holds, as a text for each object. It is made with PostgreSQL's own tools, and none of Tidemark's.
 type description map[string]string
 
-// showDeclaredIndexes has pg_dump include the indexes that are still being built in the background.
-const showDeclaredIndexes = " options='-c tidemark.declared_indexes=on'"
-
 // describeSchema leaves out what the documents say is local: tablespaces, publications and subscriptions.
 func describeSchema(ctx context.Context, lab *rig.Lab, conninfo string) (description, error) {
-	objects, err := lab.PostgresTool(ctx, "pg_dump", "--dbname", conninfo+showDeclaredIndexes, "--schema-only", "--exclude-schema=tidemark", "--create",
+	objects, err := lab.PostgresTool(ctx, "pg_dump", "--dbname", conninfo, "--schema-only", "--exclude-schema=tidemark", "--create",
 		"--no-tablespaces", "--no-publications", "--no-subscriptions", "--lock-wait-timeout=30s").CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("pg_dump failed: %w: %s", err, objects[max(0, len(objects)-500):])

@@ -17,7 +17,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
@@ -59,10 +58,7 @@ func (p *player) playPart(ctx context.Context, part Part) (played int, err error
 	}
 	lab, err := rig.Up(ctx, rig.Options{
 		Dir: filepath.Join(dir, "lab"), BinDir: p.BinDir, Nodes: 1, RTT: 2 * time.Millisecond, Tethered: true,
-		// So that many of the suites' transactions are shipped and applied while they run, and the rest are not.
-		Tune: func(c *config.Config) { c.Agent.LargeTransactionKiB = 64 },
-		Settings: append([]string{"shared_buffers = 128MB", "max_wal_size = 256MB", "max_slot_wal_keep_size = 4GB", "tidemark.inline_scan_limit = 8kB", "tidemark.small_table_size = 16kB"},
-			p.Settings...),
+		Settings: []string{"shared_buffers = 128MB", "max_wal_size = 256MB", "max_slot_wal_keep_size = 4GB"},
 	})
 	if err != nil {
 		return 0, err
@@ -161,24 +157,11 @@ func (r *run) judgeTest(ctx context.Context, server string) error {
 		r.note(Uncompared, err.Error())
 	}
 	if r.caughtUp(ctx, "at its end") {
-		r.awaitIndexes(ctx)
 		r.compare(ctx, describe, r.standby.AdminConninfo)
 	}
 	r.checkForCrashes()
 	r.countTest(pacer)
 	return nil
-}
-
-// awaitIndexes notes an index that the standby cannot build. A dump shows it as soon as it is declared.
-func (r *run) awaitIndexes(ctx context.Context) {
-	conn, err := pgx.Connect(ctx, r.standby.AdminConninfo)
-	if err == nil {
-		defer conn.Close(ctx)
-		err = migrate.AwaitIndexes(ctx, conn)
-	}
-	if err != nil {
-		r.note(Difference, err.Error())
-	}
 }
 
 // finishDetaches ends what a test has cancelled. pg_dump shows such a partition as attached, though queries pass it over, and the

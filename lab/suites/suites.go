@@ -32,8 +32,6 @@ type Options struct {
 	Only []string
 	// Thorough also compares the schemas in the middle of a test, before it drops what it has made.
 	Thorough bool
-	// Settings are further lines for every postgresql.conf, which outrank the labs' own.
-	Settings []string
 	Log      io.Writer
 }
 

@@ -3,7 +3,6 @@ package trial
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -104,20 +103,4 @@ func (t *Trial) WatchLandings(ctx context.Context, node string, wanted func(orac
 			_ = conn.Close(ctx)
 		}
 	}
-}
-
-// CaptureSettled waits for a sync point with no provisional table, and captures it whole. The oracle passes over the checksums of
-// the others on the standby's own word, so without this a table that stayed provisional would switch that rule off.
-func (t *Trial) CaptureSettled(ctx context.Context) error {
-	return Until(ctx, Patience, func(ctx context.Context) error {
-		at := t.Points.Newest()
-		snapshot, err := oracle.ReadWhole(ctx, t.standbyAt(at.Number), t.Layout, at)
-		if err != nil {
-			return err
-		}
-		if snapshot.Provisional > 0 {
-			return fmt.Errorf("sync point %d still has %d provisional tables", at.Number, snapshot.Provisional)
-		}
-		return t.Record.SaveSnapshot(snapshot)
-	})
 }

@@ -32,20 +32,4 @@ func TestStatusNamesAFunctionThatFailsOnlyOnTheStandby(t *testing.T) {
 		d.exec(app, fmt.Sprintf(define, ""))
 		d.awaitPoint()
 	}
-
-	copyWaitsForABadRow(d)
-}
-
-func copyWaitsForABadRow(d *deployment) {
-	// A table that is made behind the extension's back is as one from before "init".
-	unseen := d.connect(d.Leaders("east")[0].AdminConninfo)
-	d.exec(unseen, `SET tidemark.internal = on`)
-	d.exec(unseen, `CREATE TABLE shard_0000.old AS SELECT 1 i, '{}'::numeric[] list UNION ALL SELECT 2, array_fill(1e131071, '{8200}')`)
-	d.tidemark("recopy", "--node", "n0", "--yes")
-	d.await("the row is named", func(r *status.Report) bool {
-		return len(r.HoldingBack) == 1 && strings.Contains(r.HoldingBack[0].Cause, "shard_0000.old whose ctid is '(0,2)'")
-	})
-	d.exec(d.connect(d.Leaders("east")[0].AdminConninfo), `DELETE FROM shard_0000.old WHERE ctid = '(0,2)'`)
-	d.awaitPoint()
-	d.tidemark("verify", "--deep")
 }

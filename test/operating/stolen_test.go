@@ -1,6 +1,7 @@
 package operating
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -47,8 +48,8 @@ func TestAStolenKeyIsNotBelievedWhileItsServerIsDown(t *testing.T) {
 	for feed, words := th.openFeed(feeding), 0; words < 50; {
 		frame, err := feed.Recv()
 		must(t, err)
-		for range frame.Cuts {
-			word = frame.Word
+		for _, cut := range frame.Cuts {
+			word = cmp.Or(cut.Word, word)
 			words++
 		}
 	}

@@ -1,6 +1,7 @@
 package operating
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -17,7 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// thief has the key of an agent.
+// thief has the key of the agent of standby node n0, and has stopped that agent.
 type thief struct {
 	*deployment
 	config    *config.Config
@@ -25,20 +26,14 @@ type thief struct {
 	store     *store.Store
 }
 
-// steal takes the key of the agent of standby node n0, and stops that agent.
 func (d *deployment) steal() *thief {
 	must(d.t, d.Kill(d.t.Context(), "agent:west-n0"))
-	return d.stealKey("west-n0-a", "west")
-}
-
-// stealKey leaves the key's rightful holder running.
-func (d *deployment) stealKey(server string, site fleet.ClusterName) *thief {
 	cfg, err := config.Load(d.ConfigPath())
 	must(d.t, err)
-	network, err := transport.New(cfg, server)
+	network, err := transport.New(cfg, "west-n0-a")
 	must(d.t, err)
 	d.t.Cleanup(network.Close)
-	etcd, err := store.Open(cfg, site, network)
+	etcd, err := store.Open(cfg, "west", network)
 	must(d.t, err)
 	d.t.Cleanup(etcd.Close)
 	return &thief{d, cfg, network, etcd}
@@ -139,8 +134,8 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 		frame, err := feed.Recv()
 		must(t, err)
 		last = max(last, frame.LastCut())
-		if len(frame.Cuts) > 0 {
-			word = frame.Word
+		for _, cut := range frame.Cuts {
+			word = cmp.Or(cut.Word, word)
 		}
 		if first == 0 {
 			first = last

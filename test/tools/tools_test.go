@@ -38,7 +38,6 @@ var tools = []tool{
 	{name: "pg-boss"},
 	{name: "graphile-worker"},
 	{name: "river"},
-	{name: "pgq", light: true},
 	// Extensions.
 	{name: "contrib", light: true},
 	{name: "postgres_fdw", light: true},

@@ -271,7 +271,6 @@ tm_node_load(void)
 		tm_shared->boot_ceiling = DatumGetInt64(field(row, columns, "ceiling"));
 	tm_clock_start(tm_shared->boot_ceiling);
 	read_node(&node);
-	tm_fall_back_at_start();
 	PopActiveSnapshot();
 	CommitTransactionCommand();
 	loading = false;

@@ -37,7 +37,6 @@
 #include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/fmgroids.h"
-#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -49,35 +48,10 @@ static ExecutorCheckPerms_hook_type next_check_permissions;
 static set_rel_pathlist_hook_type next_set_pathlist;
 static object_access_hook_type next_object_access;
 
-/* Every statement asks for the OID of the extension's schema, so it is remembered until any schema changes. */
-static Oid	known_schema;
-static uint64 known_after;		/* the count of changes before it was looked up */
-static uint64 schema_changes = 1;
-
-static void
-forget_schema(Datum arg, int cache, uint32 hash)
-{
-	schema_changes++;
-}
-
-/* InvalidOid if there is none. */
-static Oid
-own_schema(void)
-{
-	uint64		seen = schema_changes;
-
-	if (known_after != seen)
-	{
-		known_schema = get_namespace_oid("tidemark", true);
-		known_after = seen;
-	}
-	return known_schema;
-}
-
 static bool
 is_own_table(Oid relid)
 {
-	Oid			schema = own_schema();
+	Oid			schema = get_namespace_oid("tidemark", true);
 
 	return OidIsValid(schema) && get_rel_namespace(relid) == schema && OidIsValid(tm_own_table("node"));
 }
@@ -194,10 +168,7 @@ on_check_permissions(TM_CHECK_PERMISSIONS_PARAMETERS)
 	foreach(cell, permissions)
 	{
 		RTEPermissionInfo *wanted = lfirst(cell);
-		Oid			schema = wanted->requiredPerms != 0 ? get_rel_namespace(wanted->relid) : InvalidOid;
 
-		if (schema != PG_TOAST_NAMESPACE && schema != own_schema())
-			continue;
 		if ((wanted->requiredPerms & ~ACL_SELECT) != 0 && is_own_table(wanted->relid))
 		{
 			if (!report && !superuser())
@@ -302,7 +273,6 @@ on_set_pathlist(PlannerInfo *root, RelOptInfo *rel, Index index, RangeTblEntry *
 void
 tm_own_tables_init(void)
 {
-	CacheRegisterSyscacheCallback(NAMESPACEOID, forget_schema, (Datum) 0);
 	next_check_permissions = ExecutorCheckPerms_hook;
 	ExecutorCheckPerms_hook = on_check_permissions;
 	next_set_pathlist = set_rel_pathlist_hook;

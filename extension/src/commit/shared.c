@@ -213,9 +213,6 @@ tm_commit_init(void)
 	tm_stall_init();
 	tm_own_tables_init();
 	make_room_for_workers();
-	/* pg_upgrade drops and restores the database, and needs it to itself. */
-	if (IsBinaryUpgrade)
-		return;
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
 }

@@ -44,7 +44,6 @@ extern bool tm_in_gate(void);
 /* The rules inside, so that the primary can refuse a schema change that would break them. */
 extern bool tm_gate_allows_statement(Node *tree);
 extern bool tm_gate_forbids_builtin(Oid function);
-extern bool tm_seeks_broken_foreign_key(struct QueryDesc *query);
 extern bool tm_validates_foreign_key(struct QueryDesc *query);
 
 /*
@@ -61,7 +60,6 @@ extern void tm_gate_take_settings(List *settings);
 extern void tm_gate_init(void);
 extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);
-extern void tm_gate_settings_init(void);
 extern Node *tm_gate_permitted(void);
 extern bool tm_gate_is_open_to_script(void);
 extern bool tm_gate_runs_for_statement(struct QueryDesc *query);

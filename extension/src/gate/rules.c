@@ -71,19 +71,11 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 }
 
-/* Is it PostgreSQL's query for all the rows that break a foreign key? */
-bool
-tm_seeks_broken_foreign_key(QueryDesc *query)
-{
-	return query->dest->mydest == DestSPI && strncmp(query->sourceText, "SELECT fk.", 10) == 0;
-}
-
-/* Where a role may not run that query, PostgreSQL runs another for each row. */
 bool
 tm_validates_foreign_key(QueryDesc *query)
 {
-	return tm_seeks_broken_foreign_key(query) ||
-		(query->dest->mydest == DestSPI && strncmp(query->sourceText, "SELECT 1 FROM ", 14) == 0);
+	return query->dest->mydest == DestSPI &&
+		(strncmp(query->sourceText, "SELECT fk.", 10) == 0 || strncmp(query->sourceText, "SELECT 1 FROM ", 14) == 0);
 }
 
 /* Does the permitted statement itself run this query, to validate a foreign key or to fill a materialized view? */

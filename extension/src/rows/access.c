@@ -17,7 +17,6 @@
 #include "utils/rel.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/access.h"
 
 /* Fewer pairs than this seldom share a page. */
@@ -44,14 +43,15 @@ position_of(TmLayout *layout, AttrNumber attnum)
 	return -1;
 }
 
-/* How good an index is at finding old rows, once it is valid.  0 if it cannot. */
+/* How good an index is at finding old rows.  0 if it cannot. */
 static int
 rank_index(TmLayout *layout, Relation index)
 {
 	Form_pg_index form = index->rd_index;
 	bool		nullable = false;
 
-	if (index->rd_rel->relam != BTREE_AM_OID || !heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
+	if (!form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
+		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
 		return 0;
 	for (int i = 0; i < form->indnkeyatts; i++)
 	{
@@ -108,7 +108,6 @@ plan_access(Relation rel, TmLayout *layout)
 {
 	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
 	int			best = 0;
-	int			best_unbuilt = 0;
 	ListCell   *cell;
 
 	Assert(tm_in_gate());
@@ -118,15 +117,7 @@ plan_access(Relation rel, TmLayout *layout)
 		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
 		int			rank = rank_index(layout, index);
 
-		if (!index->rd_index->indisvalid)
-		{
-			if (rank > best_unbuilt && tm_is_unbuilt(lfirst_oid(cell)))
-			{
-				access->better_unbuilt = lfirst_oid(cell);
-				best_unbuilt = rank;
-			}
-		}
-		else if (rank > best)
+		if (rank > best)
 		{
 			choose_index(access, layout, index);
 			best = rank;
@@ -137,8 +128,6 @@ plan_access(Relation rel, TmLayout *layout)
 			guard_columns(access, layout, index);
 		index_close(index, RowExclusiveLock);	/* a batch must not hoard locks */
 	}
-	if (best_unbuilt <= best || access->exact)
-		access->better_unbuilt = InvalidOid;
 	return access;
 }
 

@@ -19,7 +19,6 @@ typedef struct TmAccess
 	int		   *key_columns;	/* positions in the layout */
 	ScanKey		keys;
 	bool	   *guarded;		/* by position: in a unique or exclusion index */
-	Oid			better_unbuilt; /* an unbuilt index that would find rows better, if valid */
 } TmAccess;
 
 typedef struct TmPair

@@ -16,14 +16,8 @@
  * 2. Delete the old rows that no index could find, in one scan.
  * 3. Insert.
  *
- * An update may omit the large values that it left alone, and then they are not
- * read here either.  Such a row is always updated in place, since an insert would
- * copy them.  If it may take a unique value, its index entries wait for pass 3.
- *
  * Deferrable constraints are not checked, since a delta may end in the middle
- * of the transaction that deferred them.  Nor is a unique index that calls an
- * application's function.  The primary's older entries may have been made under
- * other settings, or by another body, so rows that it accepted could conflict here.
+ * of the transaction that deferred them.
  */
 #include "postgres.h"
 
@@ -40,11 +34,10 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/access.h"
 #include "rows/files.h"
 #include "rows/history.h"
-#include "rows/keys.h"
+#include "rows/multiset.h"
 #include "rows/scan.h"
 #include "tidemark.h"
 
@@ -54,13 +47,6 @@
 
 /* Once an index that is not unique has led to this many wrong rows for each page, a scan is cheaper. */
 #define MISSES_PER_PAGE	16
-
-/* A row that was updated, and does not have its index entries yet. */
-typedef struct Unindexed
-{
-	ItemPointerData tid;
-	TU_UpdateIndexes which;
-} Unindexed;
 
 typedef struct Applier
 {
@@ -87,12 +73,8 @@ typedef struct Applier
 	TupleTableSlot *found;
 	EState	   *estate;
 	ResultRelInfo *target;
-	List	   *lenient;		/* the indexes in which entries may conflict */
 	TupleTableSlot *slots[INSERT_ROWS];
 	tm_multiset_hash *unfound;	/* old images left for the scan */
-	tm_multiset_hash *unfound_keys; /* of such pairs that omit values; counts the place in "omitting", from 1 */
-	List	   *omitting;		/* TmPair */
-	List	   *unindexed;		/* Unindexed */
 } Applier;
 
 static void
@@ -137,14 +119,7 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 		TmColumn   *column = &applier->layout->columns[i];
 
 		row.nulls[column->index] = applier->new_texts[i].data == NULL;
-		if (unlikely(tm_is_large_mark(applier->new_texts[i])))
-		{
-			if (old == NULL)
-				diverged(applier, "A new row lacks one of its large values.");
-			row.nulls[column->index] = old->nulls[column->index];
-			row.values[column->index] = old->values[column->index];
-		}
-		else if (row.nulls[column->index])
+		if (row.nulls[column->index])
 		{
 			/* Compiled code relies on NOT NULL when it takes a row apart. */
 			if (column->not_null)
@@ -192,10 +167,9 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 			applier->target->ri_IndexRelationInfo[i]->ii_CheckedUnchanged = true;
 			applier->target->ri_IndexRelationInfo[i]->ii_IndexUnchanged = true;
 		}
-		applier->lenient = tm_indexes_with_code(applier->rel, applier->layout);
 		MemoryContextSwitchTo(applier->per_row);
 	}
-	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which, applier->lenient);
+	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which);
 	ResetPerTupleExprContext(applier->estate);
 	if (gate != 0)
 		tm_gate_leave(gate);
@@ -220,7 +194,7 @@ delete_row(Applier *applier, TupleTableSlot *old)
 }
 
 static bool
-update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool index_later)
+update_row(Applier *applier, TupleTableSlot *old, TmBytes image)
 {
 	TmRow		old_row = tm_row_of(old);
 	TupleTableSlot *new = build_row(applier, image, &old_row, 0);
@@ -231,16 +205,7 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool index_late
 
 	done = was_ours(applier, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
 												InvalidSnapshot, true, &failure, &lockmode, &reindex));
-	if (done && reindex != TU_None && index_later)
-	{
-		MemoryContext caller = MemoryContextSwitchTo(applier->per_table);
-		Unindexed  *unindexed = palloc(sizeof(Unindexed));
-
-		*unindexed = (Unindexed) {new->tts_tid, reindex};
-		applier->unindexed = lappend(applier->unindexed, unindexed);
-		MemoryContextSwitchTo(caller);
-	}
-	else if (done && reindex != TU_None)
+	if (done && reindex != TU_None)
 		index_row(applier, new, true, reindex);
 	ExecClearTuple(new);
 	return done;
@@ -300,91 +265,36 @@ leave_for_scan(Applier *applier, TmBytes old)
 	return false;
 }
 
-/* Splits the new image of a pair whose old one is split, and checks that both omit the same values.  True if they omit any. */
+/* The first pass, for one pair.  True if that stored the new row too. */
 static bool
-split_new(Applier *applier, TmBytes old, TmBytes new)
+replace_row(Applier *applier, TmBytes old, TmBytes new)
 {
-	bool		omits = false;
-	TmWide		was;
-	TmWide		is;
-
-	if (new.data != NULL)
-		split(applier, new, applier->new_texts);
-	if (likely(!tm_is_wide(old) && !tm_is_wide(new)))
-		return false;
-	for (int i = 0; i < applier->layout->ncolumns; i++)
-	{
-		if (tm_is_large_mark(applier->old_texts[i]) != (new.data != NULL && tm_is_large_mark(applier->new_texts[i])))
-			diverged(applier, "Only one image of a row omits a large value.");
-		omits |= tm_is_large_mark(applier->old_texts[i]);
-	}
-	if (omits && !(tm_widen(old, &was) && tm_widen(new, &is) && tm_bytes_equal(was.key, is.key) &&
-				   (was.row.length == 0) == (is.row.length == 0)))
-		diverged(applier, "A change of a row's key omits a large value.");
-	return omits;
-}
-
-/* The index that was chosen may be on a column whose value the pair omits. */
-static bool
-omits_key(Applier *applier)
-{
-	for (int i = 0; OidIsValid(applier->access->index) && i < applier->access->nkeys; i++)
-		if (tm_is_large_mark(applier->old_texts[applier->access->key_columns[i]]))
-			return true;
-	return false;
-}
-
-static bool
-leave_update_for_scan(Applier *applier, TmPair *pair)
-{
-	MemoryContext caller = MemoryContextSwitchTo(applier->per_table);
-	TmWide		wide;
-
-	if (applier->unfound_keys == NULL)
-		applier->unfound_keys = tm_multiset_create(applier->per_table, 64, NULL);
-	tm_widen(pair->old, &wide);
-	if (tm_multiset_lookup(applier->unfound_keys, wide.key) != NULL)
-		diverged(applier, "Two old rows have the same key.");
-	applier->omitting = lappend(applier->omitting, pair);
-	tm_multiset_add(applier->unfound_keys, wide.key, list_length(applier->omitting));
-	MemoryContextSwitchTo(caller);
-	return true;
-}
-
-/* The first pass, for one pair.  True if the new row needs no insert. */
-static bool
-replace_row(Applier *applier, TmPair *pair)
-{
-	TmBytes		old = pair->old;
-	TmBytes		new = pair->new;
-	bool		keeps_unique = new.data != NULL;
+	bool		in_place = new.data != NULL;
 	bool		key_exists = false;
-	bool		omits;
 
 	Assert(old.data != NULL && !applier->emptied);
 	split(applier, old, applier->old_texts);
-	omits = split_new(applier, old, new);
-	if ((omits && omits_key(applier)) || !seek(applier))
-		return omits ? leave_update_for_scan(applier, pair) : leave_for_scan(applier, old);
-	for (int i = 0; keeps_unique && i < applier->layout->ncolumns; i++)
-		keeps_unique = !applier->access->guarded[i] || is_unchanged(applier, i);
+	if (!seek(applier))
+		return leave_for_scan(applier, old);
+	if (in_place)
+		split(applier, new, applier->new_texts);
+	for (int i = 0; in_place && i < applier->layout->ncolumns; i++)
+		in_place = !applier->access->guarded[i] || is_unchanged(applier, i);
 
 	/* Under a deferred constraint, even a unique key can have several rows. */
 	while (next_candidate(applier))
 	{
-		bool		in_place = keeps_unique || omits;
-
 		key_exists = true;
 		if (tm_row_matches(applier->layout, tm_row_of(applier->found), old, &applier->scratch) &&
-			(in_place ? update_row(applier, applier->found, new, !keeps_unique) : delete_row(applier, applier->found)))
+			(in_place ? update_row(applier, applier->found, new) : delete_row(applier, applier->found)))
 			return in_place;
 		if (--applier->misses_left < 0)
-			break;
+			return leave_for_scan(applier, old);
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
 	}
 	if (!applier->access->unique)
-		return omits ? leave_update_for_scan(applier, pair) : leave_for_scan(applier, old);
+		return leave_for_scan(applier, old);
 	diverged(applier, key_exists ? "The row with the key of an old row has other values." : "An old row is missing.");
 	return false;
 }
@@ -411,63 +321,6 @@ delete_by_scan(Applier *applier)
 		MemoryContextReset(applier->per_row);
 	}
 	tm_scan_end(scan);
-}
-
-static void
-update_found_row(TmCounted *key, TupleTableSlot *slot, void *arg)
-{
-	Applier    *applier = arg;
-	MemoryContext caller = MemoryContextSwitchTo(applier->per_row);
-	ListCell   *cell = list_nth_cell(applier->omitting, key->count - 1);
-	TmPair	   *pair = lfirst(cell);
-
-	if (pair != NULL)
-	{
-		split(applier, pair->old, applier->old_texts);
-		split(applier, pair->new, applier->new_texts);
-		if (!tm_row_matches(applier->layout, tm_row_of(slot), pair->old, &applier->scratch))
-			diverged(applier, "The row with the key of an old row has other values.");
-		if (update_row(applier, slot, pair->new, true))
-			lfirst(cell) = NULL;
-	}
-	MemoryContextSwitchTo(caller);
-	MemoryContextReset(applier->per_row);
-}
-
-static void
-update_by_scan(Applier *applier)
-{
-	ListCell   *cell;
-
-	MemoryContextSwitchTo(applier->per_table);
-	tm_scan_for_keys(applier->rel, applier->snapshot, applier->unfound_keys, update_found_row, applier);
-	MemoryContextSwitchTo(applier->per_row);
-	foreach(cell, applier->omitting)
-		if (lfirst(cell) != NULL)
-			diverged(applier, "An old row is missing.");
-}
-
-static void
-index_updated_rows(Applier *applier)
-{
-	TupleTableSlot *slot;
-	ListCell   *cell;
-
-	MemoryContextSwitchTo(applier->per_table);
-	slot = table_slot_create(applier->rel, NULL);
-	MemoryContextSwitchTo(applier->per_row);
-	foreach(cell, applier->unindexed)
-	{
-		Unindexed  *unindexed = lfirst(cell);
-
-		CHECK_FOR_INTERRUPTS();
-		if (!table_tuple_fetch_row_version(applier->rel, &unindexed->tid, SnapshotAny, slot))
-			elog(ERROR, "a row that was just updated is gone");
-		index_row(applier, slot, true, unindexed->which);
-		ExecClearTuple(slot);
-		MemoryContextReset(applier->per_row);
-	}
-	ExecDropSingleTupleTableSlot(slot);
 }
 
 static void
@@ -509,7 +362,7 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	MemoryContextSwitchTo(applier->per_row);
 	for (TmPair *pair = pairs; pair < pairs + count; pair++)
 	{
-		bool		stored = pair->old.data != NULL && !applier->emptied && replace_row(applier, pair);
+		bool		stored = pair->old.data != NULL && !applier->emptied && replace_row(applier, pair->old, pair->new);
 
 		CHECK_FOR_INTERRUPTS();
 		MemoryContextReset(applier->per_row);
@@ -518,14 +371,10 @@ run_passes(Applier *applier, TmBytes delta, bool inverse)
 	}
 	if (applier->unfound != NULL)
 		delete_by_scan(applier);
-	if (applier->omitting != NIL)
-		update_by_scan(applier);
 
 	/* No unique value is taken until every old row is gone, and the snapshot sees none of this delta's work. */
 	Assert(applier->unfound == NULL || applier->unfound->members == 0);
 	Assert(applier->snapshot->curcid <= applier->command);
-	if (applier->unindexed != NIL)
-		index_updated_rows(applier);
 	insert_rows(applier, inserts, ninserts);
 	MemoryContextSwitchTo(applier->per_table);
 	if (applier->emptied && ninserts > 0)
@@ -586,11 +435,17 @@ rethrow_conflict_as_divergence(MemoryContext memory)
 	ReThrowError(error);
 }
 
-/* The agent finds the table by the id in this text. */
-void
-tm_name_table(void *arg)
+typedef struct NamedTable
 {
-	TmNamedTable *table = arg;
+	Relation	rel;
+	int64		id;
+} NamedTable;
+
+/* The agent finds the table by the id in this text. */
+static void
+name_table(void *arg)
+{
+	NamedTable *table = arg;
 
 	errcontext("applying a delta to table \"%s\", whose id is " INT64_FORMAT, RelationGetRelationName(table->rel), table->id);
 }
@@ -603,8 +458,8 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	Relation	rel = tm_open_table(table_id, mode == TM_REPLACE ? AccessExclusiveLock : RowExclusiveLock);
 	int			options = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED ? TABLE_INSERT_SKIP_FSM : 0;
 	Applier		applier = {.rel = rel,.insert_options = options,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
-	TmNamedTable	named = {rel, table_id};
-	ErrorContextCallback context = {error_context_stack, tm_name_table, &named};
+	NamedTable	named = {rel, table_id};
+	ErrorContextCallback context = {error_context_stack, name_table, &named};
 	int			gate = tm_gate_enter(rel->rd_rel->relowner);
 
 	PushActiveSnapshot(GetLatestSnapshot());
@@ -615,10 +470,6 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 		prepare(&applier);
 		run_passes(&applier, delta, mode == TM_TAKE_BACK);
 		release(&applier);
-
-		/* A build takes about as long as a few scans, and waiting for the builder could cost a scan for every delta. */
-		if (applier.unfound != NULL && OidIsValid(applier.access->better_unbuilt))
-			tm_build_now(rel, applier.access->better_unbuilt);
 	}
 	PG_CATCH();
 	{

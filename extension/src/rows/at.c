@@ -37,7 +37,6 @@ PG_FUNCTION_INFO_V1(tidemark_at_restores);
 typedef struct Member
 {
 	Oid			relid;
-	Oid			successor;		/* if relid only holds files that were set aside, the table whose they were */
 	tm_multiset_hash *net;		/* in the statement's snapshot, once needed */
 	HTAB	   *hidden;			/* TIDs that have used up a count of net */
 } Member;
@@ -111,17 +110,7 @@ cannot_show(Reading *reading, const char *detail)
 			 errhint("Read at a later sync point, or use tidemark.rows_at() or \"tidemark restore\".")));
 }
 
-static void
-add_member(Reading *reading, Oid relid, Oid successor)
-{
-	Member	   *member = palloc0(sizeof(Member));
-
-	member->relid = relid;
-	member->successor = successor;
-	reading->members = lappend(reading->members, member);
-}
-
-/* Locks the relation and its descendants, and adds those that existed at u.  Gives the tables that store their rows. */
+/* Locks the relation and its descendants, and gives those that existed at u. */
 static List *
 find_members(Reading *reading)
 {
@@ -134,7 +123,6 @@ find_members(Reading *reading)
 	{
 		Oid			relid = lfirst_oid(cell);
 		TmIdentity *identity = tm_identity_of(relid);
-		Oid			holder;
 
 		if (get_rel_relkind(relid) == RELKIND_PARTITIONED_TABLE)
 			continue;
@@ -144,21 +132,10 @@ find_members(Reading *reading)
 					 errmsg("\"%s\" is not a replicated table", get_rel_name(relid))));
 		tm_check_quarantine(identity->id, reading->u);
 		if (identity->since <= reading->u)
-			add_member(reading, relid, InvalidOid);
-		else if (!tm_generation_at(identity->id, reading->u, &holder))
-			any_newer = true;
-		else if (!OidIsValid(holder))
-			cannot_show(reading, "A statement has since removed or altered all of its rows, or changed its primary key, without logging them.");
-		else if (holder == relid)
-			add_member(reading, relid, InvalidOid); /* it has only lost columns */
+			relids = lappend_oid(relids, relid);
 		else
-		{
-			tm_check_quarantine(tm_table_id(holder), reading->u);
-			add_member(reading, holder, relid);
-		}
+			any_newer = true;
 	}
-	foreach(cell, reading->members)
-		relids = lappend_oid(relids, ((Member *) lfirst(cell))->relid);
 	if (tm_last_regrouping(reading->relid) > reading->u)
 		cannot_show(reading, "Since then a partition or child has come or gone, or a name has passed to another table or column.");
 	if (relids == NIL && any_newer)
@@ -173,6 +150,7 @@ open_reading(Oid relid, int64 d, MemoryContext parent)
 	MemoryContext caller = MemoryContextSwitchTo(memory);
 	Reading    *reading = palloc0(sizeof(Reading));
 	List	   *relids;
+	ListCell   *cell;
 
 	check_privileges(relid);
 	reading->memory = memory;
@@ -181,6 +159,13 @@ open_reading(Oid relid, int64 d, MemoryContext parent)
 	reading->u = tm_batch_of_marker(d);
 	relids = find_members(reading);
 	reading->snapshot_serves = tm_snapshot_serves(GetActiveSnapshot(), reading->u, relids);
+	foreach(cell, relids)
+	{
+		Member	   *member = palloc0(sizeof(Member));
+
+		member->relid = lfirst_oid(cell);
+		reading->members = lappend(reading->members, member);
+	}
 	MemoryContextSwitchTo(caller);
 	return reading;
 }
@@ -245,15 +230,11 @@ shared_net(Reading *reading, Member *member, Relation rel)
 	return member->net;
 }
 
-/*
- * Rebuilds a removed row, which must fit the columns' present types exactly.
- * The texts are compared and not the images, since the binding may have changed.
- */
+/* Rebuilds a removed row, which must fit the columns' present types exactly. */
 static void
 restore_row(Reading *reading, TmLayout *layout, TmBytes image, TmRow row)
 {
 	TmBytes    *texts = palloc(sizeof(TmBytes) * layout->ncolumns);
-	TmBytes    *again = palloc(sizeof(TmBytes) * layout->ncolumns);
 	StringInfoData scratch;
 
 	tm_split_image(layout, image, texts);
@@ -266,11 +247,8 @@ restore_row(Reading *reading, TmLayout *layout, TmBytes image, TmRow row)
 			row.values[column->index] = tm_parse_value(column, texts[i]);
 	}
 	initStringInfo(&scratch);
-	tm_put_image(&scratch, layout, row);
-	tm_split_image(layout, (TmBytes) {scratch.data, scratch.len}, again);
-	for (int i = 0; i < layout->ncolumns; i++)
-		if (texts[i].data != NULL && !tm_bytes_equal(texts[i], again[i]))
-			cannot_show(reading, "A column's type has changed since, and cannot hold the values of that time.");
+	if (!tm_row_matches(layout, row, image, &scratch))
+		cannot_show(reading, "A column's type has changed since, and cannot hold the values of that time.");
 }
 
 static void
@@ -285,54 +263,14 @@ null_row(TupleDesc desc)
 	return (TmRow) {palloc0(sizeof(Datum) * desc->natts), memset(palloc(desc->natts), true, desc->natts)};
 }
 
-/*
- * Which of a member's columns gives each column of the result.  For files that
- * were set aside, a name is that of the present table, and leads to a column id.
- */
-static AttrMap *
-map_columns(Reading *reading, Member *member, Relation rel, TupleDesc result)
-{
-	Relation	successor;
-	AttrMap    *map;
-	TmIdentity *present;
-	TmIdentity *former;
-
-	if (!OidIsValid(member->successor))
-		return tm_attrmap_by_name(RelationGetDescr(rel), result);
-	successor = table_open(member->successor, NoLock);
-	map = tm_attrmap_by_name(RelationGetDescr(successor), result);
-	table_close(successor, NoLock);
-	present = tm_identity_of(member->successor);
-	former = tm_identity_of(member->relid);
-	for (int i = 0; i < map->maplen; i++)
-	{
-		int32		id = map->attnums[i] > 0 && map->attnums[i] <= present->natts ? present->column_ids[map->attnums[i] - 1] : 0;
-		int32		typmod = TupleDescAttr(result, i)->atttypmod;
-
-		map->attnums[i] = InvalidAttrNumber;
-		for (int j = 0; id != 0 && j < former->natts; j++)
-		{
-			Form_pg_attribute was = TupleDescAttr(RelationGetDescr(rel), j);
-
-			if (former->column_ids[j] != id)
-				continue;
-			if (was->atttypid != getBaseTypeAndTypmod(TupleDescAttr(result, i)->atttypid, &typmod) || was->atttypmod != typmod)
-				cannot_show(reading, "A column's type has changed since.");
-			map->attnums[i] = j + 1;
-		}
-	}
-	return map;
-}
-
 /* Adds a member's rows to the result, with the columns of the relation that was asked for. */
 static void
-return_rows(Reading *reading, Member *member, Relation rel, TmPastScan *past, ReturnSetInfo *result)
+return_rows(Reading *reading, Relation rel, TmPastScan *past, ReturnSetInfo *result)
 {
 	TmLayout   *layout = tm_require_layout(rel);
-	AttrMap    *map = map_columns(reading, member, rel, result->setDesc);
+	AttrMap    *map = tm_attrmap_by_name(RelationGetDescr(rel), result->setDesc);
 	TmRow		restored = null_row(RelationGetDescr(rel));
 	TmRow		out = null_row(result->setDesc);
-	List	   *unborn = tm_columns_born_since(layout, reading->u);
 	ErrorContextCallback context = {error_context_stack, explain_restore, rel};
 	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(per_row);
@@ -352,7 +290,7 @@ return_rows(Reading *reading, Member *member, Relation rel, TmPastScan *past, Re
 			if (map->attnums[i] == InvalidAttrNumber)
 				continue;
 			out.values[i] = row.values[map->attnums[i] - 1];
-			out.nulls[i] = row.nulls[map->attnums[i] - 1] || list_member_int(unborn, map->attnums[i] - 1);
+			out.nulls[i] = row.nulls[map->attnums[i] - 1];
 		}
 		tuplestore_putvalues(result->setResult, result->setDesc, out.values, out.nulls);
 		MemoryContextReset(per_row);
@@ -374,11 +312,10 @@ return_members(FunctionCallInfo fcinfo, Reading *reading, bool only_removed)
 		MemoryContext caller = MemoryContextSwitchTo(per_member);
 		Member	   *member = lfirst(cell);
 		Relation	rel = table_open(member->relid, NoLock);
-		bool		is_scanned = only_removed && !OidIsValid(member->successor);	/* by the other half of the plan */
-		TmScan	   *live = is_scanned ? NULL : tm_scan_begin(rel, snapshot);
-		tm_multiset_hash *net = is_scanned ? shared_net(reading, member, rel) : tm_net_since(live->layout, reading->u, snapshot);
+		TmScan	   *live = only_removed ? NULL : tm_scan_begin(rel, snapshot);
+		tm_multiset_hash *net = only_removed ? shared_net(reading, member, rel) : tm_net_since(live->layout, reading->u, snapshot);
 
-		return_rows(reading, member, rel, tm_past_begin(live, net), (ReturnSetInfo *) fcinfo->resultinfo);
+		return_rows(reading, rel, tm_past_begin(live, net), (ReturnSetInfo *) fcinfo->resultinfo);
 		if (live != NULL)
 			tm_scan_end(live);
 		table_close(rel, NoLock);

@@ -31,8 +31,7 @@
 /* It is cached with the layout. */
 typedef struct TmCode
 {
-	List	   *indexes;		/* the OIDs of those that call any */
-	bool		in_index;		/* for the one that is being read */
+	bool		in_indexes;
 	List	   *functions;		/* those in SQL or a procedural language that an index calls */
 
 	/* No invalidation tells of a change to these, so they hold for one transaction. */
@@ -99,7 +98,7 @@ note_function(Oid function, void *arg)
 
 	if (OidIsValid(author_of(function)))
 	{
-		code->in_index = true;
+		code->in_indexes = true;
 		code->functions = list_append_unique_oid(code->functions, function);
 	}
 	return false;
@@ -110,7 +109,7 @@ note_functions(Node *node, TmCode *code)
 {
 	if (node == NULL)
 		return false;
-	code->in_index |= IsA(node, CoerceToDomain);
+	code->in_indexes |= IsA(node, CoerceToDomain);
 	(void) check_functions_in_node(node, note_function, code);
 	return expression_tree_walker(node, note_functions, code);
 }
@@ -124,7 +123,6 @@ note_index(TmCode *code, Oid index)
 
 	if (tuple == NULL)
 		return;
-	code->in_index = false;
 	for (int i = 0; i < lengthof(columns); i++)
 	{
 		bool		isnull;
@@ -133,8 +131,6 @@ note_index(TmCode *code, Oid index)
 		if (!isnull)
 			(void) note_functions(stringToNode(TextDatumGetCString(stored)), code);
 	}
-	if (code->in_index)
-		code->indexes = lappend_oid(code->indexes, index);
 	ReleaseSysCache(tuple);
 }
 
@@ -161,16 +157,10 @@ code_of(Relation rel, TmLayout *layout)
 	return layout->code;
 }
 
-List *
-tm_indexes_with_code(Relation rel, TmLayout *layout)
-{
-	return code_of(rel, layout)->indexes;
-}
-
 bool
 tm_indexes_run_code(Relation rel, TmLayout *layout)
 {
-	return tm_indexes_with_code(rel, layout) != NIL;
+	return code_of(rel, layout)->in_indexes;
 }
 
 /* A role that is no superuser and owns a domain inside a column's type, or else InvalidOid. */

@@ -9,12 +9,22 @@
 #include "access/table.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
+#include "utils/array.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/lsyscache.h"
+#include "utils/timestamp.h"
 
 #include "gate/gate.h"
 #include "rows/image.h"
 
-const char	tm_large_mark[] = "";
+/*
+ * PostgreSQL writes these two, and does not read them.  Rounding to fewer digits
+ * takes the last time that it reads to the first.  The second ends the text of an
+ * interval that has the least number of microseconds.
+ */
+#define END_OF_TIME "294277-01-01 00:00:00"
+#define LEAST_HOURS "-2562047788:00:54.775808"
 
 static void
 malformed(const char *detail)
@@ -81,201 +91,42 @@ tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new)
 	return true;
 }
 
-/* Takes the first of the large values that an image carries.  False if there is none. */
-bool
-tm_next_large_value(TmBytes *values, int32 *id, TmBytes *text)
-{
-	if (values->length < 2 || values->data[0] != 0 || values->data[1] != TM_PREFIX_VALUE)
-		return false;
-	take_bytes(values, 2);
-	*id = take_uvarint(values);
-	*text = take_bytes(values, take_uvarint(values));
-	return true;
-}
-
-/* Takes an image apart.  False if it has no prefix. */
-bool
-tm_widen(TmBytes image, TmWide *wide)
-{
-	int32		id;
-	TmBytes		text;
-
-	if (!tm_is_wide(image))
-		return false;
-	take_bytes(&image, 2);
-	wide->key = take_bytes(&image, take_uvarint(&image));
-	wide->values = image;
-	while (tm_next_large_value(&image, &id, &text))
-		;
-	wide->values.length -= image.length;
-	wide->row = image;
-	if (tm_is_wide(wide->key) || tm_is_wide(wide->row))
-		malformed("An image has two prefixes.");
-	return true;
-}
-
-static void
-take_text_if_carried(TmImageReader *reader)
-{
-	TmBytes		rest = reader->values;
-	int32		id;
-	TmBytes		text;
-
-	if (!tm_next_large_value(&rest, &id, &text) || id != reader->id)
-		return;
-	reader->values = rest;
-	reader->text = text;
-}
-
 bool
 tm_next_column(TmImageReader *reader)
 {
 	int32		previous = reader->id;
-	TmWide		wide;
 
-	if (previous == 0 && unlikely(tm_is_wide(reader->rest)) && tm_widen(reader->rest, &wide))
-	{
-		reader->values = wide.values;
-		reader->rest = wide.row;
-	}
 	if (reader->rest.length == 0)
 		return false;
-	reader->entry.data = reader->rest.data;
-	if (likely(reader->rest.data[0] != 0))
-	{
-		reader->kind = TM_ENTRY_TEXT;
-		reader->id = take_uvarint(&reader->rest);
-		reader->text = take_bytes(&reader->rest, take_uvarint(&reader->rest));
-	}
-	else
-	{
-		reader->kind = take_bytes(&reader->rest, 2).data[1];
-		if (reader->kind != TM_ENTRY_NULL && reader->kind != TM_ENTRY_LARGE)
-			malformed("An entry is of an unknown kind.");
-		reader->id = take_uvarint(&reader->rest);
-		reader->text = (TmBytes) {NULL, 0};
-		if (reader->kind == TM_ENTRY_LARGE)
-			take_text_if_carried(reader);
-	}
+	reader->id = take_uvarint(&reader->rest);
 	if (reader->id <= previous)
 		malformed("Column ids do not rise.");
-	reader->entry.length = reader->rest.data - reader->entry.data;
+	reader->text = take_bytes(&reader->rest, take_uvarint(&reader->rest));
 	return true;
 }
 
-/* An image that is only some values of a row omits every other column, but for the key. */
-static bool
-split_values(TmLayout *layout, TmWide wide, TmBytes *texts)
-{
-	bool		all_known = tm_split_image(layout, wide.key, texts);
-	int32		id;
-	TmBytes		text;
-
-	for (int i = 0; i < layout->ncolumns; i++)
-		if (!layout->columns[i].in_binding)
-			texts[i] = (TmBytes) {tm_large_mark, 0};
-	while (tm_next_large_value(&wide.values, &id, &text))
-	{
-		int			i = 0;
-
-		while (i < layout->ncolumns && layout->columns[i].id != id)
-			i++;
-		if (i < layout->ncolumns)
-			texts[i] = text;
-		else
-			all_known = false;
-	}
-	return all_known;
-}
-
 /*
- * Finds the text of each of the layout's columns.  One with no entry has its
- * birth value, a null has no data, and an omitted value is tm_large_mark.
- * False if the image also has columns that the layout does not.
+ * Finds the text of each of the layout's columns; a null has no data.  False
+ * if the image also has columns that the layout does not.
  */
 bool
 tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts)
 {
 	TmImageReader reader = {.rest = image};
 	bool		all_known = true;
-	TmWide		wide;
 	int			i = 0;
 
-	if (unlikely(tm_is_wide(image)) && tm_widen(image, &wide) && wide.row.length == 0)
-		return split_values(layout, wide, texts);
 	memset(texts, 0, sizeof(TmBytes) * layout->ncolumns);
-	for (int j = 0; layout->has_births && j < layout->ncolumns; j++)
-		texts[j] = layout->columns[j].birth;
 	while (tm_next_column(&reader))
 	{
 		while (i < layout->ncolumns && layout->columns[i].id < reader.id)
 			i++;
 		if (i < layout->ncolumns && layout->columns[i].id == reader.id)
-			texts[i] = reader.kind == TM_ENTRY_LARGE && reader.text.data == NULL ? (TmBytes) {tm_large_mark, 0} : reader.text;
+			texts[i] = reader.text;
 		else
 			all_known = false;
 	}
 	return all_known;
-}
-
-/* Either "layout" says which columns stay, or all stay but "dropped". */
-static bool
-stays(TmLayout *layout, int32 dropped, int32 id)
-{
-	int			low = 0;
-	int			high = layout != NULL ? layout->ncolumns : 0;
-
-	while (low < high)
-	{
-		int			middle = (low + high) / 2;
-
-		if (layout->columns[middle].id == id)
-			return true;
-		if (layout->columns[middle].id < id)
-			low = middle + 1;
-		else
-			high = middle;
-	}
-	return layout == NULL && id != dropped;
-}
-
-static void
-project(StringInfo out, TmBytes image, TmLayout *layout, int32 dropped)
-{
-	TmImageReader reader = {.rest = image};
-	TmWide		wide;
-
-	if (tm_widen(image, &wide))
-	{
-		TmImageReader entries = {.rest = wide.row};
-		bool		stays_wide = wide.row.length == 0;
-		int32		id;
-		TmBytes		text;
-
-		while (tm_next_column(&entries))
-			stays_wide |= entries.kind == TM_ENTRY_LARGE && stays(layout, dropped, entries.id);
-		if (stays_wide)
-			tm_put_key_prefix(out, wide.key);
-		while (stays_wide && tm_next_large_value(&wide.values, &id, &text))
-			if (stays(layout, dropped, id))
-				tm_put_large_value(out, id, text);
-	}
-	while (tm_next_column(&reader))
-		if (stays(layout, dropped, reader.id))
-			appendBinaryStringInfo(out, reader.entry.data, reader.entry.length);
-}
-
-/* Appends an image without the columns that the layout lacks.  The key in its prefix stays as it is. */
-void
-tm_put_projection(StringInfo out, TmLayout *layout, TmBytes image)
-{
-	project(out, image, layout, 0);
-}
-
-void
-tm_put_without_column(StringInfo out, TmBytes image, int32 id)
-{
-	project(out, image, NULL, id);
 }
 
 /*
@@ -334,33 +185,81 @@ tm_parse_integer(TmBytes text, int64 *result)
 	return true;
 }
 
-static inline Datum
-parse_by_type(TmColumn *column, TmBytes text)
-{
-	char	   *string = pnstrdup(text.data, text.length);
-
-	if (column->has_extremes && unlikely(tm_mentions_extreme(string)))
-		return tm_parse_with_extremes(column->type, column->typmod, string);
-	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
-}
-
 /* A domain inside an array, a range or a composite value has its checks run by the input function. */
 static Datum
 parse_in_gate(TmColumn *column, TmBytes text)
 {
 	Relation	rel = table_open(column->checked_in, NoLock);
 	int			gate = tm_enter_code_of(rel);
-	Datum		value = parse_by_type(column, text);
+	Datum		value = InputFunctionCall(&column->input, pnstrdup(text.data, text.length), column->ioparam, column->typmod);
 
 	tm_gate_leave(gate);
 	table_close(rel, NoLock);
 	return value;
 }
 
+/* The part of its text by which an unreadable value of this type is known, or NULL if there is none. */
+static inline const char *
+unreadable_part(Oid type)
+{
+	switch (type)
+	{
+		case TIMESTAMPOID:
+		case TIMESTAMPTZOID:
+		case TIMESTAMPARRAYOID:
+		case TIMESTAMPTZARRAYOID:
+			return END_OF_TIME;
+		case INTERVALOID:
+		case INTERVALARRAYOID:
+			return LEAST_HOURS;
+	}
+	return NULL;
+}
+
+/* For a timestamp or an interval.  The primary has already rounded it. */
+static Datum
+parse_extreme(Oid type, char *string)
+{
+	char	   *part = strstr(string, unreadable_part(type));
+	Oid			input = type == INTERVALOID ? F_INTERVAL_IN : type == TIMESTAMPOID ? F_TIMESTAMP_IN : F_TIMESTAMPTZ_IN;
+	Datum		value;
+
+	if (part == NULL)
+		return OidInputFunctionCall(input, string, type, -1);
+	if (type != INTERVALOID)
+		return TimestampGetDatum(END_TIMESTAMP);
+	strcpy(part, "00:00:00");
+	value = OidInputFunctionCall(input, string, type, -1);
+	DatumGetIntervalP(value)->time = PG_INT64_MIN;
+	return value;
+}
+
+static Datum
+parse_array_of_extremes(Oid element, char *string)
+{
+	ArrayType  *texts = DatumGetArrayTypeP(OidInputFunctionCall(F_ARRAY_IN, string, TEXTOID, -1));
+	Datum	   *values;
+	bool	   *nulls;
+	int			count;
+	int16		length;
+	bool		by_value;
+	char		alignment;
+
+	deconstruct_array(texts, TEXTOID, -1, false, TYPALIGN_INT, &values, &nulls, &count);
+	for (int i = 0; i < count; i++)
+		if (!nulls[i])
+			values[i] = parse_extreme(element, TextDatumGetCString(values[i]));
+	get_typlenbyvalalign(element, &length, &by_value, &alignment);
+	return PointerGetDatum(construct_md_array(values, nulls, ARR_NDIM(texts), ARR_DIMS(texts), ARR_LBOUND(texts),
+											  element, length, by_value, alignment));
+}
+
 Datum
 tm_parse_value(TmColumn *column, TmBytes text)
 {
+	const char *unreadable = unreadable_part(column->type);
 	int64		integer;
+	char	   *string;
 
 	if (column->type == INT8OID && tm_parse_integer(text, &integer))
 		return Int64GetDatum(integer);
@@ -371,5 +270,10 @@ tm_parse_value(TmColumn *column, TmBytes text)
 	/* Functions can nest json more deeply than its input function has stack for. */
 	if (column->type == TEXTOID || column->type == JSONOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
-	return OidIsValid(column->checked_in) ? parse_in_gate(column, text) : parse_by_type(column, text);
+	if (OidIsValid(column->checked_in))
+		return parse_in_gate(column, text);
+	string = pnstrdup(text.data, text.length);
+	if (unreadable != NULL && unlikely(strstr(string, unreadable) != NULL))
+		return type_is_array(column->type) ? parse_array_of_extremes(get_element_type(column->type), string) : parse_extreme(column->type, string);
+	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
 }

@@ -49,14 +49,18 @@ decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 }
 
 static void
-prepare_abort(LogicalDecodingContext *ctx, XLogReaderState *record)
+prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 {
-	xl_xact_parsed_abort abort;
+	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
+	xl_xact_parsed_commit commit;
 
-	if ((XLogRecGetInfo(record) & XLOG_XACT_OPMASK) != XLOG_XACT_ABORT)
-		return;
-	ParseAbortRecord(XLogRecGetInfo(record), (xl_xact_abort *) XLogRecGetData(record), &abort);
-	tm_forget_aborted_catalog_rows(ctx->reorder, XLogRecGetXid(record), &abort);
+	if (operation == XLOG_XACT_COMMIT)
+		tm_forget_replaced_catalog_rows(ctx->reorder, XLogRecGetXid(record));
+	else if (operation == XLOG_XACT_COMMIT_PREPARED)
+	{
+		ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
+		tm_forget_replaced_catalog_rows(ctx->reorder, commit.twophase_xid);
+	}
 }
 
 /*
@@ -68,7 +72,7 @@ static void
 decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
 {
 	if (tm_is_our_decoder(ctx))
-		prepare_abort(ctx, record->record);
+		prepare_commit(ctx, record->record);
 	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
 		record->record->record->record_origin = InvalidRepOriginId;
 	next_decode_transaction(ctx, record);

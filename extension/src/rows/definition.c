@@ -11,7 +11,6 @@
 #include "access/relation.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
-#include "common/base64.h"
 #include "funcapi.h"
 #include "nodes/makefuncs.h"
 #include "utils/builtins.h"
@@ -19,7 +18,6 @@
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
-#include "capture/capture.h"
 #include "rows/image.h"
 #include "rows/registry.h"
 #include "tidemark.h"
@@ -27,28 +25,6 @@
 PG_FUNCTION_INFO_V1(tidemark_definition);
 PG_FUNCTION_INFO_V1(tidemark_definitions);
 PG_FUNCTION_INFO_V1(tidemark_bind);
-
-char *
-tm_to_base64(TmBytes bytes)
-{
-	int			room = pg_b64_enc_len(bytes.length);
-	char	   *base64 = palloc(room + 1);
-
-	base64[pg_b64_encode((void *) bytes.data, bytes.length, base64, room)] = '\0';
-	return base64;
-}
-
-TmBytes
-tm_from_base64(const char *base64)
-{
-	int			room = pg_b64_dec_len(strlen(base64));
-	char	   *bytes = palloc(room);
-	int			length = pg_b64_decode(base64, strlen(base64), (void *) bytes, room);
-
-	if (length < 0)
-		ereport(ERROR, (errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("invalid Base64 in a definition or a schema change")));
-	return (TmBytes) {bytes, length};
-}
 
 /* Do values of this column that compare equal always have the same text? */
 static bool
@@ -111,17 +87,6 @@ put_key(StringInfo json, Relation rel, TmIdentity *identity)
 }
 
 static void
-put_binding(StringInfo json, TmIdentity *identity)
-{
-	ListCell   *cell;
-
-	foreach(cell, identity->binding)
-		appendStringInfo(json, "%s%d", foreach_current_index(cell) > 0 ? ", " : ", \"binding\": [", lfirst_int(cell));
-	if (identity->binding != NIL)
-		appendStringInfoChar(json, ']');
-}
-
-static void
 put_columns(StringInfo json, Relation rel)
 {
 	TmLayout   *layout = tm_require_layout(rel);
@@ -135,8 +100,6 @@ put_columns(StringInfo json, Relation rel)
 		escape_json(json, NameStr(attribute->attname));
 		appendStringInfoString(json, ", \"type\": ");
 		escape_json(json, format_type_with_typemod(attribute->atttypid, attribute->atttypmod));
-		if (layout->columns[i].birth.data != NULL)
-			appendStringInfo(json, ", \"birth\": \"%s\"", tm_to_base64(layout->columns[i].birth));
 		appendStringInfoChar(json, '}');
 	}
 	appendStringInfoChar(json, ']');
@@ -188,7 +151,6 @@ describe(Oid relid)
 		put_columns(&json, rel);
 		appendStringInfo(&json, ", \"last_column_id\": %d", identity->last_column_id);
 		put_key(&json, rel, identity);
-		put_binding(&json, identity);
 		put_parents(&json, rel);
 	}
 	appendStringInfoChar(&json, '}');
@@ -303,8 +265,6 @@ bind_column(TmIdentity *identity, Relation rel, JsonbContainer *column)
 	for (int i = 0; i < identity->natts; i++)
 		if (id <= 0 || identity->column_ids[i] == id)
 			mismatch(rel, psprintf("Column \"%s\" has no id of its own.", name));
-	if (member(column, "birth", jbvString, false) != NULL)
-		tm_add_birth(identity, id, tm_from_base64(string_member(column, "birth")));
 	identity->column_ids[attnum - 1] = id;
 	identity->last_column_id = Max(identity->last_column_id, id);
 }
@@ -317,7 +277,6 @@ bind_columns(TmIdentity *identity, Relation rel, JsonbContainer *definition)
 
 	identity->natts = RelationGetNumberOfAttributes(rel);
 	identity->column_ids = palloc0(sizeof(int32) * identity->natts);
-	identity->births = (TmBytes) {0};
 	identity->last_column_id = Max(identity->last_column_id,
 								   integer_member(definition, "last_column_id", false));
 	for (int i = 0; columns && (column = getIthJsonbValueFromContainer(columns->val.binary.data, i)); i++)
@@ -332,28 +291,6 @@ bind_columns(TmIdentity *identity, Relation rel, JsonbContainer *definition)
 
 		if (!attribute->attisdropped && identity->column_ids[i] == 0)
 			mismatch(rel, psprintf("Column \"%s\" exists only here.", NameStr(attribute->attname)));
-	}
-}
-
-/* The binding is taken on trust, since the index of the primary key may be built here much later. */
-static void
-adopt_binding(TmIdentity *identity, Relation rel, JsonbContainer *definition)
-{
-	JsonbValue *binding = member(definition, "binding", jbvBinary, false);
-	JsonbValue *element;
-
-	identity->binding = NIL;
-	for (int i = 0; binding && (element = getIthJsonbValueFromContainer(binding->val.binary.data, i)); i++)
-	{
-		int32		id = element->type != jbvNumeric ? 0 :
-			DatumGetInt32(DirectFunctionCall1(numeric_int4, NumericGetDatum(element->val.numeric)));
-		bool		known = false;
-
-		for (int j = 0; j < identity->natts; j++)
-			known |= identity->column_ids[j] == id;
-		if (!known || id <= (i > 0 ? llast_int(identity->binding) : 0))
-			mismatch(rel, "Its binding is not a rising list of its columns.");
-		identity->binding = lappend_int(identity->binding, id);
 	}
 }
 
@@ -395,15 +332,12 @@ tm_bind(Jsonb *definition, int64 u)
 									   list_difference_oid(identity->parents, parents)), u);
 	identity->parents = parents;
 	if (!is_sequence)
-	{
 		bind_columns(identity, rel, root);
-		adopt_binding(identity, rel, root);
-	}
 	relation_close(rel, NoLock);
 
 	tm_identity_store(identity);
 	if (!is_sequence)
-		tm_ensure_old_rows(relid);
+		tm_log_old_rows(relid);
 	tm_restore_settings(level);
 	return relid;
 }

@@ -26,20 +26,6 @@
 
 #define MAX_UVARINT_BYTES 5
 
-/* A large value that an image carries. */
-typedef struct Carried
-{
-	int32		id;
-	TmBytes		text;
-} Carried;
-
-/* What will go in front of the image that is being written. */
-typedef struct Prefix
-{
-	bool		needed;			/* the row has a large value */
-	List	   *values;			/* Carried, in rising order of id */
-} Prefix;
-
 /* The last three change how text is quoted or read back. */
 static const char *const fixed_settings[][2] = {
 	{"TimeZone", "UTC"},
@@ -240,113 +226,17 @@ image_text(TmColumn *column, Datum value, bool convert, char *small)
 	return unlikely(convert) ? to_utf8(text) : text;
 }
 
-TmBytes
-tm_text_of(TmColumn *column, Datum value)
-{
-	char		small[MAXDATELEN + 1];
-	TmBytes		text = image_text(column, value, needs_conversion(), small);
-
-	return (TmBytes) {memcpy(palloc(text.length), text.data, text.length), text.length};
-}
-
-/* A column that is NULL needs an entry only if its birth value is not. */
 static inline void
-put_null(StringInfo out, TmColumn *column)
-{
-	if (likely(column->birth.data == NULL))
-		return;
-	reserve(out, 2 + MAX_UVARINT_BYTES);
-	out->data[out->len++] = 0;
-	out->data[out->len++] = TM_ENTRY_NULL;
-	out->len += write_uvarint(out->data + out->len, column->id);
-}
-
-/* Writes a large value's entry.  If the text has no data, the image omits it. */
-static void
-put_large(StringInfo out, Prefix *prefix, TmColumn *column, TmBytes text)
-{
-	Assert(column->separable && (text.data == NULL || text.length > TM_LARGE_ABOVE));
-	appendStringInfoChar(out, 0);
-	appendStringInfoChar(out, TM_ENTRY_LARGE);
-	tm_put_uvarint(out, column->id);
-	prefix->needed = true;
-	if (text.data != NULL)
-	{
-		Carried    *carried = palloc(sizeof(Carried));
-
-		*carried = (Carried) {column->id, text};
-		prefix->values = lappend(prefix->values, carried);
-	}
-}
-
-static inline void
-put_column(StringInfo out, Prefix *prefix, TmColumn *column, Datum value, bool convert)
+put_column(StringInfo out, TmColumn *column, Datum value, bool convert)
 {
 	char		small[MAXDATELEN + 1];
 	TmBytes		text = image_text(column, value, convert, small);
 
-	if (unlikely(column->birth.data != NULL) && tm_bytes_equal(text, column->birth))
-		return;
-	if (unlikely(text.length > TM_LARGE_ABOVE) && column->separable)
-	{
-		put_large(out, prefix, column, text);
-		return;
-	}
 	reserve(out, 2 * MAX_UVARINT_BYTES + text.length);
 	out->len += write_uvarint(out->data + out->len, column->id);
 	out->len += write_uvarint(out->data + out->len, text.length);
 	memcpy(out->data + out->len, text.data, text.length);
 	out->len += text.length;
-}
-
-void
-tm_put_key(StringInfo out, TmLayout *layout, TmRow row)
-{
-	bool		convert = needs_conversion();
-
-	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-		if (column->in_binding && !row.nulls[column->index])
-			put_column(out, NULL, column, row.values[column->index], convert);
-}
-
-void
-tm_put_key_prefix(StringInfo out, TmBytes key)
-{
-	appendStringInfoChar(out, 0);
-	appendStringInfoChar(out, TM_PREFIX_KEY);
-	tm_put_uvarint(out, key.length);
-	appendBinaryStringInfoNT(out, key.data, key.length);
-}
-
-void
-tm_put_large_value(StringInfo out, int32 id, TmBytes text)
-{
-	appendStringInfoChar(out, 0);
-	appendStringInfoChar(out, TM_PREFIX_VALUE);
-	tm_put_uvarint(out, id);
-	tm_put_uvarint(out, text.length);
-	appendBinaryStringInfoNT(out, text.data, text.length);
-}
-
-/* Puts the prefix in front of the entries that begin at "start".  Gives how far they had to move. */
-static int
-insert_prefix(StringInfo out, int start, Prefix *prefix, TmLayout *layout, TmRow row)
-{
-	int			length = out->len - start;
-	char	   *entries = memcpy(palloc(length), out->data + start, length);
-	StringInfoData key;
-	ListCell   *cell;
-
-	initStringInfo(&key);
-	tm_put_key(&key, layout, row);
-	out->len = start;
-	tm_put_key_prefix(out, (TmBytes) {key.data, key.len});
-	foreach(cell, prefix->values)
-		tm_put_large_value(out, ((Carried *) lfirst(cell))->id, ((Carried *) lfirst(cell))->text);
-	appendBinaryStringInfoNT(out, entries, length);
-	pfree(key.data);
-	pfree(entries);
-	return out->len - length - start;
 }
 
 /* A change to a column without an id would be lost in silence. */
@@ -364,34 +254,16 @@ check_strays(TmLayout *layout, TmRow row)
 					 errdetail("It was added by a schema change that Tidemark did not see.")));
 }
 
-/* If "like" is given, a column that it omits is taken to be large, and is not read.  Gives the length of the prefix. */
-static inline int
-put_image(StringInfo out, TmLayout *layout, TmRow row, const TmBytes *like)
-{
-	bool		convert = needs_conversion();
-	int			start = out->len;
-	Prefix		prefix = {0};
-
-	Assert(!layout->needs_settings || settings_are_fixed());
-	for (int i = 0; i < layout->ncolumns; i++)
-	{
-		TmColumn   *column = &layout->columns[i];
-
-		if (row.nulls[column->index])
-			put_null(out, column);
-		else if (like != NULL && tm_is_large_mark(like[i]) && column->separable)
-			put_large(out, &prefix, column, (TmBytes) {NULL, 0});
-		else
-			put_column(out, &prefix, column, row.values[column->index], convert);
-	}
-	return unlikely(prefix.needed) ? insert_prefix(out, start, &prefix, layout, row) : 0;
-}
-
 /* Columns that have no id yet are left out. */
 void
 tm_put_image(StringInfo out, TmLayout *layout, TmRow row)
 {
-	put_image(out, layout, row, NULL);
+	bool		convert = needs_conversion();
+
+	Assert(!layout->needs_settings || settings_are_fixed());
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (!row.nulls[column->index])
+			put_column(out, column, row.values[column->index], convert);
 }
 
 /* The most that tm_put_image could append.  It holds only one value's text at a time. */
@@ -406,10 +278,7 @@ tm_image_size(TmLayout *layout, TmRow row)
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 	{
 		if (!row.nulls[column->index])
-			size += (column->in_binding ? 2 : 1) *
-				(4 * MAX_UVARINT_BYTES + (uint64) image_text(column, row.values[column->index], needs_conversion(), small).length);
-		else if (column->birth.data != NULL)
-			size += 2 + MAX_UVARINT_BYTES;
+			size += 2 * MAX_UVARINT_BYTES + image_text(column, row.values[column->index], needs_conversion(), small).length;
 		MemoryContextReset(per_value);
 	}
 	MemoryContextSwitchTo(caller);
@@ -427,25 +296,11 @@ tm_value_reads_back(TmColumn *column, Datum value)
 	return tm_bytes_equal(text, image_text(column, tm_parse_value(column, text), needs_conversion(), small[1]));
 }
 
-/* Of a large value that the image omits, this checks only that the row has one.  Only a scan proves its text again. */
 bool
 tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch)
 {
-	TmWide		wide;
-
 	resetStringInfo(scratch);
-	if (unlikely(tm_is_wide(image)) && tm_widen(image, &wide))
-	{
-		TmBytes    *texts = palloc(sizeof(TmBytes) * layout->ncolumns);
-		int			prefix_length;
-
-		tm_split_image(layout, image, texts);
-		prefix_length = put_image(scratch, layout, row, texts);
-		if (wide.row.length == 0)
-			scratch->len = prefix_length;
-	}
-	else
-		tm_put_image(scratch, layout, row);
+	tm_put_image(scratch, layout, row);
 	return tm_bytes_equal(image, (TmBytes) {scratch->data, scratch->len});
 }
 
@@ -478,85 +333,6 @@ is_unlogged(TmColumn *column, Datum value)
 	return column->typlen == -1 && VARATT_IS_EXTERNAL_ONDISK(DatumGetPointer(value));
 }
 
-static inline bool
-is_unchanged(TmColumn *column, const TmRow *old, const TmRow *new)
-{
-	int			at = column->index;
-
-	return old != NULL && new != NULL && !old->nulls[at] && !new->nulls[at] &&
-		(is_unlogged(column, new->values[at]) || datumIsEqual(new->values[at], old->values[at], column->byval, column->typlen));
-}
-
-static void
-lacks_value(TmLayout *layout, TmColumn *column)
-{
-	ereport(ERROR,
-			(errcode(ERRCODE_TM_BROKEN_STREAM),
-			 errmsg("the log lacks a value of column %d of replicated table " INT64_FORMAT, column->id, layout->id)));
-}
-
-/* Most values are so short that their header is one byte.  A TOAST pointer's is too. */
-static inline bool
-is_stored_long(TmColumn *column, Datum value)
-{
-	return column->typlen == -1 && (!VARATT_IS_SHORT(DatumGetPointer(value)) || VARATT_IS_EXTERNAL(DatumGetPointer(value)));
-}
-
-/*
- * Writes the entry of an old value, which is not null.  It is omitted if it is
- * large, and the update leaves both it and the key alone.  Where the primary
- * could tell all that, the log has only the value's TOAST pointer.
- */
-static inline void
-put_old_column(StringInfo out, Prefix *prefix, TmLayout *layout, TmColumn *column, const TmRow *old, const TmRow *new, bool convert)
-{
-	Datum		value = old->values[column->index];
-	int			carried = list_length(prefix->values);
-
-	if (unlikely(is_stored_long(column, value)))
-	{
-		/* Many applications assign every column.  PostgreSQL then stores a value again, but it has not changed. */
-		if (column->separable && new != NULL && !new->nulls[column->index] && !is_unlogged(column, value) &&
-			!is_unchanged(column, old, new) && datum_image_eq(value, new->values[column->index], false, -1))
-			new->values[column->index] = value;
-		if (tm_may_omit_value(layout, column, value) && is_unchanged(column, old, new) &&
-			(is_unlogged(column, value) || tm_keeps_binding(layout, *old, *new)))
-		{
-			put_large(out, prefix, column, (TmBytes) {NULL, 0});
-			return;
-		}
-		if (is_unlogged(column, value))
-			lacks_value(layout, column);
-	}
-	put_column(out, prefix, column, value, convert);
-	if (unlikely(list_length(prefix->values) > carried) && is_unchanged(column, old, new) && tm_keeps_binding(layout, *old, *new))
-		prefix->values = list_delete_last(prefix->values);
-}
-
-/* For an entry that was copied from the old image: if it is large, the new image carries it if the old one does. */
-static void
-copy_large(Prefix *new, Prefix *old, TmColumn *column, const char *entry, int length)
-{
-	ListCell   *cell;
-
-	if (length < 2 || entry[0] != 0 || entry[1] != TM_ENTRY_LARGE)
-		return;
-	new->needed = true;
-	foreach(cell, old->values)
-		if (((Carried *) lfirst(cell))->id == column->id)
-			new->values = lappend(new->values, lfirst(cell));
-}
-
-/* The new row, with the old row's value for any column of the key that the log has only there. */
-static TmRow
-row_with_key(TmLayout *layout, const TmRow *old, TmRow new)
-{
-	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-		if (column->in_binding && is_unchanged(column, old, &new))
-			new.values[column->index] = old->values[column->index];
-	return new;
-}
-
 /*
  * Appends a change from the WAL as a pair of optional images.  A column that
  * did not change is copied from the old image, and not encoded again.
@@ -568,8 +344,6 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 	bool		convert = needs_conversion();
 	int			start = out->len;
 	int			shift = 0;
-	Prefix		old_prefix = {0};
-	Prefix		new_prefix = {0};
 
 	Assert(old != NULL || new != NULL);
 	Assert(!layout->needs_settings || settings_are_fixed());
@@ -582,15 +356,11 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 			TmColumn   *column = &layout->columns[i];
 
 			offsets[i] = out->len;
-			if (old->nulls[column->index])
-				put_null(out, column);
-			else
-				put_old_column(out, &old_prefix, layout, column, old, new, convert);
+			if (!old->nulls[column->index])
+				put_column(out, column, old->values[column->index], convert);
 		}
 		offsets[layout->ncolumns] = out->len;
-		if (unlikely(old_prefix.needed))
-			shift = insert_prefix(out, start + 1, &old_prefix, layout, *old);
-		shift += close_optional(out, start);
+		shift = close_optional(out, start);
 	}
 
 	start = out->len;
@@ -604,23 +374,24 @@ tm_put_logged_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmR
 		Datum		value = new->values[column->index];
 
 		if (new->nulls[column->index])
-			put_null(out, column);
-		else if (is_unchanged(column, old, new))
+			continue;
+		if (old != NULL && !old->nulls[column->index] &&
+			(is_unlogged(column, value) ||
+			 datumIsEqual(value, old->values[column->index], column->byval, column->typlen)))
 		{
 			int			length = offsets[i + 1] - offsets[i];
 
 			reserve(out, length);
 			memcpy(out->data + out->len, out->data + offsets[i] + shift, length);
-			if (unlikely(old_prefix.needed))
-				copy_large(&new_prefix, &old_prefix, column, out->data + out->len, length);
 			out->len += length;
 		}
 		else if (is_unlogged(column, value))
-			lacks_value(layout, column);
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_BROKEN_STREAM),
+					 errmsg("the log lacks a value of column %d of replicated table " INT64_FORMAT,
+							column->id, layout->id)));
 		else
-			put_column(out, &new_prefix, column, value, convert);
+			put_column(out, column, value, convert);
 	}
-	if (unlikely(new_prefix.needed))
-		insert_prefix(out, start + 1, &new_prefix, layout, row_with_key(layout, old, *new));
 	close_optional(out, start);
 }

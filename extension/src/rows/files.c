@@ -21,15 +21,10 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/files.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
-#include "schema/schema.h"
 #include "tidemark.h"
-
-PG_FUNCTION_INFO_V1(tidemark_suspend_indexes);
-PG_FUNCTION_INFO_V1(tidemark_resume_indexes);
 
 /* A rebuild would bring an invalid index to life, or fail for the reason that it did. */
 static bool
@@ -84,32 +79,25 @@ holds_old_rows(Relation rel, TmBytes delta)
 	return holds;
 }
 
-/* As in any delta, neither a deferrable constraint nor a unique index that calls an application's function is checked. */
-static void
-build_indexes(Relation rel, List *indexes)
+/* Deferrable constraints are not checked, as in any delta. */
+void
+tm_build_indexes(Relation rel)
 {
 	ReindexParams options = {0};
 	int			gate = tm_enter_code_of(rel);
-	List	   *lenient = tm_layout(rel) ? list_copy(tm_indexes_with_code(rel, tm_layout(rel))) : NIL;
 	ListCell   *cell;
 
-	foreach(cell, indexes)
+	CommandCounterIncrement();
+	foreach(cell, RelationGetIndexList(rel))
 	{
 		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
-		bool		unchecked = !index->rd_index->indimmediate || list_member_oid(lenient, lfirst_oid(cell));
+		bool		unchecked = !index->rd_index->indimmediate;
 
 		index_close(index, NoLock);
 		tm_reindex_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence, &options);
 		CommandCounterIncrement();
 	}
 	tm_gate_leave(gate);
-}
-
-void
-tm_build_indexes(Relation rel)
-{
-	CommandCounterIncrement();
-	build_indexes(rel, RelationGetIndexList(rel));
 }
 
 static void
@@ -127,65 +115,15 @@ renew_files(Relation rel)
 	tm_build_indexes(rel);
 }
 
-void
-tm_discard_all_rows(Relation rel)
-{
-	if (RelationGetNumberOfBlocks(rel) == 0)
-		return;
-	renew_files(rel);
-	pgstat_count_truncate(rel);
-}
-
 bool
 tm_discard_old_rows(Relation rel, TmBytes delta)
 {
 	if (has_invalid_index(rel) || !holds_old_rows(rel, delta))
 		return false;
-	tm_discard_all_rows(rel);
-	return true;
-}
-
-/* While a new generation is being loaded, its indexes are neither used nor kept up.  The same transaction resumes them. */
-Datum
-tidemark_suspend_indexes(PG_FUNCTION_ARGS)
-{
-	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessExclusiveLock);
-	ListCell   *cell;
-
-	foreach(cell, RelationGetIndexList(rel))
-		tm_set_index_state(lfirst_oid(cell), (TmIndexState) {0});
-	table_close(rel, NoLock);
-	PG_RETURN_VOID();
-}
-
-/* Sync points wait for this.  So a large table gets only its primary key, which apply needs, and the rest in the background. */
-Datum
-tidemark_resume_indexes(PG_FUNCTION_ARGS)
-{
-	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessExclusiveLock);
-	TmNamedTable named = {rel, PG_GETARG_INT64(0)};
-	ErrorContextCallback context = {error_context_stack, tm_name_table, &named};
-	bool		is_large = tm_is_too_large_to_read(rel);
-	ListCell   *cell;
-
-	error_context_stack = &context;
-	foreach(cell, RelationGetIndexList(rel))
+	if (RelationGetNumberOfBlocks(rel) > 0)
 	{
-		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
-		bool		can_wait = is_large && !index->rd_index->indisprimary;
-
-		index_close(index, NoLock);
-		if (can_wait)
-			tm_mark_unbuilt(lfirst_oid(cell));
-		else
-		{
-			build_indexes(rel, list_make1_oid(lfirst_oid(cell)));
-
-			/* A build that does not check its constraint leaves the index as invalid as it was. */
-			tm_set_index_state(lfirst_oid(cell), (TmIndexState) {.ready = true,.valid = true});
-		}
+		renew_files(rel);
+		pgstat_count_truncate(rel);
 	}
-	error_context_stack = context.previous;
-	table_close(rel, NoLock);
-	PG_RETURN_VOID();
+	return true;
 }

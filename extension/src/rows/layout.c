@@ -12,23 +12,15 @@
 #include "access/transam.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
-#include "miscadmin.h"
 #include "utils/hsearch.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
-#include "utils/typcache.h"
 
 #include "rows/image.h"
 #include "rows/registry.h"
 #include "tidemark.h"
-
-/* How many times longer than its stored form a value's text can be. */
-#define PLAIN_GROWTH	32
-#define ENUM_GROWTH		64		/* four bytes stand for a label */
-#define HOLDER_GROWTH	128		/* a null element takes one bit */
-#define NUMBER_GROWTH	16384	/* ten bytes hold 1e131071 */
 
 typedef struct LayoutEntry
 {
@@ -123,47 +115,11 @@ is_doubtful(Oid type)
 }
 
 /*
- * Each array, range or composite value may double the quotes of what it holds.
- * A type that we do not know is taken to be no worse than a number.
- */
-static double
-growth_of(Oid type)
-{
-	double		inner = 0;
-
-	check_stack_depth();
-	type = getBaseType(type);
-	if (type_is_enum(type))
-		return ENUM_GROWTH;
-	if (type_is_multirange(type))
-		return growth_of(get_multirange_range(type));
-	if (type_is_range(type))
-		inner = growth_of(get_range_subtype(type));
-	else if (type_is_array(type))
-		inner = growth_of(get_element_type(type));
-	else if (type_is_rowtype(type))
-	{
-		TupleDesc	fields = lookup_rowtype_tupdesc_copy(type, -1);
-
-		for (int i = 0; i < fields->natts; i++)
-		{
-			double		field = TupleDescAttr(fields, i)->attisdropped ? 0 : growth_of(TupleDescAttr(fields, i)->atttypid);
-
-			inner = Max(inner, field);
-		}
-		FreeTupleDesc(fields);
-	}
-	else
-		return type == NUMERICOID || type == JSONBOID || type >= FirstNormalObjectId || is_doubtful(type) ? NUMBER_GROWTH : PLAIN_GROWTH;
-	return Max(2 * inner, HOLDER_GROWTH);
-}
-
-/*
  * A domain is read as its base type.  The primary has accepted the value, and
  * a check that is NOT VALID or depends on the time could refuse it here.
  */
-void
-tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory)
+static void
+describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext memory)
 {
 	Oid			function;
 	bool		is_varlena;
@@ -174,7 +130,6 @@ tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext 
 	column->type = getBaseTypeAndTypmod(attribute->atttypid, &column->typmod);
 	column->typlen = attribute->attlen;
 	column->byval = attribute->attbyval;
-	column->growth = growth_of(column->type);
 	getTypeInputInfo(column->type, &function, &column->ioparam);
 	fmgr_info_cxt(function, &column->input, memory);
 	getTypeOutputInfo(column->type, &function, &is_varlena);
@@ -183,21 +138,8 @@ tm_describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext 
 	{
 		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
 			column->checked_in = attribute->attrelid;
-		column->has_extremes |= tm_has_extremes(lfirst_oid(cell));
 		column->doubtful |= is_doubtful(lfirst_oid(cell));
 	}
-}
-
-static void
-take_births(TmLayout *layout, TmBytes births)
-{
-	TmImageReader reader = {.rest = {memcpy(palloc(births.length), births.data, births.length), births.length}};
-
-	while (tm_next_column(&reader))
-		for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-			if (column->id == reader.id)
-				column->birth = reader.text;
-	layout->has_births = births.length > 0;
 }
 
 /* The layout has a memory context of its own, below the current one. */
@@ -218,10 +160,6 @@ build(Relation rel)
 	caller = MemoryContextSwitchTo(memory);
 	layout = palloc0(sizeof(TmLayout));
 	layout->id = identity->id;
-	layout->since = identity->since;
-	layout->is_set_aside = tm_holds_files_set_aside(identity->relid);
-	layout->relid = RelationGetRelid(rel);
-	layout->has_binding = identity->binding != NIL;
 	layout->columns = palloc0(sizeof(TmColumn) * desc->natts);
 	for (int i = 0; i < desc->natts; i++)
 	{
@@ -234,25 +172,12 @@ build(Relation rel)
 		}
 		layout->columns[layout->ncolumns].id = identity->column_ids[i];
 		layout->columns[layout->ncolumns].not_null = tm_has_no_nulls(desc, i);
-		tm_describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
+		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}
-
-	for (TmColumn *column = layout->columns; layout->has_binding && column < layout->columns + layout->ncolumns; column++)
-	{
-		column->in_binding = list_member_int(identity->binding, column->id);
-		column->separable = !column->in_binding;
-		column->large_if_stored_above = tm_large_if_stored_above(column);
-	}
-
-	/* A number has under 148,000 digits, and a table at most 1,600 columns. */
-	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
-		if (column->typlen == -1 && column->type != NUMERICOID)
-			layout->most_growth = Max(layout->most_growth, column->growth);
 	qsort(layout->columns, layout->ncolumns, sizeof(TmColumn), compare_ids);
 	for (int i = 0; i < layout->ncolumns; i++)
 		Assert(layout->columns[i].id > (i > 0 ? layout->columns[i - 1].id : 0) && layout->columns[i].id <= identity->last_column_id);
-	take_births(layout, identity->births);
 	MemoryContextSwitchTo(caller);
 	return layout;
 }
@@ -305,7 +230,7 @@ open_if_identical(Oid relid, int64 id, LOCKMODE lockmode)
 	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, lockmode) : NULL;
 	TmLayout   *layout = rel ? tm_layout(rel) : NULL;
 
-	if (layout != NULL && layout->id == id && (lockmode == AccessShareLock || !layout->is_set_aside))
+	if (layout != NULL && layout->id == id)
 		return rel;
 	if (rel != NULL)
 		relation_close(rel, lockmode);
@@ -313,23 +238,13 @@ open_if_identical(Oid relid, int64 id, LOCKMODE lockmode)
 }
 
 Relation
-tm_open_by_id(int64 id, LOCKMODE lockmode)
+tm_open_table(int64 id, LOCKMODE lockmode)
 {
 	RelidEntry *hint = relids ? hash_search(relids, &id, HASH_FIND, NULL) : NULL;
 	Relation	rel = hint ? open_if_identical(hint->relid, id, lockmode) : NULL;
 
 	if (rel == NULL)
 		rel = open_if_identical(tm_table_relid(id), id, lockmode);
-	if (rel == NULL && lockmode == AccessShareLock)
-		rel = open_if_identical(tm_set_aside_relid(id), id, lockmode);
-	return rel;
-}
-
-Relation
-tm_open_table(int64 id, LOCKMODE lockmode)
-{
-	Relation	rel = tm_open_by_id(id, lockmode);
-
 	if (rel == NULL)
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_TABLE),

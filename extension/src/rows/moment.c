@@ -158,9 +158,9 @@ tm_check_quarantine(int64 table_id, int64 u)
 			ereport(ERROR,
 					(errcode(ERRCODE_TM_DIVERGED),
 					 errmsg("cannot read at U = " INT64_FORMAT ", because the table is in quarantine", u),
-					 always ? errdetail("Its rows on this server are not those that were replicated, or a rejoin has yet to compare them with the primary's.") :
+					 always ? errdetail("Its rows on this server are not those that were replicated.") :
 					 errdetail("Its history below U = " INT64_FORMAT " is damaged.", entry->below_u),
-					 always ? errhint("Run \"tidemark repair\". After a rejoin, wait until \"tidemark status\" no longer names the table.") :
+					 always ? errhint("Run \"tidemark repair\".") :
 					 errhint("Read at a later sync point, or use \"tidemark restore\".")));
 	}
 	systable_endscan(scan);

@@ -7,8 +7,6 @@
  */
 #include "postgres.h"
 
-#include "access/table.h"
-#include "catalog/pg_type.h"
 #include "miscadmin.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
@@ -18,7 +16,6 @@
 #include "rows/history.h"
 #include "rows/past.h"
 #include "rows/registry.h"
-#include "schema/schema.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_images_at);
@@ -27,7 +24,6 @@ typedef struct Tally
 {
 	TmLayout   *layout;
 	tm_multiset_hash *net;
-	tm_multiset_hash *parts;	/* of the images that have large values */
 	TmBytes    *texts;
 	StringInfoData trimmed;
 	int32		key_id;			/* of the column that must be "key", or 0 */
@@ -61,30 +57,22 @@ has_other_key(Tally *tally, TmBytes image)
 static void
 count_image(Tally *tally, TmBytes image, int count)
 {
-	TmWide		wide;
-
-	/* All parts of a row must be counted or none, so only what its key shows can rule it out. */
-	if (tally->key_id != 0 && has_other_key(tally, tm_widen(image, &wide) ? wide.key : image))
+	if (tally->key_id != 0 && has_other_key(tally, image))
 		return;
 	if (!tm_split_image(tally->layout, image, tally->texts))
 	{
 		resetStringInfo(&tally->trimmed);
-		tm_put_projection(&tally->trimmed, tally->layout, image);
+		for (int i = 0; i < tally->layout->ncolumns; i++)
+		{
+			if (tally->texts[i].data == NULL)
+				continue;
+			tm_put_uvarint(&tally->trimmed, tally->layout->columns[i].id);
+			tm_put_uvarint(&tally->trimmed, tally->texts[i].length);
+			appendBinaryStringInfo(&tally->trimmed, tally->texts[i].data, tally->texts[i].length);
+		}
 		image = (TmBytes) {tally->trimmed.data, tally->trimmed.len};
 	}
-	if (tm_widen(image, &wide))
-		tm_count_parts(tally->parts, wide, count);
-	else
-		tm_multiset_add(tally->net, image, count);
-}
-
-static void
-count_joined(void *arg, TmBytes image, int count)
-{
-	Tally	   *tally = arg;
-
-	if (tally->key_id == 0 || !has_other_key(tally, image))
-		tm_multiset_add(tally->net, image, count);
+	tm_multiset_add(tally->net, image, count);
 }
 
 static void
@@ -103,29 +91,6 @@ count_delta(const char *data, int length, void *tally)
 	}
 }
 
-/*
- * The history of a table that has lost a column since u begins under its former
- * ids.  count_image takes that column out, as it does for any that the table lacks.
- */
-static void
-count_former_ids(Tally *tally, int64 u, Snapshot snapshot)
-{
-	TmArgument	args[] = {{INT8OID, Int64GetDatum(tally->layout->id)}, {INT8OID, Int64GetDatum(u)}};
-	Datum		found = tm_query("SELECT ARRAY(SELECT table_id FROM tidemark.discarded_tables"
-								 " WHERE table_id = ANY ((SELECT tidemark.lineage($1))::bigint[]) AND u > $2 AND kept)", true, lengthof(args), args);
-	Datum	   *ids;
-	int			count;
-
-	/* Those records are pruned with history, which the reader's snapshot may still show. */
-	UnregisterSnapshot(tm_fresh_snapshot(u));
-	deconstruct_array(DatumGetArrayTypeP(found), INT8OID, sizeof(int64), FLOAT8PASSBYVAL, TYPALIGN_DOUBLE, &ids, NULL, &count);
-	for (int i = 0; i < count; i++)
-	{
-		tm_check_quarantine(DatumGetInt64(ids[i]), u);
-		tm_read_history(DatumGetInt64(ids[i]), u, snapshot, count_delta, tally);
-	}
-}
-
 tm_multiset_hash *
 tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot)
 {
@@ -137,22 +102,14 @@ tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, i
 {
 	char		digits[MAXINT8LEN + 1];
 	Tally		tally = {.layout = layout,.key = {digits, pg_lltoa(key, digits)}};
-	MemoryContext for_parts = AllocSetContextCreate(CurrentMemoryContext, "tidemark parts", ALLOCSET_DEFAULT_SIZES);
-	Relation	rel = table_open(layout->relid, NoLock);
 
 	for (int i = 0; i < layout->ncolumns; i++)
 		if (layout->columns[i].index == attnum - 1)
 			tally.key_id = layout->columns[i].id;
 	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
-	tally.parts = tm_multiset_create(for_parts, 16, NULL);
 	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
 	initStringInfo(&tally.trimmed);
-	if (layout->since > u)
-		count_former_ids(&tally, u, snapshot);
 	tm_read_history(layout->id, u, snapshot, count_delta, &tally);
-	tm_join_parts(tally.parts, rel, layout->id, snapshot, count_joined, &tally);
-	table_close(rel, NoLock);
-	MemoryContextDelete(for_parts);
 	return tally.net;
 }
 

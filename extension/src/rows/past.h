@@ -24,23 +24,6 @@ extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapsh
 /* The same, but it may leave out images that have another integer in a column. */
 extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
 
-/*
- * past_values.c.  History's images that have a prefix are first counted in a
- * set of parts.  Joining those then counts the whole images that they stand for.
- * "rel" is NULL if the table has been dropped.
- */
-typedef void (*TmImageCounter) (void *arg, TmBytes image, int count);
-extern void tm_count_parts(tm_multiset_hash *parts, TmWide wide, int count);
-extern void tm_join_parts(tm_multiset_hash *parts, Relation rel, int64 table_id, Snapshot snapshot, TmImageCounter count, void *arg);
-
-/*
- * young.c.  The indexes (attnum - 1) of the columns that were added with a birth
- * value after batch u.  And the attnums of a relation's columns that may be so for
- * it or a descendant, at some sync point that can still be read.
- */
-extern List *tm_columns_born_since(TmLayout *layout, int64 u);
-extern List *tm_young_columns(Oid relid);
-
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
 {

@@ -40,7 +40,6 @@
 #include "utils/syscache.h"
 
 #include "rows/decoders.h"
-#include "rows/past.h"
 #include "rows/registry.h"
 #include "tidemark.h"
 
@@ -158,26 +157,20 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 	ParseState *state = make_parsestate(NULL);
 	char	   *key_column = key_attnum == InvalidAttrNumber ? "NULL" :
 		quote_literal_cstr(NameStr(TupleDescAttr(RelationGetDescr(rel), key_attnum - 1)->attname));
-	List	   *young = tm_young_columns(RelationGetRelid(rel));
 	StringInfoData columns;
-	StringInfoData live_columns;
 
 	initStringInfo(&columns);
-	initStringInfo(&live_columns);
 	for (int i = 0; i < RelationGetNumberOfAttributes(rel); i++)
 	{
 		Form_pg_attribute column = TupleDescAttr(RelationGetDescr(rel), i);
-		const char *name = column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname));
 
-		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "", name);
-		if (list_member_int(young, i + 1))
-			name = psprintf("tidemark.at_column(%s, 0::bigint, tableoid, %s::pg_catalog.name)", name, quote_literal_cstr(NameStr(column->attname)));
-		appendStringInfo(&live_columns, "%s%s", i > 0 ? ", " : "", name);
+		appendStringInfo(&columns, "%s%s", i > 0 ? ", " : "",
+						 column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname)));
 	}
 	state->p_sourcetext =
 		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s::pg_catalog.name, NULL::bigint) "
 				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s::pg_catalog.name, NULL::bigint)",
-				 live_columns.data, table, table, site, key_column, columns.data, table, site, key_column);
+				 columns.data, table, table, site, key_column, columns.data, table, site, key_column);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
@@ -218,11 +211,7 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		Query	   *both = parse_union(rel, ++*sites, attnum);
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
-		ListCell   *cell;
 
-		foreach(cell, live->targetList)
-			if (IsA(lfirst_node(TargetEntry, cell)->expr, FuncExpr))
-				pass_arguments(live, (Node *) lfirst_node(TargetEntry, cell)->expr, lsecond(call->args), NULL);
 		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
 		pass_arguments(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
 					   lsecond(call->args), key);
@@ -269,5 +258,5 @@ tm_rows_init(void)
 	next_planner = planner_hook;
 	planner_hook = plan;
 	tm_decoders_init();
-	tm_fields_init();
+	tm_publications_init();
 }

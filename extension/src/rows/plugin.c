@@ -5,10 +5,6 @@
  * Records gather in one buffer across transactions, and leave at a mark or
  * when it is full.  The reader can use nothing before the next mark anyway,
  * and a write for each row would cost more than decoding the row does.
- *
- * With the option "stream", PostgreSQL hands over a large transaction in blocks
- * while it is still open.  The same callbacks encode those.  Such records have
- * messages to themselves, and so has the commit or the abort that follows.
  */
 #include "postgres.h"
 
@@ -25,13 +21,11 @@
 #include "replication/walsender_private.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
-#include "utils/inval.h"
 #include "utils/memutils.h"
 #include "utils/pg_lsn.h"
 #include "utils/rel.h"
 #include "utils/wait_event.h"
 
-#include "capture/capture.h"
 #include "rows/continuity.h"
 #include "rows/decoders.h"
 #include "rows/image.h"
@@ -50,8 +44,6 @@
 #define RECORD_ROW		'R'
 #define RECORD_SCHEMA	'S'
 #define RECORD_MARK		'M'
-#define RECORD_COMMIT	'C'
-#define RECORD_ABORT	'A'
 
 extern PGDLLEXPORT void _PG_output_plugin_init(OutputPluginCallbacks *callbacks);
 
@@ -60,13 +52,8 @@ typedef struct Decoder
 	bool		eager;			/* send at each commit too */
 	XLogRecPtr	unproven_from;	/* until nothing after it can be skipped */
 	int			settings_level; /* to restore at the end, or 0 */
-	int64	   *tables;			/* if set, the only tables whose rows are wanted; ends with 0 */
 	StringInfoData records;		/* not sent yet */
 	bool		began;			/* records has this transaction's B */
-	bool		may_stream;		/* the reader takes open transactions */
-	XLogRecPtr	open_at;		/* within a block, where the present change lies */
-	TransactionId open_subxid;	/* that made the changes since the last B, if known */
-	int			whole_length;	/* of records, up to the last change that was finished */
 	uint32		changes;
 	MemoryContext per_change;
 	Datum		values[2][MaxTupleAttributeNumber];
@@ -97,7 +84,6 @@ send_records(LogicalDecodingContext *ctx)
 	OutputPluginWrite(ctx, true);
 	empty_buffer(ctx->out);
 	decoder->began = false;
-	decoder->whole_length = 0;
 }
 
 static void
@@ -111,15 +97,6 @@ require_timestamp(ReorderBufferTXN *txn)
 				 errhint("The server may have run without Tidemark loaded. The node must be copied again.")));
 }
 
-static void
-put_transaction(StringInfo out, char type, int64 timestamp, XLogRecPtr lsn, TransactionId xid)
-{
-	pq_sendbyte(out, type);
-	pq_sendint64(out, timestamp);
-	pq_sendint64(out, lsn);
-	pq_sendint32(out, xid);
-}
-
 /* Starts a record of a transaction, in a new message if this one is full. */
 static StringInfo
 start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
@@ -128,41 +105,20 @@ start_record(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, char type)
 	StringInfo	out = &decoder->records;
 
 	Assert(type == RECORD_ROW || type == RECORD_SCHEMA);
-	Assert(txn->final_lsn != InvalidXLogRecPtr || decoder->open_at != InvalidXLogRecPtr);
+	Assert(txn->final_lsn != InvalidXLogRecPtr);	/* only what has committed is sent */
 	if (out->len >= MESSAGE_TARGET)
 		send_records(ctx);
-	if (!decoder->began && decoder->open_at != InvalidXLogRecPtr)
-		put_transaction(out, RECORD_BEGIN, 0, decoder->open_at, txn->xid);
-	else if (!decoder->began)
+	if (!decoder->began)
 	{
 		require_timestamp(txn);
-		put_transaction(out, RECORD_BEGIN, txn->xact_time.commit_time + TM_EPOCH_OFFSET, txn->final_lsn, txn->xid);
+		pq_sendbyte(out, RECORD_BEGIN);
+		pq_sendint64(out, txn->xact_time.commit_time + TM_EPOCH_OFFSET);
+		pq_sendint64(out, txn->final_lsn);
+		pq_sendint32(out, txn->xid);
+		decoder->began = true;
 	}
-	decoder->began = true;
 	pq_sendbyte(out, type);
 	return out;
-}
-
-/* Reads a list of ids that commas divide. */
-static int64 *
-read_table_ids(char *list)
-{
-	int64	   *ids = palloc0(sizeof(int64) * (strlen(list) + 1));
-	int			count = 0;
-	char	   *rest;
-
-	for (char *id = strtok_r(pstrdup(list), ",", &rest); id != NULL; id = strtok_r(NULL, ",", &rest))
-		ids[count++] = pg_strtoint64(id);
-	return ids;
-}
-
-static bool
-wants_table(Decoder *decoder, int64 id)
-{
-	for (int64 *wanted = decoder->tables; wanted != NULL && *wanted != id; wanted++)
-		if (*wanted == 0)
-			return false;
-	return true;
 }
 
 static void
@@ -195,12 +151,8 @@ read_options(LogicalDecodingContext *ctx, Decoder *decoder)
 						 errdetail("The slot has been confirmed up to %X/%X.", LSN_FORMAT_ARGS(confirmed))));
 			decoder->unproven_from = from;
 		}
-		else if (strcmp(option->defname, "tables") == 0)
-			decoder->tables = read_table_ids(defGetString(option));
 		else if (strcmp(option->defname, "eager") == 0)
 			decoder->eager = defGetBoolean(option);
-		else if (strcmp(option->defname, "stream") == 0)
-			decoder->may_stream = defGetBoolean(option);
 		else
 			ereport(ERROR,
 					(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
@@ -228,10 +180,8 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 
 	ctx->output_plugin_private = decoder;
 	options->output_type = OUTPUT_PLUGIN_BINARY_OUTPUT;
-	options->receive_rewrites = true;
 	initStringInfo(&decoder->records);
 	decoder->per_change = AllocSetContextCreate(ctx->context, "tidemark change", ALLOCSET_DEFAULT_SIZES);
-	ctx->streaming = false;
 	if (creating_slot)
 		return;
 
@@ -240,7 +190,6 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	if (!SnapBuildXactNeedsSkip(ctx->snapshot_builder, ctx->slot->data.confirmed_flush))
 		decoder->unproven_from = ctx->slot->data.confirmed_flush;
 	read_options(ctx, decoder);
-	ctx->streaming = decoder->may_stream;
 	tm_distrust_later_snapshots(ctx, decoder->unproven_from);
 
 	if (from_sql)
@@ -313,89 +262,11 @@ deform(HeapTuple logged, Relation rel, TmRow *row)
 	if (logged == NULL)
 		ereport(ERROR,
 				(errcode(ERRCODE_TM_BROKEN_STREAM),
-				 errmsg("the log lacks the new row of a change to replicated table \"%s\"", RelationGetRelationName(rel)),
+				 errmsg("the log lacks a whole row of replicated table \"%s\"", RelationGetRelationName(rel)),
+				 errdetail("The table must keep REPLICA IDENTITY FULL."),
 				 errtable(rel)));
 	heap_deform_tuple(logged, RelationGetDescr(rel), row->values, row->nulls);
 	return row;
-}
-
-/* An image that fits no table and equals no other, so that it can be neither applied nor folded away. */
-static void
-put_stand_in(StringInfo out, const TmRow *row, const char *which, XLogRecPtr lsn)
-{
-	StringInfoData image;
-	char	   *text = psprintf("the %s row at %X/%X has no text", which, LSN_FORMAT_ARGS(lsn));
-
-	initStringInfo(&image);
-	tm_put_uvarint(&image, PG_INT32_MAX);
-	tm_put_uvarint(&image, strlen(text));
-	appendStringInfoString(&image, text);
-	tm_put_optional(out, (TmBytes) {row != NULL ? image.data : NULL, image.len});
-}
-
-/* Does the error lie in the row itself, so that every try would meet it? */
-static bool
-has_no_text(ErrorData *error)
-{
-	int			category = ERRCODE_TO_CATEGORY(error->sqlerrcode);
-
-	return category == ERRCODE_PROGRAM_LIMIT_EXCEEDED || category == ERRCODE_DATA_EXCEPTION ||
-		(error->sqlerrcode == ERRCODE_INTERNAL_ERROR && strncmp(error->message, "invalid memory alloc", 20) == 0);
-}
-
-/*
- * A row from before Tidemark may be too long to encode.  The copy waits until it
- * has been mended or deleted, and the agent then leaves that change out, since
- * the copy saw it.  But the agent can leave out only what we have got past.
- */
-static void
-put_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, XLogRecPtr lsn)
-{
-	MemoryContext memory = CurrentMemoryContext;
-	int			start = out->len;
-
-	PG_TRY();
-	{
-		tm_put_logged_pair(out, layout, old, new);
-	}
-	PG_CATCH();
-	{
-		ErrorData  *error;
-
-		MemoryContextSwitchTo(memory);
-		error = CopyErrorData();
-		if (!has_no_text(error))
-			PG_RE_THROW();
-		FlushErrorState();
-		ereport(LOG, (errmsg("a row of replicated table " INT64_FORMAT " at %X/%X has no text: %s", layout->id, LSN_FORMAT_ARGS(lsn), error->message)));
-		out->len = start;
-		put_stand_in(out, old, "old", lsn);
-		put_stand_in(out, new, "new", lsn);
-	}
-	PG_END_TRY();
-}
-
-/*
- * A rewrite's transient table has the columns of the table that it is for, whose
- * new id has been logged by then: see schema/rewrite.c.  Our own tables pass for
- * transient ones, and are never sent.
- */
-static TmLayout *
-layout_of_change(Relation rel)
-{
-	Relation	rewritten;
-	TmLayout   *layout;
-
-	if (!OidIsValid(rel->rd_rel->relrewrite))
-		return tm_layout(rel);
-	if (rel->rd_rel->relreplident != TM_SENT_REWRITE || rel->rd_rel->relrewrite == RelationGetRelid(rel))
-		return NULL;
-	rewritten = RelationIdGetRelation(rel->rd_rel->relrewrite);
-	if (!RelationIsValid(rewritten))
-		elog(ERROR, "could not open table %u, which is being rewritten", rel->rd_rel->relrewrite);
-	layout = tm_require_layout(rewritten);
-	RelationClose(rewritten);
-	return layout;
 }
 
 static void
@@ -403,21 +274,22 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 	MemoryContext caller = MemoryContextSwitchTo(decoder->per_change);
-	TmLayout   *layout = layout_of_change(rel);
+	TmLayout   *layout = tm_layout(rel);
 
-	if (layout != NULL && wants_table(decoder, layout->id))
+	if (layout != NULL)
 	{
 		TmRow		rows[] = {{decoder->values[0], decoder->nulls[0]}, {decoder->values[1], decoder->nulls[1]}};
+		bool		whole = rel->rd_rel->relreplident == REPLICA_IDENTITY_FULL;
 		TmRow	   *old = NULL;
 		TmRow	   *new = NULL;
 		StringInfo	out = start_record(ctx, txn, RECORD_ROW);
 
+		if (change->action != REORDER_BUFFER_CHANGE_INSERT)
+			old = deform(whole ? tm_logged_tuple(change->data.tp.oldtuple) : NULL, rel, &rows[0]);
 		if (change->action != REORDER_BUFFER_CHANGE_DELETE)
 			new = deform(tm_logged_tuple(change->data.tp.newtuple), rel, &rows[1]);
-		if (change->action != REORDER_BUFFER_CHANGE_INSERT)
-			old = tm_logged_old_row(rel, change, new, &rows[0]);
 		pq_sendint64(out, layout->id);
-		put_pair(out, layout, old, new, change->lsn);
+		tm_put_logged_pair(out, layout, old, new);
 	}
 	MemoryContextSwitchTo(caller);
 	MemoryContextReset(decoder->per_change);
@@ -546,144 +418,6 @@ on_truncate(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, int count, Relat
 			require_timestamp(txn);
 }
 
-static void
-send_any_records(LogicalDecodingContext *ctx)
-{
-	if (((Decoder *) ctx->output_plugin_private)->records.len > 0)
-		send_records(ctx);
-}
-
-/*
- * When PostgreSQL writes a transaction to disk, it flags the parts that had no
- * changes too, but gives them no last position.  After a block it asserts that
- * they have one, while it looks for files that do not exist.
- */
-static void
-give_last_position(ReorderBufferTXN *txn)
-{
-	if (rbtxn_is_serialized(txn) && txn->final_lsn == InvalidXLogRecPtr)
-		txn->final_lsn = txn->first_lsn;
-}
-
-static void
-on_block_start(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
-{
-	Decoder    *decoder = ctx->output_plugin_private;
-	dlist_iter	each;
-
-	send_any_records(ctx);
-	decoder->open_subxid = InvalidTransactionId;
-	give_last_position(txn);
-
-	/*
-	 * We are told of the abort only of a subtransaction that has this flag.
-	 * PostgreSQL sets it if some of the changes are in memory after the block,
-	 * and none is if they were read back from disk in several parts.
-	 */
-	dlist_foreach(each, &txn->subtxns)
-	{
-		ReorderBufferTXN *sub = dlist_container(ReorderBufferTXN, node, each.cur);
-
-		if (sub->nentries > 0)
-			sub->txn_flags |= RBTXN_IS_STREAMED;
-		give_last_position(sub);
-	}
-
-	/* Since the last block, others may have filled the caches with rows that this transaction has replaced. */
-	for (uint32 i = 0; i < txn->ninvalidations; i++)
-		LocalExecuteInvalidationMessage(&txn->invalidations[i]);
-}
-
-/* If a look-up in the catalogs finds that the transaction has aborted, PostgreSQL ends the block in the middle of a record. */
-static void
-on_block_stop(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
-{
-	Decoder    *decoder = ctx->output_plugin_private;
-
-	Assert(decoder->whole_length <= decoder->records.len);
-	decoder->records.len = decoder->whole_length;
-	decoder->open_at = InvalidXLogRecPtr;
-	send_any_records(ctx);
-}
-
-/* A B stands for changes of one subtransaction, so that an abort takes back all of them or none. */
-static Decoder *
-enter_open_change(LogicalDecodingContext *ctx, TransactionId subxid, XLogRecPtr lsn)
-{
-	Decoder    *decoder = ctx->output_plugin_private;
-
-	if (subxid != decoder->open_subxid || !TransactionIdIsValid(subxid))
-		decoder->began = false;
-	decoder->open_subxid = subxid;
-	decoder->open_at = lsn;
-	return decoder;
-}
-
-static void
-on_open_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, ReorderBufferChange *change)
-{
-	Decoder    *decoder = enter_open_change(ctx, change->txn->xid, change->lsn);
-
-	on_change(ctx, txn, rel, change);
-	decoder->whole_length = decoder->records.len;
-}
-
-/* We are given neither the message's subtransaction nor its start.  Its end may be where the next subtransaction starts. */
-static void
-on_open_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, bool transactional,
-				const char *prefix, Size size, const char *content)
-{
-	Decoder    *decoder = enter_open_change(ctx, InvalidTransactionId, end - 1);
-
-	on_message(ctx, txn, end, transactional, prefix, size, content);
-	decoder->whole_length = decoder->records.len;
-}
-
-/* An empty run makes the reader ask for the transaction's timestamp, as on_truncate does. */
-static void
-on_open_truncate(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, int count, Relation *tables, ReorderBufferChange *change)
-{
-	Decoder    *decoder = enter_open_change(ctx, InvalidTransactionId, change->lsn);
-
-	for (int i = 0; i < count; i++)
-		if (tm_layout(tables[i]) != NULL)
-		{
-			if (decoder->records.len >= MESSAGE_TARGET)
-				send_records(ctx);
-			put_transaction(&decoder->records, RECORD_BEGIN, 0, change->lsn, txn->xid);
-			decoder->whole_length = decoder->records.len;
-			return;
-		}
-}
-
-static void
-send_outcome(LogicalDecodingContext *ctx, char type, int64 timestamp, XLogRecPtr lsn, TransactionId xid)
-{
-	send_any_records(ctx);
-	put_transaction(&((Decoder *) ctx->output_plugin_private)->records, type, timestamp, lsn, xid);
-	send_records(ctx);
-}
-
-/* Each block overwrites txn->origin_id, so the commit record itself must say whether it has a timestamp. */
-static void
-on_open_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
-{
-	bool		stamped = XLogRecGetOrigin(ctx->reader) != InvalidRepOriginId;
-
-	Assert(ctx->reader->ReadRecPtr == lsn);
-	send_outcome(ctx, RECORD_COMMIT, stamped ? txn->xact_time.commit_time + TM_EPOCH_OFFSET : 0, lsn, txn->xid);
-}
-
-/* All that a transaction has done since a subtransaction began goes with that subtransaction. */
-static void
-on_open_abort(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
-{
-	if (txn->toptxn != NULL)
-		send_outcome(ctx, RECORD_ABORT, 0, txn->first_lsn, txn->toptxn->xid);
-	else
-		send_outcome(ctx, RECORD_ABORT, 0, InvalidXLogRecPtr, txn->xid);
-}
-
 void
 _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 {
@@ -695,11 +429,4 @@ _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 	callbacks->truncate_cb = on_truncate;
 	callbacks->message_cb = on_message;
 	callbacks->commit_cb = on_commit;
-	callbacks->stream_start_cb = on_block_start;
-	callbacks->stream_stop_cb = on_block_stop;
-	callbacks->stream_change_cb = on_open_change;
-	callbacks->stream_message_cb = on_open_message;
-	callbacks->stream_truncate_cb = on_open_truncate;
-	callbacks->stream_commit_cb = on_open_commit;
-	callbacks->stream_abort_cb = on_open_abort;
 }

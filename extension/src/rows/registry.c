@@ -16,6 +16,7 @@
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_index.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
@@ -30,25 +31,16 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "capture/capture.h"
 #include "rows/registry.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_untracked);
 
-/*
- * A row of tidemark.tables must stay on its page, since the decoder cannot read
- * out-of-line values.  Birth values leave room for a few hundred more columns.
- */
-#define MOST_BIRTHS_BYTES	4096
-#define ROOMY_ROW_BYTES		6400
-#define FULL_ROW_BYTES		7800
-
 /* The columns of tidemark.tables, from 0. */
 enum
 {
 	TABLES_ID, TABLES_RELID, TABLES_KIND, TABLES_COLUMN_IDS,
-	TABLES_LAST_COLUMN_ID, TABLES_BINDING, TABLES_PARENTS, TABLES_SINCE, TABLES_BIRTHS, TABLES_NATTS
+	TABLES_LAST_COLUMN_ID, TABLES_PARENTS, TABLES_SINCE, TABLES_NATTS
 };
 
 Oid
@@ -63,18 +55,10 @@ tm_own_relid(const char *name)
 	return relid;
 }
 
-/* In a database without the extension, anybody may have made a table of that name, with other columns. */
 bool
 tm_has_registry(void)
 {
-	static Oid	genuine;		/* looking for the extension takes a scan */
-	Oid			relid = get_relname_relid("tables", get_namespace_oid("tidemark", true));
-
-	if (!OidIsValid(relid))
-		return false;
-	if (relid != genuine && OidIsValid(get_extension_oid("tidemark", true)))
-		genuine = relid;
-	return relid == genuine;
+	return OidIsValid(get_relname_relid("tables", get_namespace_oid("tidemark", true)));
 }
 
 /* A column of one of our tables that has at most one row.  False if NULL. */
@@ -181,8 +165,6 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 	bool		nulls[TABLES_NATTS];
 	int32	   *parents;
 	int			nparents;
-	int32	   *binding;
-	int			nbinding;
 
 	heap_deform_tuple(tuple, desc, values, nulls);
 	identity->id = DatumGetInt64(values[TABLES_ID]);
@@ -190,14 +172,10 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 	identity->is_sequence = strcmp(TextDatumGetCString(values[TABLES_KIND]), "sequence") == 0;
 	identity->column_ids = read_words(values[TABLES_COLUMN_IDS], &identity->natts);
 	identity->last_column_id = DatumGetInt32(values[TABLES_LAST_COLUMN_ID]);
-	binding = read_words(values[TABLES_BINDING], &nbinding);
-	for (int i = 0; i < nbinding; i++)
-		identity->binding = lappend_int(identity->binding, binding[i]);
 	parents = read_words(values[TABLES_PARENTS], &nparents);
 	for (int i = 0; i < nparents; i++)
 		identity->parents = lappend_oid(identity->parents, (Oid) parents[i]);
 	identity->since = DatumGetInt64(values[TABLES_SINCE]);
-	identity->births = tm_bytes_of(DatumGetByteaPCopy(values[TABLES_BIRTHS]));
 	identity->tid = tuple->t_self;
 	identity->xmin = HeapTupleHeaderGetXmin(tuple->t_data);
 	return identity;
@@ -205,9 +183,9 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 
 /* The identities that match the key, if there is one. */
 static List *
-search(const char *table, const char *index, ScanKey key)
+search(const char *index, ScanKey key)
 {
-	Relation	tables = table_open(tm_own_relid(table), AccessShareLock);
+	Relation	tables = table_open(tm_own_relid("tables"), AccessShareLock);
 	SysScanDesc scan = systable_beginscan(tables, index ? tm_own_relid(index) : InvalidOid,
 										  index != NULL, NULL, key ? 1 : 0, key);
 	HeapTuple	tuple;
@@ -232,15 +210,6 @@ historic_identity_of(Oid relid)
 	return identity;
 }
 
-bool
-tm_holds_files_set_aside(Oid relid)
-{
-	const char *name = get_rel_name(relid);
-
-	return name != NULL && strncmp(name, TM_HOLDER_PREFIX, strlen(TM_HOLDER_PREFIX)) == 0 &&
-		get_rel_namespace(relid) == get_namespace_oid("tidemark", false);
-}
-
 TmIdentity *
 tm_identity_of(Oid relid)
 {
@@ -250,10 +219,7 @@ tm_identity_of(Oid relid)
 	if (HistoricSnapshotActive())
 		return historic_identity_of(relid);
 	ScanKeyInit(&key, TABLES_RELID + 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
-	if (tm_holds_files_set_aside(relid))
-		found = search("set_aside_tables", "set_aside_tables_relid_key", &key);
-	else
-		found = search("tables", "tables_relid_key", &key);
+	found = search("tables_relid_key", &key);
 	return found ? linitial(found) : NULL;
 }
 
@@ -264,7 +230,7 @@ tm_identity_by_id(int64 id)
 	List	   *found;
 
 	ScanKeyInit(&key, TABLES_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(id));
-	found = search("tables", "tables_pkey", &key);
+	found = search("tables_pkey", &key);
 	return found ? linitial(found) : NULL;
 }
 
@@ -274,10 +240,10 @@ tm_identities(bool only_sequences)
 	ScanKeyData key;
 
 	if (!only_sequences)
-		return search("tables", "tables_pkey", NULL);
+		return search("tables_pkey", NULL);
 	ScanKeyInit(&key, TABLES_KIND + 1, BTEqualStrategyNumber, F_TEXTEQ,
 				CStringGetTextDatum("sequence"));
-	return search("tables", NULL, &key);
+	return search(NULL, &key);
 }
 
 int64
@@ -296,17 +262,6 @@ tm_table_relid(int64 id)
 	return identity ? identity->relid : InvalidOid;
 }
 
-Oid
-tm_set_aside_relid(int64 id)
-{
-	ScanKeyData key;
-	List	   *found;
-
-	ScanKeyInit(&key, TABLES_ID + 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(id));
-	found = search("set_aside_tables", "set_aside_tables_pkey", &key);
-	return found ? ((TmIdentity *) linitial(found))->relid : InvalidOid;
-}
-
 /* Makes a write to the registry count, here and in every cache. */
 static void
 announce(Oid relid)
@@ -314,38 +269,6 @@ announce(Oid relid)
 	if (SearchSysCacheExists1(RELOID, ObjectIdGetDatum(relid)))
 		CacheInvalidateRelcacheByRelid(relid);
 	CommandCounterIncrement();
-}
-
-bool
-tm_births_fit(int bytes, int natts)
-{
-	return bytes <= MOST_BIRTHS_BYTES && bytes + sizeof(int32) * natts <= ROOMY_ROW_BYTES;
-}
-
-void
-tm_add_birth(TmIdentity *identity, int32 column_id, TmBytes text)
-{
-	StringInfo	births = makeStringInfo();
-
-	if (identity->births.length > 0)
-		appendBinaryStringInfo(births, identity->births.data, identity->births.length);
-	tm_put_uvarint(births, column_id);
-	tm_put_uvarint(births, text.length);
-	appendBinaryStringInfo(births, text.data, text.length);
-	identity->births = (TmBytes) {births->data, births->len};
-}
-
-/* Forgets the birth values of the columns that have been dropped. */
-static void
-trim_births(TmIdentity *identity)
-{
-	TmImageReader reader = {.rest = identity->births};
-
-	identity->births = (TmBytes) {0};
-	while (tm_next_column(&reader))
-		for (int i = 0; i < identity->natts; i++)
-			if (identity->column_ids[i] == reader.id)
-				tm_add_birth(identity, reader.id, reader.text);
 }
 
 void
@@ -368,22 +291,11 @@ tm_identity_store(TmIdentity *identity)
 	values[TABLES_COLUMN_IDS] =
 		PointerGetDatum(construct_array(words, identity->natts, INT4OID, 4, true, TYPALIGN_INT));
 	values[TABLES_LAST_COLUMN_ID] = Int32GetDatum(identity->last_column_id);
-	Assert(list_length(identity->binding) <= identity->natts);
-	for (int i = 0; i < list_length(identity->binding); i++)
-		words[i] = Int32GetDatum(list_nth_int(identity->binding, i));
-	values[TABLES_BINDING] =
-		PointerGetDatum(construct_array(words, list_length(identity->binding), INT4OID, 4, true, TYPALIGN_INT));
 	for (int i = 0; i < nparents; i++)
 		words[i] = ObjectIdGetDatum(list_nth_oid(identity->parents, i));
 	values[TABLES_PARENTS] =
 		PointerGetDatum(construct_array(words, nparents, OIDOID, 4, true, TYPALIGN_INT));
 	values[TABLES_SINCE] = Int64GetDatum(identity->since);
-	values[TABLES_BIRTHS] = PointerGetDatum(cstring_to_text_with_len(identity->births.data ? identity->births.data : "", identity->births.length));
-	if (identity->births.length > 0 && identity->births.length + sizeof(int32) * (identity->natts + nparents) > FULL_ROW_BYTES)
-		ereport(ERROR,
-				(errcode(ERRCODE_PROGRAM_LIMIT_EXCEEDED),
-				 errmsg("cannot replicate so many columns of \"%s\"", get_rel_name(identity->relid)),
-				 errhint("Copy its rows into a new table.")));
 
 	tuple = heap_form_tuple(RelationGetDescr(tables), values, nulls);
 	if (ItemPointerIsValid(&identity->tid))
@@ -392,18 +304,6 @@ tm_identity_store(TmIdentity *identity)
 		CatalogTupleInsert(tables, tuple);
 	table_close(tables, RowExclusiveLock);
 	announce(identity->relid);
-}
-
-void
-tm_renew_identity(Oid relid, bool keeps_rows)
-{
-	TmIdentity *identity = tm_identity_of(relid);
-
-	Assert(identity != NULL && !identity->is_sequence);
-	identity->id = tm_clock_tick();
-	if (!keeps_rows)
-		identity->births = (TmBytes) {0};
-	tm_identity_store(identity);
 }
 
 void
@@ -501,31 +401,42 @@ tm_ancestors(Oid relid)
 }
 
 /*
- * The binding that a table's primary key gives.  A deferrable key gives none,
- * because two rows can have it until their transaction ends.  Whether its index
- * is valid does not matter: only a standby has one that is yet to be built.
+ * Sets REPLICA IDENTITY FULL.  ALTER TABLE would ask for ownership, pass
+ * through the hooks for schema changes, and lock out readers too.
  */
-List *
-tm_binding_of_key(Relation rel, TmIdentity *identity)
+void
+tm_log_old_rows(Oid relid)
 {
-	List	   *binding = NIL;
-	ListCell   *cell;
+	Relation	rel = table_open(relid, AccessShareLock);
+	Relation	catalog;
+	HeapTuple	tuple;
+	Oid			index;
 
-	foreach(cell, RelationGetIndexList(rel))
+	if (rel->rd_rel->relreplident == REPLICA_IDENTITY_FULL)
 	{
-		HeapTuple	tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(lfirst_oid(cell)));
-		Form_pg_index index = tuple != NULL ? (Form_pg_index) GETSTRUCT(tuple) : NULL;
-
-		for (int i = 0; index != NULL && index->indisprimary && index->indimmediate && i < index->indnkeyatts; i++)
-		{
-			int			column = index->indkey.values[i] - 1;
-
-			/* Until tm_track, a column that the statement has added has no id. */
-			binding = list_append_unique_int(binding, column < identity->natts ? identity->column_ids[column] : 0);
-		}
+		table_close(rel, NoLock);
+		return;
 	}
-	list_sort(binding, list_int_cmp);
-	return binding;
+	LockRelationOid(relid, ShareRowExclusiveLock);
+	index = rel->rd_rel->relreplident == REPLICA_IDENTITY_INDEX ?
+		RelationGetReplicaIndex(rel) : InvalidOid;
+	table_close(rel, NoLock);
+
+	catalog = table_open(RelationRelationId, RowExclusiveLock);
+	tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relid));
+	((Form_pg_class) GETSTRUCT(tuple))->relreplident = REPLICA_IDENTITY_FULL;
+	CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+	table_close(catalog, RowExclusiveLock);
+
+	if (OidIsValid(index))
+	{
+		catalog = table_open(IndexRelationId, RowExclusiveLock);
+		tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index));
+		((Form_pg_index) GETSTRUCT(tuple))->indisreplident = false;
+		CatalogTupleUpdate(catalog, &tuple->t_self, tuple);
+		table_close(catalog, RowExclusiveLock);
+	}
+	CommandCounterIncrement();
 }
 
 /* Brings an identity up to date with its relation.  True if that changed it. */
@@ -560,9 +471,6 @@ refresh(TmIdentity *identity, Relation rel)
 	identity->natts = natts;
 	identity->column_ids = ids;
 	identity->parents = parents;
-	trim_births(identity);
-	if (is_new && !identity->is_sequence)
-		identity->binding = tm_binding_of_key(rel, identity);
 	return changed;
 }
 
@@ -595,7 +503,7 @@ tm_track(Oid relid)
 	relation_close(rel, NoLock);
 	if (!identity->is_sequence)
 	{
-		tm_ensure_old_rows(relid);
+		tm_log_old_rows(relid);
 		tm_check_publications(relid);
 	}
 	return identity->id;

@@ -4,16 +4,15 @@
  *
  * registry.c	the table tidemark.tables, and which relations belong in it
  * definition.c	an identity as JSON, and binding a local relation to one
+ * publications.c	column lists, which cannot go with full old rows
  * layout.c		the cache of how each table's columns map to an image
  * code.c		the application's code that storing a row can call
  * encode.c		rows to images
  * decode.c		deltas to images, and images to rows
- * large.c		telling that a value is large without reading it
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
  * plugin.c		the output plugin
  * decoders.c	what it and other plugins are shown of our messages and commits
- * read_ahead.c	spares it a system call for each record
  * historic.c	how it reads tidemark.tables
  * continuity.c	proof that its slot skips no commit
  * savepoints.c	works round a flaw in PostgreSQL's decoder
@@ -23,14 +22,10 @@
  * term.c		the apply term
  * access.c		which index finds old rows, and in what order
  * apply.c		one delta into one table
- * aside.c		keeps the files of a discarded table, for reads of the past
  * history.c	apply and undo, with the history that links them
  * moment.c		which batch a read of the past means, and whether it may
  * past.c		a table as it was at an earlier batch
- * past_values.c	whole rows of the past, from history that omits large values
- * keys.c		finding rows by the keys that large values are bound to
  * at.c			the SQL functions that read the past
- * young.c		shows a column as NULL before it was added
  * planner.c	lets those reads use indexes
  *
  * This header is what the rest of the extension may call.  None of these
@@ -40,7 +35,6 @@
 #define TIDEMARK_ROWS_H
 
 #include "nodes/pg_list.h"
-#include "storage/lockdefs.h"
 #include "utils/jsonb.h"
 #include "utils/relcache.h"
 #include "utils/snapshot.h"
@@ -49,9 +43,6 @@
 
 /* The table_id of a history row that holds a schema change. */
 #define TM_SCHEMA_CHANGE_ID 0
-
-/* The relreplident of a rewrite's transient table whose rows the decoder is to send.  PostgreSQL gives those the default. */
-#define TM_SENT_REWRITE REPLICA_IDENTITY_NOTHING
 
 /* Is this schema replicated? */
 extern bool tm_schema_in_scope(Oid namespace);
@@ -67,14 +58,11 @@ extern int64 tm_table_id(Oid relid);
 extern Oid	tm_table_relid(int64 id);
 
 /*
- * On the primary: gives a relation an identity if it has none, and an id to each
- * new column, and sees that its old rows are logged.  Call it again after any
- * change to the relation.  It writes and locks only if there is something to change.
+ * On the primary: gives a relation an identity if it has none, an id to each
+ * new column, and full old rows.  Call it again after any change to the
+ * relation.  It writes and locks only if there is something to change.
  */
 extern int64 tm_track(Oid relid);
-
-/* On the primary: gives a tracked table a new id.  Its columns keep theirs.  See schema/generation.c. */
-extern void tm_renew_identity(Oid relid, bool keeps_rows);
 
 /* The definition of a tracked relation. */
 extern Jsonb *tm_definition(Oid relid);
@@ -85,13 +73,6 @@ extern Jsonb *tm_definition(Oid relid);
  * From it, reads of the past learn when the table appeared or changed parents.
  */
 extern Oid	tm_bind(Jsonb *definition, int64 u);
-
-/*
- * Opens and locks the relation that has an id, or gives NULL.  A relation may
- * lose its id while we wait for the lock, so use this rather than tm_table_relid.
- * A reader also finds the rows of an id that has been set aside.
- */
-extern Relation tm_open_by_id(int64 id, LOCKMODE lockmode);
 
 /* Removes an identity, if it exists.  u is as for tm_bind. */
 extern void tm_forget(int64 id, int64 u);

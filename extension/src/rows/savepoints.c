@@ -9,64 +9,83 @@
  * command's change then seems to have come earlier, and the rows in between are
  * read with the wrong columns, without an error.
  *
- * So when a savepoint is rolled back, we take out the records of what it wrote.
- * That changes nothing on a server that is mended.
+ * The last record for a place is about the row that is there now.  So before the
+ * decoder reads a transaction's records, we take out those about a place's
+ * earlier rows.  That changes nothing on a server that is mended.
  */
 #include "postgres.h"
 
+#include "utils/hsearch.h"
+
+#include "rows/rows.h"
 #include "rows/savepoints.h"
 
-/*
- * Where in the log the aborting subtransaction and its children began, or
- * InvalidXLogRecPtr if they are not this transaction's.  Subtransactions are
- * listed as they first write, so those are the last, and their ids are the
- * highest.  The aborting one itself may have written nothing.
- */
-static XLogRecPtr
-start_of_aborted(ReorderBufferTXN *txn, TransactionId xid, const xl_xact_parsed_abort *abort)
+typedef struct Place
 {
-	XLogRecPtr	start = InvalidXLogRecPtr;
-	dlist_iter	each;
+	RelFileLocator file;
+	ItemPointerData tid;
+} Place;
 
-	dlist_reverse_foreach(each, &txn->subtxns)
-	{
-		ReorderBufferTXN *sub = dlist_container(ReorderBufferTXN, node, each.cur);
-		bool		aborts = sub->xid == xid || (start != InvalidXLogRecPtr && TransactionIdFollows(sub->xid, xid));
+typedef struct DatedPlace
+{
+	Place		place;
+	CommandId	written_by;
+} DatedPlace;
 
-		for (int i = 0; !aborts && i < abort->nsubxacts; i++)
-			aborts = sub->xid == abort->subxacts[i];
-		if (!aborts)
-			break;
-		start = sub->first_lsn;
-	}
-	return start;
+static DatedPlace *
+place_of(HTAB *places, ReorderBufferChange *record)
+{
+	Place		place;
+
+	memset(&place, 0, sizeof(place));	/* the padding is hashed too */
+	place.file = tm_catalog_row_file(record);
+	place.tid = record->data.tuplecid.tid;
+	return hash_search(places, &place, HASH_ENTER, NULL);
 }
 
-/*
- * Call this just before an abort record is decoded.  A transaction that is
- * streamed has its records read long before its commit, so those of a savepoint
- * must go as soon as it is rolled back.
- */
+static void
+forget_earlier_rows(ReorderBufferTXN *txn)
+{
+	HASHCTL		by_place = {.keysize = sizeof(Place),.entrysize = sizeof(DatedPlace),.hcxt = CurrentMemoryContext};
+	HTAB	   *places = hash_create("tidemark catalog places", txn->ntuplecids, &by_place, HASH_ELEM | HASH_BLOBS | HASH_CONTEXT);
+	dlist_mutable_iter each;
+
+	Assert(txn->tuplecid_hash == NULL);
+	dlist_foreach_modify(each, &txn->tuplecids)
+	{
+		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
+
+		place_of(places, record)->written_by = record->data.tuplecid.cmin;
+	}
+	dlist_foreach_modify(each, &txn->tuplecids)
+	{
+		ReorderBufferChange *record = dlist_container(ReorderBufferChange, node, each.cur);
+
+		if (place_of(places, record)->written_by != record->data.tuplecid.cmin)
+		{
+			dlist_delete(each.cur);
+			txn->ntuplecids--;
+			pfree(record);		/* it owns nothing, and is not counted towards logical_decoding_work_mem */
+		}
+	}
+	hash_destroy(places);
+}
+
+/* Call this just before a transaction's commit record is decoded.  One that commits is mostly among the oldest. */
 void
-tm_forget_aborted_catalog_rows(ReorderBuffer *buffer, TransactionId xid, const xl_xact_parsed_abort *abort)
+tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid)
 {
 	dlist_iter	each;
 
 	dlist_foreach(each, &buffer->toplevel_by_lsn)
 	{
 		ReorderBufferTXN *txn = dlist_container(ReorderBufferTXN, node, each.cur);
-		XLogRecPtr	start = txn->ntuplecids > 0 ? start_of_aborted(txn, xid, abort) : InvalidXLogRecPtr;
 
-		while (start != InvalidXLogRecPtr && txn->ntuplecids > 0)
+		if (txn->xid == xid)
 		{
-			ReorderBufferChange *last = dlist_tail_element(ReorderBufferChange, node, &txn->tuplecids);
-
-			Assert(txn->tuplecid_hash == NULL);
-			if (last->lsn < start)
-				break;
-			dlist_delete(&last->node);
-			txn->ntuplecids--;
-			pfree(last);		/* it owns nothing, and is not counted towards logical_decoding_work_mem */
+			if (txn->ntuplecids > 1)
+				forget_earlier_rows(txn);
+			return;
 		}
 	}
 }

@@ -31,9 +31,7 @@ tm_scan_begin(Relation rel, Snapshot snapshot)
 	Assert(IsMVCCSnapshot(snapshot) && CheckRelationLockedByMe(rel, AccessShareLock, true));
 	scan->layout = tm_require_layout(rel);
 	scan->slot = table_slot_create(rel, NULL);
-
-	/* While a statement is replayed, table_beginscan may find no rows.  See schema/long_scans.c. */
-	scan->desc = table_beginscan_strat(rel, snapshot, 0, NULL, true, false);
+	scan->desc = table_beginscan(rel, snapshot, 0, NULL);
 	return scan;
 }
 
@@ -238,10 +236,7 @@ tidemark_image_json(PG_FUNCTION_ARGS)
 			appendStringInfoChar(&json, ',');
 		escape_json(&json, column_name(rel, layout, reader.id));
 		appendStringInfoChar(&json, ':');
-		if (reader.text.data != NULL)
-			escape_json(&json, tm_server_string(reader.text));
-		else
-			appendStringInfoString(&json, reader.kind == TM_ENTRY_NULL ? "null" : "{\"large\": true}");
+		escape_json(&json, tm_server_string(reader.text));
 	}
 	appendStringInfoChar(&json, '}');
 	table_close(rel, NoLock);

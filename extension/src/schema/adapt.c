@@ -22,7 +22,6 @@
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parser.h"
-#include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
@@ -262,8 +261,6 @@ family_has_rows(Oid relid)
 	bool		found = false;
 	ListCell   *cell;
 
-	/* The statement has not run yet, and find_all_inheritors locks only the children. */
-	LockRelationOid(relid, AccessExclusiveLock);
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		if (!found && get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION)
 		{

@@ -36,7 +36,6 @@
 #include "utils/resowner.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 #include "tidemark.h"
@@ -62,8 +61,8 @@ static ExecutorCheckPerms_hook_type next_check;
 static TmChange *change;
 static TmStatement *statement;
 
-bool
-tm_is_replaying(void)
+static bool
+is_replaying(void)
 {
 	return statement != NULL && change == NULL;
 }
@@ -105,7 +104,7 @@ tm_statement_evaluates_on_standby(void)
 	if (!is_evaluating() || tm_partition_command(statement->tree) != NULL)
 		return false;
 	return IsA(statement->tree, AlterDomainStmt) ||
-		(IsA(statement->tree, AlterTableStmt) && (!tm_replays_on_emptied_tables(change) || !tm_has_subcommand(statement->tree, AT_AlterColumnType)));
+		(IsA(statement->tree, AlterTableStmt) && (change->emptied == NIL || !tm_has_subcommand(statement->tree, AT_AlterColumnType)));
 }
 
 /* PostgreSQL is about to call or inline a function that is not built in.  CREATE TABLE inlines those of a generated column. */
@@ -247,25 +246,6 @@ refuse_large_object(void)
 			  "Store the data in a column of type bytea.");
 }
 
-static bool conclude(bool wrote);
-
-/* ALTER TABLE may have created this relation in order to rewrite a table into it. */
-static void
-follow_rewrite(Oid transient)
-{
-	Oid			relid = tm_rewritten_into(statement, transient);
-
-	if (!OidIsValid(relid))
-		return;
-	if (tm_logs_ahead_of_rewrite(change, statement, relid))
-	{
-		CommandCounterIncrement();
-		conclude(true);
-		tm_announce_change(change);
-	}
-	tm_send_rewrite(change, relid, transient);
-}
-
 static void
 object_access(ObjectAccessType access, Oid class, Oid object, int column, void *arg)
 {
@@ -290,8 +270,6 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
 		return;
 
-	if (access == OAT_POST_CREATE && class == RelationRelationId && column == 0 && change != NULL)
-		follow_rewrite(object);
 	if (access == OAT_POST_CREATE)
 		note(class == RelationRelationId && column != 0 ? &statement->altered : &statement->created,
 			 class, object, column);
@@ -340,11 +318,11 @@ check_write(Oid relid)
 {
 	ListCell   *cell;
 
-	if (change == NULL && !(tm_is_replaying() && creating_extension))
+	if (change == NULL && !(is_replaying() && creating_extension))
 		return;
 
 	/* The standby evaluates nothing for the rows of a table that was logged as emptied. */
-	if (is_evaluating() && !tm_replays_on_emptied_tables(change) && get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
+	if (is_evaluating() && change->emptied == NIL && get_rel_persistence(relid) != RELPERSISTENCE_TEMP)
 		tm_note_nested(statement, psprintf("writes to \"%s\"", get_rel_name(relid)));
 	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
 	{
@@ -406,12 +384,7 @@ conclude(bool wrote)
 	if (IsA(tree, CreateStmt) || IsA(tree, CreateTableAsStmt) || IsA(tree, IndexStmt) ||
 		IsA(tree, DropStmt) || IsA(tree, ExplainStmt))
 		wrote = list_member_ptr(change->statements, statement);
-	if (IsA(tree, TruncateStmt) && change->generations != NIL)
-	{
-		enlist();
-		tm_record_truncation(statement);
-	}
-	else if (wrote && !IsA(tree, TruncateStmt))
+	if (wrote && !IsA(tree, TruncateStmt))
 	{
 		tm_check_after(statement);
 		if (statement->scope == TM_REPLICATED)
@@ -519,11 +492,9 @@ follow(Utility *utility)
 	bool		builds = IsA(tree, IndexStmt) && tm_is_concurrent(tree);
 	bool		may_replicate = !tm_names_only_local_relations(tree);
 	bool		locks = may_replicate && !builds && !IsA(tree, TruncateStmt);
-	bool		is_outermost = statement == NULL;
 	CommandId	command;
 
 	statement = describe_statement(utility);
-	statement->is_outermost = is_outermost;
 	if (locks)
 		tm_lock_schema_changes();
 	if (may_replicate && !IsA(tree, TruncateStmt))
@@ -532,7 +503,6 @@ follow(Utility *utility)
 	tm_check_before(statement);
 	if (may_replicate)
 	{
-		tm_require_built_indexes(statement->tree);
 		tm_images_before(change, statement->tree);
 		if (IsA(tree, AlterTableStmt) || IsA(tree, TruncateStmt))
 			tm_note_invalid_indexes(change);
@@ -554,9 +524,7 @@ follow(Utility *utility)
 		run(utility);
 	if (change->logged)
 		return;
-	if (change->announced)
-		tm_check_after(statement);	/* for what its expressions did during the rewrite */
-	else if (!conclude(GetCurrentCommandId(false) != command) && locks)
+	if (!conclude(GetCurrentCommandId(false) != command) && locks)
 		tm_unlock_schema_changes();
 }
 
@@ -579,7 +547,6 @@ follow_maintenance(Utility *utility)
 	Node	   *tree = utility->plan->utilityStmt;
 
 	statement = NULL;
-	tm_require_built_indexes(tree);
 	tm_note_invalid_indexes(change);
 	run(utility);
 	if (IsA(tree, ClusterStmt) && ((ClusterStmt *) tree)->indexname != NULL)
@@ -637,7 +604,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 				  "Upgrade Tidemark. Or run it on this server and on its twin, after SET tidemark.internal = on.");
 	if (context != PROCESS_UTILITY_SUBCOMMAND && is_evaluating() && !tm_gate_allows_statement(tree))
 		tm_note_nested(statement, psprintf("runs %s", CreateCommandName(tree)));
-	if (tm_is_replaying() && !tm_in_helper && tm_is_schema_change(tree))
+	if (is_replaying() && !tm_in_helper && tm_is_schema_change(tree))
 	{
 		utility.plan = copyObject(plan);
 		tm_adapt_tablespaces(utility.plan->utilityStmt);
@@ -645,7 +612,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 			tm_adapt_script_statement(utility.plan->utilityStmt);
 	}
 
-	if (tm_is_replaying() && !tm_in_helper && IsA(tree, AlterSeqStmt) && moves_bounds((AlterSeqStmt *) tree))
+	if (is_replaying() && !tm_in_helper && IsA(tree, AlterSeqStmt) && moves_bounds((AlterSeqStmt *) tree))
 		replay_new_bounds(&utility);
 	/* A read-only transaction is about to refuse it, and should not wait first. */
 	else if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
@@ -663,12 +630,12 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		}
 		run(&utility);
 	}
-	else if (!tm_is_replaying() && tm_is_captured())
+	else if (!is_replaying() && tm_is_captured())
 		capture(&utility, maintains ? follow_maintenance : follow);
 	else
 		run(&utility);
 
-	if (tm_is_replaying() && IsA(tree, AlterEnumStmt))
+	if (is_replaying() && IsA(tree, AlterEnumStmt))
 		tm_allow_new_label((AlterEnumStmt *) tree);
 }
 
@@ -706,10 +673,7 @@ tm_schema_init(void)
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
 	tm_subscription_init();
-	tm_generation_init();
 	tm_nested_init();
-	tm_long_scans_init();
-	tm_declared_init();
 	tm_elsewhere_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

@@ -266,7 +266,7 @@ tm_log_role_changes(void)
 	initStringInfo(&message);
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
 	appendBinaryStringInfo(&message, VARDATA(DatumGetPointer(change)), VARSIZE(DatumGetPointer(change)) - VARHDRSZ);
-	tm_log_schema_message(&message);
+	tm_log_message(&message);
 }
 
 /*

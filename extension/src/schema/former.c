@@ -17,7 +17,6 @@
 
 #include "rows/history.h"
 #include "rows/past.h"
-#include "schema/schema.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_batch_at);
@@ -32,31 +31,8 @@ tidemark_batch_at(PG_FUNCTION_ARGS)
 	PG_RETURN_INT64(u);
 }
 
-typedef struct Counts
-{
-	tm_multiset_hash *net;
-	tm_multiset_hash *parts;	/* of the images that have large values */
-} Counts;
-
 static void
-count_whole(void *net, TmBytes image, int count)
-{
-	tm_multiset_add(net, image, count);
-}
-
-static void
-count_image(Counts *counts, TmBytes image, int count)
-{
-	TmWide		wide;
-
-	if (tm_widen(image, &wide))
-		tm_count_parts(counts->parts, wide, count);
-	else
-		tm_multiset_add(counts->net, image, count);
-}
-
-static void
-count_pairs(const char *data, int length, void *counts)
+count_pairs(const char *data, int length, void *net)
 {
 	TmBytes		delta = {data, length};
 	TmBytes		old;
@@ -65,15 +41,15 @@ count_pairs(const char *data, int length, void *counts)
 	while (tm_next_pair(&delta, &old, &new))
 	{
 		if (old.data != NULL)
-			count_image(counts, old, -1);
+			tm_multiset_add(net, old, -1);
 		if (new.data != NULL)
-			count_image(counts, new, +1);
+			tm_multiset_add(net, new, +1);
 	}
 }
 
 /* Both the image and the ids are in rising order of id. */
 static Datum
-image_as_json(TmBytes image, Datum *ids, Datum *names, TmBytes *births, int count)
+image_as_json(TmBytes image, Datum *ids, Datum *names, int count)
 {
 	TmImageReader reader = {.rest = image};
 	bool		more = tm_next_column(&reader);
@@ -83,17 +59,13 @@ image_as_json(TmBytes image, Datum *ids, Datum *names, TmBytes *births, int coun
 	appendStringInfoChar(&json, '{');
 	for (int i = 0; i < count; i++)
 	{
-		TmBytes		value = births[i];
-
 		escape_json(&json, TextDatumGetCString(names[i]));
 		appendStringInfoChar(&json, ':');
 		if (more && reader.id == DatumGetInt32(ids[i]))
 		{
-			value = reader.text;
+			escape_json(&json, tm_server_string(reader.text));
 			more = tm_next_column(&reader);
 		}
-		if (value.data != NULL)
-			escape_json(&json, tm_server_string(value));
 		else
 			appendStringInfoString(&json, "null");
 		if (i + 1 < count)
@@ -107,54 +79,30 @@ image_as_json(TmBytes image, Datum *ids, Datum *names, TmBytes *births, int coun
 	return DirectFunctionCall1(jsonb_in, CStringGetDatum(json.data));
 }
 
-/* The birth values of so many columns, from an array of them in Base64. */
-static TmBytes *
-read_births(ArrayType *array, int count)
-{
-	TmBytes    *births = palloc0(sizeof(TmBytes) * count);
-	Datum	   *texts;
-	bool	   *nulls;
-	int			given;
-
-	deconstruct_array(array, TEXTOID, -1, false, TYPALIGN_INT, &texts, &nulls, &given);
-	for (int i = 0; i < Min(count, given); i++)
-		if (!nulls[i])
-			births[i] = tm_from_base64(TextDatumGetCString(texts[i]));
-	return births;
-}
-
-/* former_rows(id, u, column_ids, column_names, births) */
+/* former_rows(id, u, column_ids, column_names) */
 Datum
 tidemark_former_rows(PG_FUNCTION_ARGS)
 {
 	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
-	Relation	rel = tm_open_by_id(PG_GETARG_INT64(0), AccessShareLock);
+	Oid			relid = tm_table_relid(PG_GETARG_INT64(0));
+	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, AccessShareLock) : NULL;
 	Snapshot	snapshot = tm_fresh_snapshot(PG_GETARG_INT64(1));
 	TmScan	   *live = rel ? tm_scan_begin(rel, snapshot) : NULL;
 	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
-	Counts		counts = {net, tm_multiset_create(CurrentMemoryContext, 16, NULL)};
 	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller;
 	TmPastScan *past;
 	Datum	   *ids;
 	Datum	   *names;
-	TmBytes    *births;
 	int			nids;
 	int			nnames;
 	int			level = tm_fix_settings();
 
 	tm_check_quarantine(PG_GETARG_INT64(0), PG_GETARG_INT64(1));
-	if (rel == NULL)
-	{
-		tm_query("SELECT tidemark.refuse_discarded($1)::text", false, 1, &(TmArgument) {INT8OID, PG_GETARG_DATUM(0)});
-		UnregisterSnapshot(tm_fresh_snapshot(PG_GETARG_INT64(1)));	/* in case pruning has just removed the record */
-	}
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(2), INT4OID, sizeof(int32), true, TYPALIGN_INT, &ids, NULL, &nids);
 	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
-	births = read_births(PG_GETARG_ARRAYTYPE_P(4), nids);
 	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
-	tm_read_history(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, count_pairs, &counts);
-	tm_join_parts(counts.parts, rel, PG_GETARG_INT64(0), snapshot, count_whole, net);
+	tm_read_history(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, count_pairs, net);
 	past = tm_past_begin(live, net);
 
 	caller = MemoryContextSwitchTo(per_row);
@@ -171,7 +119,7 @@ tidemark_former_rows(PG_FUNCTION_ARGS)
 			tm_put_image(&encoded, live->layout, tm_row_of(past->slot));
 			image = (TmBytes) {encoded.data, encoded.len};
 		}
-		row = image_as_json(image, ids, names, births, Min(nids, nnames));
+		row = image_as_json(image, ids, names, Min(nids, nnames));
 		tuplestore_putvalues(result->setResult, result->setDesc, &row, &isnull);
 		MemoryContextReset(per_row);
 	}

@@ -6,7 +6,6 @@
  * is logged as deleted, row by row, before the statement changes it, and
  * whatever it holds afterwards is logged as inserted.  The standby thus runs
  * the statement on an empty table, and history and checksums see only rows.
- * A large table is not logged as deleted, but takes a new id: see generation.c.
  *
  * The rows must be read while their types still describe them.  Drops and
  * TRUNCATE call the object hook in time, cascades included.  ALTER TABLE
@@ -14,7 +13,6 @@
  */
 #include "postgres.h"
 
-#include "access/genam.h"
 #include "access/relation.h"
 #include "access/table.h"
 #include "access/xact.h"
@@ -23,7 +21,6 @@
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_constraint.h"
-#include "catalog/pg_depend.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
@@ -35,7 +32,6 @@
 #include "parser/parse_type.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
-#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
@@ -68,8 +64,13 @@ put_updates(RowLogger *logger, TmBytes delta)
 
 	while (tm_next_pair(&delta, &old, &absent))
 	{
+		TmImageReader reader = {.rest = old};
+		const char *column = old.data;
+
 		resetStringInfo(&logger->image);
-		tm_put_without_column(&logger->image, old, logger->dropped_column);
+		for (; tm_next_column(&reader); column = reader.rest.data)
+			if (reader.id != logger->dropped_column)
+				appendBinaryStringInfo(&logger->image, column, reader.rest.data - column);
 		if (logger->image.len == old.length)
 			continue;
 		tm_put_optional(&logger->message, old);
@@ -148,71 +149,22 @@ static bool
 has_logged_rows(TmChange *change, Oid relid)
 {
 	return get_rel_relkind(relid) == RELKIND_RELATION && tm_table_id(relid) != 0 &&
-		!list_member_oid(change->emptied, relid) && !tm_discards_rows(change, relid);
+		!list_member_oid(change->emptied, relid);
 }
 
-/* Will the standby still hold the table's rows when it runs the statements? */
-bool
-tm_keeps_stored_rows(TmChange *change, Oid relid)
-{
-	return has_logged_rows(change, relid);
-}
-
-/*
- * Is the table too large for its rows to be logged?  One that has lost a column
- * without logging them stays so, since its images are no longer the standby's.
- */
-static bool
-takes_new_id(TmChange *change, Oid relid)
-{
-	return !creating_extension && (tm_generation_of(change, relid) != NULL || !tm_is_small_table(relid));
-}
-
-/*
- * Has the standby empty a table before it runs the statement.  "rows" says
- * whether a large table gets any back.  An extension's script needs the rows on
- * the standby too, so there even a large table is logged.
- */
 static void
-take_rows(TmChange *change, Oid relid, TmGenerationRows rows)
+empty_table(TmChange *change, Oid relid)
 {
 	if (!has_logged_rows(change, relid))
 		return;
 	LockRelationOid(relid, AccessExclusiveLock);
 	if (!has_logged_rows(change, relid))
 		return;
-	if (change->announced)
-		elog(ERROR, "the rows of table %u change after the statement has been logged", relid);
-	if (takes_new_id(change, relid))
-	{
-		tm_end_generation(change, relid, rows);
-		return;
-	}
 	remember(change, &change->emptied, relid);
 	change->newest_subxact = GetCurrentSubTransactionId();
 	tm_log_rows(relid, true);
 	if (creating_extension)
 		tm_keep_rows_for_script(change, relid);
-}
-
-/* For a table whose rows the statement alters. */
-static void
-empty_table(TmChange *change, Oid relid)
-{
-	take_rows(change, relid, TM_ROWS_SENT);
-}
-
-/* For a table that is truncated, or ceases to be replicated. */
-static void
-remove_all_rows(TmChange *change, Oid relid)
-{
-	take_rows(change, relid, TM_ROWS_NONE);
-}
-
-void
-tm_empty_table(TmChange *change, Oid relid)
-{
-	empty_table(change, relid);
 }
 
 static void
@@ -224,39 +176,11 @@ empty_tables(TmChange *change, List *relids)
 		empty_table(change, lfirst_oid(cell));
 }
 
-/* Does anything depend on a type, apart from its array type if nothing depends on that? */
-static bool
-has_dependents(Oid type)
-{
-	Relation	depend = table_open(DependRelationId, AccessShareLock);
-	Oid			array = get_array_type(type);
-	bool		found = false;
-	ScanKeyData keys[2];
-	SysScanDesc scan;
-	HeapTuple	tuple;
-
-	ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(TypeRelationId));
-	ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(type));
-	scan = systable_beginscan(depend, DependReferenceIndexId, true, NULL, 2, keys);
-	while (!found && (tuple = systable_getnext(scan)) != NULL)
-	{
-		Form_pg_depend link = (Form_pg_depend) GETSTRUCT(tuple);
-
-		found = link->classid != TypeRelationId || link->objid != array || has_dependents(array);
-	}
-	systable_endscan(scan);
-	table_close(depend, AccessShareLock);
-	return found;
-}
-
-/*
- * Empties the tables that store values of a type, at any depth.  This is asked for
- * the row type of every partition while payments wait, so the query is a last resort.
- */
+/* Empties the tables that store values of a type, at any depth. */
 static void
 empty_users(TmChange *change, Oid type)
 {
-	if (OidIsValid(type) && has_dependents(type))
+	if (OidIsValid(type))
 		empty_tables(change, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", type));
 }
 
@@ -317,8 +241,8 @@ keeps_text(Oid relid, AlterTableCmd *command)
 }
 
 /* Will the rows that exist have a value in this new column? */
-bool
-tm_gives_value(ColumnDef *column)
+static bool
+gives_value(ColumnDef *column)
 {
 	Oid			type = LookupTypeNameOid(NULL, column->typeName, true);
 	ListCell   *cell;
@@ -336,27 +260,12 @@ tm_gives_value(ColumnDef *column)
 	return !OidIsValid(type) || get_typdefault(type) != NULL;
 }
 
-/* A rewrite leaves no birth value.  For a small table that must be foreseen, or it would lose its id and its past. */
-static void
-before_births(TmChange *change, AlterTableStmt *alter, Oid relid)
-{
-	bool		may_rewrite = tm_has_subcommand((Node *) alter, AT_AlterColumnType) || tm_has_subcommand((Node *) alter, AT_SetAccessMethod);
-
-	if (!has_logged_rows(change, relid))
-		return;
-	if (may_rewrite && tm_is_small_table(relid))
-		empty_table(change, relid);
-	else
-		tm_expect_births(tm_statement_in_progress(), relid);
-}
-
 static void
 before_alter_table(TmChange *change, AlterTableStmt *alter)
 {
 	LOCKMODE	lockmode = AlterTableGetLockLevel(alter->cmds);
 	Oid			relid = AlterTableLookupRelation(alter, lockmode);
 	bool		adds_column = false;
-	bool		gives_values = false;
 	bool		alters_rows = false;
 	List	   *family;
 	ListCell   *cell;
@@ -374,8 +283,7 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 			(list_length(alter->cmds) > 1 || get_attnum(relid, column->colname) == InvalidAttrNumber))
 		{
 			adds_column = true;
-			gives_values |= tm_gives_value(column);
-			alters_rows |= tm_gives_value(column) && (creating_extension || alter->objtype != OBJECT_TABLE || !tm_may_have_birth(column));
+			alters_rows |= gives_value(column);
 		}
 		else if (command->subtype == AT_AlterColumnType)
 		{
@@ -392,13 +300,11 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 
 		/* An unlogged table has no identity, and no rows on the standby. */
 		if (command->subtype == AT_SetUnLogged)
-			remove_all_rows(change, relid);
+			empty_table(change, relid);
 	}
 	if (!adds_column && !alters_rows)
 		return;
 
-	if (alters_rows && !creating_extension)
-		tm_statement_in_progress()->empties_family = true;
 	family = list_make1_oid(relid);
 	if (get_rel_relkind(relid) == RELKIND_COMPOSITE_TYPE)
 		family = list_concat(family, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_class WHERE reloftype = $1)",
@@ -414,8 +320,6 @@ before_alter_table(TmChange *change, AlterTableStmt *alter)
 				empty_users(change, get_rel_type_id(lfirst_oid(member)));
 			if (alters_rows)
 				empty_table(change, lfirst_oid(member));
-			else if (gives_values)
-				before_births(change, alter, lfirst_oid(member));
 		}
 	}
 }
@@ -522,7 +426,7 @@ tm_images_before_truncate(TmChange *change, Oid relid)
 {
 	if (CheckRelationOidLockedByMe(relid, AccessExclusiveLock, true) ||
 		pg_class_aclcheck(relid, GetUserId(), ACL_TRUNCATE) == ACLCHECK_OK)
-		remove_all_rows(change, relid);
+		empty_table(change, relid);
 }
 
 /*
@@ -546,24 +450,9 @@ tm_images_before_script_write(TmChange *change, Oid relid)
 	MemoryContextSwitchTo(caller);
 }
 
-static bool
-has_birth(Oid relid, AttrNumber attnum)
-{
-	Relation	rel = relation_open(relid, AccessShareLock);
-	TmLayout   *layout = tm_layout(rel);
-	bool		found = false;
-
-	for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
-		found |= layout->columns[i].index == attnum - 1 && layout->columns[i].birth.data != NULL;
-	relation_close(rel, NoLock);
-	return found;
-}
-
 /*
- * A large table keeps its rows under a new id.  In a small one the standby can
- * set the column to NULL ahead of its drop, unless something there forbids or
- * computes that value.  All such things are dropped first.  An image that leaves
- * out a column with a birth value does not mean NULL.
+ * The standby can set a column to NULL ahead of its drop, unless something
+ * there forbids or computes that value.  All such things are dropped first.
  */
 static void
 before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
@@ -571,9 +460,7 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	Form_pg_attribute column = (Form_pg_attribute) GETSTRUCT(SearchSysCacheCopyAttNum(relid, attnum));
 
 	empty_users(change, get_rel_type_id(relid));
-	if (has_logged_rows(change, relid) && takes_new_id(change, relid))
-		tm_end_generation(change, relid, TM_ROWS_KEPT);
-	else if (column->attnotnull || column->attgenerated || has_birth(relid, attnum) || list_member_oid(change->constrained, relid))
+	if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid))
 		empty_table(change, relid);
 	else if (has_logged_rows(change, relid))
 	{
@@ -605,7 +492,7 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 	else if (column != 0)
 		before_column_drop(change, relid, column);
 	else
-		remove_all_rows(change, relid);
+		empty_table(change, relid);
 }
 
 /* The standby validates a new foreign key, so it needs all of both tables or none. */
@@ -621,8 +508,7 @@ after_new_constraint(TmChange *change, Oid oid)
 	tm_touch(change, constraint->conrelid);
 	if (constraint->contype == CONSTRAINT_FOREIGN)
 		tm_check_foreign_key(constraint->conrelid, constraint->confrelid);
-	if (constraint->contype == CONSTRAINT_FOREIGN &&
-		(list_member_oid(change->emptied, constraint->confrelid) || tm_discards_rows(change, constraint->confrelid)))
+	if (constraint->contype == CONSTRAINT_FOREIGN && list_member_oid(change->emptied, constraint->confrelid))
 		foreach(cell, find_all_inheritors(constraint->conrelid, NoLock, NULL))
 			empty_table(change, lfirst_oid(cell));
 }
@@ -634,11 +520,6 @@ tm_images_after(TmChange *change, TmStatement *statement)
 	bool		moves = IsA(statement->tree, RenameStmt) || IsA(statement->tree, AlterObjectSchemaStmt);
 	ListCell   *cell;
 
-	tm_find_births(change, statement);
-
-	/* The first half of a concurrent detach takes a partition from its parents, and PostgreSQL calls no hook for that. */
-	if (IsA(statement->tree, AlterTableStmt) && tm_is_concurrent(statement->tree))
-		touch_all(change, find_all_inheritors(RangeVarGetRelid(tm_partition_command(statement->tree)->name, NoLock, false), NoLock, NULL));
 	foreach(cell, list_concat_copy(statement->created, statement->altered))
 	{
 		ObjectAddress *address = lfirst(cell);

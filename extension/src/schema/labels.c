@@ -6,8 +6,7 @@
  * rollback, an index would still hold the label, and every comparison with it
  * would fail.  A batch can be rolled back.  So before a row that may hold a
  * new label is stored, the indexes that could take it in are rebuilt into new
- * files, which a rollback discards.  Those of a large table are marked unbuilt
- * instead, so that the batch does not write to them at all.
+ * files, which a rollback discards.
  */
 #include "postgres.h"
 
@@ -18,11 +17,9 @@
 #include "catalog/index.h"
 #include "catalog/pg_enum.h"
 #include "mb/pg_wchar.h"
-#include "storage/lmgr.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
 
-#include "indexes/indexes.h"
 #include "rows/image.h"
 #include "schema/schema.h"
 
@@ -60,29 +57,9 @@ would_outlive_label(Oid oid)
 }
 
 static void
-protect_index(Relation rel, Oid index)
-{
-	ReindexParams options = {0};
-	TmIndexState state;
-
-	/* This keeps readers from the old file, and the builder from making it ready behind our back. */
-	LockRelationOid(index, AccessExclusiveLock);
-	if (!tm_read_index_state(index, &state) || !state.ready)
-		return;
-	if (tm_is_replay_proven() && tm_is_too_large_to_read(rel))
-	{
-		tm_mark_unbuilt(index);
-		return;
-	}
-	XactReadOnly = true;		/* for the index's expressions */
-	tm_reindex_index(index, true, rel->rd_rel->relpersistence, &options);
-	XactReadOnly = false;
-	CommandCounterIncrement();
-}
-
-static void
 before_delta(int64 table_id, const char *delta, int length)
 {
+	ReindexParams options = {0};
 	Relation	rel;
 	ListCell   *cell;
 
@@ -91,7 +68,12 @@ before_delta(int64 table_id, const char *delta, int length)
 	rel = tm_open_table(table_id, RowExclusiveLock);
 	foreach(cell, RelationGetIndexList(rel))
 		if (would_outlive_label(lfirst_oid(cell)))
-			protect_index(rel, lfirst_oid(cell));
+		{
+			XactReadOnly = true;	/* for the index's expressions */
+			tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+			XactReadOnly = false;
+			CommandCounterIncrement();
+		}
 	table_close(rel, NoLock);
 }
 

@@ -267,8 +267,6 @@ record_text(TmStatement *statement)
 				   with_password(statement, helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword)"
 														" FROM pg_authid WHERE oid = $1", role)));
 	}
-	if (statement->births != NULL)
-		appendStringInfo(json, ",\"births\":%s", statement->births);
 	put_member(json, "bound", computed_bound(statement->tree));
 	if (tm_scripted_extension(statement->tree) != NULL)
 	{
@@ -374,9 +372,6 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	StringInfo	json;
 	ListCell   *cell;
 
-	if (IsA(tree, CreateRoleStmt))
-		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
-
 	/* The query is not run again: its rows follow as inserts. */
 	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
 	{
@@ -446,21 +441,6 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 
 		appendStringInfo(json, ",\"names\":%s", TextDatumGetCString(names));
 	}
-}
-
-/*
- * The standby does not run a TRUNCATE.  It empties the tables whose ids the
- * change discards, and the text is only for people.  So the statement needs no
- * place among other schema changes, and does not take their lock: one that
- * alters the definition of a truncated table has to lock that table.
- */
-void
-tm_record_truncation(TmStatement *statement)
-{
-	StringInfo	json = begin_record(statement->sql, statement->environment);
-
-	put_member(json, "skipped", "true");
-	statement->records = list_make1(json);
 }
 
 /* Adds a statement that the application did not write. */
@@ -576,23 +556,13 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 
 		if (tm_in_scope(relid))
 		{
-			TmGeneration *generation;
 			Jsonb	   *definition;
 
 			if (id == 0)
 				*filled = list_append_unique_oid(*filled, relid);
 			tm_track(relid);
-			tm_settle_births(change, relid);
-			tm_update_binding(change, relid);
-			generation = tm_settle_generation(change, relid);
+			tm_admit_table(relid, TM_SAMPLE_ROWS);
 			definition = tm_definition(relid);
-			if (generation != NULL)
-			{
-				definition = tm_definition_following(definition, generation);
-				appendStringInfo(&dropped, "%s\"" INT64_FORMAT "\"", dropped.len > 0 ? "," : "", generation->former_id);
-				if (generation->rows == TM_ROWS_SENT)
-					*filled = list_append_unique_oid(*filled, relid);
-			}
 			if (defined++ > 0)
 				appendStringInfoChar(json, ',');
 			JsonbToCString(json, &definition->root, VARSIZE(definition));
@@ -603,7 +573,7 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 			tm_forget(id, 0);
 		}
 	}
-	appendStringInfo(json, "],\"dropped\":[%s]", dropped.data);
+	appendStringInfo(json, "],\"dropped\":[%s]}", dropped.data);
 }
 
 static void
@@ -621,67 +591,20 @@ log_records(TmChange *change, List *records, List **filled)
 	put_emptied(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);
-	tm_put_discarded(&json, change);
-	appendStringInfoChar(&json, '}');
 
 	initStringInfo(&message);
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
 	appendStringInfoString(&message, pg_server_to_any(json.data, json.len, PG_UTF8));
-	tm_log_schema_message(&message);
+	tm_log_message(&message);
 }
 
-static void
-admit_created_indexes(TmStatement *statement)
-{
-	ListCell   *cell;
-
-	foreach(cell, statement->created)
-	{
-		ObjectAddress *address = lfirst(cell);
-
-		if (address->classId == RelationRelationId && get_rel_relkind(address->objectId) == RELKIND_INDEX)
-			tm_admit_built_index(address->objectId);
-	}
-}
-
-/* Logs the 'S' message, if there is anything to replay.  It reads no table's rows, since a rewrite may be yet to come. */
-void
-tm_announce_change(TmChange *change)
-{
-	MemoryContext caller = MemoryContextSwitchTo(change->memory);
-	bool		was_logged = change->logged;
-	List	   *records = NIL;
-	ListCell   *cell;
-
-	change->logged = true;		/* so that the hooks leave our own work alone */
-	change->filled = list_copy(change->emptied);
-	PushActiveSnapshot(GetTransactionSnapshot());
-	if (change->invalid_indexes != 0)
-		add_revived_indexes(change);
-	foreach(cell, change->statements)
-		records = list_concat(records, ((TmStatement *) lfirst(cell))->records);
-	if (records != NIL)
-		log_records(change, records, &change->filled);
-	else
-	{
-		/* A statement that turns out to change nothing replicated leaves every image as it was, and every id. */
-		foreach(cell, change->generations)
-			if (((TmGeneration *) lfirst(cell))->rows == TM_ROWS_SENT)
-				change->generations = foreach_delete_current(change->generations, cell);
-		if (change->retired != NIL || change->generations != NIL)
-			elog(ERROR, "a table lost its identity in a statement that is not replicated");
-	}
-	PopActiveSnapshot();
-	change->announced = records != NIL;
-	change->logged = was_logged;
-	MemoryContextSwitchTo(caller);
-}
-
-/* Logs the 'S' message unless a rewrite has, and the rows that follow it. */
+/* Logs the 'S' message, if there is anything to replay, and the rows that follow it. */
 void
 tm_log_change(TmChange *change)
 {
 	MemoryContext caller = MemoryContextSwitchTo(change->memory);
+	List	   *filled = list_copy(change->emptied);
+	List	   *records = NIL;
 	ListCell   *cell;
 
 	if (change->broken)
@@ -689,31 +612,21 @@ tm_log_change(TmChange *change)
 				  "An event trigger caught an error after it had changed the schema.",
 				  "Let the error end the whole statement.");
 	change->logged = true;
-	if (!change->announced)
-	{
-		tm_empty_small_tables_to_rebind(change);
-		tm_announce_change(change);
-	}
 	PushActiveSnapshot(GetTransactionSnapshot());
-	foreach(cell, list_concat_unique_oid(list_copy(change->touched), change->emptied))
-		if (change->announced && tm_in_scope(lfirst_oid(cell)))
-		{
-			tm_admit_table(lfirst_oid(cell), TM_SAMPLE_ROWS);
-			tm_admit_rebuilt_indexes(lfirst_oid(cell));
-		}
-	foreach(cell, change->filled)
-	{
-		Oid			relid = lfirst_oid(cell);
-		TmGeneration *generation = tm_generation_of(change, relid);
-
-		if (get_rel_relkind(relid) != RELKIND_RELATION || tm_table_id(relid) == 0)
-			continue;
-		tm_admit_table(relid, PG_INT64_MAX);
-		if (generation == NULL || !generation->is_in_wal)
-			tm_log_rows(relid, false);
-	}
+	if (change->invalid_indexes != 0)
+		add_revived_indexes(change);
 	foreach(cell, change->statements)
-		admit_created_indexes(lfirst(cell));
+		records = list_concat(records, ((TmStatement *) lfirst(cell))->records);
+	if (records != NIL)
+		log_records(change, records, &filled);
+	else if (change->retired != NIL)
+		elog(ERROR, "a table lost its identity in a statement that is not replicated");
+	foreach(cell, filled)
+		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
+		{
+			tm_admit_table(lfirst_oid(cell), PG_INT64_MAX);
+			tm_log_rows(lfirst_oid(cell), false);
+		}
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
 }

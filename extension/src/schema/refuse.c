@@ -152,27 +152,6 @@ tm_check_foreign_key(Oid referring, Oid referred)
 }
 
 /* Settles the statement's scope, now that its objects are visible. */
-/* PostgreSQL accepts an index that a failed concurrent build has left behind. */
-static void
-check_replica_identity(AlterTableStmt *alter)
-{
-	ListCell   *cell;
-
-	foreach(cell, alter->cmds)
-	{
-		AlterTableCmd *command = lfirst(cell);
-		Oid			relid;
-		Oid			index;
-
-		if (command->subtype != AT_ReplicaIdentity || ((ReplicaIdentityStmt *) command->def)->name == NULL)
-			continue;
-		relid = RangeVarGetRelid(alter->relation, NoLock, true);
-		index = get_relname_relid(((ReplicaIdentityStmt *) command->def)->name, get_rel_namespace(relid));
-		if (get_rel_relkind(index) == RELKIND_INDEX && !get_index_isvalid(index))
-			tm_refuse("a replica identity whose index is invalid", "The standby does not have that index.", "Run REINDEX on it first.");
-	}
-}
-
 void
 tm_check_after(TmStatement *statement)
 {
@@ -194,8 +173,6 @@ tm_check_after(TmStatement *statement)
 		return;
 	if (IsA(statement->tree, CreateFunctionStmt))
 		check_signature((CreateFunctionStmt *) statement->tree);
-	if (IsA(statement->tree, AlterTableStmt))
-		check_replica_identity((AlterTableStmt *) statement->tree);
 
 	foreach(cell, objects)
 	{

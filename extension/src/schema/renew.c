@@ -18,7 +18,6 @@
 #include "utils/rel.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/rows.h"
 
 PG_FUNCTION_INFO_V1(tidemark_renew_index);
@@ -65,7 +64,7 @@ tidemark_renew_index(PG_FUNCTION_ARGS)
 	bool		is_checked = index->rd_index->indimmediate;
 	Oid			new;
 
-	if (index->rd_rel->relkind != RELKIND_INDEX || !(index->rd_index->indisvalid || tm_is_unbuilt(old)))
+	if (index->rd_rel->relkind != RELKIND_INDEX || !index->rd_index->indisvalid)
 		elog(ERROR, "cannot renew index \"%s\"", RelationGetRelationName(index));
 	index_close(index, NoLock);
 

@@ -7,7 +7,6 @@
 #include "postgres.h"
 
 #include "access/parallel.h"
-#include "access/relation.h"
 #include "access/xact.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
@@ -28,34 +27,11 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
-#include "rows/files.h"
-#include "rows/registry.h"
+#include "rows/rows.h"
 #include "schema/schema.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
-
-/*
- * Did the change that is being replayed succeed on the primary, with the rows that
- * are here?  Not if an operator has replaced it, and not in a restore.
- */
-static bool is_proven;
-
-bool
-tm_is_replay_proven(void)
-{
-	return is_proven;
-}
-
-/* Has that change emptied a table here?  A foreign key that held on the primary may then not hold until the rows are back. */
-static bool lacks_rows;
-
-bool
-tm_replay_lacks_rows(void)
-{
-	return lacks_rows;
-}
 
 pg_noreturn static void
 malformed(const char *name)
@@ -170,14 +146,11 @@ set_time(TimestampTz transaction, TimestampTz statement)
 
 /* Gives the addresses of what it created. */
 static List *
-run_tree(Node *tree, const char *sql, JsonbContainer *record)
+run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 {
-	const char *dropped_constraints = optional_string(record, "dropped_constraints");
-	List	   *real_defaults = tm_substitute_births(tree, member(record, "births") ? container_of(member(record, "births"), "births") : NULL);
 	RawStmt    *raw = makeNode(RawStmt);
 	TmStatement *statement = palloc0(sizeof(TmStatement));
 	PlannedStmt *plan;
-	List	   *pretences;
 	ListCell   *cell;
 
 	raw->stmt = tree;
@@ -190,13 +163,7 @@ run_tree(Node *tree, const char *sql, JsonbContainer *record)
 				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
 	PushActiveSnapshot(GetTransactionSnapshot());
 	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
-	pretences = tm_pretend_built(tree);
-	if (is_proven)
-		tm_run_without_long_scans(statement, plan, sql);
-	else
-		tm_run_replayed(statement, plan, sql);
-	tm_stop_pretending(pretences, statement->created);
-	tm_store_real_defaults(statement, real_defaults);
+	tm_run_replayed(statement, plan, sql);
 	foreach(cell, tm_take_copied_indexes(statement))
 		performDeletion(&(ObjectAddress) {RelationRelationId, lfirst_oid(cell), 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
 	PopActiveSnapshot();
@@ -243,7 +210,7 @@ run_as_role(JsonbContainer *record, bool purge)
 		if (purge)
 			tm_purge_dead_rows(tree);
 		foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
-			created = list_concat(created, run_tree(lfirst(cell), sql, record));
+			created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
 	}
 	PG_FINALLY();
 	{
@@ -252,8 +219,6 @@ run_as_role(JsonbContainer *record, bool purge)
 	PG_END_TRY();
 	tm_gate_leave(gate);
 	AtEOXact_GUC(false, level);
-	if (IsA(tree, CreateRoleStmt))
-		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
 
 	return created;
 }
@@ -368,8 +333,6 @@ replay(JsonbContainer *record)
 	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
 	List	   *created;
 
-	if (member(record, "skipped") != NULL)
-		return NIL;
 	error_context_stack = &context;
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
@@ -384,94 +347,6 @@ replay(JsonbContainer *record)
 	return created;
 }
 
-/* The id whose rows a definition's table keeps, or 0. */
-static int64
-kept_id(JsonbContainer *definition)
-{
-	JsonbContainer *follows = member(definition, "follows") ? container_of(member(definition, "follows"), "follows") : NULL;
-
-	if (follows == NULL || strcmp(string_of(member(follows, "rows"), "rows"), "kept") != 0)
-		return 0;
-	return pg_strtoint64(string_of(member(follows, "id"), "id"));
-}
-
-/* The identities of the tables that keep their rows under a new id.  They have their former ids until the statements have run. */
-static List *
-kept_identities(JsonbContainer *change)
-{
-	List	   *identities = NIL;
-	ListCell   *cell;
-
-	foreach(cell, elements(change, "defined"))
-	{
-		int64		id = kept_id(container_of(lfirst(cell), "defined"));
-		TmIdentity *identity = id != 0 ? tm_identity_by_id(id) : NULL;
-
-		if (identity != NULL)
-			identities = lappend(identities, identity);
-	}
-	return identities;
-}
-
-static bool
-is_kept(List *kept, int64 id)
-{
-	ListCell   *cell;
-
-	foreach(cell, kept)
-		if (((TmIdentity *) lfirst(cell))->id == id)
-			return true;
-	return false;
-}
-
-/*
- * Empties the tables whose rows the primary did not log as deleted, so that the
- * statements meet none, and takes their ids away.  See generation.c.  Gives the
- * identities that they had.
- */
-static List *
-discard_rows(JsonbContainer *change, List *kept, int64 u)
-{
-	List	   *formers = NIL;
-	ListCell   *cell;
-
-	foreach(cell, elements(change, "discarded"))
-	{
-		int64		id = pg_strtoint64(string_of(lfirst(cell), "discarded"));
-		Relation	rel = tm_open_by_id(id, AccessExclusiveLock);
-
-		if (rel == NULL)
-			continue;
-		if (!is_kept(kept, id))
-		{
-			formers = lappend(formers, tm_identity_by_id(id));
-			if (u != 0)
-				tm_set_aside_rows(rel);
-			else
-				tm_discard_all_rows(rel);
-			tm_forget(id, 0);
-		}
-		relation_close(rel, NoLock);
-	}
-	return formers;
-}
-
-/* A parent can still be read before the change if the table stays its child, since at() follows it from one id to the next. */
-static void
-note_changed_parents(List *formers, int64 u)
-{
-	ListCell   *cell;
-
-	foreach(cell, formers)
-	{
-		TmIdentity *former = lfirst(cell);
-		TmIdentity *present = tm_identity_of(former->relid);
-
-		if (present == NULL || !equal(present->parents, former->parents))
-			tm_note_regrouping(list_concat_unique_oid(former->parents, present ? present->parents : NIL), u);
-	}
-}
-
 /*
  * A new table must be empty, whatever the statement put in it: its rows follow.
  * In a restore, where u is 0, they follow only after the last statement.  So
@@ -479,49 +354,14 @@ note_changed_parents(List *formers, int64 u)
  * that need it, and the restore removes it with tidemark.clear_table.
  */
 static void
-bind_definition(JsonbValue *value, int64 u, int32 known_columns)
+bind_definition(JsonbValue *value, int64 u)
 {
 	int64		id = pg_strtoint64(string_of(member(container_of(value, "defined"), "id"), "id"));
-	bool		is_new = !OidIsValid(tm_table_relid(id)) && kept_id(container_of(value, "defined")) == 0;
+	bool		is_new = !OidIsValid(tm_table_relid(id));
 	Oid			relid = tm_bind(JsonbValueToJsonb(value), u);
 
 	if (is_new && u != 0 && get_rel_relkind(relid) == RELKIND_RELATION)
 		tm_clear_table(relid);
-	else if (!is_new && u != 0 && tm_identity_of(relid)->last_column_id > known_columns)
-		tm_check_births(relid, known_columns);
-}
-
-static bool
-is_emptied(List *emptied, int64 id)
-{
-	ListCell   *cell;
-
-	foreach(cell, emptied)
-		if (pg_strtoint64(string_of(lfirst(cell), "emptied")) == id)
-			return true;
-	return false;
-}
-
-/*
- * For each definition, the column id above which its table's rows must have birth
- * values.  A row that is left in an emptied table is damage, for a verification to find.
- */
-static List *
-last_column_ids(JsonbContainer *change)
-{
-	List	   *emptied = elements(change, "emptied");
-	List	   *ids = NIL;
-	ListCell   *cell;
-
-	foreach(cell, elements(change, "defined"))
-	{
-		JsonbContainer *definition = container_of(lfirst(cell), "defined");
-		int64		kept = kept_id(definition);
-		TmIdentity *identity = tm_identity_by_id(kept ? kept : pg_strtoint64(string_of(member(definition, "id"), "id")));
-
-		ids = lappend_int(ids, identity != NULL && !is_emptied(emptied, identity->id) ? identity->last_column_id : PG_INT32_MAX);
-	}
-	return ids;
 }
 
 /*
@@ -553,9 +393,6 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	Jsonb	   *change;
 	TmArgument	args[2];
 	Datum		history = 0;
-	List	   *known_columns;
-	List	   *kept;
-	List	   *formers;
 	List	   *created;
 	ListCell   *cell;
 
@@ -566,18 +403,13 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
-	is_proven = u != 0 && member(&change->root, "replaces") == NULL;
 	exclude_readers(&change->root);
-	known_columns = last_column_ids(&change->root);
-	kept = kept_identities(&change->root);
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};
 	if (!PG_ARGISNULL(1))
 		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
 
-	formers = discard_rows(&change->root, kept, u);
-	lacks_rows = formers != NIL || elements(&change->root, "emptied") != NIL;
 	foreach(cell, elements(&change->root, "script_rows"))
 	{
 		JsonbContainer *rows = container_of(lfirst(cell), "script_rows");
@@ -587,27 +419,19 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	/* Before the statements, because an extension's script may write only to tables without an identity. */
 	foreach(cell, elements(&change->root, "dropped"))
-	{
-		int64		id = pg_strtoint64(string_of(lfirst(cell), "dropped"));
-
-		if (!is_kept(kept, id))
-			tm_forget(id, u);
-	}
+		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
 
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
-	created = replay(&change->root);
+	created = member(&change->root, "skipped") == NULL ? replay(&change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
 		replay(container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)
 		adopt_choices(&change->root, created, "SELECT tidemark.adopt_key_indexes($1, $2, $3)::text");
 	AtEOXact_GUC(false, level);
 
-	foreach(cell, kept)
-		tm_forget(((TmIdentity *) lfirst(cell))->id, 0);
 	foreach(cell, elements(&change->root, "defined"))
-		bind_definition(lfirst(cell), u, list_nth_int(known_columns, foreach_current_index(cell)));
-	note_changed_parents(list_concat(formers, kept), u);
+		bind_definition(lfirst(cell), u);
 	if (history != 0)
 	{
 		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);

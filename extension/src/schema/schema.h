@@ -14,14 +14,9 @@
  * nested.c		functions that change something in the middle of a statement
  * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
- * generation.c	or gives their table a new id instead
- * births.c		or lets a new column's default change no image
- * rewrite.c		and has a rewrite's own WAL carry the new rows
- * binding.c	keeps a table's binding in step with its primary key
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
- * long_scans.c	keeps it from reading large tables there
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
  * labels.c		lets a batch use an enum label that it added
@@ -36,7 +31,6 @@
 #include "catalog/objectaddress.h"
 #include "fmgr.h"
 #include "lib/stringinfo.h"
-#include "nodes/parsenodes.h"
 #include "nodes/plannodes.h"
 #include "storage/lockdefs.h"
 #include "utils/array.h"
@@ -61,8 +55,6 @@ typedef struct TmStatement
 {
 	Node	   *tree;			/* our own copy */
 	char	   *sql;
-	bool		is_outermost;	/* no other statement is running it */
-	bool		empties_family; /* the standby meets no row in any table that it may rewrite */
 	int			location;		/* of sql in the string that was parsed */
 	char	   *environment;	/* JSON members: role, settings and time */
 	int			scope;			/* of the objects that it names */
@@ -78,28 +70,8 @@ typedef struct TmStatement
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
 	List	   *also_dropped;	/* names of those that it dropped */
-	List	   *widened;		/* tables to whose rows it gives a birth value; see births.c */
-	char	   *births;			/* those values by column, as JSON, or NULL */
 	List	   *records;		/* what the standby must run, as JSON */
 } TmStatement;
-
-/* What a table's new generation starts with.  Within one change, a later value outranks an earlier one. */
-typedef enum TmGenerationRows
-{
-	TM_ROWS_KEPT,				/* the former generation's rows, imaged under the new definition */
-	TM_ROWS_NONE,				/* nothing */
-	TM_ROWS_SENT				/* nothing, and its rows follow as inserts in the same transaction */
-} TmGenerationRows;
-
-/* A table id that a change ends without logging the table's rows as deleted. */
-typedef struct TmGeneration
-{
-	Oid			relid;
-	int64		former_id;
-	TmGenerationRows rows;
-	bool		is_in_wal;		/* a rewrite has logged the rows that are sent */
-	bool		rebinds;		/* the rows that it keeps have their large values bound to another key */
-} TmGeneration;
 
 /*
  * What becomes one 'S' message: a statement, and any that its event triggers
@@ -111,23 +83,17 @@ typedef struct TmChange
 	List	   *statements;		/* in the order in which they took effect */
 	List	   *touched;		/* relations whose definition may have changed */
 	List	   *emptied;		/* tables whose rows were logged as deleted */
-	List	   *generations;	/* TmGeneration */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
-	List	   *births;			/* of the columns that it adds; see births.c */
-	List	   *rebound_freely; /* small tables whose images a new binding leaves as they are */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
 	bool		broken;			/* part of it was rolled back */
-	List	   *filled;			/* tables whose rows follow the 'S' message */
-	bool		announced;		/* that message went ahead of a rewrite */
 	bool		logged;
 } TmChange;
 
 /* capture.c */
 extern bool tm_is_captured(void);
-extern bool tm_is_replaying(void);
 extern TmStatement *tm_statement_in_progress(void);
 extern bool tm_statement_evaluates_on_standby(void);
 extern void tm_note_function_loaded(void);
@@ -213,60 +179,21 @@ extern void tm_adapt_tablespaces(Node *tree);
 
 /* images.c */
 extern void tm_images_before_script_write(TmChange *change, Oid relid);
-extern void tm_empty_table(TmChange *change, Oid relid);
 extern void tm_touch(TmChange *change, Oid relid);
-extern bool tm_keeps_stored_rows(TmChange *change, Oid relid);
-extern bool tm_gives_value(ColumnDef *column);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
 extern void tm_images_before_truncate(TmChange *change, Oid relid);
 extern void tm_images_after(TmChange *change, TmStatement *statement);
 extern void tm_log_rows(Oid relid, bool remove);
 extern void tm_log_message(StringInfo content);
-extern void tm_log_schema_message(StringInfo message);
-
-/* generation.c */
-extern void tm_generation_init(void);
-extern bool tm_is_small_table(Oid relid);
-extern void tm_end_generation(TmChange *change, Oid relid, TmGenerationRows rows);
-extern TmGeneration *tm_generation_of(TmChange *change, Oid relid);
-extern bool tm_discards_rows(TmChange *change, Oid relid);
-extern bool tm_replays_on_emptied_tables(TmChange *change);
-extern TmGeneration *tm_settle_generation(TmChange *change, Oid relid);
-extern Jsonb *tm_definition_following(Jsonb *definition, TmGeneration *generation);
-extern void tm_put_discarded(StringInfo json, TmChange *change);
-
-/* births.c */
-extern bool tm_may_have_birth(ColumnDef *column);
-extern void tm_expect_births(TmStatement *statement, Oid relid);
-extern void tm_find_births(TmChange *change, TmStatement *statement);
-extern void tm_settle_births(TmChange *change, Oid relid);
-extern List *tm_substitute_births(Node *tree, JsonbContainer *births);
-extern void tm_store_real_defaults(TmStatement *replayed, List *real_defaults);
-extern void tm_check_births(Oid relid, int32 known);
-
-/* binding.c */
-extern void tm_empty_small_tables_to_rebind(TmChange *change);
-extern void tm_update_binding(TmChange *change, Oid relid);
-
-/* rewrite.c */
-extern Oid	tm_rewritten_into(TmStatement *statement, Oid relid);
-extern bool tm_logs_ahead_of_rewrite(TmChange *change, TmStatement *statement, Oid relid);
-extern void tm_send_rewrite(TmChange *change, Oid relid, Oid transient);
 
 /* record.c */
 extern char *tm_describe_environment(const char *sql);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
-extern void tm_record_truncation(TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
 extern char *tm_note_of_role_change(TmStatement *statement);
-extern void tm_announce_change(TmChange *change);
 extern void tm_log_change(TmChange *change);
-
-/* replay.c */
-extern bool tm_is_replay_proven(void);
-extern bool tm_replay_lacks_rows(void);
 
 /* adapt.c */
 extern List *tm_adapt_statement(Node *tree, const char *bound);
@@ -274,11 +201,6 @@ extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_trust_foreign_keys(Node *tree);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
-
-/* long_scans.c */
-extern void tm_run_without_long_scans(TmStatement *statement, PlannedStmt *plan, const char *sql);
-extern bool tm_is_too_large_to_read(Relation rel);
-extern void tm_long_scans_init(void);
 
 /* labels.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
@@ -294,7 +216,6 @@ extern bool tm_in_helper;
 extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *args);
 extern List *tm_oids_of(Datum array);
 extern List *tm_query_oids(const char *sql, Oid argument);
-extern void tm_note_replicated_role(const char *name);
 extern TmArgument tm_address_array(List *addresses, bool classes);
 
 #endif							/* TIDEMARK_SCHEMA_H */

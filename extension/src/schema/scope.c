@@ -33,7 +33,6 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "indexes/indexes.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 
@@ -132,19 +131,13 @@ tm_owner_of(Oid class, Oid object, Oid *owner_class)
 	return InvalidOid;
 }
 
-/* An index that a concurrent build or drop left invalid is not on the standby.  One that is unbuilt after a failover is. */
-static bool
-is_invalid_index(Oid relid)
-{
-	return get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid) && !tm_is_unbuilt(relid);
-}
-
+/* An index that a concurrent build or drop left invalid is not on the standby. */
 static int
 relation_scope(Oid relid)
 {
 	int			scope = namespace_scope(get_rel_namespace(relid));
 
-	if (scope != 0 && is_invalid_index(relid))
+	if (scope != 0 && get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid))
 		return TM_LOCAL;
 	return scope;
 }
@@ -204,7 +197,7 @@ tm_name_scope(RangeVar *name)
 {
 	Oid			relid = RangeVarGetRelid(name, NoLock, true);
 
-	if (is_invalid_index(relid) && tm_owns_relation(relid))
+	if (get_rel_relkind(relid) == RELKIND_INDEX && !get_index_isvalid(relid) && tm_owns_relation(relid))
 	{
 		LockRelationOid(IndexGetRelation(relid, false), ShareUpdateExclusiveLock);
 		relid = RangeVarGetRelid(name, NoLock, true);

@@ -14,6 +14,7 @@
 #include "catalog/pg_extension.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
+#include "common/base64.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
@@ -149,11 +150,13 @@ tm_put_script_rows(StringInfo json, TmChange *change)
 	foreach(cell, change->script_rows)
 	{
 		ScriptRows *rows = lfirst(cell);
+		int			room = pg_b64_enc_len(rows->delta.len);
 
 		if (tm_table_id(rows->relid) != 0)
 			continue;
 		appendStringInfo(json, "%s{\"id\":\"" INT64_FORMAT "\",\"delta\":\"", count++ == 0 ? ",\"script_rows\":[" : ",", rows->id);
-		appendStringInfoString(json, tm_to_base64((TmBytes) {rows->delta.data, rows->delta.len}));
+		enlargeStringInfo(json, room);
+		json->len += pg_b64_encode((void *) rows->delta.data, rows->delta.len, json->data + json->len, room);
 		appendStringInfoString(json, "\"}");
 	}
 	if (count > 0)
@@ -164,13 +167,16 @@ tm_put_script_rows(StringInfo json, TmChange *change)
 void
 tm_load_script_rows(int64 id, const char *base64)
 {
+	int			room = pg_b64_dec_len(strlen(base64));
+	char	   *delta = palloc(room);
+	int			length = pg_b64_decode(base64, strlen(base64), (void *) delta, room);
 	int			level;
 
-	if (!OidIsValid(tm_table_relid(id)))
+	if (length < 0 || !OidIsValid(tm_table_relid(id)))
 		ereport(ERROR, (errcode(ERRCODE_INVALID_PARAMETER_VALUE), errmsg("schema change has no valid \"script_rows\"")));
 	tm_clear_table(tm_table_relid(id));
 	level = tm_fix_settings();
-	tm_apply_delta(id, tm_from_base64(base64), TM_APPLY);
+	tm_apply_delta(id, (TmBytes) {delta, length}, TM_APPLY);
 	tm_restore_settings(level);
 }
 

@@ -7,12 +7,12 @@
  */
 #include "postgres.h"
 
+#include "access/detoast.h"
 #include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/table.h"
 #include "access/xact.h"
-#include "catalog/index.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -31,10 +31,15 @@
 #include "utils/typcache.h"
 
 #include "gate/gate.h"
-#include "indexes/indexes.h"
 #include "rows/scan.h"
 #include "schema/schema.h"
 #include "source/source.h"
+
+/* An update's old and new images travel together, and PostgreSQL allocates at most 1 GiB at once. */
+#define MAX_IMAGE_BYTES		500000000
+
+/* A row is encoded to learn its size only if its values, uncompressed, are this large. */
+#define LARGE_ROW_BYTES		(16 * 1024 * 1024)
 
 struct TmAdmission
 {
@@ -42,8 +47,6 @@ struct TmAdmission
 	TupleTableSlot *slot;
 	TmTrial    *trial;			/* NULL if no index calls an application's function */
 	bool		doubtful;		/* some column is */
-	bool		may_swell;
-	bool		lacks_indexes;	/* some are unbuilt */
 };
 
 /* The types whose text is the name of an object, and the catalogs of those objects. */
@@ -86,19 +89,12 @@ has_doubtful_column(TmLayout *layout)
 }
 
 bool
-tm_inspects_every_row(Relation rel)
+tm_needs_admission(Relation rel, bool by_size)
 {
 	TmLayout   *layout = tm_layout(rel);
 
-	return layout != NULL && (has_doubtful_column(layout) || tm_indexes_run_code(rel, layout) || tm_unbuilt_indexes_of(rel) != NIL);
-}
-
-bool
-tm_needs_admission(Relation rel, bool with_toast)
-{
-	TmLayout   *layout = tm_layout(rel);
-
-	return layout != NULL && ((with_toast && OidIsValid(rel->rd_rel->reltoastrelid)) || tm_may_swell(layout) || tm_inspects_every_row(rel));
+	return layout != NULL &&
+		((by_size && OidIsValid(rel->rd_rel->reltoastrelid)) || has_doubtful_column(layout) || tm_indexes_run_code(rel, layout));
 }
 
 TmAdmission *
@@ -109,8 +105,6 @@ tm_begin_admission(Relation rel)
 
 	admission->memory = CurrentMemoryContext;
 	admission->doubtful = has_doubtful_column(layout);
-	admission->may_swell = tm_may_swell(layout);
-	admission->lacks_indexes = tm_unbuilt_indexes_of(rel) != NIL;
 	if (tm_indexes_run_code(rel, layout))
 		admission->trial = tm_begin_trial(rel);
 	return admission;
@@ -201,12 +195,42 @@ check_value(Relation rel, TmColumn *column, Datum value)
 }
 
 static void
+check_size(Relation rel, TmLayout *layout, TmRow row)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	uint64		stored = 0;
+	volatile bool fits = false;
+
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (column->typlen == -1 && !row.nulls[column->index])
+			stored += toast_raw_datum_size(row.values[column->index]);
+	if (stored < LARGE_ROW_BYTES)
+		return;
+
+	PG_TRY();
+	{
+		int			level = tm_fix_settings();
+
+		fits = tm_image_size(layout, row) <= MAX_IMAGE_BYTES;
+		tm_restore_settings(level);
+	}
+	PG_CATCH();
+	{
+		(void) tm_take_error(memory);	/* one value's text was too long for PostgreSQL itself */
+	}
+	PG_END_TRY();
+	if (!fits)
+		tm_refuse_row(rel, psprintf("Its values, written as text, are longer than %d MB. A bytea counts twice.", MAX_IMAGE_BYTES / 1000000),
+					  "Divide the data among several rows.");
+}
+
+static void
 admit(TmAdmission *admission, Relation rel, TupleTableSlot *slot, bool is_indexed)
 {
 	TmLayout   *layout = tm_require_layout(rel);
 	TmRow		row = tm_row_of(slot);
 
-	tm_check_size(rel, layout, slot);
+	check_size(rel, layout, row);
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 		if (column->doubtful && !row.nulls[column->index])
 			check_value(rel, column, row.values[column->index]);
@@ -221,12 +245,11 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 	HeapTuple	copy = NULL;
 	Buffer		buffer;
 
-	/* A version that the transaction has replaced since is in the log all the same. */
-	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotAny, &stored, &buffer, false))
+	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotSelf, &stored, &buffer, false))
 		return;
 
-	if ((admission->doubtful || admission->may_swell || admission->lacks_indexes || admission->trial != NULL ||
-		 HeapTupleHasExternal(&stored)) &&
+	/* A row that is all on its page is small, however well it is compressed. */
+	if ((admission->doubtful || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
 		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(stored.t_data)))	/* COPY may have frozen it */
 		copy = heap_copytuple(&stored);
 	ReleaseBuffer(buffer);
@@ -244,68 +267,8 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 
 	/* A heap-only update changed nothing that an index reads. */
 	admit(admission, rel, ExecStoreHeapTuple(copy, admission->slot, false), !HeapTupleIsHeapOnly(copy));
-	if (admission->lacks_indexes)
-		tm_try_unbuilt_indexes(rel, admission->slot);
 	if (admission->trial != NULL && !HeapTupleIsHeapOnly(copy))
-		tm_compare_unique_entries(admission->trial, rel, InvalidOid);
-}
-
-/* Which of a table's rows to check, and for what more than each new row is. */
-typedef struct Sweep
-{
-	int64		limit;
-	bool		may_be_circular;
-	Oid			built_index;	/* its entries are compared, if it is valid */
-	Relation	rel;
-	ItemPointerData current;
-} Sweep;
-
-static void
-name_row(void *arg)
-{
-	Sweep	   *sweep = arg;
-
-	if (ItemPointerIsValid(&sweep->current))
-		errcontext("checking the row whose ctid is (%u,%u)", ItemPointerGetBlockNumber(&sweep->current), ItemPointerGetOffsetNumber(&sweep->current));
-}
-
-/* It ends the scan. */
-static void
-admit_scanned(Sweep sweep, TmScan *scan)
-{
-	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
-	MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
-	MemoryContext caller = MemoryContextSwitchTo(memory);
-	Relation	rel = sweep.rel;
-	TmAdmission *admission = tm_begin_admission(rel);
-	ErrorContextCallback context = {error_context_stack, name_row, &sweep};
-
-	error_context_stack = &context;
-	MemoryContextSwitchTo(per_row);
-	if (admission->trial != NULL)
-		tm_try_indexes(admission->trial, rel, NULL);
-	for (int64 rows = 0; rows < sweep.limit && tm_scan_next(scan); rows++)
-	{
-		sweep.current = scan->slot->tts_tid;
-		if (sweep.may_be_circular)
-			tm_check_circular(rel, scan->slot);
-		admit(admission, rel, scan->slot, true);
-		if (OidIsValid(sweep.built_index))
-			tm_compare_unique_entries(admission->trial, rel, sweep.built_index);
-		MemoryContextReset(per_row);
-	}
-	error_context_stack = context.previous;
-	tm_scan_end(scan);
-	MemoryContextSwitchTo(caller);
-	MemoryContextDelete(memory);
-}
-
-static void
-admit_latest(Sweep sweep)
-{
-	PushActiveSnapshot(GetLatestSnapshot());
-	admit_scanned(sweep, tm_scan_begin(sweep.rel, GetActiveSnapshot()));
-	PopActiveSnapshot();
+		tm_compare_unique_entries(admission->trial, rel);
 }
 
 void
@@ -315,46 +278,32 @@ tm_admit_table(Oid relid, int64 limit)
 	bool		may_be_circular = tm_may_be_circular(rel);
 
 	tm_check_member_table(rel);
-	if (may_be_circular || (limit > TM_SAMPLE_ROWS ? tm_needs_admission(rel, true) : tm_inspects_every_row(rel)))
-		admit_latest((Sweep) {.rel = rel,.limit = limit,.may_be_circular = may_be_circular});
+	if (may_be_circular || tm_needs_admission(rel, limit > TM_SAMPLE_ROWS))
+	{
+		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+		MemoryContext caller = MemoryContextSwitchTo(memory);
+		TmAdmission *admission = tm_begin_admission(rel);
+		TmScan	   *scan;
+
+		PushActiveSnapshot(GetLatestSnapshot());
+		scan = tm_scan_begin(rel, GetActiveSnapshot());
+		MemoryContextSwitchTo(per_row);
+		if (admission->trial != NULL)
+			tm_try_indexes(admission->trial, rel, NULL);
+		for (int64 rows = 0; rows < limit && tm_scan_next(scan); rows++)
+		{
+			if (may_be_circular)
+				tm_check_circular(rel, scan->slot);
+			admit(admission, rel, scan->slot, true);
+			MemoryContextReset(per_row);
+		}
+		tm_scan_end(scan);
+		PopActiveSnapshot();
+		MemoryContextSwitchTo(caller);
+		MemoryContextDelete(memory);
+	}
 	relation_close(rel, NoLock);
-}
-
-void
-tm_admit_built_index(Oid index)
-{
-	Relation	rel = relation_open(IndexGetRelation(index, false), AccessShareLock);
-	TmLayout   *layout = tm_layout(rel);
-
-	if (layout != NULL && list_member_oid(tm_indexes_with_code(rel, layout), index) && tm_entries_can_conflict(index))
-		admit_latest((Sweep) {.rel = rel,.limit = PG_INT64_MAX,.built_index = index});
-	relation_close(rel, NoLock);
-}
-
-void
-tm_admit_rebuilt_indexes(Oid relid)
-{
-	Relation	rel = relation_open(relid, AccessShareLock);
-	ListCell   *cell;
-
-	if (rel->rd_firstRelfilelocatorSubid != InvalidSubTransactionId)
-		foreach(cell, RelationGetIndexList(rel))
-			tm_admit_built_index(lfirst_oid(cell));
-	relation_close(rel, NoLock);
-}
-
-/* The copy calls this before it reads the same pages, under the same snapshot. */
-PG_FUNCTION_INFO_V1(tidemark_admit_pages);
-Datum
-tidemark_admit_pages(PG_FUNCTION_ARGS)
-{
-	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
-
-	if (tm_needs_admission(rel, true))
-		admit_scanned((Sweep) {.rel = rel,.limit = PG_INT64_MAX},
-					  tm_scan_pages(rel, GetActiveSnapshot(), PG_GETARG_INT64(1), PG_GETARG_INT64(2)));
-	table_close(rel, NoLock);
-	PG_RETURN_VOID();
 }
 
 /* A check that is NOT VALID spares the old values in a column of the domain, but not those inside another type. */

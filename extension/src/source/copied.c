@@ -41,12 +41,12 @@ was_written(Oid relid)
 }
 
 static List *
-open_targets(List *relids)
+open_targets(Oid relid)
 {
 	List	   *targets = NIL;
 	ListCell   *cell;
 
-	foreach(cell, relids)
+	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
 	{
 		Relation	rel;
 
@@ -77,17 +77,16 @@ admit_at(Target *target, BlockNumber block, OffsetNumber offset)
 }
 
 static void
-admit_record(XLogReaderState *record, List *targets)
+admit_inserts(XLogReaderState *record, List *targets)
 {
 	uint8		operation = XLogRecGetInfo(record) & XLOG_HEAP_OPMASK;
 	bool		is_one = XLogRecGetRmid(record) == RM_HEAP_ID && operation == XLOG_HEAP_INSERT;
-	bool		is_update = XLogRecGetRmid(record) == RM_HEAP_ID && (operation == XLOG_HEAP_UPDATE || operation == XLOG_HEAP_HOT_UPDATE);
 	bool		is_many = XLogRecGetRmid(record) == RM_HEAP2_ID && operation == XLOG_HEAP2_MULTI_INSERT;
 	RelFileLocator file;
 	BlockNumber block;
 	ListCell   *cell;
 
-	if (!(is_one || is_update || is_many) || !TransactionIdIsCurrentTransactionId(XLogRecGetXid(record)))
+	if (!(is_one || is_many) || !TransactionIdIsCurrentTransactionId(XLogRecGetXid(record)))
 		return;
 	XLogRecGetBlockTag(record, 0, &file, NULL, &block);
 	foreach(cell, targets)
@@ -99,8 +98,6 @@ admit_record(XLogReaderState *record, List *targets)
 			continue;
 		if (is_one)
 			admit_at(target, block, ((xl_heap_insert *) XLogRecGetData(record))->offnum);
-		if (is_update)
-			admit_at(target, block, ((xl_heap_update *) XLogRecGetData(record))->new_offnum);
 		/* The rows of a new page are numbered from the first, and the record does not list them. */
 		for (int i = 0; is_many && i < many->ntuples; i++)
 			admit_at(target, block, XLogRecGetInfo(record) & XLOG_HEAP_INIT_PAGE ? FirstOffsetNumber + i : many->offsets[i]);
@@ -108,7 +105,7 @@ admit_record(XLogReaderState *record, List *targets)
 }
 
 static void
-read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
+admit_logged(List *targets, XLogRecPtr start, XLogRecPtr end)
 {
 	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
 	ReadLocalXLogPageNoWaitPrivate state = {0};
@@ -128,9 +125,9 @@ read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
 
 			CHECK_FOR_INTERRUPTS();
 			if (XLogReadRecord(reader, &failure) == NULL)
-				elog(ERROR, "could not read back the WAL of stored rows: %s", failure ? failure : "it ends early");
+				elog(ERROR, "could not read back the WAL of a COPY: %s", failure ? failure : "it ends early");
 			MemoryContextSwitchTo(per_row);
-			admit_record(reader, targets);
+			admit_inserts(reader, targets);
 			MemoryContextSwitchTo(memory);
 		}
 	}
@@ -141,17 +138,17 @@ read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
 	PG_END_TRY();
 }
 
-void
-tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end)
+static void
+admit_copied(Oid relid, XLogRecPtr start, XLogRecPtr end)
 {
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
-	List	   *targets = open_targets(relids);
+	List	   *targets = open_targets(relid);
 	ListCell   *cell;
 
 	Assert(ActiveSnapshotSet());
 	if (targets != NIL)
-		read_log(targets, start, end);
+		admit_logged(targets, start, end);
 	foreach(cell, targets)
 		relation_close(((Target *) lfirst(cell))->rel, NoLock);
 	MemoryContextSwitchTo(caller);
@@ -169,7 +166,7 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 	if (loads && XactLastRecEnd > start)
-		tm_admit_logged(find_all_inheritors(RangeVarGetRelid(copy->relation, NoLock, false), NoLock, NULL), start, XactLastRecEnd);
+		admit_copied(RangeVarGetRelid(copy->relation, NoLock, false), start, XactLastRecEnd);
 }
 
 void

@@ -12,7 +12,6 @@
 
 #include "access/relation.h"
 #include "access/sysattr.h"
-#include "access/transam.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
@@ -90,13 +89,37 @@ tidemark_admit(PG_FUNCTION_ARGS)
 	PG_RETURN_BOOL(true);
 }
 
-/* A parent's plan outlives changes to its partitions, so it always has the check.  Where only a row's size matters, size.c has a cheaper one. */
+/*
+ * An UPDATE that assigns only columns of a fixed length, such as a balance, adds
+ * at most a few bytes to a row's text, and the limit on that leaves room for them.
+ * A trigger or a generated column could change any other column too.
+ */
+static bool
+may_enlarge_rows(Query *query, Relation rel)
+{
+	TupleDesc	columns = RelationGetDescr(rel);
+	ListCell   *cell;
+
+	if (query->commandType != CMD_UPDATE || (rel->trigdesc != NULL && rel->trigdesc->trig_update_before_row) ||
+		(columns->constr != NULL && columns->constr->has_generated_stored))
+		return true;
+	foreach(cell, query->targetList)
+	{
+		TargetEntry *assignment = lfirst_node(TargetEntry, cell);
+
+		if (!assignment->resjunk && TupleDescAttr(columns, assignment->resno - 1)->attlen < 0)
+			return true;
+	}
+	return false;
+}
+
+/* A parent's plan outlives changes to its partitions, so it always has the check. */
 static bool
 may_need_admission(Query *query)
 {
 	Relation	rel = relation_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
 	bool		needs = rel->rd_rel->relkind == RELKIND_PARTITIONED_TABLE ||
-		(rel->rd_rel->relkind == RELKIND_RELATION && (rel->rd_rel->relhassubclass || tm_inspects_every_row(rel)));
+		(rel->rd_rel->relkind == RELKIND_RELATION && (rel->rd_rel->relhassubclass || tm_needs_admission(rel, may_enlarge_rows(query, rel))));
 
 	relation_close(rel, NoLock);
 	return needs;
@@ -134,19 +157,6 @@ add_check(Query *query)
 	query->withCheckOptions = lappend(query->withCheckOptions, check);
 }
 
-bool
-tm_has_planned_check(ModifyTable *writer)
-{
-	WithCheckOption *last;
-	Node	   *call;
-
-	if (writer->withCheckOptionLists == NIL || linitial(writer->withCheckOptionLists) == NIL)
-		return false;
-	last = llast_node(WithCheckOption, linitial(writer->withCheckOptionLists));
-	call = linitial(castNode(List, last->qual));
-	return IsA(call, FuncExpr) && ((FuncExpr *) call)->funcformat == PLANNERS_CALL && ((FuncExpr *) call)->funcid >= FirstNormalObjectId;
-}
-
 /* Only a query's top level, and the WITH queries there, can write. */
 static PlannedStmt *
 plan(Query *query, const char *text, int options, ParamListInfo parameters)
@@ -164,9 +174,7 @@ tm_source_init(void)
 {
 	next_planner = planner_hook;
 	planner_hook = plan;
-	tm_size_init();
 	tm_copied_init();
-	tm_subscribed_init();
 	tm_lacking_init();
 	tm_circular_init();
 }

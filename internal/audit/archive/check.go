@@ -69,10 +69,8 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 			group.Go(func() error { return k.checkBase(groupCtx, c, b) })
 		}
 	}
-	for number, nodes := range v.forks {
-		for _, node := range nodes {
-			group.Go(func() error { return k.checkFork(groupCtx, node, number) })
-		}
+	for _, number := range v.forks {
+		group.Go(func() error { return k.checkFork(groupCtx, number) })
 	}
 	err := group.Wait()
 	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
@@ -176,15 +174,15 @@ func (k *checker) checkEnds(ctx context.Context, c *Catalog, published Published
 	return nil
 }
 
-func (k *checker) checkFork(ctx context.Context, node fleet.NodeName, number uint64) error {
-	err := k.readAll(ctx, forkKey(node, number))
+func (k *checker) checkFork(ctx context.Context, number uint64) error {
+	err := k.readAll(ctx, forkKey(number))
 	if err == nil {
-		_, err = k.fork(ctx, node, number)
+		_, err = k.fork(ctx, number)
 	}
 	if !problem.Has(err, Damaged) {
 		return err
 	}
-	k.add(Finding{Node: node, Object: forkKey(node, number), Detail: problem.From(err).Detail, First: number, Last: number})
+	k.add(Finding{Object: forkKey(number), Detail: problem.From(err).Detail, First: number, Last: number})
 	return nil
 }
 

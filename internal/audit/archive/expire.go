@@ -3,9 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -89,12 +87,7 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) {
 	holds, err := a.Holds(ctx)
 	return slices.DeleteFunc(holds, func(h Hold) bool {
-		if !h.Lapsed(now.Add(-lapseGrace)) {
-			return false
-		}
-		// A node that has credentials of its own may only read holds. A lapsed one must not keep its objects for good.
-		err := a.Release(ctx, h)
-		return err == nil || errors.Is(err, fs.ErrPermission)
+		return h.Lapsed(now.Add(-lapseGrace)) && a.Release(ctx, h) == nil
 	}), err
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"time"
@@ -18,13 +17,6 @@ import (
 )
 
 const maxHoldBytes = 64 << 10
-
-// A hold that is gone would look like one that was released, and what it kept would expire. So each hold is stored twice, under one
-// name in two folders. The copy is written last and deleted first: a copy without its hold is damage, and counts as the hold.
-const (
-	holdsFolder  = "holds"
-	copiesFolder = "hold-copies"
-)
 
 // Hold keeps a sync point restorable, however old it gets.
 type Hold struct {
@@ -37,13 +29,9 @@ type Hold struct {
 	Earlier bool `json:"earlier,omitempty"`
 	// Until is when the hold lapses by itself, or zero for never.
 	Until time.Time `json:"until,omitzero"`
-	// Missing says that the hold was deleted without being released, and is known only from its copy.
-	Missing bool `json:"missing,omitempty"`
 }
 
-func (h Hold) fileName() string { return fmt.Sprintf("%020d-%s", h.Point.Number, h.Name) }
-func (h Hold) key() string      { return path.Join(holdsFolder, h.fileName()) }
-func (h Hold) copyKey() string  { return path.Join(copiesFolder, h.fileName()) }
+func (h Hold) key() string { return fmt.Sprintf("holds/%020d-%s", h.Point.Number, h.Name) }
 
 // Same reports whether two holds have one name and one sync point.
 func (h Hold) Same(other Hold) bool { return h.key() == other.key() }
@@ -53,20 +41,13 @@ func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After
 
 // Holds lists the holds, by sync point. One that cannot be read is an error, so that nothing expires on a guess.
 func (a *Archive) Holds(ctx context.Context) ([]Hold, error) {
-	// A copy that is listed before the holds are, and is still there afterwards, belongs to no Place or Release that is under way.
-	folderOf := map[string]string{}
-	for _, folder := range []string{copiesFolder, holdsFolder} {
-		entries, err := a.list(ctx, folder)
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range entries {
-			folderOf[e.Name] = folder
-		}
+	entries, err := a.list(ctx, "holds")
+	if err != nil {
+		return nil, err
 	}
 	holds := []Hold{}
-	for _, name := range slices.Sorted(maps.Keys(folderOf)) {
-		key := path.Join(folderOf[name], name)
+	for _, e := range entries {
+		key := "holds/" + e.Name
 		content, err := a.bucket.Get(ctx, path.Join(a.root, key))
 		if errors.Is(err, fs.ErrNotExist) {
 			// A hold is renewed by placing another and releasing the first. The listing may have missed the other.
@@ -79,28 +60,12 @@ func (a *Archive) Holds(ctx context.Context) ([]Hold, error) {
 			return nil, unavailable("read from", err)
 		}
 		var h Hold
-		if json.Unmarshal(text, &h) != nil || h.fileName() != name {
+		if json.Unmarshal(text, &h) != nil || h.key() != key {
 			return nil, damaged(key, "It is not a hold. Nothing expires while it is there.")
 		}
-		h.Missing = folderOf[name] == copiesFolder
 		holds = append(holds, h)
 	}
 	return holds, nil
-}
-
-// StoreHold writes whichever of a hold's two objects is not there. It is for a hold that Holds has listed; a new one needs Place.
-func (a *Archive) StoreHold(ctx context.Context, h Hold) error {
-	h.Missing = false
-	text, err := json.Marshal(h)
-	if err != nil {
-		return err
-	}
-	for _, key := range []string{h.key(), h.copyKey()} {
-		if err := a.bucket.Put(ctx, path.Join(a.root, key), bytes.NewReader(text), int64(len(text))); err != nil {
-			return unavailable("write to", err)
-		}
-	}
-	return nil
 }
 
 // Place stores a hold, and fails unless it is certain to be honoured.
@@ -121,10 +86,10 @@ func (a *Archive) Place(ctx context.Context, h Hold) error {
 		return problem.New(problem.Refused, "cannot hold sync point %d as %q: there is such a hold already", h.Point.Number, h.Name).
 			WithHint("Choose another name, or release that one afterwards.")
 	}
-	var after []Hold
-	if err = a.StoreHold(ctx, h); err == nil {
-		after, err = a.Holds(ctx)
+	if err := a.bucket.Put(ctx, path.Join(a.root, h.key()), bytes.NewReader(text), int64(len(text))); err != nil {
+		return unavailable("write to", err)
 	}
+	after, err := a.Holds(ctx)
 	if err == nil {
 		// Only a hold that was there all along has kept the point for us.
 		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool { return !slices.ContainsFunc(after, b.Same) }))
@@ -160,9 +125,4 @@ func (a *Archive) requireKept(ctx context.Context, p Point, holds []Hold) error 
 }
 
 // Release removes a hold.
-func (a *Archive) Release(ctx context.Context, h Hold) error {
-	if err := a.delete(ctx, h.copyKey()); err != nil {
-		return err
-	}
-	return a.delete(ctx, h.key())
-}
+func (a *Archive) Release(ctx context.Context, h Hold) error { return a.delete(ctx, h.key()) }

@@ -3,8 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -18,8 +16,8 @@ import (
 // View is one listing of the whole archive.
 type View struct {
 	*Archive
-	Catalogs []*Catalog                  // by node
-	forks    map[uint64][]fleet.NodeName // the records that are stored by themselves, and which nodes have each
+	Catalogs []*Catalog // by node
+	forks    []uint64   // the records that are stored by themselves
 }
 
 // View lists every node.
@@ -28,21 +26,7 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.viewOf(ctx, nodes)
-}
-
-// ViewFor is View for a node's agent. If its credentials reach no other node's objects, it lists that node alone.
-func (a *Archive) ViewFor(ctx context.Context, node fleet.NodeName) (*View, error) {
-	v, err := a.View(ctx)
-	if errors.Is(err, fs.ErrPermission) {
-		return a.viewOf(ctx, []fleet.NodeName{node})
-	}
-	return v, err
-}
-
-func (a *Archive) viewOf(ctx context.Context, nodes []fleet.NodeName) (*View, error) {
-	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes)), forks: map[uint64][]fleet.NodeName{}}
-	forks := make([][]uint64, len(nodes))
+	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes))}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
 	for i, node := range nodes {
@@ -50,18 +34,12 @@ func (a *Archive) viewOf(ctx context.Context, nodes []fleet.NodeName) (*View, er
 			v.Catalogs[i], err = a.Catalog(ctx, node)
 			return err
 		})
-		group.Go(func() (err error) {
-			forks[i], err = a.listForks(ctx, node)
-			return err
-		})
 	}
-	err := group.Wait()
-	for i, numbers := range forks {
-		for _, number := range numbers {
-			v.forks[number] = append(v.forks[number], nodes[i])
-		}
-	}
-	return v, err
+	group.Go(func() (err error) {
+		v.forks, err = a.listForks(ctx)
+		return err
+	})
+	return v, group.Wait()
 }
 
 // Markers gives up to limit markers in a row, from the first at or after from that any node has. Every node has its own

@@ -19,23 +19,18 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // barrenRounds is how many rounds in a row may finish no table before the snapshot is given up.
 const barrenRounds = 4
 
-// openingTimeout bounds the wait for provisional tables, during which history is not pruned.
-const openingTimeout = 30 * time.Minute
-
 // baseTaker is one attempt at a base snapshot.
 //
-// It does not work out the tables as they were at the sync point. It stores them as a scan finds them, with the scan's corrections
-// and the inverse of the history since, and a restore adds those up. That needs little memory, and no long
-// snapshot. The sum must give the checksum that was published, so a base that is stored is known to be right.
+// It does not work out the tables as they were at the sync point. It stores them as they are now, with the inverse of the
+// history since, and a restore adds the two up. That holds across any schema change, needs no memory, and divides by
+// pages. The sum must give the checksum that was published, so a base that is stored is known to be right.
 type baseTaker struct {
 	*Archiver
 	archive  *archive.Archive
@@ -48,19 +43,15 @@ type baseTaker struct {
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
-func (s *shift) takeBase(ctx context.Context, earliest fleet.Timestamp) (err error) {
+func (s *shift) takeBase(ctx context.Context, earliest archive.Point) (err error) {
 	perSecond := s.config.Archive.RateMiB << 20
 	t := &baseTaker{Archiver: s.Archiver, archive: s.archive, scratch: s.scratch, limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
-	if t.conn, err = scan.Connect(ctx, s.server, "archive base"); err != nil {
+	if t.conn, err = database.Connect(ctx, s.server, "archive base"); err != nil {
 		return err
 	}
 	defer database.Close(t.conn)
-	proved, err := t.awaitOpenings(ctx, earliest)
-	if err != nil {
-		return fmt.Errorf("could not start a base snapshot: %w", err)
-	}
 	started := time.Now()
-	if err := t.describe(ctx, proved); err != nil {
+	if err := t.describe(ctx, earliest.U); err != nil {
 		return fmt.Errorf("could not start a base snapshot: %w", err)
 	}
 	if err := t.storeRows(ctx); err != nil {
@@ -74,29 +65,6 @@ func (s *shift) takeBase(ctx context.Context, earliest fleet.Timestamp) (err err
 	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
 	return nil
-}
-
-// awaitOpenings gives the U from which on no table has been provisional. A base must be known to be right, and the rows of such a
-// table could be checked only by their count. Those of the generation before it can no longer be read.
-func (t *baseTaker) awaitOpenings(ctx context.Context, earliest fleet.Timestamp) (proved fleet.Timestamp, err error) {
-	for giveUp := time.Now().Add(openingTimeout); err == nil; err = supervise.Pause(ctx, booksEvery) {
-		var waiting bool
-		if err := t.conn.QueryRow(ctx, `
-			SELECT coalesce(last + 1, $1), last IS NOT NULL AND NOT EXISTS (SELECT FROM `+stops+` WHERE d > last AND u > last)
-			FROM (SELECT max(u) FROM tidemark.batches WHERE u >= $1 AND provisional > 0) provisional (last)`, int64(earliest)).
-			Scan(&proved, &waiting); err != nil || !waiting {
-			return proved, err
-		}
-		if time.Now().After(giveUp) {
-			return 0, errProvisional()
-		}
-	}
-	return 0, err
-}
-
-func errProvisional() error {
-	return problem.New(problem.Superseded, "a table that has lost a column or changed its key has yet to be scanned on both sides").
-		WithHint(`It is tried again by itself. "tidemark status" names the table.`)
 }
 
 // describe chooses the sync point, and fills in all of the manifest but its parts.
@@ -148,11 +116,6 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 }
 
 func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Timestamp, schema *wire.CopySchema) error {
-	// The rows of a table that has been discarded since can be read only if its files were set aside.
-	if err := tx.QueryRow(ctx, `
-		SELECT greatest($1, max(u)) FROM tidemark.discarded_tables WHERE tidemark.stored_relation(table_id) IS NULL`, int64(earliest)).Scan(&earliest); err != nil {
-		return err
-	}
 	point, err := firstStop(ctx, tx, earliest)
 	if err != nil {
 		return err
@@ -165,9 +128,6 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	}
 	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
 		return err
-	}
-	if len(t.contents.ProvisionalTables()) > 0 {
-		return errProvisional()
 	}
 	if schema.Roles, err = withoutPasswords(schema.Roles); err != nil {
 		return err
@@ -200,7 +160,7 @@ func withoutPasswords(text []byte) ([]byte, error) {
 	return json.Marshal(all)
 }
 
-// storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round.
+// storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round's snapshot.
 func (t *baseTaker) storeRows(ctx context.Context) error {
 	// One that was empty needs nothing, whatever has happened to it since.
 	pending := slices.Sorted(maps.Keys(t.contents.Tables))

@@ -1,194 +1,232 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
-	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 const (
-	// Small tables share a scan, and so its parts, up to these bounds.
-	groupTables = 200
-	groupRows   = 256 << 10
-	// batchesPerRest is how much history is read before the rate is looked at.
-	batchesPerRest = 200
+	// partPages is 32 MiB of a table. It bounds how long a schema change can be kept waiting for a table's lock.
+	partPages = 4096
+	// partTables bounds the small tables that share a part.
+	partTables = 200
 )
 
-// round is one try to store some tables of a base backup.
-//
-// Each group of tables is scanned, and corrected to the sync point that was the newest when its scan began. The inverse of the
-// history between the base's sync point and that one comes last, in one pass for all groups. A restore must meet each removal
-// before the row that it cancels, so the manifest lists the parts the other way round: history, corrections, pieces.
+// round reads some tables of a base snapshot under one database snapshot.
 type round struct {
 	*baseTaker
 	number int
+	export string
 
 	mu      sync.Mutex
-	named   int // parts so far
-	parts   []*wire.BaseManifestPart
 	sums    checksum.Sums
-	at      map[change.TableID]fleet.Timestamp // of the tables whose scan has succeeded
-	gone    map[change.TableID]bool
-	failure error // the last that ended a scan
+	failure error // the last error that the server gave for a table
+}
+
+// piece is a range of a table's pages.
+type piece struct {
+	table        change.TableID
+	first, pages int64
 }
 
 // run adds the tables that add up to the manifest, and gives the others.
 func (r *round) run(ctx context.Context, tables []change.TableID) (left []change.TableID, err error) {
-	r.sums, r.at, r.gone = checksum.Sums{}, map[change.TableID]fleet.Timestamp{}, map[change.TableID]bool{}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(r.config.Agent.CopyWorkers)
-	for _, some := range r.divide(tables) {
-		group.Go(func() error { return r.storeGroup(groupCtx, some) })
-	}
-	if err := group.Wait(); err != nil {
+	r.sums = checksum.Sums{}
+	// It holds no lock, so it keeps nothing waiting but vacuum.
+	holder, err := database.Connect(ctx, r.server, "archive snapshot")
+	if err != nil {
 		return nil, err
 	}
-	if err := r.storeInverse(ctx); err != nil {
+	defer database.Close(holder)
+	if _, err := holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`); err != nil {
+		return nil, err
+	}
+	if err := holder.QueryRow(ctx, `SELECT pg_export_snapshot()`).Scan(&r.export); err != nil {
+		return nil, err
+	}
+	loads, err := r.divide(ctx, tables)
+	if err != nil {
+		return nil, err
+	}
+
+	parts := make([]*wire.BaseManifestPart, 1+len(loads))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(r.config.Agent.CopyWorkers)
+	for i := range parts {
+		parts[i] = &wire.BaseManifestPart{Name: fmt.Sprintf("%03d-%06d", r.number, i)}
+		holds, read := tables, r.readInverse
+		if i > 0 {
+			holds, read = nil, func(ctx context.Context, conn *pgx.Conn, _ []change.TableID, add adder) error {
+				return r.readPieces(ctx, conn, loads[i-1], add)
+			}
+			for _, p := range loads[i-1] {
+				holds = append(holds, p.table)
+			}
+		}
+		for _, id := range holds {
+			parts[i].Tables = append(parts[i].Tables, int64(id))
+		}
+		group.Go(func() error { return r.storePart(groupCtx, parts[i], holds, read) })
+	}
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 
 	found := history.NewContents()
 	for _, id := range tables {
-		found.SetTable(id, r.sums.Of(id))
-		if r.at[id] != 0 && found.Tables[id] == r.contents.Tables[id] {
-			continue
+		if found.SetTable(id, r.sums.Of(id)); found.Tables[id] != r.contents.Tables[id] {
+			left = append(left, id)
 		}
-		if r.gone[id] {
-			return nil, problem.New(problem.Superseded, "could not finish a base snapshot: a statement has since done away with the rows that %v had", r.contents.Definitions[id]).
-				WithHint("Another is taken by itself, at a later sync point.")
-		}
-		left = append(left, id)
 	}
-	for _, part := range r.parts {
+	for _, part := range parts {
 		part.Tables = slices.DeleteFunc(part.Tables, func(id int64) bool {
 			_, isLeft := slices.BinarySearch(left, change.TableID(id))
 			return isLeft
 		})
-		if len(part.Tables) > 0 {
+		if len(part.Tables) > 0 && part.Size > 0 {
 			r.manifest.Parts = append(r.manifest.Parts, part)
 		}
 	}
 	return left, nil
 }
 
-// divide makes the groups. After the first round each table is on its own, so that one which fails costs no other.
-func (r *round) divide(tables []change.TableID) (groups [][]change.TableID) {
-	var room int64
-	for _, id := range tables {
-		rows := r.contents.Tables[id].Rows
-		if len(groups) == 0 || rows > room || len(groups[len(groups)-1]) == groupTables || r.number > 0 {
-			groups, room = append(groups, nil), groupRows
-		}
-		groups[len(groups)-1], room = append(groups[len(groups)-1], id), room-rows
+// divide cuts the tables into the pieces of each part. A table that has been dropped has none.
+func (r *round) divide(ctx context.Context, tables []change.TableID) (loads [][]piece, err error) {
+	ids := make([]int64, len(tables))
+	for i, id := range tables {
+		ids[i] = int64(id)
 	}
-	return groups
+	var id, length, room int64
+	rows, _ := r.conn.Query(ctx, `
+		SELECT id, coalesce(pg_relation_size(relid), 0) / current_setting('block_size')::int FROM tidemark.tables WHERE id = ANY ($1) ORDER BY id`, ids)
+	_, err = pgx.ForEachRow(rows, []any{&id, &length}, func() error {
+		for first := int64(0); first < length; first += partPages {
+			p := piece{change.TableID(id), first, min(partPages, length-first)}
+			if p.pages > room || len(loads[len(loads)-1]) == partTables {
+				loads, room = append(loads, nil), partPages
+			}
+			loads[len(loads)-1], room = append(loads[len(loads)-1], p), room-p.pages
+		}
+		return nil
+	})
+	return loads, err
 }
 
-// storeGroup scans some tables into parts. If the server cuts that short, they are left for the next round.
-func (r *round) storeGroup(ctx context.Context, tables []change.TableID) error {
-	conn, err := database.Connect(ctx, r.server, "archive base")
-	if err != nil {
-		return err
-	}
-	newest, err := lastStop(ctx, conn)
-	database.Close(conn)
-	if err != nil {
-		return err
-	}
-	u := max(newest.U, r.base.At.U)
+// adder puts a delta, or its inverse, into a part.
+type adder func(table change.TableID, delta change.Flow, inverse bool) error
 
-	w := r.newPartWriter(ctx)
-	defer w.close()
-	options := scan.OptionsFor(r.config, r.server)
-	options.Tables, options.Sink, options.Rest = tables, w, w.rest
-	options.ReadsSetAside = true // else a table that is truncated every hour would keep a large node from ever having a base
-	s, err := scan.OnStandby(ctx, options, u)
+// storePart writes what read gives. If the server cuts that short, the part is dropped, and its tables will not add up.
+func (r *round) storePart(ctx context.Context, part *wire.BaseManifestPart, tables []change.TableID,
+	read func(context.Context, *pgx.Conn, []change.TableID, adder) error) error {
+	w, err := r.archive.Create(r.base.PartKey(part.Name), r.scratch)
 	if err != nil {
 		return err
 	}
-	defer s.Close()
-	var pieces, corrections []*wire.BaseManifestPart
-	if err = s.Read(ctx); err == nil {
-		pieces, err = w.finish()
+	defer w.Close()
+	conn, err := database.Connect(ctx, r.server, "archive reader")
+	if err != nil {
+		return err
 	}
+	sums, bytes := checksum.Sums{}, 0
+	_, err = conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '`+r.export+`'`)
 	if err == nil {
-		err = s.Correct(ctx, u)
-	}
-	if err == nil {
-		corrections, err = w.finish()
-	}
-
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err != nil {
-		if r.failure = err; w.failure == nil && ctx.Err() == nil && !problem.Has(err, problem.Superseded) {
-			return nil
-		}
-		return err
-	}
-	r.parts = slices.Concat(r.parts, corrections, pieces)
-	for _, id := range tables {
-		r.sums[id], r.at[id], r.gone[id] = w.sums.Of(id), u, s.Discarded(id)
-	}
-	return nil
-}
-
-// storeInverse stores the deltas that take each table from its scan's sync point back to the base's, oldest first.
-func (r *round) storeInverse(ctx context.Context) error {
-	tables, last := slices.Collect(maps.Keys(r.at)), r.base.At.U
-	for _, u := range r.at {
-		last = max(last, u)
-	}
-	w := r.newPartWriter(ctx)
-	defer w.close()
-	for done := r.base.At.U; done < last; {
-		var next fleet.Timestamp
-		bytes := 0
-		err := r.conn.QueryRow(ctx, `SELECT coalesce(max(u), $2) FROM (SELECT u FROM tidemark.batches WHERE u > $1 AND u <= $2 ORDER BY u LIMIT $3) first`,
-			int64(done), int64(last), batchesPerRest).Scan(&next)
-		if err == nil {
-			err = scan.History(ctx, r.conn, tables, done, next, func(table change.TableID, u fleet.Timestamp, _ uint64, delta change.Flow) error {
-				if u > r.at[table] {
-					return nil
-				}
-				size, err := w.add(table, delta, true)
+		err = read(ctx, conn, tables, func(table change.TableID, delta change.Flow, inverse bool) error {
+			sum, err := checksum.Watch(delta, func(delta change.Flow) error {
+				size, err := w.Delta(0, table, delta, inverse)
 				bytes += size
 				return err
 			})
-		}
-		if err == nil {
-			err = w.rest(ctx, bytes)
-		}
-		if err != nil {
+			if inverse {
+				sums.Of(table).Subtract(sum)
+			} else {
+				sums.Of(table).Add(sum)
+			}
 			return err
-		}
-		done = next
+		})
 	}
-	inverse, err := w.finish()
-	r.parts = append(inverse, r.parts...)
-	for id, sum := range w.sums {
+	database.Close(conn)
+	if database.ServerError(err).Code != "" {
+		r.note(err)
+		return nil
+	} else if err != nil || bytes == 0 {
+		return err
+	}
+	if err := w.Store(ctx); err != nil {
+		return err
+	}
+	part.Size = w.Size()
+	r.mu.Lock()
+	for id, sum := range sums {
 		r.sums.Of(id).Add(sum)
 	}
-	return cmp.Or(err, scan.RequireHistory(ctx, r.conn, r.base.At.U))
+	r.mu.Unlock()
+	// Between parts, when no lock is held.
+	for ; bytes > 0 && err == nil; bytes -= r.limiter.Burst() {
+		err = r.limiter.WaitN(ctx, min(bytes, r.limiter.Burst()))
+	}
+	return err
 }
 
-func (r *round) nextPartName() string {
+func (r *round) note(failure error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.named++
-	return fmt.Sprintf("%03d-%06d", r.number, r.named)
+	r.failure = failure
+}
+
+// readInverse gives the deltas that take the tables from the snapshot back to the sync point, oldest first.
+func (r *round) readInverse(ctx context.Context, conn *pgx.Conn, tables []change.TableID, add adder) error {
+	var intact bool
+	if err := conn.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.batches WHERE u = $1) AND NOT EXISTS (SELECT FROM tidemark.batches WHERE u > $1 AND opens)
+		FROM tidemark.node WHERE side = 'standby'`, int64(r.base.At.U)).Scan(&intact); err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		return err
+	}
+	if !intact {
+		return problem.New(problem.Superseded, "could not finish a base snapshot: the node's history no longer leads from sync point %d", r.base.At.Number).
+			WithHint("It has been promoted or copied again. Another snapshot is taken by itself.")
+	}
+	var table change.TableID
+	rows, _ := conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0 ORDER BY u, step`, int64(r.base.At.U))
+	return database.EachDelta(rows, []any{(*int64)(&table)}, func(delta change.Flow) error {
+		if _, wanted := slices.BinarySearch(tables, table); !wanted {
+			return nil
+		}
+		return add(table, delta, true)
+	})
+}
+
+func (r *round) readPieces(ctx context.Context, conn *pgx.Conn, pieces []piece, add adder) error {
+	if _, err := conn.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
+		return err
+	}
+	for _, p := range pieces {
+		rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(p.table), p.first, p.pages)
+		var torn error // half of a long delta spoils whatever follows it in the part
+		err := database.EachDelta(rows, nil, func(delta change.Flow) error {
+			torn = add(p.table, delta, false)
+			return torn
+		})
+		if torn == nil && database.ServerError(err).SeverityUnlocalized == "ERROR" {
+			r.note(err)
+		} else if err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, `ROLLBACK TO unlocked`); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -39,12 +38,10 @@ type shift struct {
 	cursor    archive.Point
 	newest    archive.Point
 	writtenAt time.Time
-	// doubted is the U up to which a base may not lead to the node's present rows. See history.DoubtBases.
-	doubted fleet.Timestamp
 
 	chores     sync.WaitGroup
-	choreDone  chan error      // nil while none runs
-	baseAt     fleet.Timestamp // the earliest that a running base snapshot can be at
+	choreDone  chan error    // nil while none runs
+	baseAt     archive.Point // the earliest that a running base snapshot can be at
 	choreAfter time.Time
 	chorePause time.Duration
 	expiredAt  time.Time
@@ -80,9 +77,6 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	}
 	newest, err := lastStop(ctx, s.conn)
 	if err != nil {
-		return err
-	}
-	if s.doubted, err = history.DoubtedBases(ctx, s.conn); err != nil {
 		return err
 	}
 	quiet := newest == s.newest
@@ -137,7 +131,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 		return err
 	}
 	if record := s.role.Base; record.BackTo != 0 && !s.catalog.Contradicts(archive.PointOf(record)) {
-		if err := s.archive.KeepFork(ctx, s.server.Node, record, s.scratch); err != nil {
+		if err := s.archive.KeepFork(ctx, record, s.scratch); err != nil {
 			return err
 		}
 	}
@@ -187,11 +181,9 @@ func (s *shift) review(ctx context.Context) {
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
-			s.startBase(ctx, run.From.U)
-		case standby && anchored && base.At.U <= s.doubted && s.doubted <= s.cursor.U:
-			s.startBase(ctx, s.doubted+1)
+			s.startBase(ctx, run.From)
 		case standby && anchored && s.cursor.U.Sub(base.At.U) >= period:
-			s.startBase(ctx, s.cursor.U)
+			s.startBase(ctx, s.cursor)
 		case standby && anchored && time.Since(s.expiredAt) >= s.surveyEvery():
 			s.expiredAt = time.Now()
 			s.startChore(func() error {
@@ -207,8 +199,8 @@ func (s *shift) review(ctx context.Context) {
 		prunable = min(s.newest.U, s.catalog.Horizon)
 	case !s.gapSince.IsZero():
 		prunable = 0 // a first base snapshot needs every schema change since the copy
-	case s.baseAt != 0:
-		prunable = min(prunable, s.baseAt)
+	case s.baseAt.Number != 0:
+		prunable = min(prunable, s.baseAt.U)
 	}
 	s.update(func(p *Progress) {
 		if s.prunable, p.segmentErr = prunable, nil; anchored {
@@ -217,7 +209,7 @@ func (s *shift) review(ctx context.Context) {
 	})
 }
 
-func (s *shift) startBase(ctx context.Context, earliest fleet.Timestamp) {
+func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
 	s.baseAt = earliest
 	s.startChore(func() error { return s.takeBase(ctx, earliest) })
 }
@@ -232,8 +224,8 @@ func (s *shift) startChore(work func() error) {
 func (s *shift) collectChore() bool {
 	select {
 	case err := <-s.choreDone:
-		based := s.baseAt != 0 && err == nil
-		s.choreDone, s.baseAt = nil, 0
+		based := s.baseAt.Number != 0 && err == nil
+		s.choreDone, s.baseAt = nil, archive.Point{}
 		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
 			s.chorePause = 0
 		} else {

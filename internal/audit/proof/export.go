@@ -3,6 +3,7 @@ package proof
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -63,6 +65,7 @@ func NewNode(name fleet.NodeName, contents history.Contents) Node {
 	for _, part := range contents.Schemas() {
 		digests[part.Name] = part.Digest
 	}
+	emptyTable, emptyShard := new(checksum.Sum).Digest(), checksum.RollUp(checksum.Schema, nil)
 	for _, d := range slices.SortedFunc(maps.Values(contents.Definitions), func(a, b change.Definition) int {
 		return cmp.Or(cmp.Compare(a.Schema, b.Schema), cmp.Compare(a.Name, b.Name))
 	}) {
@@ -70,12 +73,13 @@ func NewNode(name fleet.NodeName, contents history.Contents) Node {
 			continue
 		}
 		if n := len(node.Shards); n == 0 || node.Shards[n-1].Name != d.Schema {
-			node.Shards = append(node.Shards, Shard{Name: d.Schema, Digest: digests[d.Schema]})
+			node.Shards = append(node.Shards, Shard{Name: d.Schema, Digest: cmp.Or(digests[d.Schema], emptyShard)})
 		}
+		var family struct{ Parents []string }
+		_ = json.Unmarshal(d.JSON, &family) // it has been parsed before
 		shard, stored := &node.Shards[len(node.Shards)-1], contents.Tables[d.ID]
 		shard.Tables = append(shard.Tables, Table{
-			ID: d.ID, Name: d.Name, Rows: stored.Rows, Digest: contents.RowsDigest(d.ID), Columns: d.Columns, Binding: d.Binding, Parents: d.Parents,
-			Provisional: contents.Provisional(d.ID),
+			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: family.Parents,
 		})
 	}
 	return node

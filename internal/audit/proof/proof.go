@@ -19,7 +19,7 @@ import (
 )
 
 // format is the first thing in every statement, so a signature cannot be taken for one on anything else.
-const format = "tidemark proof 2"
+const format = "tidemark proof 1"
 
 // Invalid is the code for a bundle that does not prove what it says.
 const Invalid problem.Code = "invalid_proof"
@@ -54,18 +54,12 @@ type Shard struct {
 
 // Table has all that is needed to hash a table again.
 type Table struct {
-	ID   change.TableID `json:"id"`
-	Name string         `json:"name"`
-	Rows int64          `json:"rows"`
-	// Digest is that of the table's rows. The shard's digest covers it together with all the other fields.
-	Digest  fleet.Digest      `json:"digest"`
-	Columns []change.Column   `json:"columns"`
-	Binding []change.ColumnID `json:"binding,omitempty"`
+	Name    string          `json:"name"`
+	Rows    int64           `json:"rows"`
+	Digest  fleet.Digest    `json:"digest"`
+	Columns []change.Column `json:"columns"`
 	// Parents are the tables that it inherits from or is a partition of. A table's digest covers only its own rows.
 	Parents []string `json:"parents,omitempty"`
-	// Provisional says that a column had been dropped, and the rows not yet scanned again. Digest cannot be worked out from the rows
-	// of this sync point alone, so the statement does not prove the table's contents.
-	Provisional bool `json:"provisional,omitempty"`
 }
 
 // Rows counts the shard's rows.
@@ -90,20 +84,6 @@ func (s Statement) Rows() (rows int64) {
 		rows += n.Rows()
 	}
 	return rows
-}
-
-// Unproved names the tables that are provisional.
-func (s Statement) Unproved() (names []string) {
-	for _, n := range s.Nodes {
-		for _, shard := range n.Shards {
-			for _, t := range shard.Tables {
-				if t.Provisional {
-					names = append(names, shard.Name+"."+t.Name)
-				}
-			}
-		}
-	}
-	return names
 }
 
 // Sign gives the bundle. Its second line is exactly the signed bytes, so that ordinary tools can check the signature.
@@ -182,7 +162,7 @@ func (s Statement) checkNames() error {
 	return nil
 }
 
-// check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows, tables or columns.
+// check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows.
 func (s Statement) check() error {
 	if err := s.checkNames(); err != nil {
 		return err
@@ -196,15 +176,15 @@ func (s Statement) check() error {
 			for _, table := range shard.Tables {
 				if (table.Rows == 0) != (table.Digest == empty) {
 					return invalid("Table %s.%s has %d rows, and a digest that says otherwise.", shard.Name, table.Name, table.Rows)
+				} else if table.Rows != 0 {
+					tables = append(tables, checksum.Part{Name: table.Name, Digest: table.Digest})
 				}
-				shape := checksum.Shape(change.Definition{ID: table.ID, Columns: table.Columns, Binding: table.Binding, Parents: table.Parents})
-				digest := checksum.Table(table.Digest, shape)
-				tables = append(tables, checksum.Part{Name: table.Name, Digest: digest})
 			}
 			if checksum.RollUp(checksum.Schema, tables) != shard.Digest {
 				return invalid("The tables of shard %q do not add up to its digest.", shard.Name)
+			} else if len(tables) > 0 {
+				shards = append(shards, checksum.Part{Name: shard.Name, Digest: shard.Digest})
 			}
-			shards = append(shards, checksum.Part{Name: shard.Name, Digest: shard.Digest})
 		}
 		if checksum.RollUp(checksum.Node, shards) != node.Digest {
 			return invalid("The shards of node %q do not add up to its digest.", node.Name)

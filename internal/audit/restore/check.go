@@ -3,7 +3,6 @@ package restore
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -14,16 +13,11 @@ import (
 )
 
 // check builds the indexes that are still off, and hashes every table that has not been hashed as it is now. It gives each
-// table's recorded sum if all are the sync point's.
+// table's sum if all are the sync point's.
 func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Sums, error) {
 	off, err := n.indexesOff(ctx)
 	if err == nil {
-		err = work(ctx, n, off, func(ctx context.Context, conn *pgx.Conn, i index) error {
-			if i.CallsFunctions {
-				return n.reindexWithFunctions(ctx, conn, i.Name)
-			}
-			return n.reindex(ctx, conn, i.Name)
-		})
+		err = work(ctx, n, off, func(ctx context.Context, conn *pgx.Conn, i index) error { return n.reindex(ctx, conn, i.Name) })
 	}
 	if err != nil {
 		return nil, err
@@ -62,12 +56,7 @@ func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Sums, erro
 			n.result.Rows, n.result.Bytes = n.result.Rows+s.sum.Rows, n.result.Bytes+s.bytes
 		}
 	}
-	provisional, err := n.proveProvisional(ctx, n.archive)
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(sums, provisional.recorded)
-	return sums, n.compare(found, provisional)
+	return sums, n.compare(found)
 }
 
 // definitions gives the names and columns that the node's tables really have.
@@ -84,17 +73,13 @@ func (n *node) definitions(ctx context.Context) (history.Contents, error) {
 }
 
 // compare checks what was found against the contents, which are known to add up to the marker's checksum.
-func (n *node) compare(found history.Contents, provisional provisionalSums) error {
+func (n *node) compare(found history.Contents) error {
 	for id := range n.wanted {
 		want, got := n.Contents.Definitions[id], found.Definitions[id]
-		if want.String() != got.String() || !want.SameColumns(got) {
+		if want.String() != got.String() || !slices.Equal(want.Columns, got.Columns) {
 			return n.inconsistent(id, "The restored table does not have the name and columns that it had then.")
 		}
-		// The index of that key has been built, so no two rows can share the key that their large values are bound to.
-		if !slices.Equal(want.Binding, got.Binding) || len(got.Binding) > 0 && !slices.Equal(got.Binding, slices.Sorted(slices.Values(got.Key))) {
-			return n.inconsistent(id, "The restored table does not have the primary key that its large values were bound to.")
-		}
-		if want, got := provisional.wanted(n.Contents, id), found.Tables[id]; want != got {
+		if want, got := n.Contents.Tables[id], found.Tables[id]; want != got {
 			err := n.inconsistent(id, fmt.Sprintf("It had %d rows with the digest %s. The target stores %d with %s.",
 				want.Rows, want.Digest.Short(), got.Rows, got.Digest.Short()))
 			if want.Rows == got.Rows {

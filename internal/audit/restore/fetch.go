@@ -26,23 +26,20 @@ type source struct {
 	size     int64
 	preamble int
 	counts   func(*wire.ArchivedChange) bool
-	tables   []int64                          // all that it can have changes of, if that is known
-	adapt    func(*wire.ArchivedChange) error // if set, it alters each change that counts
-	// derive, if set, gives the changes in place of an object.
-	derive func(ctx context.Context, a *archive.Archive, give func(*wire.ArchivedChange) error) error
+	tables   []int64 // all that it can have changes of, if that is known
 }
 
 // sourcesOf lists a route's objects in the order in which the sieve needs them.
 func sourcesOf(it *archive.Itinerary) (sources []source) {
 	for _, leg := range slices.Backward(it.Legs) {
-		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil, nil, nil})
+		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil})
 	}
 	for _, part := range it.Manifest.Parts {
 		tables := slices.Sorted(slices.Values(part.Tables))
 		sources = append(sources, source{it.Base.PartKey(part.Name), part.Size, 0, func(c *wire.ArchivedChange) bool {
 			_, found := slices.BinarySearch(tables, c.Table)
 			return found
-		}, tables, nil, nil})
+		}, tables})
 	}
 	return sources
 }
@@ -108,14 +105,6 @@ func send[T any](ctx context.Context, queue chan<- T, value T) error {
 }
 
 func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- block) error {
-	if s.derive != nil {
-		return s.derive(ctx, a, func(c *wire.ArchivedChange) error {
-			if err := s.adapt(c); err != nil {
-				return err
-			}
-			return send(ctx, blocks, block{changes: []*wire.ArchivedChange{c}})
-		})
-	}
 	var offset int64 // through which the blocks have been handed on
 	attempt := func() error {
 		r, err := a.Read(ctx, s.key)
@@ -134,11 +123,6 @@ func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- bloc
 				return err
 			}
 			changes := slices.DeleteFunc(m.Changes, func(c *wire.ArchivedChange) bool { return !s.counts(c) })
-			for i := 0; s.adapt != nil && i < len(changes); i++ {
-				if err := s.adapt(changes[i]); err != nil {
-					return err
-				}
-			}
 			if err := send(ctx, blocks, block{changes, r.Offset() - offset}); err != nil {
 				return err
 			}

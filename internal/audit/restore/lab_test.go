@@ -43,9 +43,7 @@ func startSite(t *testing.T, options rig.Options, setup ...string) *site {
 	t.Parallel()
 	layout, tune := payments.Layout{Nodes: 2, Shards: 4, Accounts: 300, Seed: 1}, options.Tune
 	options.Tune = func(c *config.Config) {
-		c.Archive.Every = 500 * time.Millisecond
-		c.Agent.ScanPages = 4 // so that the tables which the load changes are read in pieces
-		if tune != nil {
+		if c.Archive.Every = 500 * time.Millisecond; tune != nil {
 			tune(c)
 		}
 	}

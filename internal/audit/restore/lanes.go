@@ -89,11 +89,7 @@ func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-
 
 // pass reads the route once.
 func (n *node) pass(ctx context.Context, lanes []lane) error {
-	sources, err := presentSources(n.Itinerary)
-	if err != nil {
-		return err
-	}
-	sources = slices.DeleteFunc(sources, func(s source) bool {
+	sources := slices.DeleteFunc(sourcesOf(n.Itinerary), func(s source) bool {
 		return s.tables != nil && !slices.ContainsFunc(s.tables, func(id int64) bool {
 			return slices.ContainsFunc(lanes, func(l lane) bool { return l.tables[change.TableID(id)] })
 		})
@@ -152,22 +148,11 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 			}
 		}
 	}
-	if err := n.checkLeftovers(l.sieve); err != nil && l.loads.err == nil {
-		return err
+	if table, found := l.unexplained(); found && l.loads.err == nil {
+		return n.inconsistent(table, "Its history removes a row that it never had.")
 	}
 	l.loads.flush()
 	return l.loads.err
-}
-
-// checkLeftovers refuses a pass that has left anything in its sieve.
-func (n *node) checkLeftovers(s *sieve) error {
-	if table, found := s.unexplained(); found {
-		return n.inconsistent(table, "Its history removes a row that it never had.")
-	}
-	if table, found := s.unpaired(); found {
-		return n.inconsistent(table, "It has a large value without exactly one row, or a row without exactly one of each of its large values.")
-	}
-	return nil
 }
 
 // packer cuts rows into numbered loads.

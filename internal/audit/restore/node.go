@@ -79,7 +79,6 @@ type node struct {
 	record
 	archive *archive.Archive
 	server  config.Server
-	log     *slog.Logger
 	conn    *pgx.Conn // took the term
 	workers []*pgx.Conn
 	term    history.Term
@@ -117,9 +116,6 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 		if n.Itinerary, err = n.archive.Follow(ctx, n.plan.Route); err != nil {
 			return nil, err
 		}
-	}
-	if err := n.raiseXids(ctx); err != nil {
-		return nil, err
 	}
 	// Only the restore of one shard needs the schema to know which tables it wants.
 	if n.shard != "" {
@@ -179,9 +175,9 @@ func (n *node) seedEnv() seed.Env {
 }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
-// of another shard, so with either it creates them at once. It does so too if rows could conflict in one, since only a rebuild can allow that.
+// of another shard, so with either it creates them at once.
 func (n *node) createSchema(ctx context.Context) error {
-	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" && !seed.RowsMayConflict(n.Manifest.Schema) {
+	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" {
 		return err
 	}
 	if err := seed.Complete(ctx, n.seedEnv(), n.workers); err != nil {

@@ -25,7 +25,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	n := &node{Itinerary: it, archive: a, server: server, log: log, conn: conn, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
+	n := &node{Itinerary: it, archive: a, server: server, conn: conn, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
 	if n.term, err = history.TakeTerm(ctx, conn); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	if err := refillMarkers(ctx, a, server.Node, conn, role.Origin(), cfg.Retention.History); err != nil {
+	if err := refillMarkers(ctx, a, conn, role.Origin(), cfg.Retention.History); err != nil {
 		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
 	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
@@ -77,8 +77,8 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 }
 
 // refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.
-func refillMarkers(ctx context.Context, a *archive.Archive, node fleet.NodeName, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
-	view, err := a.ViewFor(ctx, node)
+func refillMarkers(ctx context.Context, a *archive.Archive, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
+	view, err := a.View(ctx)
 	if err != nil {
 		return err
 	}

@@ -154,26 +154,6 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, index string) error 
 	return nil
 }
 
-// reindexWithFunctions builds an index under its owner's settings. Rows that differed for the primary can conflict now, if its index was
-// rebuilt under other settings or a function has been replaced. Nobody can mend them in a sync point, so the index then takes them all.
-func (n *node) reindexWithFunctions(ctx context.Context, conn *pgx.Conn, index string) error {
-	build := func(checked bool) error {
-		statements := n.term.Statements()
-		statements.Queue(`SELECT tidemark.rebuild_index($1::text::regclass, $2)`, index, checked)
-		statements.Queue(`UPDATE pg_index SET indisvalid = true, indisready = true WHERE indexrelid = $1::text::regclass AND NOT indisvalid`, index)
-		return conn.SendBatch(ctx, statements).Close()
-	}
-	err := build(true)
-	if e := database.ServerError(err); seed.IsConflict(err) {
-		n.log.Warn("rows conflict in an index, and are all restored; REINDEX will fail until they are mended", "node", n.Base.Node, "index", index, "first", e.Detail)
-		err = build(false)
-	}
-	if err != nil {
-		return fmt.Errorf("could not build index %s: %w", index, err)
-	}
-	return nil
-}
-
 // serve does one connection's share of the agenda.
 func (n *node) serve(ctx context.Context, connection int, conn *pgx.Conn, tasks *agenda, spent chan<- []byte) error {
 	statement, err := conn.Prepare(ctx, "load", `

@@ -17,8 +17,6 @@ const goneBytes = 64
 // new image. A new image that nothing cancels is a row of the result, and can be stored at once. Memory goes with the
 // rows that were changed or deleted, however often, and not with those that were only inserted.
 //
-// A large value is sifted by itself, since the update that last wrote a row may not carry it. See partial.go.
-//
 // If even that is too much, the sieve gives up half of its range of hashes, and notes that as a share for a later pass
 // over the same deltas. Its output depends only on its input, its salt and its limit, which is what lets a restore resume.
 type sieve struct {
@@ -30,8 +28,7 @@ type sieve struct {
 	seen  int64 // deltas in this pass
 	// gone has a map for each table, so that the lookups of one delta stay in the processor's cache.
 	gone       map[change.TableID]copies
-	partial    map[rowKey]partialRow
-	remembered int // entries in all of them, and the weight of the partial rows
+	remembered int // entries in all of them
 }
 
 // share is the work of one pass: the images whose hashes lie in a range, bounds included. Those in the first deltas have
@@ -64,17 +61,13 @@ func (s *sieve) nextPass() bool {
 	}
 	s.share, s.later = s.later[len(s.later)-1], s.later[:len(s.later)-1]
 	s.seen, s.gone, s.remembered = 0, map[change.TableID]copies{}, 0
-	s.partial = map[rowKey]partialRow{}
 	return true
 }
 
-// hash is false for an element of another share. The table is not mixed into the seed: for short input, two seeds give related
+// hash is false for an image of another share. The table is not mixed into the seed: for short input, two seeds give related
 // hashes.
-func (s *sieve) hash(table change.TableID, part change.Image) (xxh3.Uint128, bool) {
-	h := xxh3.Hash128Seed(part, s.salt)
-	if part.IsWide() {
-		h.Hi = xxh3.HashSeed(part.BindingKey(), s.salt) // so that a row and its large values fall into one share
-	}
+func (s *sieve) hash(table change.TableID, image change.Image) (xxh3.Uint128, bool) {
+	h := xxh3.Hash128Seed(image, s.salt)
 	h.Hi += uint64(table) * 0x9e3779b97f4a7c15 // so that one image in many tables can be divided among shares
 	return h, s.low <= h.Hi && h.Hi <= s.high
 }
@@ -82,26 +75,20 @@ func (s *sieve) hash(table change.TableID, part change.Image) (xxh3.Uint128, boo
 // sift gives out the rows of a delta that are in the result.
 func (s *sieve) sift(table change.TableID, delta change.Delta, give func(change.Image)) error {
 	s.seen++
-	whole, gone := s.low == 0 && s.high == math.MaxUint64, s.gone[table]
-	if s.seen <= s.given {
-		give = func(change.Image) {}
-	}
+	whole, giving, gone := s.low == 0 && s.high == math.MaxUint64, s.seen > s.given, s.gone[table]
 	s.remembered -= len(gone)
-	survives := func(part change.Image) bool {
-		if len(gone) == 0 && whole {
-			return true
-		}
-		h, ours := s.hash(table, part)
-		return ours && !gone.cancel(h)
-	}
 	err := delta.Each(func(p change.Pair) {
-		if p.New.IsWide() {
-			s.siftWide(table, p.New, survives, give)
-		} else if p.New != nil && survives(p.New) {
-			give(p.New)
+		if keep := p.New != nil; keep {
+			if len(gone) > 0 || !whole {
+				h, ours := s.hash(table, p.New)
+				keep = ours && !gone.cancel(h)
+			}
+			if keep && giving {
+				give(p.New)
+			}
 		}
-		for part := range p.Old.Parts() {
-			if h, ours := s.hash(table, part); ours {
+		if p.Old != nil {
+			if h, ours := s.hash(table, p.Old); ours {
 				if gone == nil {
 					gone = copies{}
 					s.gone[table] = gone
@@ -139,11 +126,6 @@ func (s *sieve) halve() {
 				delete(gone, h)
 				s.remembered--
 			}
-		}
-	}
-	for key, row := range s.partial {
-		if row.place > middle {
-			s.forget(key)
 		}
 	}
 }

@@ -63,9 +63,6 @@ func siftAll(t *testing.T, s *sieve, deltas []tableDelta) (order []string, passe
 		if _, found := s.unexplained(); found {
 			explained = false
 		}
-		if _, found := s.unpaired(); found {
-			explained = false
-		}
 	}
 	return order, passes, explained
 }

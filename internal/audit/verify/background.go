@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,15 +34,12 @@ type Scans struct {
 	Err error
 	// Quarantined are the tables whose rows are known to be wrong now, whatever found that out.
 	Quarantined []store.DamagedTable
-	// Provisional names the tables whose opening sums are not yet recorded.
-	Provisional []string
 }
 
 // Scans is safe to call at any time.
 func (s *Service) Scans() Scans {
 	s.mu.Lock()
 	scans := s.scans
-	scans.Provisional, scans.Err = s.openings.Wanted(), cmp.Or(s.openingErr, scans.Err)
 	s.mu.Unlock()
 	s.quarantine.mu.Lock()
 	defer s.quarantine.mu.Unlock()
@@ -142,7 +138,7 @@ func (s *Service) forgive(ctx context.Context, a *audit, tables []int64) error {
 			return err
 		}
 		left := slices.DeleteFunc(append([]Mismatch{}, s.Scans().Mismatches...), func(old Mismatch) bool {
-			checked := old.In == InMarkers || (old.In == InStandby || old.In.NeedsChoice()) && slices.Contains(tables, int64(old.TableID))
+			checked := old.In == InMarkers || (old.In == InStandby || old.In == InPrimary) && slices.Contains(tables, int64(old.TableID))
 			return checked && !slices.ContainsFunc(a.found, func(m Mismatch) bool { return m.TableID == old.TableID })
 		})
 		if _, err := conn.Exec(ctx, `UPDATE tidemark.scans SET mismatches = $1`, left); err != nil {

@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/checksum"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -31,18 +29,13 @@ type comparison struct {
 	contents history.Contents
 	primary  *wire.ScanReply
 	standby  *tally
-	// gone are the tables whose tallies mean nothing. A statement has ended their ids, before u or before they were read.
-	gone map[change.TableID]bool
 }
 
 // place says which of the three disagrees about the i-th table, or is empty if none does.
 func (c comparison) place(i int, id change.TableID) Place {
-	if c.contents.Provisional(id) && !c.gone[id] {
-		return c.placeProvisional(i, id)
-	}
-	want, primary, standby := c.contents.RowsDigest(id), fleet.DigestFrom(c.primary.Digests[i]), c.standby.sums[id].Digest()
+	want, primary, standby := recorded(c.contents, id), fleet.DigestFrom(c.primary.Digests[i]), c.standby.sums[id].Digest()
 	switch {
-	case primary == want && standby == want, c.gone[id]:
+	case primary == want && standby == want:
 		return ""
 	case primary == want:
 		return InStandby
@@ -80,11 +73,7 @@ func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c c
 		return c, fmt.Errorf("could not scan the primary: %w", wire.FromStatus(err))
 	}
 	c.u, c.standby = fleet.Timestamp(c.primary.U), newTally(request)
-	if c.contents, err = a.prepareStandby(ctx, request.Tables, c); err != nil {
-		return c, err
-	}
-	gone, _, err := a.countAt(ctx, request.Tables, c.u, c.standby)
-	if err != nil {
+	if c.contents, err = a.scanStandby(ctx, request.Tables, c); err != nil {
 		return c, err
 	}
 	if c.primary, err = stream.Recv(); err != nil {
@@ -93,11 +82,6 @@ func (a *audit) compareOnce(ctx context.Context, request *wire.ScanRequest) (c c
 	if len(c.primary.Digests) != len(request.Tables) || len(c.primary.Sketch) != len(c.standby.sketch) {
 		return c, problem.New(problem.WrongPeer, "cannot use the primary's scan: it is not the one that was asked for").
 			WithHint("Check that both agents come from compatible releases.")
-	}
-	c.gone = map[change.TableID]bool{}
-	for _, id := range request.Tables {
-		_, defined := c.contents.Definitions[change.TableID(id)]
-		c.gone[change.TableID(id)] = !defined || slices.Contains(gone, id) || slices.Contains(c.primary.Gone, id)
 	}
 	a.meter.rows.Add(c.primary.Rows)
 	a.meter.bytes.Add(c.primary.Bytes)
@@ -108,23 +92,25 @@ func (a *audit) primaryID() *wire.Twin {
 	return &wire.Twin{Deployment: a.config.Deployment, Cluster: string(a.role.Primary), Node: string(a.Server.Node), Reign: uint64(a.role.Reign)}
 }
 
-// prepareStandby gives the recorded contents at the comparison's U, which may be pruned by the time that the scans end.
-func (a *audit) prepareStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {
-	conn, err := database.Connect(ctx, a.Server, "verify")
+func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (contents history.Contents, err error) {
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), c.standby, &a.meter)
 	if err != nil {
 		return contents, err
 	}
-	defer database.Close(conn)
-	if contents, err = contentsAt(ctx, conn, c.u); err != nil {
+	defer r.close()
+	if contents, err = contentsAt(ctx, r, c.u); err != nil {
 		return contents, err
 	}
-	if batch, _, err := history.Newest(ctx, conn, c.u); err != nil {
+	if batch, _, err := history.Newest(ctx, r, c.u); err != nil {
 		return contents, err
 	} else if fleet.LSN(c.primary.Slot) > batch.Resume {
 		return contents, problem.New(problem.StreamGap, "could not take the primary's rows back to U = %v: its slot is past that", c.u).
 			WithHint("Wait until the node has been copied again.")
 	}
-	return contents, a.checkDefinitions(ctx, conn, tables, contents, c.u)
+	if _, err := a.checkDefinitions(ctx, r, tables, contents, c.u); err != nil {
+		return contents, err
+	}
+	return contents, r.countAt(ctx, tables, c.u)
 }
 
 // checkStored compares what both twins store with the recorded digests.
@@ -140,9 +126,6 @@ func (a *audit) checkStored(ctx context.Context, tables []int64) error {
 func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) error {
 	for _, table := range c.primary.Untracked {
 		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
-	}
-	if err := a.judgeProvisional(ctx, tables, c); err != nil {
-		return err
 	}
 	// Before the rows are located, which takes longer and needs the primary.
 	wrong := a.foundIn(tables)
@@ -176,13 +159,6 @@ type difference struct {
 	Mismatch
 	u     fleet.Timestamp
 	delta change.Delta // makes the standby's table the primary's; nil if the rows could not be listed
-}
-
-// isChange reports whether it is the primary that has strayed. Where no digest says so, whoever repairs a table takes the standby to be
-// wrong, unless the primary has another number of rows than was recorded.
-func (d difference) isChange() bool {
-	var sum checksum.Sum
-	return d.In == InPrimary || d.In == InEither && sum.Apply(d.delta) == nil && sum.Rows != 0
 }
 
 // locate finds the rows in which a table differs. One scan of each twin gives their keys and another their images. The
@@ -241,7 +217,6 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	d.Detail = map[Place]string{
 		InStandby: "The standby's rows are not those that were replicated.",
 		InPrimary: "The primary's rows are not those that its log recorded.",
-		InEither:  "The twins' rows differ. A column was dropped or the key changed since they last had a checksum, so either may be the wrong one.",
 		InBoth:    "Neither side's rows have the recorded checksum.",
 	}[d.In]
 	if mended.Digest() != fleet.DigestFrom(c.primary.Digests[0]) {
@@ -251,7 +226,7 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	return d, nil
 }
 
-// pairByKey joins the elements in which the twins differ into the two versions of each row, in order of key.
+// pairByKey joins the two versions of each row, in order of key.
 func pairByKey(d change.Definition, old, new []change.Image) []change.Pair {
 	type keyed struct {
 		key string
@@ -262,7 +237,7 @@ func pairByKey(d change.Definition, old, new []change.Image) []change.Pair {
 			return string(image)
 		}
 		var key strings.Builder
-		for id, value := range d.Values(image) {
+		for id, value := range image.Columns() {
 			if slices.Contains(d.Key, id) {
 				fmt.Fprintf(&key, "%010d%s", len(value), value) // so that numbers sort as people expect
 			}
@@ -270,19 +245,16 @@ func pairByKey(d change.Definition, old, new []change.Image) []change.Pair {
 		return key.String()
 	}
 	var rows []keyed
-	var added []keyed // these sort after the old rows of the same key
-	for _, p := range change.Rejoin(old, new) {
-		if p.Old != nil {
-			rows = append(rows, keyed{keyOf(p.Old), p})
-		} else {
-			added = append(added, keyed{keyOf(p.New), p})
-		}
+	for _, image := range old {
+		rows = append(rows, keyed{keyOf(image), change.Pair{Old: image}})
 	}
-	rows = append(rows, added...)
+	for _, image := range new {
+		rows = append(rows, keyed{keyOf(image), change.Pair{New: image}})
+	}
 	slices.SortStableFunc(rows, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
 	var pairs []change.Pair
 	for i, row := range rows {
-		if last := len(pairs) - 1; i > 0 && row.key == rows[i-1].key && row.Old == nil && pairs[last].New == nil {
+		if last := len(pairs) - 1; i > 0 && row.key == rows[i-1].key && row.New != nil && pairs[last].New == nil {
 			pairs[last].New = row.New
 		} else {
 			pairs = append(pairs, row.Pair)
@@ -299,7 +271,7 @@ func show(d change.Definition, p change.Pair) Row {
 			return nil
 		}
 		byName := map[string]string{}
-		for id, value := range d.Values(image) {
+		for id, value := range image.Columns() {
 			name, text := cmp.Or(names[id], fmt.Sprint("#", id)), fmt.Sprintf("%.1000s", value)
 			if byName[name] = text; slices.Contains(d.Key, id) {
 				row.Key[name] = text

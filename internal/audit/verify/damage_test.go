@@ -67,26 +67,6 @@ func TestDamagedRowsOnTheStandbyAreFoundAndMended(t *testing.T) {
 	s.repair()
 	s.expect("--deep " + at(before))
 
-	t.Log("large values, beside which updates go on unaware")
-	s.write(`CREATE TABLE shard_0000.papers (id int PRIMARY KEY, visits int, body text);
-		INSERT INTO shard_0000.papers SELECT i, 0, repeat(i::text, 600) FROM generate_series(1, 6) i`)
-	before = s.fresh()
-	wasRead = s.readAt("shard_0000.papers", before)
-	s.tamper(`
-		UPDATE shard_0000.papers SET body = repeat((3 - id)::text, 600) WHERE id <= 2;
-		UPDATE shard_0000.papers SET body = 'short' WHERE id = 3;
-		UPDATE shard_0000.papers SET visits = 9 WHERE id = 4;
-		DELETE FROM shard_0000.papers WHERE id = 5`)
-	s.write(`UPDATE shard_0000.papers SET visits = visits + 1 WHERE id IN (1, 2, 6)`)
-	s.fresh()
-	if found := s.expect("--deep", "standby shard_0000.papers"); found[0].Differing != 5 {
-		t.Fatalf("it counted %d rows", found[0].Differing)
-	}
-	s.repair()
-	if s.readAt("shard_0000.papers", before) != wasRead {
-		t.Fatal("a past sync point no longer reads what it did")
-	}
-
 	t.Log("a table under another name")
 	s.tamper(`ALTER TABLE shard_0000.cold RENAME TO hidden`)
 	s.expect("", "schema shard_0000.cold")

@@ -5,8 +5,8 @@
 // digest, the rows that the standby stores, and the rows that the primary stores. Whichever is the odd one out is the
 // damaged one.
 //
-// Neither side is ever stopped at a sync point. Each scans its tables under short snapshots, and takes away the changes
-// above U that those hold: the standby from its history, the primary from its log. That works because everything that is
+// Neither side is ever stopped at a sync point. Each scans an ordinary snapshot, and takes away the changes above U that
+// the snapshot holds: the standby from its history, the primary from its log. That works because everything that is
 // computed from the rows is a sum, in which a row can be counted and uncounted in any order.
 //
 // A deep verification also compares the twins' schemas and roles, as they are now, by the digests of pg_dump's statements.

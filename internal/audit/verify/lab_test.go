@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -37,14 +36,6 @@ type site struct {
 func startSite(t *testing.T, options rig.Options) site {
 	t.Parallel()
 	layout := payments.Layout{Nodes: 2, Shards: 4, Accounts: 500, Seed: 1}
-	// Even the small tables here are then read in pieces.
-	tune := options.Tune
-	options.Tune = func(c *config.Config) {
-		c.Agent.ScanPages = 16
-		if tune != nil {
-			tune(c)
-		}
-	}
 	options.Shards, options.Populate = layout.Shards, func(ctx context.Context, lab *rig.Lab) error {
 		if err := trial.Populate(layout)(ctx, lab); err != nil {
 			return err

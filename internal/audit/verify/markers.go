@@ -134,15 +134,13 @@ func (a *audit) anchor(ctx context.Context, q database.Querier) (last uint64, an
 	}
 }
 
-// checkBatches makes sure that every marker within the node's history can be read, but for those that it lost with a disk.
+// checkBatches makes sure that every marker within the node's history can be read.
 func (a *audit) checkBatches(ctx context.Context, q database.Querier) error {
 	var first, last uint64
 	err := q.QueryRow(ctx, `
-		WITH lost AS MATERIALIZED (SELECT u, passed_over FROM tidemark.batches WHERE passed_over IS NOT NULL)
 		SELECT coalesce(min(number), 0), coalesce(max(number), 0) FROM tidemark.markers m,
 			(SELECT greatest(min(u), (SELECT ready_at FROM tidemark.copy)), max(u) FROM tidemark.batches) kept (oldest, newest)
-		WHERE number > $1 AND d > oldest AND u BETWEEN oldest AND newest AND NOT EXISTS (SELECT FROM tidemark.batches b WHERE b.u = m.u)
-		  AND NOT EXISTS (SELECT FROM lost WHERE m.u > lost.u AND m.u <= lost.passed_over)`,
+		WHERE number > $1 AND d > oldest AND u BETWEEN oldest AND newest AND NOT EXISTS (SELECT FROM tidemark.batches b WHERE b.u = m.u)`,
 		int64(a.role.Base.Number)).Scan(&first, &last)
 	if first > 0 && len(a.found) == 0 { // an altered U would look the same
 		a.report(Mismatch{In: InRecords, First: first, Last: last, Detail: fmt.Sprintf("tidemark.batches has no row for sync point %d.", first)})

@@ -15,16 +15,12 @@ const (
 	InStandby Place = "standby" // the standby's rows are not the recorded ones
 	InPrimary Place = "primary" // the primary's rows are not what its own log said
 	InBoth    Place = "both"    // neither twin has the recorded rows
-	InEither  Place = "either"  // the twins' rows of a provisional table differ, and no digest says which are right
 	InHistory Place = "history" // the standby's rows are right, and earlier sync points read wrongly
 	InRecords Place = "records" // the standby's own summaries or checksums
 	InMarkers Place = "markers" // the standby's copy of the ledger
 	InSchema  Place = "schema"  // an object's definition, or a table that is not replicated
 	InRoles   Place = "roles"   // a role, or its password, memberships, settings or privileges on the database
 )
-
-// NeedsChoice reports whether the standby's rows may be the right ones, so that only an operator can let a repair replace them.
-func (p Place) NeedsChoice() bool { return p == InPrimary || p == InEither }
 
 // Mismatch is one finding.
 type Mismatch struct {
@@ -81,7 +77,7 @@ func (m Mismatch) Hint() string {
 		return `"tidemark verify --deep" finds the rows, and "tidemark repair" mends them.`
 	case m.In == InStandby || m.In == InMarkers:
 		return `Run "tidemark repair".`
-	case m.In.NeedsChoice():
+	case m.In == InPrimary:
 		return `The standby may have the only good copy of these rows. Save them, then run "tidemark repair" to follow the primary.`
 	case m.In == InRoles:
 		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`

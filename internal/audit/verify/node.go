@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -9,17 +11,17 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// A round is the tables that share a scan. It is kept short, because the scan keeps their changes until it ends.
+// A round is the tables that are read under one snapshot. It is kept short, because a snapshot holds back vacuum.
 const (
 	roundTables = 200
 	// maxScanTables bounds what a twin may ask for, since each table takes a checksum's 2 KiB of memory.
@@ -39,12 +41,11 @@ type audit struct {
 	uncompared string
 
 	quarantine *quarantine
-	openings   *history.Openings
 }
 
 // aside gives an audit whose findings and counts are not part of this one's.
 func (a *audit) aside() *audit {
-	return &audit{Env: a.Env, config: a.config, role: a.role, patience: a.patience, meter: meter{bytesPerSecond: a.meter.bytesPerSecond}, quarantine: a.quarantine, openings: a.openings}
+	return &audit{Env: a.Env, config: a.config, role: a.role, patience: a.patience, meter: meter{bytesPerSecond: a.meter.bytesPerSecond}, quarantine: a.quarantine}
 }
 
 func (a *audit) report(m Mismatch) {
@@ -104,7 +105,7 @@ func (a *audit) inParts(ctx context.Context, tables []int64, read, then func(par
 // connected runs a step on a connection of its own.
 func (a *audit) connected(ctx context.Context, step func(*pgx.Conn) error) error {
 	return a.persist(ctx, func() error {
-		conn, err := scan.Connect(ctx, a.Server, "verify")
+		conn, err := database.Connect(ctx, a.Server, "verify")
 		if err != nil {
 			return err
 		}
@@ -159,9 +160,6 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 		}
 	}
 	if err == nil && request.Deep {
-		err = a.checkSuccessors(ctx, contents, request.Shard)
-	}
-	if err == nil && request.Deep {
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return a.checkHistory(ctx, conn, request.Shard) })
 	} else if quietly := a.aside(); err == nil && unexplained {
 		err = a.connected(ctx, func(conn *pgx.Conn) error { return quietly.checkHistory(ctx, conn, request.Shard) })
@@ -176,36 +174,10 @@ func (a *audit) check(ctx context.Context, request *wire.CheckRequest) (digest f
 	return digest, tables, err
 }
 
-// checkSuccessors compares the tables that have taken a new id since the check began, as after DROP COLUMN. Their former ids may
-// have gone before their turn came.
-func (a *audit) checkSuccessors(ctx context.Context, before history.Contents, shard string) error {
-	var now history.Contents
-	err := a.connected(ctx, func(conn *pgx.Conn) error {
-		head, err := a.Store.Head(ctx)
-		if err == nil {
-			now, err = contentsAt(ctx, conn, head.U)
-		}
-		return err
-	})
-	ended := map[tableName]bool{}
-	for id, d := range before.Definitions {
-		if _, stays := now.Definitions[id]; !stays {
-			ended[tableName{d.Schema, d.Name}] = true
-		}
-	}
-	maps.DeleteFunc(now.Definitions, func(_ change.TableID, d change.Definition) bool { return !ended[tableName{d.Schema, d.Name}] })
-	for _, round := range rounds(now, shard) {
-		if err == nil {
-			err = a.checkStored(ctx, round)
-		}
-	}
-	return err
-}
-
 // foundIn gives those of the tables that have a finding about the standby.
 func (a *audit) foundIn(tables []int64) []int64 {
 	return slices.DeleteFunc(slices.Clone(tables), func(id int64) bool {
-		return !slices.ContainsFunc(a.found, func(m Mismatch) bool { return int64(m.TableID) == id && !m.In.NeedsChoice() })
+		return !slices.ContainsFunc(a.found, func(m Mismatch) bool { return int64(m.TableID) == id && m.In != InPrimary })
 	})
 }
 
@@ -225,32 +197,90 @@ func rounds(contents history.Contents, shard string) (rounds [][]int64) {
 	return rounds
 }
 
+// recorded is the digest that a table should have.
+func recorded(contents history.Contents, id change.TableID) fleet.Digest {
+	return cmp.Or(contents.Tables[id].Digest, new(checksum.Sum).Digest())
+}
+
+// checkRead hashes tables as an auditor reads them at the point.
+func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.Contents, point fleet.Marker) error {
+	t := newTally(&wire.ScanRequest{Tables: tables})
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &a.meter)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	if _, err := contentsAt(ctx, r, point.U); err != nil { // it may have been pruned since
+		return err
+	}
+	migrated, err := a.checkDefinitions(ctx, r, tables, contents, point.U)
+	if err != nil {
+		return err
+	}
+	if migrated {
+		// The tables may no longer have the columns of that time, so the rows are put together from their images.
+		err = r.countAt(ctx, tables, point.U)
+	}
+	for i := 0; err == nil && i < len(tables); i++ {
+		id := change.TableID(tables[i])
+		detail := fmt.Sprintf("Read at sync point %d, it does not have that point's checksum.", point.Number)
+		var unreadable error
+		if _, exists := r.pages[id]; exists && !migrated {
+			if unreadable, err = r.countPast(ctx, id, point.U); unreadable != nil {
+				detail = fmt.Sprintf("It cannot be read at sync point %d: %v.", point.Number, unreadable)
+			}
+		}
+		if err == nil && (unreadable != nil || t.sums[id].Digest() != recorded(contents, id)) {
+			a.report(inTable(contents.Definitions[id], InStandby, detail))
+		}
+	}
+	return err
+}
+
+// countPast counts a table through the code that serves reads at D. Damage can make that code refuse.
+func (r *reader) countPast(ctx context.Context, id change.TableID, u fleet.Timestamp) (refusal, err error) {
+	if _, err := r.Exec(ctx, `SAVEPOINT past`); err != nil {
+		return nil, err
+	}
+	err = r.countQuery(ctx, false, `SELECT $1::bigint, tidemark.pieces(tidemark.images_at($1, $2))`, int64(id), int64(u))
+	if isDamage(err) {
+		refusal = fmt.Errorf("%s", database.ServerError(err).Message)
+		_, err = r.Exec(ctx, `ROLLBACK TO past`)
+	}
+	return refusal, err
+}
+
 // isDamage tells the server's complaints about stored bytes from failures that may pass.
 func isDamage(err error) bool {
 	code := database.ServerError(err).Code
 	return code == database.RowDiverged || len(code) == 5 && (code[:2] == "22" || code[:2] == "XX")
 }
 
-// checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed since u.
-func (a *audit) checkDefinitions(ctx context.Context, conn *pgx.Conn, tables []int64, contents history.Contents, u fleet.Timestamp) error {
-	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-		if migrated, err := migratedSince(ctx, tx, u); err != nil || migrated {
+// countAt counts the standby's tables as they were at u: their rows, less their later history.
+func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp) error {
+	for _, id := range tables {
+		if err := r.countStored(ctx, change.TableID(id)); err != nil {
 			return err
 		}
-		return a.checkNames(ctx, tx, tables, contents)
-	})
+	}
+	return r.countQuery(ctx, true, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id = ANY ($2)`, int64(u), tables)
 }
 
-func (a *audit) checkNames(ctx context.Context, tx pgx.Tx, tables []int64, contents history.Contents) error {
+// checkDefinitions makes sure that each identity still goes by its recorded names, unless the schema has been changed
+// since u, which it reports.
+func (a *audit) checkDefinitions(ctx context.Context, r *reader, tables []int64, contents history.Contents, u fleet.Timestamp) (migrated bool, err error) {
+	if err := r.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.history WHERE u > $1 AND table_id = 0)`, int64(u)).Scan(&migrated); err != nil || migrated {
+		return migrated, err
+	}
 	// From the catalog as the snapshot sees it: renaming a schema locks no table.
 	var id int64
 	var schema, name string
 	var columns map[change.ColumnID]string
-	rows, _ := tx.Query(ctx, `
+	rows, _ := r.Query(ctx, `
 		SELECT id, coalesce(nspname, ''), coalesce(relname, ''), (
 			SELECT jsonb_object_agg(coalesce(column_ids[attnum], 0), attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped)
 		FROM unnest($1::bigint[]) id LEFT JOIN tidemark.tables USING (id) LEFT JOIN pg_class c ON c.oid = relid LEFT JOIN pg_namespace n ON n.oid = relnamespace`, tables)
-	_, err := pgx.ForEachRow(rows, []any{&id, &schema, &name, &columns}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&id, &schema, &name, &columns}, func() error {
 		d, defined := contents.Definitions[change.TableID(id)]
 		if defined && (d.Schema != schema || d.Name != name || !maps.Equal(columns, columnNames(d))) {
 			a.report(inTable(d, InSchema, "On the standby it is missing, or has another name or other columns."))
@@ -258,7 +288,7 @@ func (a *audit) checkNames(ctx context.Context, tx pgx.Tx, tables []int64, conte
 		columns = nil
 		return nil
 	})
-	return err
+	return false, err
 }
 
 func columnNames(d change.Definition) map[change.ColumnID]string {

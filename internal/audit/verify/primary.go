@@ -2,50 +2,90 @@ package verify
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
+	"github.com/tidemark-db/tidemark/internal/replicate/decode"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+// markPatience is how long the log may be silent before a scan stops waiting for a mark.
+const markPatience = time.Minute
+
 // Scan implements wire.AuditServer.
 //
-// The order matters. The slot is confirmed no further than the ledger's head, so a scan that begins before the head is
-// read can decode every commit above it.
+// The order matters. The slot is confirmed no further than the ledger's head, so a copy that is made before the head is
+// read can decode every commit above it. The snapshot comes last, and so holds every commit at or below it.
 func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingServer[wire.ScanReply]) error {
 	if err := s.Admit(request.Twin); err != nil {
 		return err
 	}
-	if len(request.Tables) > maxScanTables || len(request.Tables) > 1 && len(request.Salt) > 0 {
-		return problem.New(problem.Forbidden, "cannot scan %d tables in one call", len(request.Tables)).
-			WithHint("Ask for at most %d, or for one if its rows are to be named.", maxScanTables)
+	if len(request.Tables) > maxScanTables {
+		return problem.New(problem.Forbidden, "cannot scan %d tables in one call", len(request.Tables)).WithHint("Ask for at most %d.", maxScanTables)
 	}
-	ctx := stream.Context()
-	t, m := newTally(request), &meter{bytesPerSecond: request.BytesPerSecond}
-	c := newCounter(t, m)
-	rows, err := scan.OnPrimary(ctx, c.into(s.Scanning, request.Tables))
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer stop(nil)
+	log, slot, err := decode.OpenCopy(ctx, s.Server)
 	if err != nil {
 		return err
 	}
-	defer rows.Close()
+	defer log.Close()
 	head, err := s.Store.Head(ctx)
 	if err != nil {
 		return err
 	}
-	if err := stream.Send(&wire.ScanReply{U: int64(head.U), Slot: uint64(rows.Slot)}); err != nil {
+	t, m := newTally(request), &meter{bytesPerSecond: request.BytesPerSecond}
+	r, err := openReader(ctx, s.Server, request.Tables, onPrimary(request.Tables), t, m)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	c := correction{u: head.U, tally: t}
+	var text string
+	if err := r.QueryRow(ctx, `SELECT pg_current_snapshot()::text, tidemark.clock()`).Scan(&text, &c.clock); err != nil {
+		return err
+	}
+	if c.snapshot, err = database.ParseSnapshot(text); err != nil {
+		return err
+	}
+	if err := stream.Send(&wire.ScanReply{U: int64(head.U), Slot: uint64(slot)}); err != nil {
 		return err
 	}
 
 	reply := &wire.ScanReply{Images: map[uint64][]byte{}}
-	if reply.Gone, err = c.finish(ctx, rows, request.Tables, head.U); err != nil {
-		return err
+	var group errgroup.Group
+	for _, work := range []func() error{
+		func() error {
+			defer log.Close() // it pins WAL
+			return c.follow(log, stop)
+		},
+		func() (err error) {
+			defer r.close() // it holds locks
+			for i := 0; err == nil && i < len(request.Tables); i++ {
+				err = r.countStored(ctx, change.TableID(request.Tables[i]))
+			}
+			if err == nil {
+				reply.Untracked, err = untracked(ctx, r)
+			}
+			return err
+		},
+	} {
+		group.Go(func() error {
+			if err := work(); err != nil {
+				stop(err)
+			}
+			return context.Cause(ctx)
+		})
 	}
-	if reply.Untracked, err = s.untracked(ctx); err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	for _, id := range request.Tables {
@@ -61,18 +101,72 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	return stream.Send(reply)
 }
 
-func (s *Service) untracked(ctx context.Context) ([]*wire.TableName, error) {
-	conn, err := database.Connect(ctx, s.Server, "verify")
-	if err != nil {
-		return nil, err
-	}
-	defer database.Close(conn)
+func untracked(ctx context.Context, q database.Querier) ([]*wire.TableName, error) {
 	// The join leaves out a table that is newer than the snapshot, and the test one that is being given its identity.
-	rows, _ := conn.Query(ctx, `
+	rows, _ := q.Query(ctx, `
 		SELECT nspname, relname FROM tidemark.untracked() u JOIN pg_class c ON c.oid = u JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE relkind = 'r' AND relpersistence = 'p' AND u NOT IN (SELECT relid FROM tidemark.tables) LIMIT 100`)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.TableName, error) {
 		var table wire.TableName
 		return &table, row.Scan(&table.Schema, &table.Name)
 	})
+}
+
+// correction turns a tally of a snapshot into a tally at U.
+//
+// It goes by visibility. Commits become visible in an order that is neither the log's nor their timestamps', so no
+// position in the log divides those that a snapshot saw from the rest.
+type correction struct {
+	u        fleet.Timestamp
+	snapshot *database.Snapshot
+	clock    fleet.Timestamp // the snapshot saw no commit above this
+	tally    *tally
+}
+
+// judge says whether the snapshot is wrong about a commit's change to a table, and whether it saw the commit.
+func (c correction) judge(commit change.Commit, table change.TableID) (wrong, saw bool) {
+	saw = commit.Timestamp <= c.clock && c.snapshot.Saw(commit.XID)
+	return c.tally.covers(table) && saw != (commit.Timestamp <= c.u), saw
+}
+
+// follow reads the log until no commit can follow that the snapshot saw.
+func (c correction) follow(log *decode.Stream, fail context.CancelCauseFunc) error {
+	silence := time.AfterFunc(markPatience, func() {
+		fail(problem.New(problem.Unreachable, "could not finish a scan of the primary: it has logged no mark for %v", markPatience).
+			WithHint("Look for a prepared transaction that nobody finishes, or a synchronous replica that is down."))
+	})
+	defer silence.Stop()
+	resolved := errors.New("resolved")
+	var delta change.Delta
+	for {
+		message, long, err := log.Next()
+		if err != nil {
+			return err
+		}
+		silence.Reset(markPatience)
+		err = change.EachRecord(message, func(r *change.Record) error {
+			if r.Kind == change.KindMark && r.Mark.Resolved >= max(c.clock, c.u) {
+				return resolved
+			}
+			if r.Kind != change.KindRow {
+				return nil
+			}
+			wrong, saw := c.judge(r.Commit, r.Table)
+			if !wrong {
+				return nil
+			}
+			delta = delta[:0].Append(r.Row)
+			return c.tally.count(r.Table, delta, saw)
+		})
+		if err == nil && long != nil {
+			if wrong, saw := c.judge(long.Commit, long.Table); wrong {
+				_, err = c.tally.countLong(long.Table, long.Delta, saw)
+			}
+		}
+		if err == resolved {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }

@@ -11,11 +11,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
-	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -30,9 +28,8 @@ const (
 // quarantine is what an agent remembers of tidemark.quarantine, the list of the tables that are known to read wrongly.
 // Reads at D, proofs and handoffs consult that list. Sync points go on, since stopping them would mend nothing.
 //
-// Only examine puts a table's rows on the list or takes them off, and it looks only at the standby. So
-// neither the primary's state nor a race with replication can raise a false alarm. A provisional table has no digest to be held
-// against, so it has an entry of another kind, which judgeProvisional decides.
+// Only examine puts a table's rows on the list or takes them off, and it looks only at the standby, in one snapshot. So
+// neither the primary's state nor a race with replication can raise a false alarm.
 type quarantine struct {
 	// writing is held while a verdict is stored and copied to etcd. Of two looks at a table, the one that began later counts.
 	writing sync.Mutex
@@ -85,10 +82,7 @@ func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
 }
 
 func (a *audit) review(ctx context.Context, suspects map[tableName]bool) error {
-	err := a.amendQuarantine(ctx, func(statements *pgx.Batch) {
-		// The rows of a discarded id are gone, or are a later id's. A verdict on them may have come after the statement.
-		statements.Queue(`SELECT tidemark.pass_on_quarantine(table_id) FROM tidemark.quarantine JOIN tidemark.discarded_tables USING (table_id)`)
-	})
+	err := a.amendQuarantine(ctx, func(*pgx.Batch) {})
 	var tables []int64
 	if err == nil {
 		tables, err = a.quarantined(ctx)
@@ -156,38 +150,27 @@ func (a *audit) examine(ctx context.Context, tables []int64) (damaged []int64, e
 
 func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int64, err error) {
 	began, look, t := time.Now(), a.aside(), newTally(&wire.ScanRequest{Tables: tables})
-	conn, err := database.Connect(ctx, a.Server, "verify")
+	r, err := openReader(ctx, a.Server, tables, a.onStandby(tables), t, &look.meter)
 	if err != nil {
 		return nil, err
 	}
-	defer database.Close(conn)
-	u, contents, err := newestPublished(ctx, conn)
+	// It stays open until the verdict is stored. Its lock on tidemark.batches keeps a new copy from beginning in between.
+	defer r.close()
+	u, contents, err := newestPublished(ctx, r.Conn)
 	if problem.Has(err, problem.NoSuchPoint) {
 		return nil, nil // a new copy has begun, and has emptied the list
 	} else if err != nil {
 		return nil, err
 	}
-	if err := look.checkDefinitions(ctx, conn, tables, contents, u); err != nil {
+	if _, err := look.checkDefinitions(ctx, r, tables, contents, u); err != nil {
 		return nil, err
 	}
-	gone, reached, err := look.countAt(ctx, tables, u, t)
-	if err != nil {
-		return nil, err
-	}
-	// A table that was discarded after u cannot be judged yet. Once that has been published it has no rows left, and is let out.
-	tables = slices.DeleteFunc(slices.Clone(tables), func(id int64) bool {
-		return slices.Contains(gone, id) && contents.Definitions[change.TableID(id)].IsTable()
-	})
-	// This transaction stays open until the verdict is stored. Its lock on tidemark.batches keeps a new copy from beginning in between.
-	if _, err := conn.Exec(ctx, `BEGIN`); err != nil {
-		return nil, err
-	}
-	if err := scan.RequireHistory(ctx, conn, reached); err != nil {
+	if err := r.countAt(ctx, tables, u); err != nil {
 		return nil, err
 	}
 	for _, id := range tables {
 		table := change.TableID(id)
-		if contents.Definitions[table].IsTable() && (!contents.Holds(table, t.sums[table]) ||
+		if contents.Definitions[table].IsTable() && (t.sums[table].Digest() != recorded(contents, table) ||
 			slices.ContainsFunc(look.found, func(m Mismatch) bool { return m.TableID == table })) {
 			damaged = append(damaged, id)
 		}
@@ -225,8 +208,7 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	statements.Queue(`DELETE FROM tidemark.quarantine WHERE reign < $1`, int64(a.role.Reign))
 	queue(statements)
 	var tables []store.DamagedTable
-	statements.Queue(`SELECT $1::text, shard, name, min(found), bool_and(damaged = $3) FROM tidemark.quarantine WHERE damaged <> $2
-		GROUP BY 2, 3 ORDER BY 2, 3`, a.Server.Node, InHistory, InEither).
+	statements.Queue(`SELECT $1::text, shard, name, found FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
 		Query(func(rows pgx.Rows) (err error) {
 			tables, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable])
 			return err
@@ -237,8 +219,7 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	err := once.connected(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, statements).Close() })
 	q.mu.Lock()
 	if q.settled = false; err == nil {
-		// After a rejoin an unproved table is expected. If it turns out to differ, judgeProvisional says so.
-		if len(tables) > len(q.tables) && slices.ContainsFunc(tables, func(t store.DamagedTable) bool { return !t.Unproved }) {
+		if len(tables) > len(q.tables) {
 			a.Log.Error("tables are in quarantine: reads at D, proofs and handoffs are refused", "tables", tables, "hint", `Run "tidemark repair".`)
 		}
 		q.tables = tables

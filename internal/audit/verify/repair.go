@@ -43,7 +43,7 @@ func (f Fleet) Repair(ctx context.Context, found []Mismatch, followPrimary bool,
 	byNode := map[fleet.NodeName][]Mismatch{}
 	for _, m := range slices.Backward(found) { // a marker is vouched for by the next, so that must be mended first
 		switch {
-		case m.In == InStandby || m.In.NeedsChoice() && followPrimary:
+		case m.In == InStandby || m.In == InPrimary && followPrimary:
 			byNode[m.Node] = append(byNode[m.Node], m)
 		case m.In == InMarkers && m.Node != "":
 			mended, err := f.mendMarkers(ctx, role, m)

@@ -17,8 +17,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/resync"
-	"github.com/tidemark-db/tidemark/internal/replicate/scan"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -38,8 +36,6 @@ type Env struct {
 	Store     *store.Store
 	Transport *transport.Transport
 	Log       *slog.Logger
-	// Scanning says how the server's tables are read.
-	Scanning scan.Options
 	// Admit fails unless the server is the leader of the primary node that the caller means.
 	Admit func(*wire.Twin) error
 }
@@ -52,15 +48,12 @@ type Service struct {
 	dumping chan struct{} // and during an Inventory
 
 	quarantine *quarantine
-	openings   history.Openings
 
 	mu     sync.Mutex
 	duty   context.Context // nil unless the server has been a standby node's leader
 	config *config.Config
 	role   fleet.Role
 	scans  Scans
-	// openingErr is kept apart from scans, which is replaced whole.
-	openingErr error
 }
 
 // NewService gives a service that scans for its twin whenever Admit allows, and checks its node while Serve runs.
@@ -80,14 +73,11 @@ func (s *Service) Serve(ctx context.Context, cfg *config.Config, role fleet.Role
 	var work errgroup.Group
 	work.Go(func() error { return s.scanSlowly(ctx, cfg.Verify, inBackground) })
 	work.Go(func() error { return s.guard(ctx, inBackground) })
-	work.Go(func() error {
-		return s.findOpenings(ctx, func() *audit { return s.newAudit(cfg, role, commandPatience, int64(cfg.Verify.OpeningRateMiB)<<20) })
-	})
 	return work.Wait()
 }
 
 func (s *Service) newAudit(cfg *config.Config, role fleet.Role, patience time.Duration, bytesPerSecond int64) *audit {
-	return &audit{Env: s.Env, config: cfg, role: role, patience: patience, meter: meter{bytesPerSecond: bytesPerSecond}, quarantine: s.quarantine, openings: &s.openings}
+	return &audit{Env: s.Env, config: cfg, role: role, patience: patience, meter: meter{bytesPerSecond: bytesPerSecond}, quarantine: s.quarantine}
 }
 
 // begin starts an audit for a caller. It ends with the call or the duty.
@@ -163,31 +153,15 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 		return nil, err
 	}
 	var mends []history.Mend
-	var unlisted []int64 // tables with more damage than a mend can hold
 	var u fleet.Timestamp
 	for _, id := range request.Tables {
 		d, err := a.locate(ctx, change.TableID(id))
 		if err != nil {
 			return nil, err
 		}
-		if d.delta != nil && (d.In == InStandby || d.In.NeedsChoice() && request.FollowPrimary) {
-			mends, u = append(mends, history.Mend{Table: d.TableID, Delta: d.delta, IsChange: d.isChange()}), d.u
+		if d.delta != nil && (d.In == InStandby || d.In == InPrimary && request.FollowPrimary) {
+			mends, u = append(mends, history.Mend{Table: d.TableID, Delta: d.delta, IsChange: d.In == InPrimary}), d.u
 			a.Log.Warn("mending a table", "shard", d.Shard, "table", d.Table, "rows", d.Differing, "damaged", d.In)
-		} else if d.In == InStandby || d.In == InEither && request.FollowPrimary {
-			unlisted = append(unlisted, id)
-		}
-	}
-	if len(unlisted)+len(mends) > 0 {
-		if err := a.connected(ctx, func(conn *pgx.Conn) error { return history.DoubtBases(ctx, conn) }); err != nil {
-			return nil, err
-		}
-	}
-	if len(unlisted) > 0 {
-		if err := a.connected(ctx, func(conn *pgx.Conn) error { return resync.OrderRestore(ctx, conn, a.role.Reign, unlisted) }); err != nil {
-			return nil, err
-		}
-		if err := a.awaitMends(ctx); err != nil {
-			return nil, err
 		}
 	}
 	if len(mends) > 0 {

@@ -22,7 +22,7 @@ type tally struct {
 	mu     sync.Mutex
 	sums   checksum.Sums
 	sketch sketch
-	images map[uint64]change.Image // of the wanted elements; nil until one is met
+	images map[uint64]change.Image // of the wanted rows; nil until one is met
 	room   int
 }
 
@@ -40,13 +40,8 @@ func newTally(request *wire.ScanRequest) *tally {
 	return t
 }
 
-// forget takes back all that has been counted for a table. A tally with a sketch has no other.
-func (t *tally) forget(id change.TableID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	*t.sums[id] = checksum.Sum{}
-	clear(t.sketch)
-}
+// covers reports whether the table is one of the request's.
+func (t *tally) covers(id change.TableID) bool { return t.sums[id] != nil }
 
 // count makes a delta's changes to a table that it covers, or takes them back.
 func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
@@ -67,57 +62,43 @@ func (t *tally) count(id change.TableID, delta change.Delta, back bool) error {
 		return nil
 	}
 	return delta.Each(func(p change.Pair) {
-		for part := range p.Old.Parts() {
-			t.note(part, -sign)
-		}
-		for part := range p.New.Parts() {
-			t.note(part, sign)
-		}
+		t.note(p.Old, -sign)
+		t.note(p.New, sign)
 	})
 }
 
 // countLong is count for a delta that is not held whole. It gives the number of its images.
 func (t *tally) countLong(id change.TableID, delta change.Flow, back bool) (images int64, err error) {
 	err = change.EachImage(delta.Reader(), func(image io.Reader, size int64, isNew bool) error {
-		images++
-		return change.EachPiece(image, size, func(p change.Piece) error {
-			part, size := p.Part()
-			return t.countPart(id, part, size, isNew != back)
-		})
-	})
-	return images, err
-}
-
-// countPart puts one element in, or takes it out.
-func (t *tally) countPart(id change.TableID, part io.Reader, size int64, in bool) error {
-	if size <= maxImageBytes {
-		held := make([]byte, size)
-		if _, err := io.ReadFull(part, held); err != nil {
+		if images++; size <= maxImageBytes {
+			held := make([]byte, size)
+			if _, err := io.ReadFull(image, held); err != nil {
+				return err
+			}
+			return t.count(id, change.Delta{}.Append(change.Pair{New: held}), back == isNew)
+		}
+		var sum checksum.Sum
+		salted := blake3.New(32, nil)
+		salted.Write(t.salt)
+		if err := sum.ChangeFrom(io.TeeReader(image, salted), isNew != back); err != nil {
 			return err
 		}
-		return t.count(id, change.Delta{}.Append(change.Pair{New: held}), !in)
-	}
-	var sum checksum.Sum
-	salted := blake3.New(32, nil)
-	salted.Write(t.salt)
-	if err := sum.ChangeFrom(io.TeeReader(part, salted), size, in); err != nil {
-		return err
-	}
-	sign := int64(-1)
-	if in {
-		sign = 1
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.sums[id].Add(&sum); len(t.salt) > 0 && len(t.sketch) > 0 {
-		t.sketch.add(keyOf(salted.Sum(nil)), sign)
-	}
-	return nil
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.sums[id].Add(&sum); len(t.salt) > 0 && len(t.sketch) > 0 {
+			t.sketch.add(keyOf(salted.Sum(nil)), sum.Rows)
+		}
+		return nil
+	})
+	return images, err
 }
 
 func keyOf(hash []byte) uint64 { return binary.BigEndian.Uint64(hash) % prime }
 
 func (t *tally) note(image change.Image, n int64) {
+	if image == nil {
+		return
+	}
 	hash := blake3.Sum256(append(append(make([]byte, 0, 256), t.salt...), image...))
 	key := keyOf(hash[:])
 	if len(t.sketch) > 0 {

@@ -130,8 +130,6 @@ func (c serverCheck) checkExtension() {
 	}
 	if c.writeStall != "" {
 		c.fail(Extension, "the server refuses writes, because "+c.writeStall, "Mend that, with tidemark.internal on. Writes then resume by themselves.")
-	} else if strings.HasSuffix(c.markStall, "IPC/SyncRep") {
-		c.fail(Extension, "commits are waiting for a synchronous replica", "Start or resume a replica of this node, or make a new one.")
 	} else if c.markStall != "" {
 		c.warn(Extension, "sync points are held back, because "+c.markStall, "Look at that process. A worker of Tidemark's that is ended starts again.")
 	}
@@ -184,11 +182,6 @@ func (c serverCheck) checkSettings() {
 	if c.number("max_slot_wal_keep_size") < 0 {
 		c.warn(Settings, "max_slot_wal_keep_size has no limit, so a stuck standby can fill the primary's disk and stop writes",
 			set("max_slot_wal_keep_size", "'100GB'", "reload")+" Choose what the WAL's disk can spare.")
-	}
-	// The extension also falls back by itself, on one machine perhaps, and says so only in that server's log.
-	if c.Settings["tidemark.old_rows"] == "full" {
-		c.warn(Settings, "tidemark.old_rows is full, so every update logs the whole old row",
-			"If you chose that, set it on every server, or the two sides' schemas will differ. If not, the server's log says why at its start.")
 	}
 	// The first copy locks every table and its indexes in one transaction.
 	if locks := c.number("max_locks_per_transaction") * (c.number("max_connections") + c.number("max_prepared_transactions")); 2*c.Tables > locks {
@@ -254,7 +247,7 @@ func (c serverCheck) checkTables() {
 		}
 	}
 	if len(c.ColumnLists) > 0 {
-		c.fail(Tables, "a publication's column list would make a table that needs REPLICA IDENTITY FULL refuse updates and deletes: "+some(c.ColumnLists, 3),
+		c.fail(Tables, "a publication's column list would make a replicated table refuse updates and deletes: "+some(c.ColumnLists, 3),
 			"Publish the whole table, or only its inserts, and leave out the columns in the consumer.")
 	}
 	if c.LargeObjects {

@@ -55,7 +55,7 @@ type serverFacts struct {
 	Tablespaces   []string `json:"tablespaces"`
 	Publications  []string `json:"publications"`
 	Subscriptions []string `json:"subscriptions"`
-	Transactions  []string `json:"transactions"` // columns that hold 32-bit transaction ids
+	Transactions  []string `json:"transactions"` // columns that hold transaction ids or snapshots
 	Unrefreshed   []string `json:"-"`
 	Keyless       []string `json:"keyless"`
 	ColumnLists   []string `json:"column_lists"` // each as "table in publication"
@@ -124,13 +124,13 @@ SELECT json_build_object(
                      AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique) ORDER BY 1),
     'column_lists', ARRAY(SELECT format('%s in %I', c.oid::regclass, pubname)
                           FROM replicated c JOIN pg_publication_rel ON prrelid = c.oid JOIN pg_publication p ON p.oid = prpubid
-                          WHERE prattrs IS NOT NULL AND (pubupdate OR pubdelete)
-                            AND (current_setting('tidemark.old_rows', true) = 'full' OR EXISTS (
-                                SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')) ORDER BY 1),
+                          WHERE prattrs IS NOT NULL AND (pubupdate OR pubdelete) ORDER BY 1),
     'unreadable', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                         WHERE relkind = 'r' AND atttypid = ANY ('{pg_node_tree,pg_ndistinct,pg_dependencies,pg_mcv_list,gtsvector}'::regtype[]) ORDER BY 1),
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
-                          WHERE relkind = 'r' AND attnum > 0 AND atttypid = 'xid'::regtype ORDER BY 1),
+                          LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+                          WHERE relkind = 'r' AND attnum > 0 AND (atttypid = ANY ('{xid,xid8,txid_snapshot,pg_snapshot}'::regtype[])
+                             OR adbin::text ~ (SELECT format(':funcid (%s|%s) ', 'txid_current'::regproc::oid, 'pg_current_xact_id'::regproc::oid))) ORDER BY 1),
     'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
     'excluded', ARRAY(SELECT nspname FROM pg_namespace WHERE nspname = ANY ($1::text[]) ORDER BY 1),
     'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),

@@ -26,7 +26,6 @@ func MountAgent(mux *http.ServeMux, deployment string, server config.Server, sel
 		leads := db.Failure == nil && !db.Replica
 		s.flag("tidemark_server_primary", "Whether the server is a leader in the primary cluster.", leads && server.Cluster == role.Primary)
 		s.flag("tidemark_server_writable", "Whether the server accepts writes.", db.Writable)
-		s.gauge("tidemark_unbuilt_indexes", "The indexes that the server has yet to build in the background.", float64(db.UnbuiltIndexes))
 		s.failure("duty", p.DutyFailure)
 		for _, chore := range p.Chores {
 			s.gauge("tidemark_chore_sync_point", "The newest sync point that work in the background has dealt with.", float64(chore.Point), "work", chore.Name)

@@ -29,9 +29,6 @@ func (s *Service) KeepRecentPoints(ctx context.Context, from *store.Store) error
 			return context.Cause(ctx)
 		case m := <-markers:
 			s.recent.add(m)
-			if m.Number > s.overheard.Load().GetNumber() {
-				s.overheard.Store(wire.NewMarker(m))
-			}
 		}
 	}
 }

@@ -37,13 +37,11 @@ type Service struct {
 	role      atomic.Pointer[fleet.Role]
 	recent    recentPoints
 	proposed  recentPoints
-	overheard atomic.Pointer[wire.Marker] // the highest of recent that there has been
-	started   time.Time
 }
 
 // New gives a service that answers with what every process has, and whatever describe adds.
 func New(t *transport.Transport, describe func(context.Context, *wire.ProcessStatus)) *Service {
-	s := &Service{transport: t, describe: describe, started: time.Now()}
+	s := &Service{transport: t, describe: describe}
 	s.role.Store(&fleet.Role{})
 	return s
 }
@@ -71,8 +69,6 @@ func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*w
 	role := s.Role()
 	text, err := json.Marshal(role)
 	status := &wire.ProcessStatus{Release: release.Version(), Role: text, RoleRevision: role.Revision}
-	status.UptimeMs = millisSince(s.started)
-	status.OverheardPoint = s.overheard.Load()
 	if expires := s.transport.Expires(); !expires.IsZero() {
 		status.CertificateExpiresUnix = expires.Unix()
 	}

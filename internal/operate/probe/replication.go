@@ -31,7 +31,7 @@ func Applying(p session.Progress) *wire.Applying {
 		BatchMs: millisSince(p.BatchBegan), LastBatchMs: p.LastBatchTook.Milliseconds(), Changes: p.Changes,
 		Sessions: p.Sessions, Batches: p.Batches, ApplyMs: p.ApplyTime.Milliseconds(),
 	}
-	if p.Stage == session.Copying || p.Stage == session.Resyncing {
+	if p.Stage == session.Copying {
 		a.Copy = &wire.Copy{Stage: p.Copy.Stage, Done: p.Copy.Done, Total: p.Copy.Total, Rows: p.Copy.Rows, Bytes: p.Copy.Bytes, Reason: p.Gap,
 			LastFailure: Failure(p.CopyErr)}
 	}
@@ -47,15 +47,11 @@ func Applying(p session.Progress) *wire.Applying {
 
 // Scanning describes the verification of stored rows.
 func Scanning(s verify.Scans) *wire.Chore {
-	chore := &wire.Chore{Name: wire.ChoreVerify, Point: s.Point, Failure: Failure(s.Err), ProvisionalTables: s.Provisional}
+	chore := &wire.Chore{Name: wire.ChoreVerify, Point: s.Point, Failure: Failure(s.Err)}
 	if len(s.Quarantined) > 0 {
 		d := s.Quarantined[0]
 		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: d.String() + " is damaged, and in quarantine", Shard: d.Shard, Table: d.Table,
 			Hint: `Run "tidemark repair". Until then reads of it at D, proofs and handoffs are refused.`}
-		if d.Unproved {
-			chore.Failure.Fact = d.String() + " is in quarantine until a scan shows that it equals its twin"
-			chore.Failure.Hint = `After a rejoin that scan runs by itself. If this lasts, "tidemark verify --deep" shows the rows that differ, and "tidemark repair" mends them.`
-		}
 	} else if len(s.Mismatches) > 0 {
 		m := s.Mismatches[0]
 		chore.Failure = &wire.Failure{Code: string(problem.Diverged), Fact: m.Subject() + " is damaged", Hint: m.Hint(), Shard: m.Shard, Table: m.Table}

@@ -16,7 +16,7 @@ import (
 // codeLapsed is lease.Lapsed.
 const codeLapsed = "lease_lapsed"
 
-// contradiction says how some server or coordinator knows more than etcd does, if one does.
+// contradiction says how some server knows more than etcd does, if one does.
 func (s *Survey) contradiction() string {
 	if s.EtcdErr != nil && s.etcdIsAnother() {
 		return "a majority of etcd's members now form another cluster than the one that this process has used"
@@ -36,11 +36,6 @@ func (s *Survey) contradiction() string {
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s holds %d", s.Head.Number, name, pins.Point)
 		case known.Identity == s.Role.Identity.ID && pins.EtcdCluster != "" && pins.EtcdCluster != s.Cluster:
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", name)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.Coordinators)) {
-		if seen := s.Coordinators[name].Status.GetOverheardPoint().Value(); s.Role.Epoch != 0 && s.Role.HasForgotten(seen, s.Head) {
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, but coordinator %s has seen %d", s.Head.Number, name, seen.Number)
 		}
 	}
 	return ""

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
@@ -138,9 +137,6 @@ func (p pair) broken() (Holdup, bool) {
 			cause += " (" + c.Reason + ")"
 		}
 		hint := `Wait. "tidemark init --wait" shows the progress.`
-		if a.Stage == string(session.Resyncing) {
-			hint = "Wait. Only the rows that differ are sent, and the node keeps its tables meanwhile."
-		}
 		if f := c.GetLastFailure(); f != nil {
 			cause += "; the last attempt failed: " + oneLine(f.Fact)
 			hint = cmp.Or(f.Hint, "The agent is trying again. If the copy does not get further, remove the cause of that failure. The agent's log has more.")
@@ -163,8 +159,6 @@ func (p pair) slow() (Holdup, bool) {
 		return p.applying(), true
 	case a.GetFailure() != nil && !p.passing(a.Failure):
 		return p.failed(p.standby, StageApply, a.Failure), true
-	case stage != session.Streaming && p.standby.database().GetLacksReplica():
-		return p.lacksReplica(p.standby, StageApply), true
 	case stage == session.Settling:
 		return p.holdup(p.standby, StageApply, "settling", "it is returning to the last sync point after a restart; "+lastErrors(p.standby),
 			"That takes about as long as it took to apply what lies beyond that point."), true
@@ -211,11 +205,7 @@ func (p pair) applying() Holdup {
 }
 
 func (p pair) lacksReplica(s side, stage Stage) Holdup {
-	hint := "Start or resume a replica of this node, or make a new one."
-	if stage == StageMark {
-		hint += " Until then its shards commit nothing."
-	}
-	return p.holdup(s, stage, string(probe.NoReplica), "commits are waiting for a synchronous replica", hint)
+	return p.holdup(s, stage, "no_replica", "commits are waiting for a synchronous replica", "Start or resume a replica of this node.")
 }
 
 // upstream follows the stream back to the first stage that is behind.
@@ -271,7 +261,7 @@ func (p pair) describe(r *Report) Node {
 		RetainedWALBytes: db.GetRetainedWalBytes(), SpoolBytes: a.GetSpoolBytes(), Copy: p.copy(), Release: p.standby.Status.GetRelease(),
 	}
 	n.Secured = fleet.Timestamp(a.GetSecured())
-	if db != nil && (db.Failure == nil || db.Failure.Code == string(probe.TableLocked) && db.Epoch != 0) {
+	if db != nil && db.Failure == nil {
 		n.Writable = &db.Writable
 	}
 	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Node == p.name }) {

@@ -25,7 +25,7 @@ const (
 	PrimaryAlive PrimaryState = "alive"
 	// PrimaryLost: no node has renewed its lease for so long that none can commit.
 	PrimaryLost PrimaryState = "lost"
-	// PrimaryUnknown: etcd has no quorum that the caller can reach, or a failover has revoked leases that may not have ended yet.
+	// PrimaryUnknown: etcd has no quorum that the caller can reach.
 	PrimaryUnknown PrimaryState = "unknown"
 )
 
@@ -41,13 +41,7 @@ const streamsStartWithin = 4 * time.Second
 
 // watchLeases fills in the Pulse, unless ctx ends first. The caller ends it once a server has shown a fresh lease.
 func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.Role, patience time.Duration) {
-	if role.Epoch == 0 {
-		return
-	}
-	if role.Phase == fleet.Revoked { // etcd refuses every renewal, so there is nothing to wait for
-		if renewals, err := from.Renewals(ctx, role, false); err == nil {
-			s.FinalRenewal = new(renewals.Newest())
-		}
+	if role.Epoch == 0 || role.Phase == fleet.Revoked {
 		return
 	}
 	pulse, err := lease.Watch(ctx, from, role, 0, func(p lease.Pulse) bool {
@@ -76,11 +70,7 @@ func (s *Survey) primaryState() PrimaryState {
 	case s.EtcdErr != nil || s.Role.Epoch == 0:
 		return PrimaryUnknown
 	case s.Role.Phase == fleet.Revoked:
-		// A primary that has not heard of the failover commits until its last lease ends.
-		if s.FinalRenewal == nil || s.At.Sub(s.FinalRenewal.Ceiling.Time()) <= s.Role.Lease {
-			return PrimaryUnknown
-		}
-		return PrimaryLost
+		return PrimaryLost // etcd refuses every renewal
 	case s.Pulse != nil && s.Pulse.Alive():
 		return PrimaryAlive
 	case s.Pulse != nil:
@@ -206,8 +196,7 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 			h := p.failed(p.primary, StageMark, f)
 			h.Hint = "Give it back its disk, a replica that holds the point, or the archive. Or else: " + handoff.WaysOut(d.Role)
 			holdups = append(holdups, h)
-		} else if d.Role.Phase == fleet.Open && d.Role.Epoch != d.Role.Reign && slices.Contains(d.Unopened, p.name) &&
-			p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
+		} else if d.Role.Phase == fleet.Open && slices.Contains(d.Unopened, p.name) && p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
 			// The archive is no help, since the rebuilt etcd cannot tell that the node never took writes.
 			holdups = append(holdups, p.holdup(p.primary, StageMark, string(reign.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",
 				"Give it back its disk, or a replica that holds the point. Or else: "+handoff.WaysOut(d.Role)))

@@ -11,6 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 )
 
 // These bounds keep a report to 24 lines for a fleet of any size, with one thing wrong or with everything.
@@ -38,7 +41,6 @@ func (r *Report) Print(w io.Writer, all bool) {
 	}
 	r.printHoldups(w, limit(shownHoldups))
 	r.printNodes(w, limit(shownNodes))
-	r.printIndexBuilds(w, limit(shownBuilds))
 	r.printWarnings(w, limit(shownWarnings), limit(4))
 }
 
@@ -56,11 +58,6 @@ func (r *Report) printFacts(w io.Writer) {
 	}
 	if r.Archived > 0 {
 		fmt.Fprintf(w, ", archived to %d", r.Archived)
-	}
-	if len(r.Provisional) == 1 {
-		fmt.Fprintf(w, ", with a provisional checksum for %s", r.Provisional[0])
-	} else if len(r.Provisional) > 1 {
-		fmt.Fprintf(w, ", with provisional checksums for %s and %d more", r.Provisional[0], len(r.Provisional)-1)
 	}
 	if r.Hearsay {
 		fmt.Fprint(w, ", as last heard without etcd")
@@ -80,8 +77,8 @@ func (r *Report) printFacts(w io.Writer) {
 
 // catchUpOutlook says what a failover could do with the spools. It promises no time while a node cannot pass some change.
 func (r *Report) catchUpOutlook() string {
-	if r.stopped.Code != "" {
-		return fmt.Sprintf("a failover cannot apply that until node %s is mended [%s]", r.stopped.Node, r.stopped.Code)
+	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return apply.Stops(problem.Code(h.Code)) }) {
+		return "a failover cannot apply that until the fault below is mended"
 	}
 	return "a failover would first apply that, in about " + span(max(millis(r.CatchUpMillis), time.Second))
 }

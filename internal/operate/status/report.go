@@ -63,23 +63,14 @@ type Report struct {
 	SecuredAgeMillis int64           `json:"secured_age_ms"`
 	// CatchUpMillis is about how long a failover would spend applying what is in the spools.
 	CatchUpMillis int64 `json:"catch_up_ms"`
-	// stopped is a node that cannot pass some change, with the code for why. HoldingBack leaves it out when a region is lost.
-	stopped Holdup
 	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.
 	Hearsay     bool      `json:"hearsay,omitempty"`
 	HoldingBack []Holdup  `json:"holding_back"`
 	Warnings    []Warning `json:"warnings"`
 
-	// UnbuiltIndexes counts the indexes that are built in the background. IndexBuilds has up to 20 of each server's.
-	UnbuiltIndexes int64        `json:"unbuilt_indexes"`
-	IndexBuilds    []IndexBuild `json:"index_builds"`
-
 	// Verified and Archived are the newest sync points that every node has scanned its stored rows at, and has archived.
 	Verified uint64 `json:"verified_point"`
 	Archived uint64 `json:"archived_point"`
-	// Provisional names the tables that have lost a column or changed their key, and whose rows have yet to be scanned on both sides. Until then a sync
-	// point proves the changes to them, and their counts.
-	Provisional []string `json:"provisional_tables,omitempty"`
 
 	Coordinator   string    `json:"coordinator"` // the one that is publishing
 	EtcdMembers   int       `json:"etcd_members"`

@@ -46,7 +46,6 @@ func (d *diagnosis) findWarnings() {
 			d.warn(code, string(p.primary.server), fact, hint)
 		}
 	}
-	d.findIndexBuilds()
 	d.checkShards()
 	d.checkClocks()
 	for _, member := range d.Etcd {

@@ -8,7 +8,6 @@ package apply
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -37,7 +36,7 @@ type Limits struct {
 	ReaderPatience time.Duration
 }
 
-// Applier belongs to one session and, but for ApplyEarly, to one goroutine.
+// Applier belongs to one goroutine and one session.
 type Applier struct {
 	server       config.Server
 	limits       Limits
@@ -49,34 +48,19 @@ type Applier struct {
 	lookups      map[change.TableID]bool // see lookupTables; nil until the first row, and after each schema change
 
 	state       history.State
-	overridden  []change.TableID        // see Override
-	bridge      *history.Bridge         // until the first batch has crossed it
 	roller      *history.Roller         // follows state from the first seal on
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
-	provisional map[change.TableID]bool // the tables that are so in state
-	openings    *history.Openings
-	summaryDebt int // bytes of partial summaries since the last full one
-	fullSummary int // the size of that one
-
-	xidEpoch atomic.Int32 // state's, for other goroutines
-	early    earlyBoard
+	summaryDebt int                     // bytes of partial summaries since the last full one
+	fullSummary int                     // the size of that one
 }
-
-// UnusedXidEpoch is that of the newest sample. Any goroutine may call it.
-func (a *Applier) UnusedXidEpoch() history.XidEpoch { return history.XidEpoch(a.xidEpoch.Load()) }
 
 // New gives an Applier for a node that is settled at state.
 func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits) (*Applier, error) {
 	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	a := &Applier{
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
-		state: state, unsaved: map[change.TableID]bool{}, provisional: map[change.TableID]bool{},
+		state: state, unsaved: map[change.TableID]bool{},
 	}
-	for _, id := range state.ProvisionalTables() {
-		a.provisional[id] = true
-	}
-	a.early.moved, a.early.guesses = make(chan struct{}), map[uint64]*guess{}
-	a.xidEpoch.Store(int32(state.UnusedXidEpoch()))
 	for id := range state.Sums { // we do not know how old the stored checkpoint is
 		a.unsaved[id] = true
 	}
@@ -114,25 +98,17 @@ func (a *Applier) Through(ctx context.Context, source Source, u fleet.Timestamp)
 		rewritten: map[change.TableID]bool{}, renewed: map[change.TableID]bool{},
 	}
 	b.end.U, b.lastCut = u, a.state.U
-	a.early.noteBatch(time.Now())
 	defer func() {
-		a.early.noteBatch(time.Time{})
 		cancel()
 		_ = b.join()
 	}()
 	if err := a.mend(ctx, u); err != nil {
 		return Sealed{}, b.explain(err)
 	}
-	if err := b.crossBridge(ctx); err != nil {
-		return Sealed{}, b.explain(err)
-	}
 	if err := source.Read(ctx, u, func(f *wire.Frame) error { return b.addFrame(ctx, f) }); err != nil {
 		return Sealed{}, b.explain(err)
 	}
 	sealed, err := b.seal(ctx)
-	if err == nil && !sealed.Held {
-		a.showApplied(false)
-	}
 	return sealed, b.explain(err)
 }
 
@@ -159,7 +135,6 @@ func (a *Applier) Release(ctx context.Context) error {
 	if _, err := a.conn.Exec(ctx, "COMMIT PREPARED '"+history.HeldName(a.state.U)+"'"); err != nil {
 		return fmt.Errorf("could not commit the schema change at %v: %w", a.state.U, err)
 	}
-	a.showApplied(true)
 	return nil
 }
 

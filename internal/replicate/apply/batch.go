@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -29,21 +28,14 @@ type batch struct {
 	changes   map[string]int64
 	word      *wire.Word // the primary's newest among the frames; the last of them has a cut at or above end
 
-	message  []byte         // being put together from frames
-	long     *io.PipeWriter // takes the rest of the message instead, if it is a long row
-	skipping bool           // the rest of the message is a long row that was rolled back
-	chunk    chunk
-	step     int32
-	flight   *flight       // the chunk before, while its lanes work
-	changed  checksum.Sums // by the chunks that are done
+	message []byte         // being put together from frames
+	long    *io.PipeWriter // takes the rest of the message instead, if it is a long row
+	chunk   chunk
+	step    int32
+	flight  *flight       // the chunk before, while its lanes work
+	changed checksum.Sums // by the chunks that are done
 	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
 	inTransaction bool
-	// generations has the schema changes that discard a table id, in log order.
-	generations []change.SchemaChange
-	// loading has the new generations whose indexes are switched off.
-	loading []change.TableID
-	// adjustments is what it adds to sums other than by deltas. It is nil in nearly every batch.
-	adjustments checksum.Sums
 	// rewritten has the tables whose next rows a schema change has logged.
 	rewritten map[change.TableID]bool
 	renewed   map[change.TableID]bool // those that have been given new files
@@ -55,16 +47,10 @@ type flight struct {
 }
 
 func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
-	if f.Outcome != nil && f.Piece == nil {
-		return b.adopt(ctx, f)
-	}
 	if fleet.Timestamp(f.High) > b.state.U && fleet.Timestamp(f.Low) <= b.end.U {
 		if err := b.addRecords(ctx, f); err != nil {
 			return err
 		}
-	}
-	if f.Word.GetThrough() > b.word.GetThrough() {
-		b.word = f.Word
 	}
 	for _, cut := range f.Cuts {
 		if at := cut.GetPosition().Value(); at.U > b.lastCut && at.U <= b.end.U {
@@ -75,23 +61,21 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 				b.expected[table] = b.expected[table].Plus(tag)
 			}
 		}
+		if cut.Word.GetThrough() > b.word.GetThrough() {
+			b.word = cut.Word
+		}
 		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
 		for id, value := range cut.Sequences {
 			b.state.SeeSequence(change.TableID(id), value, fleet.Timestamp(cut.SampledAt), b.end.U)
 			b.sequences = append(b.sequences, change.TableID(id))
 		}
 	}
-	b.xidEpoch.Store(int32(b.state.UnusedXidEpoch()))
 	return nil
 }
 
-func (b *batch) addRecords(ctx context.Context, f *wire.Frame) (err error) {
-	if b.skipping {
-		b.skipping = f.Remaining > 0
-		return nil
-	}
+func (b *batch) addRecords(ctx context.Context, f *wire.Frame) error {
 	first := len(b.message) == 0 && b.long == nil
-	if b.message, err = decompress(b.decompressor, b.message, f); err != nil {
+	if err := b.decompress(f); err != nil {
 		return err
 	}
 	if b.long != nil {
@@ -108,10 +92,6 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) (err error) {
 			if err := b.addMessage(ctx, f); err != nil {
 				return err
 			}
-			if f.CommitOf(row.Commit, row.Table).Timestamp == 0 {
-				b.skipping = true
-				return nil
-			}
 			return b.startLong(ctx, row)
 		}
 	}
@@ -122,16 +102,16 @@ func (b *batch) addRecords(ctx context.Context, f *wire.Frame) (err error) {
 	return b.addMessage(ctx, f)
 }
 
-// decompress appends a frame's records to a message.
-func decompress(decompressor *zstd.Decoder, message []byte, f *wire.Frame) (_ []byte, err error) {
+func (b *batch) decompress(f *wire.Frame) error {
+	var err error
 	if f.RecordsSize <= wire.MaxFrameRecords && f.Remaining <= maxMessage {
-		message = slices.Grow(message, int(f.RecordsSize))
-		want := len(message) + int(f.RecordsSize)
-		if message, err = decompressor.DecodeAll(f.Records, message); err == nil && len(message) == want {
-			return message, nil
+		b.message = slices.Grow(b.message, int(f.RecordsSize))
+		want := len(b.message) + int(f.RecordsSize)
+		if b.message, err = b.decompressor.DecodeAll(f.Records, b.message); err == nil && len(b.message) == want {
+			return nil
 		}
 	}
-	return nil, problem.New(problem.Corrupt, "could not read frame %d from the twin: it is damaged", f.Number).
+	return problem.New(problem.Corrupt, "could not read frame %d from the twin: it is damaged", f.Number).
 		WithDetail("%v", err).WithHint("Nothing is lost: the primary sends it again. If this repeats, check the link and both machines' memory.")
 }
 
@@ -141,7 +121,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 	message := b.message
 	b.message = nil
 	err := change.EachRecord(message, func(r *change.Record) error {
-		switch at := f.CommitOfRecord(r).Timestamp; {
+		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:
 			return b.addRow(ctx, r.Table, r.Row)
@@ -158,9 +138,6 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 
 // take empties the chunk into shares, and waits until they may be applied.
 func (b *batch) take(ctx context.Context, lanes int) ([]share, error) {
-	if err := b.overrideDamage(ctx); err != nil {
-		return nil, err
-	}
 	whole, err := b.takeWholeTables()
 	if err == nil {
 		err = b.replace(ctx, whole)
@@ -243,9 +220,6 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 	if err != nil {
 		return err
 	}
-	if err := b.finishLoads(ctx); err != nil {
-		return err
-	}
 	b.expectRows(s.Emptied)
 	b.expectRows(losingColumns(b.state.Definitions, s))
 	whole, err := b.takeWholeTables()
@@ -275,6 +249,5 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 	b.state.Redefine(s)
 	b.lookups = nil
 	b.expectRows(s.Emptied)
-	b.noteGenerations(s)
-	return b.startLoads(ctx, s)
+	return nil
 }

@@ -16,8 +16,7 @@ import (
 type fold struct {
 	changes int64 // that went into it
 	rows    []foldedRow
-	// byImage gives, for each image that some row now has, that row's index. The images are without their large values,
-	// which one change may carry and the next omit.
+	// byImage gives, for each image that some row now has, that row's index.
 	byImage map[string]int32
 }
 
@@ -32,33 +31,24 @@ const rowOverhead = 128
 // add keeps pointers into the pair's images, which must not change afterwards.
 func (f *fold) add(p change.Pair) {
 	i, continues := int32(0), false
-	was := p.Old.Row()
 	if p.Old != nil {
-		i, continues = f.byImage[string(was)]
-	}
-	if continues {
-		var joined change.Pair
-		// If they do not join, the table is sent both. It refuses the second, and so names the damage.
-		if joined, continues = f.rows[i].Then(p); continues {
-			p = joined
-		}
+		i, continues = f.byImage[string(p.Old)]
 	}
 	if !continues {
 		i = int32(len(f.rows))
-		f.rows = append(f.rows, foldedRow{})
+		f.rows = append(f.rows, foldedRow{Pair: change.Pair{Old: p.Old}})
 	} else if twin := f.rows[i].twin; twin >= 0 {
-		f.byImage[view(was)] = twin
+		f.byImage[view(p.Old)] = twin
 	} else {
-		delete(f.byImage, view(was))
+		delete(f.byImage, view(p.Old))
 	}
 	row := &f.rows[i]
-	row.Pair, row.twin = p, -1
+	row.New, row.twin = p.New, -1
 	if p.New != nil {
-		is := p.New.Row()
-		if twin, ok := f.byImage[string(is)]; ok {
+		if twin, ok := f.byImage[string(p.New)]; ok {
 			row.twin = twin
 		}
-		f.byImage[view(is)] = i
+		f.byImage[view(p.New)] = i
 	}
 }
 
@@ -127,19 +117,20 @@ func (f *fold) independent(guarded []change.ColumnID) bool {
 	return !(frees && takes)
 }
 
-// agree reports whether two images have the same value in some columns.
+// agree reports whether two images have the same text in some columns, or both lack it.
 func agree(a, b change.Image, columns []change.ColumnID) bool {
-	find := func(im change.Image, wanted change.ColumnID) change.Entry {
-		for e := range im.Entries() {
-			if e.ID == wanted {
-				return e
+	find := func(im change.Image, wanted change.ColumnID) ([]byte, bool) {
+		for id, value := range im.Columns() {
+			if id == wanted {
+				return value, true
 			}
 		}
-		return change.Entry{}
+		return nil, false
 	}
 	for _, id := range columns {
-		x, y := find(a, id), find(b, id)
-		if !bytes.Equal(x.Raw, y.Raw) || !bytes.Equal(x.Text, y.Text) {
+		x, inA := find(a, id)
+		y, inB := find(b, id)
+		if inA != inB || !bytes.Equal(x, y) {
 			return false
 		}
 	}
@@ -174,7 +165,7 @@ func (f *fold) split(n int, key []change.ColumnID) []change.Delta {
 		case r.unchanged():
 		case r.New == nil:
 			parts[from] = parts[from].Append(r.Pair)
-		case r.Old == nil || from == to || r.Old.OmitsValues():
+		case r.Old == nil || from == to:
 			parts[to] = parts[to].Append(r.Pair)
 		default:
 			parts[from] = parts[from].Append(change.Pair{Old: r.Old})

@@ -2,7 +2,6 @@ package apply
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,13 +10,9 @@ import (
 
 // lookupTables finds the tables of each extension that has a base type. Reading a value of such a type may consult them, as
 // PostGIS's geography consults spatial_ref_sys.
-//
-// It runs after each schema change. Tidemark's own members are left out: they include every table whose files are set aside, and the
-// planner may compare each member with each other.
 const lookupTables = `
 	WITH members AS (SELECT refobjid AS extension, classid, objid FROM pg_depend
-	                 WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e'
-	                   AND refobjid <> (SELECT oid FROM pg_extension WHERE extname = 'tidemark'))
+	                 WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
 	SELECT id FROM members JOIN tidemark.tables ON classid = 'pg_class'::regclass AND objid = relid
 	WHERE extension IN (SELECT extension FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	                    WHERE typtype = 'b' AND typcategory <> 'A')`
@@ -27,11 +22,6 @@ const lookupTables = `
 func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair) error {
 	if b.lookups == nil {
 		if err := b.findLookups(ctx); err != nil {
-			return err
-		}
-	}
-	if p.Old != nil && slices.Contains(b.loading, table) {
-		if err := b.finishLoads(ctx); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// evictEvery is about how long a schema change waits for a session that gets no patience.
-	evictEvery = 25 * time.Millisecond
+	evictEvery = 100 * time.Millisecond
 	// evictGrace is how long eviction may be late before the applier looks for a deadlock after all.
 	evictGrace = 10 * time.Second
 )
@@ -32,12 +32,9 @@ func (a *Applier) beginSchemaChanges() string {
 // evictReaders ends the sessions that keep the applier waiting for a lock for too long, until ctx ends.
 //
 // A schema change needs its table to itself, and until it has that no node's sync point can be published. A failure here
-// only prolongs that wait, so it is just tried again. The patience is for the whole batch: a statement locks its partitions one
-// after another, and each may have a reader of its own.
+// only prolongs that wait, so it is just tried again.
 func (a *Applier) evictReaders(ctx context.Context, applier uint32) {
 	var conn *pgx.Conn
-	var waited time.Duration
-	looked := time.Now()
 	for tick := time.Tick(evictEvery); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
@@ -49,16 +46,8 @@ func (a *Applier) evictReaders(ctx context.Context, applier uint32) {
 				continue
 			}
 		}
-		patience := a.limits.ReaderPatience
-		if waited >= patience {
-			patience = 0
-		}
-		tag, _ := conn.Exec(ctx, `SELECT tidemark.end_blockers($1, $2) FROM pg_stat_get_activity($1) WHERE wait_event_type = 'Lock'`,
-			applier, patience)
-		if tag.RowsAffected() > 0 {
-			waited += time.Since(looked)
-		}
-		looked = time.Now()
+		_, _ = conn.Exec(ctx, `SELECT tidemark.end_blockers($1, $2) FROM pg_stat_get_activity($1) WHERE wait_event_type = 'Lock'`,
+			applier, a.limits.ReaderPatience)
 	}
 	if conn != nil {
 		database.Close(conn)

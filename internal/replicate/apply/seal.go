@@ -21,9 +21,6 @@ const (
 )
 
 func (b *batch) seal(ctx context.Context) (Sealed, error) {
-	if err := b.finishLoads(ctx); err != nil {
-		return Sealed{}, err
-	}
 	statements := b.term.Statements()
 	if b.chunk.bytes >= 2*laneBytes {
 		if err := b.flush(ctx); err != nil {
@@ -76,8 +73,6 @@ func (b *batch) reconcile() error {
 			return b.diverged(id, "The checksum of what the standby stored is not that of the primary's log.")
 		}
 	}
-	b.endGenerations()
-	b.recordOpenings()
 	if b.inTransaction {
 		for id := range b.state.Tables {
 			if _, exists := b.state.Definitions[id]; !exists {
@@ -93,12 +88,7 @@ func (b *batch) summarise() history.Batch {
 		b.roller = history.NewRoller(b.state.Contents)
 	}
 	changed := slices.Collect(maps.Keys(b.changed))
-	for id := range b.adjustments {
-		if b.changed[id] == nil {
-			changed = append(changed, id)
-		}
-	}
-	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed), Provisional: len(b.provisional), Adjustments: b.adjustments}
+	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed)}
 	if row.Full = b.inTransaction || b.summaryDebt >= summaryRatio*b.fullSummary; row.Full {
 		row.Summary = b.state.FullSummary()
 		b.summaryDebt, b.fullSummary = 0, len(row.Summary)+batchRowWeight

@@ -37,24 +37,11 @@ type Stream struct {
 
 // Open starts decoding with the commits at or after from. The stream is closed when ctx ends.
 func Open(ctx context.Context, server config.Server, from fleet.LSN) (*Stream, error) {
-	return OpenStreaming(ctx, server, from, 0)
-}
-
-// OpenStreaming is Open for a caller that also takes the records of open transactions. Whenever those fill largeKiB of the
-// decoder's memory, it is sent what the largest has done so far. With 0 it is sent none.
-func OpenStreaming(ctx context.Context, server config.Server, from fleet.LSN, largeKiB int) (*Stream, error) {
 	conn, err := connect(ctx, server)
 	if err != nil {
 		return nil, err
 	}
-	if largeKiB == 0 {
-		return start(ctx, server, conn, database.SlotName, from, "")
-	}
-	if err := conn.Exec(ctx, fmt.Sprintf(`SET logical_decoding_work_mem = %d`, largeKiB)).Close(); err != nil {
-		conn.Close(ctx)
-		return nil, database.Unreachable(server, err)
-	}
-	return start(ctx, server, conn, database.SlotName, from, `, "stream" 'on'`)
+	return start(ctx, server, conn, database.SlotName, from)
 }
 
 // OpenCopy starts decoding from where the slot now is, and gives that position. It reads a temporary copy of the slot,
@@ -62,9 +49,7 @@ func OpenStreaming(ctx context.Context, server config.Server, from fleet.LSN, la
 //
 // It leaves out what lies before the node became the primary. Those commits applied the twin's rows, and their timestamps
 // say when that was done, not which sync point the rows belong to.
-//
-// If tables are named, the server may leave out the rows of all others, which saves it the work of encoding them.
-func OpenCopy(ctx context.Context, server config.Server, tables ...change.TableID) (*Stream, fleet.LSN, error) {
+func OpenCopy(ctx context.Context, server config.Server) (*Stream, fleet.LSN, error) {
 	conn, err := connect(ctx, server)
 	if err != nil {
 		return nil, 0, err
@@ -85,15 +70,7 @@ func OpenCopy(ctx context.Context, server config.Server, tables ...change.TableI
 		return nil, 0, problem.New(problem.Unreachable, "could not copy the replication slot of %q: %w", server.Name, err).
 			WithHint("This needs one replication slot and one WAL sender to spare.")
 	}
-	var options string
-	if len(tables) > 0 {
-		ids := make([]string, len(tables))
-		for i, id := range tables {
-			ids[i] = strconv.FormatInt(int64(id), 10)
-		}
-		options = `, "tables" '` + strings.Join(ids, ",") + `'`
-	}
-	s, err := start(ctx, server, conn, name, fleet.LSN(max(from, pin)), options)
+	s, err := start(ctx, server, conn, name, fleet.LSN(max(from, pin)))
 	return s, fleet.LSN(from), err
 }
 
@@ -112,7 +89,7 @@ func connect(ctx context.Context, server config.Server) (*pgconn.PgConn, error) 
 	return conn, nil
 }
 
-func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot string, from fleet.LSN, options string) (*Stream, error) {
+func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot string, from fleet.LSN) (*Stream, error) {
 	// A PgConn cannot be read and written at once.
 	raw, err := conn.Hijack()
 	if err != nil {
@@ -121,7 +98,7 @@ func start(ctx context.Context, server config.Server, conn *pgconn.PgConn, slot 
 	}
 	s := &Stream{server: server, conn: raw.Conn, in: bufio.NewReaderSize(raw.Conn, 64<<10)}
 	s.detach = context.AfterFunc(ctx, func() { s.conn.Close() })
-	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v'%s)`, slot, from, from, options)
+	command := fmt.Sprintf(`START_REPLICATION SLOT %s LOGICAL %v ("format" '1', "from" '%v')`, slot, from, from)
 	if err := s.send(&pgproto3.Query{String: command}); err != nil {
 		s.Close()
 		return nil, err
@@ -258,7 +235,7 @@ func (s *Stream) explain(err error) error {
 	switch e := database.ServerError(err); e.Code {
 	case database.SlotAhead:
 		return problem.New(problem.StreamGap, "cannot continue the log of %q: %s", s.server.Name, e.Message).
-			WithDetail("%s", e.Detail).WithHint("The slot was moved or made anew. The twin resyncs by itself.")
+			WithDetail("%s", e.Detail).WithHint("The slot was moved or made anew. The twin has to be copied again.")
 	case database.BrokenStream:
 		return problem.New(problem.Diverged, "cannot replicate a change on %q: %s", s.server.Name, e.Message).
 			WithDetail("%s", e.Detail).

@@ -80,9 +80,6 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 			int64(c.TwinID.Reign), int64(plan.Slot), fingerprint(plan.Schema), contents.FullSummary(), schema); err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, `SELECT tidemark.set_known_changes($1)`, plan.KnownChanges); err != nil {
-			return err
-		}
 		var tables []int64
 		for id, d := range contents.Definitions {
 			if d.IsTable() {
@@ -101,7 +98,7 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	if err != nil {
 		return err
 	}
-	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`, `SELECT tidemark.forget_discarded_tables()`)
+	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
 	if wantPublic {
 		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
 			CREATE SCHEMA public AUTHORIZATION pg_database_owner;

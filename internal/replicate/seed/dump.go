@@ -48,16 +48,11 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		}
 	}
 	keepExpressions(steps)
-	lockForReplicaIdentities(steps)
 	return keepIndexOrder(ctx, q, steps)
 }
 
 // PlainDump is DumpSchema without the statements that only steer how the objects are created.
 func PlainDump(ctx context.Context, server config.Server, q database.Querier, export, purpose string) ([]*wire.CopyStep, error) {
-	// The dump, and the queries that amend it, must not leave out an index that is still being built in the background.
-	if _, err := q.Exec(ctx, `SET LOCAL tidemark.declared_indexes = on`); err != nil {
-		return nil, err
-	}
 	var binDir string
 	var excluded, localExtensions []string
 	if err := q.QueryRow(ctx, `
@@ -80,7 +75,7 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	}
 	dump := exec.CommandContext(ctx, program, args...)
 	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark "+purpose,
-		"PGOPTIONS=-c tidemark.internal=on -c tidemark.declared_indexes=on -c role=none -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
+		"PGOPTIONS=-c tidemark.internal=on -c role=none -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
 	if password != "" {
 		dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	}

@@ -3,7 +3,6 @@ package seed
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
@@ -17,11 +16,7 @@ import (
 
 // Describe dumps a server's schema and roles under a new snapshot. It leaves the definitions to the caller.
 func Describe(ctx context.Context, server config.Server) (*wire.CopySchema, error) {
-	return DescribeAs(ctx, server, "archive dump") // tidemark.end_blockers knows it by this name, and lets no schema change wait for it
-}
-
-// DescribeAs is Describe, with the purpose that shows in pg_stat_activity.
-func DescribeAs(ctx context.Context, server config.Server, purpose string) (*wire.CopySchema, error) {
+	const purpose = "archive dump" // tidemark.end_blockers knows it by this name, and lets no schema change wait for it
 	conn, err := database.Connect(ctx, server, purpose)
 	if err != nil {
 		return nil, err
@@ -70,7 +65,6 @@ func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.Cop
 		if err := holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 			statements := &pgx.Batch{}
 			queueStart(statements, stageSchema)
-			QueueUnknownChanges(statements)
 			if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 				return err
 			}
@@ -86,17 +80,6 @@ func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.Cop
 		return err
 	}
 	return c.bind(ctx, &wire.CopyPlan{Schema: schema})
-}
-
-// QueueUnknownChanges says that the node's schema is not what any known schema changes led to, so no twin's can be replayed onto it.
-func QueueUnknownChanges(statements *pgx.Batch) {
-	statements.Queue(`SELECT tidemark.set_known_changes($1)`, []int64{0, rand.Int64()})
-}
-
-// QueueUnloggedRoleChanges must come before the notes of role changes are dropped. Such a change is in the catalog, but gets its
-// number only once it is logged. Without the note, the node would seem to have had no change that its twin lacks.
-func QueueUnloggedRoleChanges(statements *pgx.Batch) {
-	statements.Queue(`SELECT tidemark.set_known_changes($1) WHERE EXISTS (SELECT FROM tidemark.role_change_notes)`, []int64{0, rand.Int64()})
 }
 
 // Complete creates what Install has left out: indexes, constraints, views, grants and so on. It too can be repeated.

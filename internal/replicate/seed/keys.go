@@ -3,7 +3,6 @@ package seed
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -91,16 +90,4 @@ func keepIndexOrder(ctx context.Context, q database.Querier, steps []*wire.CopyS
 		return nil
 	})
 	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool { return s == nil }), err
-}
-
-var replicaIdentity = regexp.MustCompile(`(?m)^ALTER TABLE ONLY (` + identifier + `\.` + identifier + `) REPLICA IDENTITY USING INDEX `)
-
-// lockForReplicaIdentities has the step that builds a table's replica identity take its strongest lock first. A table's indexes
-// are built side by side, and two steps that each raised their lock afterwards would deadlock.
-func lockForReplicaIdentities(steps []*wire.CopyStep) {
-	for _, step := range steps {
-		if match := replicaIdentity.FindStringSubmatch(step.Sql); match != nil && step.Kind == "INDEX" {
-			step.Sql = "LOCK ONLY " + match[1] + ";\n" + step.Sql
-		}
-	}
 }

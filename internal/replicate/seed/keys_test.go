@@ -112,22 +112,3 @@ func TestACopyFinishesADetachThatWasInterrupted(t *testing.T) {
 		t.Fatalf("the parent and the detached table have %s rows", got)
 	}
 }
-
-func TestACopyKeepsReplicaIdentities(t *testing.T) {
-	t.Parallel()
-	w := startTwins(t, `
-		CREATE TABLE a (id int PRIMARY KEY, code int NOT NULL, other int);
-		INSERT INTO a SELECT i, i, i FROM generate_series(1, 20000) i;
-		CREATE UNIQUE INDEX a_code ON a (code); CREATE INDEX a_other ON a (other);
-		ALTER TABLE a REPLICA IDENTITY USING INDEX a_code, CLUSTER ON a_other;
-		CREATE TABLE b (id int PRIMARY KEY); ALTER TABLE b REPLICA IDENTITY NOTHING;
-		CREATE TABLE c (id int PRIMARY KEY); ALTER TABLE c REPLICA IDENTITY FULL;
-		CREATE TABLE d (id int PRIMARY KEY);
-		CREATE TABLE e (id int NOT NULL) PARTITION BY LIST (id); CREATE TABLE f PARTITION OF e DEFAULT;
-		CREATE UNIQUE INDEX e_id ON e (id); ALTER TABLE e REPLICA IDENTITY USING INDEX e_id`)
-	w.finish()
-	if got := w.ask(`SELECT string_agg(relreplident::text, '' ORDER BY relname) FROM pg_class WHERE relname ~ '^[a-f]$'`); got != "infdid" {
-		t.Errorf("the tables have the replica identities %s", got)
-	}
-	w.mustBeEqual()
-}

@@ -17,23 +17,21 @@ const (
 	maxUnpacked = 1 << 30
 )
 
-// Packer sends byte strings of any size, compressed.
-type Packer struct {
+// packer sends byte strings of any size, compressed.
+type packer struct {
 	send    func(*wire.Parcel) error
 	encoder *zstd.Encoder
 }
 
-// NewPacker gives a Packer that hands its parcels to send.
-func NewPacker(send func(*wire.Parcel) error) Packer {
+func newPacker(send func(*wire.Parcel) error) packer {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return Packer{send, encoder}
+	return packer{send, encoder}
 }
 
-// Pack sends one byte string.
-func (p Packer) Pack(b []byte) error {
+func (p packer) pack(b []byte) error {
 	for frame := p.encoder.EncodeAll(b, nil); len(frame) > 0; {
 		n := min(len(frame), parcelSize)
 		if err := p.send(&wire.Parcel{Data: frame[:n], More: n < len(frame)}); err != nil {
@@ -45,7 +43,7 @@ func (p Packer) Pack(b []byte) error {
 }
 
 // packLong sends a delta of the given size in pieces, as write produces it.
-func (p Packer) packLong(size int64, write func(io.Writer) error) error {
+func (p packer) packLong(size int64, write func(io.Writer) error) error {
 	if err := p.send(&wire.Parcel{LongSize: size}); err != nil {
 		return err
 	}
@@ -56,34 +54,33 @@ func (p Packer) packLong(size int64, write func(io.Writer) error) error {
 	return pieces.Flush()
 }
 
-func (p Packer) Write(piece []byte) (int, error) { return len(piece), p.Pack(piece) }
+func (p packer) Write(piece []byte) (int, error) { return len(piece), p.pack(piece) }
 
-// Unpacker is the inverse of Packer.
-type Unpacker struct {
+// unpacker is the inverse of packer.
+type unpacker struct {
 	receive func() (*wire.Parcel, error)
 	decoder *zstd.Decoder
 }
 
-// NewUnpacker gives an Unpacker that takes its parcels from receive.
-func NewUnpacker(receive func() (*wire.Parcel, error)) Unpacker {
+func newUnpacker(receive func() (*wire.Parcel, error)) unpacker {
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxUnpacked))
 	if err != nil {
 		panic(err) // the options are constants
 	}
-	return Unpacker{receive, decoder}
+	return unpacker{receive, decoder}
 }
 
 // long reads what follows a parcel with a LongSize.
-func (u Unpacker) long(size int64) io.Reader { return io.LimitReader(&longReader{from: u}, size) }
+func (u unpacker) long(size int64) io.Reader { return io.LimitReader(&longReader{from: u}, size) }
 
 type longReader struct {
-	from  Unpacker
+	from  unpacker
 	piece bytes.Reader
 }
 
 func (r *longReader) Read(b []byte) (int, error) {
 	for r.piece.Len() == 0 {
-		piece, other, err := r.from.Unpack()
+		piece, other, err := r.from.unpack()
 		if err != nil {
 			return 0, err
 		} else if other != nil {
@@ -94,8 +91,8 @@ func (r *longReader) Read(b []byte) (int, error) {
 	return r.piece.Read(b)
 }
 
-// Unpack gives the next byte string, or else a parcel that holds something other than data.
-func (u Unpacker) Unpack() (b []byte, other *wire.Parcel, err error) {
+// unpack gives the next byte string, or else a parcel that holds something other than data.
+func (u unpacker) unpack() (b []byte, other *wire.Parcel, err error) {
 	var frame []byte
 	for more := true; more; {
 		parcel, err := u.receive()

@@ -12,8 +12,8 @@ import (
 // The bytes are taken first for a twin's parcel that holds a long delta, and then for data that must survive the trip.
 func FuzzParcels(f *testing.F) {
 	var parcels []*wire.Parcel
-	out := NewPacker(func(p *wire.Parcel) error { parcels = append(parcels, p); return nil })
-	in := NewUnpacker(func() (p *wire.Parcel, err error) {
+	out := newPacker(func(p *wire.Parcel) error { parcels = append(parcels, p); return nil })
+	in := newUnpacker(func() (p *wire.Parcel, err error) {
 		if len(parcels) == 0 {
 			return nil, io.EOF
 		}
@@ -31,8 +31,8 @@ func FuzzParcels(f *testing.F) {
 		if parcels = nil; len(data) == 0 {
 			return
 		}
-		_ = out.Pack(data)
-		if got, _, err := in.Unpack(); err != nil || !bytes.Equal(got, data) {
+		_ = out.pack(data)
+		if got, _, err := in.unpack(); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("%q came back as %q, %v", data, got, err)
 		}
 	})

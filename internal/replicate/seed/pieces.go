@@ -1,11 +1,9 @@
 package seed
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -85,20 +83,15 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 	})
 }
 
-// snapshotSeconds is about how long one snapshot is read under at the full rate, unless a single table takes longer.
-const snapshotSeconds = 5
-
-// copyPieces stores the missing pieces of as many tables as one snapshot is meant for, and reports whether more are missing.
-// It goes table by table, so that few are unfinished at any time.
-// The newest ids go first. A table that is truncated often has one, and the copy must start again if it loses that id before it is read.
+// copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time.
 // Extensions' own tables are finished first: PostGIS looks up the reference system of a value that it parses.
-func (c *copier) copyPieces(ctx context.Context, handle string) (more bool, err error) {
+func (c *copier) copyPieces(ctx context.Context, handle string) error {
 	var done, total int64
 	var ofExtensions, others []*wire.CopyPiece
 	var table, first, pages int64
 	var stored, ofExtension bool
 	rows, _ := c.Conn.Query(ctx, `
-		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces ORDER BY 1 DESC, 2`)
+		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces ORDER BY 1, 2`)
 	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored, &ofExtension}, func() error {
 		total += pages
 		piece := &wire.CopyPiece{Table: table, FirstPage: first, Pages: pages}
@@ -112,19 +105,13 @@ func (c *copier) copyPieces(ctx context.Context, handle string) (more bool, err 
 		}
 		return nil
 	}); err != nil {
-		return false, err
+		return err
 	}
 	c.startStage("rows", done, total)
 	if err := c.copySome(ctx, handle, ofExtensions, piecePages(total)); err != nil {
-		return false, err
+		return err
 	}
-	const pagesInMiB = 128
-	room := int64(cmp.Or(c.Config.Agent.CopyRateMiB, math.MaxInt32)) * snapshotSeconds * pagesInMiB
-	n := 0
-	for ; n < len(others) && (room > 0 || others[n].Table == others[n-1].Table); n++ {
-		room -= others[n].Pages
-	}
-	return n < len(others), c.copySome(ctx, handle, others[:n], piecePages(total))
+	return c.copySome(ctx, handle, others, piecePages(total))
 }
 
 func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.CopyPiece, loadPages int64) error {
@@ -144,7 +131,7 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 		if err != nil {
 			return wire.FromStatus(err)
 		}
-		in := NewUnpacker(stream.Recv)
+		in := newUnpacker(stream.Recv)
 		var pages int64
 		if err := holding(ctx, conn, c.Term, func(tx pgx.Tx) error {
 			for _, piece := range load {
@@ -164,10 +151,10 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 
 // storePiece applies a piece's deltas. The extension checks that each row that it stores has the image that it was
 // given, so the hash of the deltas is the hash of what the table now holds.
-func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, in Unpacker) error {
+func (c *copier) storePiece(ctx context.Context, tx pgx.Tx, piece *wire.CopyPiece, in unpacker) error {
 	var sum checksum.Sum
 	for {
-		delta, other, err := in.Unpack()
+		delta, other, err := in.unpack()
 		if err != nil {
 			return fmt.Errorf("could not read rows from the twin: %w", err)
 		}

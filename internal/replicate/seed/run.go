@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -89,7 +88,7 @@ func Run(ctx context.Context, env Env) error {
 		return err
 	}
 	if err := c.runSteps(ctx, "indexes", false); err != nil {
-		return c.forgetIfConflicting(ctx, err)
+		return err
 	}
 	if err := c.openBooks(ctx); err != nil {
 		return err
@@ -145,7 +144,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if state.wanted {
 		state.handle = "" // the operator may have changed the primary, so that this copy can succeed
 	}
-	plan, err := c.open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: state.handle})
+	plan, err := c.open(ctx, state.handle)
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
 	}
@@ -187,38 +186,17 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 			return err
 		}
 	}
-	for {
-		more, err := c.copyPieces(ctx, plan.Handle)
-		if err != nil || !more {
-			return err
-		}
-		if err := c.renew(ctx, plan); err != nil {
-			return err
-		}
-	}
+	return c.copyPieces(ctx, plan.Handle)
 }
 
-// renew moves the tables that have not been begun to a newer snapshot, if the twin has one of the same schema, and updates the plan.
-func (c *copier) renew(ctx context.Context, plan *wire.CopyPlan) error {
-	next, err := c.open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: plan.Handle, Renew: true})
-	if err != nil || next.Handle == plan.Handle {
-		return err
-	}
-	plan.Handle = next.Handle
-	if next.Slot != plan.Slot || !slices.Equal(next.KnownChanges, plan.KnownChanges) || !bytes.Equal(fingerprint(next.Schema), fingerprint(plan.Schema)) {
-		return problem.New(SnapshotLost, "could not go on with the copy: the twin no longer holds its snapshot")
-	}
-	return c.changeSnapshot(ctx, next)
-}
-
-func (c *copier) open(ctx context.Context, request *wire.SeedOpen) (*wire.CopyPlan, error) {
+func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.client.Open(ctx, request)
+	stream, err := c.client.Open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: handle})
 	if err != nil {
 		return nil, wire.FromStatus(err)
 	}
-	b, _, err := NewUnpacker(stream.Recv).Unpack()
+	b, _, err := newUnpacker(stream.Recv).unpack()
 	if err != nil {
 		return nil, err
 	}

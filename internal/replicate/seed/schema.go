@@ -207,9 +207,9 @@ func (s step) queueOnce(statements *pgx.Batch, owner *string) {
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
 }
 
-// bindAll gives tables and sequences the primary's identities.
-func (c *copier) bindAll(ctx context.Context, definitions [][]byte) error {
-	for some := range slices.Chunk(definitions, perTransaction) {
+// bind gives the new tables and sequences the primary's identities, and ends the stage.
+func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
+	for some := range slices.Chunk(plan.Schema.Definitions, perTransaction) {
 		statements := c.Term.Statements()
 		for _, definition := range some {
 			statements.Queue(`SELECT tidemark.bind($1::text::jsonb)`, string(definition))
@@ -217,14 +217,6 @@ func (c *copier) bindAll(ctx context.Context, definitions [][]byte) error {
 		if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// bind makes the new tables ready for their rows, and ends the stage.
-func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
-	if err := c.bindAll(ctx, plan.Schema.Definitions); err != nil {
-		return err
 	}
 	// An extension's script may have filled its own tables.
 	if err := c.emptyUnfinished(ctx); err != nil {

@@ -152,11 +152,10 @@ func TestAnApplicationsCodeNeverRunsAsTheSuperuser(t *testing.T) {
 	}
 }
 
-// Each table is several pieces. The last to be created is the first to be copied.
+// Each table is several pieces. The first to be created is the first to be copied.
 const twoTables = `
-	CREATE TABLE second (id int, filler text);
 	CREATE TABLE first (id int PRIMARY KEY, filler text);
-	ALTER TABLE second ADD FOREIGN KEY (id) REFERENCES first;
+	CREATE TABLE second (id int REFERENCES first, filler text);
 	INSERT INTO first SELECT i, repeat('x', 1000) FROM generate_series(1, 4000) i;
 	INSERT INTO second SELECT * FROM first`
 

@@ -2,7 +2,6 @@ package seed
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,14 +42,10 @@ type Service struct {
 	server      config.Server
 	admit       func(*wire.Twin) error
 	idleTimeout time.Duration
-	pace        Pace
 
 	opening    chan struct{} // holds a token while a snapshot is being taken
 	spoiled    atomic.Int32  // snapshots lost since a copy last ended
 	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
-	conflicts  atomic.Int64  // the time.Duration for which the last copy that ended in a conflict put off the next
-
-	refused atomic.Pointer[refusedRow] // the row that stopped the last copy, if one did
 
 	mu      sync.Mutex
 	current *loan
@@ -69,7 +64,7 @@ type pieceKey struct{ table, place int64 }
 
 // NewService serves copies of this server to the callers that admit accepts.
 func NewService(cfg *config.Config, server config.Server, admit func(*wire.Twin) error) *Service {
-	return &Service{config: cfg, server: server, admit: admit, idleTimeout: idleTimeout, pace: NewPace(cfg), opening: make(chan struct{}, 1)}
+	return &Service{config: cfg, server: server, admit: admit, idleTimeout: idleTimeout, opening: make(chan struct{}, 1)}
 }
 
 // Register adds the service to a server.
@@ -95,21 +90,12 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		return ctx.Err()
 	}
 	lent := s.find(request.Handle)
-	if lent != nil && request.Renew && lent.joinable(ctx, s.server) {
-		// The copy can take tables from two snapshots only if they saw one schema. Else it goes on with the older.
-		if snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield, lent.snapshot); err == nil {
-			s.Close()
-			lent = s.lend(snap)
-		}
-	} else if lent == nil || !lent.usable(ctx, s.server) {
+	if lent == nil || !lent.usable(ctx, s.server) {
 		s.Close()
 		if err := supervise.Pause(ctx, time.Duration(s.retryDelay.Load())); err != nil {
 			return err
 		}
-		if err := s.recheck(ctx); err != nil {
-			return err
-		}
-		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield, nil)
+		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield)
 		if err != nil {
 			return err
 		}
@@ -119,7 +105,7 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 	if err != nil {
 		return err
 	}
-	return NewPacker(stream.Send).Pack(plan)
+	return newPacker(stream.Send).pack(plan)
 }
 
 // Read implements wire.SeedServer.
@@ -141,18 +127,13 @@ func (s *Service) Read(request *wire.SeedRead, stream grpc.ServerStreamingServer
 	}
 	// Sending to a twin that has stopped reading blocks until this method returns, so the reader runs beside it.
 	done := make(chan error, 1)
-	go func() { done <- lent.read(stream.Context(), s.server, request.Pieces, NewPacker(send), s.pace) }()
+	go func() { done <- lent.read(stream.Context(), s.server, request.Pieces, newPacker(send)) }()
 	select {
 	case <-lent.ended.Done():
 		return gone
 	case err := <-done:
 		if problem.Has(err, SnapshotLost) && s.drop(request.Handle) {
 			s.spoiled.Add(1)
-		}
-		if row, ok := errors.AsType[*refusedRow](err); ok {
-			s.refused.Store(row)
-			s.drop(request.Handle) // this snapshot will always have the row
-			return row.problem()
 		}
 		return err
 	}
@@ -166,19 +147,11 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 	s.drop(request.Handle)
 	s.spoiled.Store(0)
 	var delay time.Duration
-	if request.Failed && request.Handle == "" {
-		// The rows were copied, which ended the last delay, and then an index could not be built.
-		delay = nextDelay(&s.conflicts)
-		s.conflicts.Store(int64(delay))
-	} else if request.Failed {
-		delay = nextDelay(&s.retryDelay)
+	if request.Failed {
+		delay = min(max(2*time.Duration(s.retryDelay.Load()), firstRetryDelay), lastRetryDelay)
 	}
 	s.retryDelay.Store(int64(delay))
 	return &wire.SeedReleased{}, nil
-}
-
-func nextDelay(last *atomic.Int64) time.Duration {
-	return min(max(2*time.Duration(last.Load()), firstRetryDelay), lastRetryDelay)
 }
 
 func (s *Service) lend(snap *snapshot) *loan {

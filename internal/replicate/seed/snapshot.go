@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -39,21 +38,27 @@ type storedTable struct {
 // shieldLimit is the longest that a snapshot keeps migrations waiting once it is taken. The server enforces it.
 const shieldLimit = "15s"
 
-// errMigrated is why a snapshot could not be renewed.
-var errMigrated = errors.New("the schema has changed")
-
-// takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while. If it is to renew
-// a former snapshot, it takes that one's dump and slot position, and waits for nothing: the former saw all that is before the slot.
-func takeSnapshot(ctx context.Context, server config.Server, shielded bool, former *snapshot) (_ *snapshot, err error) {
+// takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while.
+func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *snapshot, err error) {
 	guard, err := database.Connect(ctx, server, "copy guard")
 	if err != nil {
 		return nil, err
 	}
 	defer database.Close(guard)
 	s := &snapshot{plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}}}
-	if former != nil {
-		s.plan.Slot = former.plan.Slot
-	} else if s.plan.Slot, err = prepareLog(ctx, guard); err != nil {
+	slot, err := database.EnsureSlot(ctx, guard)
+	if err != nil {
+		return nil, fmt.Errorf("could not create the replication slot: %w", err)
+	}
+	s.plan.Slot = uint64(slot)
+	if err := trackStrays(ctx, guard); err != nil {
+		return nil, err
+	}
+	if err := finishAbandonedDetaches(ctx, guard); err != nil {
+		return nil, err
+	}
+	// A commit is in the log before it is visible, for as long as the synchronous replica takes to answer.
+	if err := database.AwaitRunning(ctx, guard); err != nil {
 		return nil, err
 	}
 	if s.holder, err = database.Connect(ctx, server, "copy snapshot"); err != nil {
@@ -74,16 +79,10 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, form
 	if err != nil {
 		return nil, err
 	}
-	if former != nil {
-		// Whoever has the lock is about to change the schema.
-		if _, err := tx.Exec(ctx, `SET LOCAL lock_timeout = 100`); err != nil {
-			return nil, err
-		}
-	}
 	if err := database.HoldSchema(ctx, tx); err != nil {
 		return nil, err
 	}
-	if err := s.describe(ctx, server, former); err != nil {
+	if err := s.describe(ctx, server); err != nil {
 		return nil, err
 	}
 	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = '`+shieldLimit+`'`); err != nil {
@@ -92,9 +91,7 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, form
 	if !shielded {
 		database.Close(s.shield)
 	}
-	if s.plan.Sequences, err = collectPairs(ctx, guard, `
-		SELECT id, value FROM tidemark.sequence_values()
-		UNION ALL SELECT 0, tidemark.unused_xid_epoch() -- history.XidEpochSample`); err != nil {
+	if s.plan.Sequences, err = collectPairs(ctx, guard, `SELECT id, value FROM tidemark.sequence_values()`); err != nil {
 		return nil, err
 	}
 	// Not on the holder, which would keep the locks. If a table has gone or shrunk since, its reader finds out.
@@ -108,22 +105,6 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, form
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.
 	return s, database.MakeDurable(ctx, guard)
-}
-
-// prepareLog gives the slot's position. Any snapshot that is taken afterwards sees every commit before it.
-func prepareLog(ctx context.Context, conn *pgx.Conn) (uint64, error) {
-	slot, err := database.EnsureSlot(ctx, conn)
-	if err != nil {
-		return 0, fmt.Errorf("could not create the replication slot: %w", err)
-	}
-	if err := trackStrays(ctx, conn); err != nil {
-		return 0, err
-	}
-	if err := finishAbandonedDetaches(ctx, conn); err != nil {
-		return 0, err
-	}
-	// A commit is in the log before it is visible, for as long as the synchronous replica takes to answer.
-	return uint64(slot), database.AwaitRunning(ctx, conn)
 }
 
 func (s *snapshot) close() {
@@ -167,20 +148,17 @@ func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // describe exports the snapshot and reads the schema under it.
-func (s *snapshot) describe(ctx context.Context, server config.Server, former *snapshot) error {
+func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
 		return err
 	}
 	var detaching []string
 	schema := s.plan.Schema
 	if err := s.holder.QueryRow(ctx, `
-		SELECT pg_export_snapshot(), pg_current_snapshot()::text, tidemark.known_changes(), to_regnamespace('public') IS NOT NULL,
+		SELECT pg_export_snapshot(), pg_current_snapshot()::text, to_regnamespace('public') IS NOT NULL,
 		       ARRAY(SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhdetachpending LIMIT 5), (`+readRoles+`)`).
-		Scan(&s.export, &s.plan.Snapshot, &s.plan.KnownChanges, &schema.HasPublic, &detaching, &schema.Roles); err != nil {
+		Scan(&s.export, &s.plan.Snapshot, &schema.HasPublic, &detaching, &schema.Roles); err != nil {
 		return err
-	}
-	if former != nil && !slices.Equal(former.plan.KnownChanges, s.plan.KnownChanges) {
-		return errMigrated
 	}
 	// The detach is in the log already, but pg_dump would show the partition as attached.
 	if len(detaching) > 0 {
@@ -205,10 +183,6 @@ func (s *snapshot) describe(ctx context.Context, server config.Server, former *s
 	_, err := s.holder.Exec(ctx, `ROLLBACK TO unlocked`)
 	if err != nil {
 		return err
-	}
-	if former != nil {
-		s.plan.Schema = former.plan.Schema
-		return nil
 	}
 	schema.Steps, err = DumpSchema(ctx, server, s.holder, s.export, "copy dump")
 	return err
@@ -250,15 +224,6 @@ func (s *snapshot) join(ctx context.Context, server config.Server) (*pgx.Conn, e
 	return conn, nil
 }
 
-// joinable reports whether the snapshot still exists. A copy that is under way needs no more: if it outlives the slot, a resync follows.
-func (s *snapshot) joinable(ctx context.Context, server config.Server) bool {
-	conn, err := s.join(ctx, server)
-	if err == nil {
-		database.Close(conn)
-	}
-	return err == nil
-}
-
 // usable reports whether the snapshot still exists, and the slot can still continue from it.
 func (s *snapshot) usable(ctx context.Context, server config.Server) bool {
 	conn, err := s.join(ctx, server)
@@ -271,7 +236,7 @@ func (s *snapshot) usable(ctx context.Context, server config.Server) bool {
 }
 
 // read sends each piece's rows, and then their digest.
-func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wire.CopyPiece, out Packer, pace Pace) error {
+func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wire.CopyPiece, out packer) error {
 	conn, err := s.join(ctx, server)
 	if err != nil {
 		return err
@@ -281,31 +246,23 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 		if err := s.lockUnchanged(ctx, conn, change.TableID(piece.Table)); err != nil {
 			return err
 		}
-		if err := s.admit(ctx, conn, piece); err != nil {
-			return err
-		}
 		var sum checksum.Sum
-		var size, sent int64
+		var size int64
 		rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
 			piece.Table, piece.FirstPage, piece.Pages)
 		if err := database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
-			sent += size
 			if delta.Rest != nil {
 				return out.packLong(size, func(w io.Writer) error { return sum.ApplyFrom(io.TeeReader(delta.Reader(), w)) })
 			}
-			return cmp.Or(sum.Apply(delta.Head), out.Pack(delta.Head))
+			return cmp.Or(sum.Apply(delta.Head), out.pack(delta.Head))
 		}); err != nil {
-			return err
-		}
-		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {
-			return err
-		}
-		// After the table's lock has gone, and before the twin has reason to ask for more.
-		if err := pace.Spend(ctx, int(sent)); err != nil {
 			return err
 		}
 		digest := sum.Digest()
 		if err := out.send(&wire.Parcel{Digest: digest[:]}); err != nil {
+			return err
+		}
+		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {
 			return err
 		}
 	}
@@ -330,7 +287,7 @@ func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.
 		return problem.New(SnapshotLost, "could not copy %v: %w", was, err)
 	}
 	is, err := change.ParseDefinition(text)
-	if err == nil && (file != was.file || !is.SameColumns(was.Definition)) {
+	if err == nil && (file != was.file || !slices.Equal(is.Columns, was.Columns)) {
 		return problem.New(SnapshotLost, "could not copy %v: it was altered or rewritten meanwhile", was).
 			WithHint("The copy goes on by itself. It ends sooner if migrations wait for it.")
 	}

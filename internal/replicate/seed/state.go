@@ -65,30 +65,18 @@ func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(p
 // The markers stay, though none of them can be read here any more. etcd keeps only the newest, so the node may have the
 // last copy of the rest.
 func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
-	return ResetThen(ctx, conn, term, func(*pgx.Batch) {})
-}
-
-// ResetThen is Reset, with more statements in its transaction.
-func ResetThen(ctx context.Context, conn *pgx.Conn, term history.Term, queue func(*pgx.Batch)) error {
 	// A prepared batch would keep its locks for ever. With no batch below, Settle rolls it back and undoes nothing.
 	if _, _, err := history.Settle(ctx, conn, term, math.MinInt64); err != nil {
 		return err
 	}
 	statements := term.Statements()
-	QueueReset(statements)
-	queue(statements)
-	return conn.SendBatch(ctx, statements).Close()
-}
-
-// QueueReset is Reset for a node that has no prepared batch.
-func QueueReset(statements *pgx.Batch) {
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
 	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
 	// The copy undoes these changes to roles, so a later promotion must not log them.
-	QueueUnloggedRoleChanges(statements)
 	statements.Queue(`DELETE FROM tidemark.role_change_notes`)
 	queueStart(statements, stageClear)
+	return conn.SendBatch(ctx, statements).Close()
 }
 
 // queueStart forgets the copy so far, and all that was known of the rows that it will replace.
@@ -96,7 +84,6 @@ func queueStart(statements *pgx.Batch, stage string) {
 	for _, table := range []string{"mends", "scans", "quarantine", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
-	history.QueueForgetResync(statements)
 	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stage)
 }
 

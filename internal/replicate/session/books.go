@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/resync"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
@@ -21,9 +20,6 @@ const (
 	// tidyEvery also paces checkpoints, and so bounds the history that the next session hashes again.
 	tidyEvery   = time.Second
 	markersPage = 1000
-	// The standby's slot is left alone for restPerSkip times as long as its last advance took.
-	restPerSkip     = 10
-	longestSkipRest = 15 * time.Second
 )
 
 // books does what may be done only once a batch is final, which means that no later session will undo it: freeing its frames,
@@ -148,14 +144,12 @@ func (b *books) storeMarkers(ctx context.Context) error {
 }
 
 // tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.
-func (b *books) tidy(ctx context.Context, applier *apply.Applier) error {
+func (b *books) tidy(ctx context.Context) error {
 	conn, err := database.ConnectUnsynced(ctx, b.Server, "tidy")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
-	bridge := b.bridge
-	var nextSkip time.Time
 	return supervise.Every(ctx, tidyEvery, func(ctx context.Context) error {
 		b.mu.Lock()
 		checkpoint, finalU := b.checkpoint, b.finalU
@@ -168,27 +162,9 @@ func (b *books) tidy(ctx context.Context, applier *apply.Applier) error {
 			b.checkpoint = nil
 			b.mu.Unlock()
 		}
-		if bridge != nil && finalU > bridge.U {
-			if err := resync.Forget(ctx, conn, b.term); err != nil {
-				return fmt.Errorf("could not remove what the resync staged: %w", err)
-			}
-			bridge = nil
-		}
 		if err := b.Archive.Retention().Enforce(ctx, conn, b.term, finalU); err != nil {
 			return fmt.Errorf("could not prune history: %w", err)
 		}
-		// Each advance reads all the WAL that the slot keeps, which is gigabytes during bulk work.
-		began := time.Now()
-		if began.Before(nextSkip) {
-			return nil
-		}
-		if applier.IsApplyingEarly() {
-			// Making a lost slot anew waits for every open transaction, which would end the early apply.
-			if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
-				return err
-			}
-		}
-		defer func() { nextSkip = time.Now().Add(min(restPerSkip*time.Since(began), longestSkipRest)) }()
 		if _, err := database.SkipSlot(ctx, conn); err != nil && ctx.Err() == nil {
 			b.Log.Debug("could not advance the standby's slot", "error", err) // it can be busy; WAL waits a second longer
 		}

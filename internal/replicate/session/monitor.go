@@ -25,26 +25,24 @@ const (
 	Copying            Stage = "copying"
 	FindingCoordinator Stage = "finding coordinator"
 	Settling           Stage = "settling"
-	Resyncing          Stage = "resyncing"
 	Connecting         Stage = "connecting"
 	Streaming          Stage = "streaming"
 )
 
 // Progress is where a standby node stands. The counters run on across sessions.
 type Progress struct {
-	Stage       Stage
-	Copy        seed.Progress
-	Heard       time.Time       // when the twin's last frame came
-	Received    fleet.Timestamp // the newest cut in the spool
-	Spooled     fleet.Timestamp // the newest cut that is durable there
-	Secured     fleet.Timestamp // how far the node holds its changes durably; 0 except on its leader
-	MostSecured fleet.Timestamp // the highest Secured that this process has told a coordinator
-	CatchUp     time.Duration   // about how long applying all of the spool would take
-	Applied     fleet.Timestamp // the newest seal
-	Point       fleet.Marker    // the newest marker in the node's table
-	SpoolBytes  int64
-	SpoolFull   bool      // so the twin is being made to wait
-	BatchBegan  time.Time // zero between batches
+	Stage      Stage
+	Copy       seed.Progress
+	Heard      time.Time       // when the twin's last frame came
+	Received   fleet.Timestamp // the newest cut in the spool
+	Spooled    fleet.Timestamp // the newest cut that is durable there
+	Secured    fleet.Timestamp // how far the node holds its changes durably; 0 except on its leader
+	CatchUp    time.Duration   // about how long applying all of the spool would take
+	Applied    fleet.Timestamp // the newest seal
+	Point      fleet.Marker    // the newest marker in the node's table
+	SpoolBytes int64
+	SpoolFull  bool      // so the twin is being made to wait
+	BatchBegan time.Time // zero between batches
 	// LastBatch has the changes to each schema in the last batch.
 	LastBatch     map[string]int64
 	LastBatchTook time.Duration
@@ -52,12 +50,8 @@ type Progress struct {
 	Err error
 	// CopyErr ended the last attempt at a copy, until one succeeds.
 	CopyErr error
-	// Gap says why the node resyncs or is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
+	// Gap says why the node is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
 	Gap string
-	// failure is that of the last batch that failed for good, until the next seal.
-	failure failure
-	// overriddenIn is the epoch of the last failover that set out to override the damage behind Err.
-	overriddenIn fleet.Epoch
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
@@ -98,7 +92,7 @@ func (m *Monitor) Progress() Progress {
 	if p.Stage == Connecting && m.streaming {
 		p.Stage = Streaming
 	}
-	if m.streamErr != nil && p.Stage != Copying && p.Stage != Resyncing && !stopsApply(p.Err) && !problem.Has(p.Err, NeedsRecopy) {
+	if m.streamErr != nil && p.Stage != Copying && !stopsApply(p.Err) && !problem.Has(p.Err, NeedsRecopy) {
 		p.Err = m.streamErr
 	}
 	return p
@@ -124,12 +118,6 @@ func (m *Monitor) obstacle() string {
 		return "it has no complete copy"
 	}
 	return "its server does not answer, or cannot commit"
-}
-
-func (m *Monitor) lastFailure() failure {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.progress.failure
 }
 
 // heard is called for each frame from the twin.
@@ -161,7 +149,7 @@ func (m *Monitor) update(change func(*Progress)) {
 func (m *Monitor) enter(stage Stage) {
 	m.update(func(p *Progress) {
 		p.Stage = stage
-		if stage == Connecting || stage == FindingCoordinator && p.Gap == "" { // the copy or the resync is complete
+		if stage == FindingCoordinator { // only a node with a complete copy comes this far
 			p.CopyErr = nil
 		}
 	})
@@ -169,7 +157,7 @@ func (m *Monitor) enter(stage Stage) {
 
 func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 	m.update(func(p *Progress) {
-		p.Applied, p.Err, p.Gap, p.failure = batch.U, nil, "", failure{}
+		p.Applied, p.Err, p.Gap = batch.U, nil, ""
 		p.LastBatch, p.LastBatchTook, p.BatchBegan = batch.Changes, time.Since(p.BatchBegan), time.Time{}
 		if weight >= backlogBytes {
 			rate := float64(weight) / p.LastBatchTook.Seconds()
@@ -189,7 +177,7 @@ func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 func (m *Monitor) ended(err error) {
 	m.update(func(p *Progress) {
 		p.Sessions++
-		if (p.Stage == Copying || p.Stage == Resyncing) && !errors.Is(err, context.Canceled) {
+		if p.Stage == Copying && !errors.Is(err, context.Canceled) {
 			p.CopyErr = err
 		}
 		p.Stage, p.BatchBegan = Starting, time.Time{}

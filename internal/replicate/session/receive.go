@@ -65,7 +65,7 @@ func (r *Receiver) receiveFromTwin(ctx context.Context, cfg *config.Config, role
 	}
 	// A failed send shows its reason at the next receive.
 	_ = stream.Send(&wire.ShipRequest{Request: &wire.ShipRequest_Open{
-		Open: &wire.ShipOpen{Twin: twinID(cfg, r.server, role), From: wire.NewPosition(into.From), Overlap: overlap, RoomForPieces: into.RoomForPieces},
+		Open: &wire.ShipOpen{Twin: twinID(cfg, r.server, role), From: wire.NewPosition(into.From), Overlap: overlap},
 	}})
 	var confirmed fleet.LSN
 	go supervise.Every(ctx, confirmEvery, func(context.Context) error {
@@ -103,7 +103,7 @@ func (r *Receiver) pour(ctx context.Context, source string, into *spool.Stream, 
 			return problem.New(problem.Corrupt, "could not use frame %d from %s: it is damaged or missing", number, source).
 				WithHint("Nothing is lost: it is sent again. If this repeats, check what lies on the link.")
 		}
-		if !frame.IsHeartbeat() {
+		if frame.RecordsSize > 0 || len(frame.Cuts) > 0 {
 			if err := into.Append(ctx, frame); err != nil {
 				return err
 			}

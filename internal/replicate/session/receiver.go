@@ -47,9 +47,9 @@ type Receiver struct {
 	peers   map[fleet.ServerName]spool.Holding
 	checked bool          // a session has set the spool's lineage since this server became the leader
 	overlap *wire.Overlap // of that lineage's copy
-	confirm holdback      // says which commits the twin may forget
+	confirm fleet.LSN     // the twin may forget the commits before this
 	gaps    chan error    // to the session that is following, if one is
-	paused  bool          // a copy or a resync is using the twin's slot
+	paused  bool          // a copy is using the twin's slot
 	hangUp  func()        // ends the present stream from the twin
 }
 
@@ -101,7 +101,7 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 		if leader == r.server.Name {
 			return r.lead(ctx, cfg, role)
 		}
-		return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, role, leader) })
+		return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, leader) })
 	})
 }
 
@@ -135,8 +135,7 @@ func (r *Receiver) enterReign(role fleet.Role) error {
 	if held == 0 || held >= role.Reign && !retired {
 		return nil
 	}
-	r.checked = false
-	r.confirm.forget()
+	r.checked, r.confirm = false, 0
 	if role.Diverged && role.Primary == r.server.Cluster && held < role.Reign {
 		return r.spool.MoveTo(UnappliedSpool(r.config, r.server, role.Reign))
 	}
@@ -178,13 +177,9 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 	for {
 		own := r.spool.Holding()
 		if name, ahead := r.peerAhead(own); ahead > own.Received {
-			if err := r.receiveFromPeer(ctx, cfg, role, name, ahead); err != nil {
+			if err := r.receiveFromPeer(ctx, cfg, name, ahead); err != nil {
 				r.forgetPeer(name) // until it answers again, so that the twin gets its turn
-				level := slog.LevelDebug
-				if problem.Has(err, problem.Forbidden) {
-					level = slog.LevelWarn
-				}
-				r.log.Log(ctx, level, "could not take frames from the spool of another server", "server", name, "error", err)
+				r.log.Debug("could not take frames from the spool of another server", "server", name, "error", err)
 			}
 		}
 		r.mu.Lock()
@@ -227,7 +222,7 @@ type attachment struct {
 }
 
 // attach is for a session whose node has been rolled back to a position that is final.
-func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Position, rules holdRules, offered func()) (*attachment, error) {
+func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Position, offered func()) (*attachment, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if role.Reign < r.reign {
@@ -243,12 +238,7 @@ func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Posit
 	if after := r.spool.Holding(); after.Lineage != before.Lineage || after.Received < before.Received {
 		r.hangUp() // it would notice only at its next frame
 	}
-	if before.Lineage != a.lineage {
-		r.confirm.forget()
-	}
-	r.confirm.resume(at.U)
-	r.confirm.holdRules = rules
-	r.checked, r.overlap, r.paused, r.gaps = true, overlap, false, make(chan error, 1)
+	r.checked, r.overlap, r.confirm, r.paused, r.gaps = true, overlap, 0, false, make(chan error, 1)
 	a.gaps = r.gaps
 	return a, nil
 }
@@ -263,7 +253,7 @@ func (a *attachment) release(at fleet.Position, confirm bool) {
 	}
 	r.spool.Release(a.lineage, at)
 	if confirm {
-		r.confirm.add(at)
+		r.confirm = at.Resume
 	}
 }
 
@@ -271,10 +261,10 @@ func (a *attachment) release(at fleet.Position, confirm bool) {
 func (r *Receiver) confirmable() fleet.LSN {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.confirm.confirmable()
+	return r.confirm
 }
 
-// pause leaves the twin's slot to a copy or a resync, until the next attach.
+// pause leaves the twin's slot to a copy, until the next attach.
 func (r *Receiver) pause() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -286,8 +276,7 @@ func (r *Receiver) pause() {
 func (r *Receiver) discard() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.checked = true
-	r.confirm.forget()
+	r.checked, r.confirm = true, 0
 	if r.spool.Holding().Reign != 0 {
 		r.spool.Release(spool.Lineage{}, fleet.Position{})
 		r.hangUp()

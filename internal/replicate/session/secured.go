@@ -62,7 +62,6 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 					return nil
 				}
 				sent, sentAt = through, time.Now()
-				r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
 				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(earliest), Through: int64(through)}
 				if stream.Send(report) == nil {
 					return nil
@@ -97,11 +96,8 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		} else if time.Since(applyingAt) > stuckAfter {
 			report.Stuck = obstacle
 		}
-		failed := r.monitor.lastFailure()
-		report.FailsAt, report.FailsFirstThere = failed.line, failed.first
 		sameCopy := (report.Earliest == endOfTime) == (told.Earliest == endOfTime)
-		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy &&
-			report.FailsAt == told.FailsAt {
+		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy {
 			return nil
 		}
 		told = report

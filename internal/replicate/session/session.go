@@ -6,7 +6,6 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/resync"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -50,7 +48,6 @@ type Env struct {
 	Monitor   *Monitor
 	Receiver  *Receiver
 	Archive   Archive
-	Openings  *history.Openings
 }
 
 // Archive is the node's archiver, which reads the history that a session would remove.
@@ -73,8 +70,6 @@ type session struct {
 	head    fleet.Marker
 	overlap *wire.Overlap   // of the copy that the node has had in this reign, if any
 	readyAt fleet.Timestamp // no sync point below this can include the node
-	// bridge is what a resync has staged, if the stream starts beyond the batch that the node has settled at.
-	bridge *history.Bridge
 }
 
 // Run runs one session on the leader of a standby node. It always ends with an error, which says why.
@@ -102,8 +97,6 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	err = s.follow(ctx)
 	if problem.Has(err, problem.StreamGap) {
 		err = s.afterGap(ctx, err)
-	} else if s.bridge != nil && stopsApply(err) {
-		err = s.afterFailedBridge(ctx, err)
 	}
 	return err
 }
@@ -170,23 +163,15 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		}
 		s.Archive.Flush(ctx)
 	}
-	env := s.copyEnv(twin)
-	env.Progress = func(p seed.Progress) {
-		if p.Stage != "snapshot" {
-			s.Receiver.discard() // the twin has answered, so the old tables are being replaced
-		}
-		s.Monitor.update(func(m *Progress) { m.Copy = p })
-	}
-	// What an operator has asked for is a whole copy, unless it is their consent to what a resync needs.
-	if order, err := resync.ReadOrder(ctx, s.conn); err != nil {
-		return err
-	} else if order != nil && (!requested || order.Obstacle != "") {
-		s.Monitor.update(func(p *Progress) { p.Gap = order.Reason })
-		if adopted, err := resync.Adopt(ctx, env, order); adopted || err != nil {
-			return err
-		}
-	}
-	return seed.Run(ctx, env)
+	return seed.Run(ctx, seed.Env{
+		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: twin, TwinID: twinID(s.Config, s.Server, s.role), Log: s.Log,
+		Progress: func(p seed.Progress) {
+			if p.Stage != "snapshot" {
+				s.Receiver.discard() // the twin has answered, so the old tables are being replaced
+			}
+			s.Monitor.update(func(m *Progress) { m.Copy = p })
+		},
+	})
 }
 
 // withdraw has the coordinator forget this node's seals. Until then a sync point may still be published on the strength
@@ -230,19 +215,8 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.bridge, err = s.bridgeGap(ctx, state); err != nil {
-		return err
-	}
-	start := state.Position
-	if s.bridge != nil {
-		start = s.bridge.Position
-	}
-	rules, err := s.readHoldRules(ctx)
-	if err != nil {
-		return err
-	}
 	limits := s.Config.Agent
-	frames, err := s.Receiver.attach(s.role, s.overlap, start, rules, seat.wake)
+	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, seat.wake)
 	if err != nil {
 		return err
 	}
@@ -254,32 +228,21 @@ func (s *session) follow(ctx context.Context) error {
 		return err
 	}
 	defer applier.Close()
-	if s.bridge != nil {
-		applier.Cross(s.bridge)
-	}
-	applier.TakeOpeningsFrom(s.Openings)
-	if err := s.overrideAcceptedDamage(ctx, applier); err != nil {
-		return err
-	}
 
 	s.Monitor.enter(Connecting)
-	seat.start(frames.Reader, start.U)
+	seat.start(frames.Reader, state.U)
 	books := newBooks(s, seat, frames)
 	group.Go(func() error { return frames.Watch(ctx) })
 	group.Go(func() error { return s.awaitGap(ctx, frames.gaps) })
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
 	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books) })
-	for range earlyTransactions {
-		group.Go(func() error { return s.applyEarly(ctx, applier, frames.Reader) })
-	}
 	group.Go(func() error { return books.storeMarkers(ctx) })
-	group.Go(func() error { return books.tidy(ctx, applier) })
-	group.Go(func() error { return s.keepXidsAhead(ctx, applier.UnusedXidEpoch) })
+	group.Go(func() error { return books.tidy(ctx) })
 	return group.Wait()
 }
 
-// awaitGap returns the twin's word that its log does not continue from the spool. A resync follows, which would lose what is
+// awaitGap returns the twin's word that its log does not continue from the spool. A new copy follows, which would lose what is
 // secured. So it first waits until that is published, however long another node holds it up, unless that can never be.
 func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
 	var gap error
@@ -294,17 +257,15 @@ func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
 		if err := supervise.Pause(ctx, drainEvery); err != nil {
 			return err
 		}
-		if owed, err := s.spoolIsOwed(ctx); err != nil || !owed {
-			return cmp.Or(err, gap)
+		now, err := s.Store.Standing(ctx, s.role.Epoch)
+		if err != nil {
+			return err
+		}
+		held, secured := s.Receiver.spool.Holding(), now.Secured
+		if now.Head.U >= secured.Through || secured.Stranded || held.Received < secured.Through {
+			return gap
 		}
 	}
-}
-
-// spoolIsOwed reports whether the spool holds secured commits that can still become part of a sync point.
-func (s *session) spoolIsOwed(ctx context.Context) (bool, error) {
-	now, err := s.Store.Standing(ctx, s.role.Epoch)
-	held, secured := s.Receiver.spool.Holding(), now.Secured
-	return now.Head.U < secured.Through && !secured.Stranded && held.Received >= secured.Through, err
 }
 
 // settle returns the node to the last state that counts. The order matters: the term is ours and the coordinator has
@@ -336,11 +297,6 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	if !found {
 		return state, problem.New(problem.Diverged, "cannot return to sync point %d: this node's history starts after it", s.head.Number).
 			WithHint(`If etcd was restored from an old snapshot, run "tidemark rebuild". If the ledger is right, run "tidemark recopy" for this node.`)
-	}
-	if batch.U >= s.readyAt && batch.U < s.head.U {
-		if err := history.NotePassedOver(ctx, s.conn, s.term, batch.U, s.head.U); err != nil {
-			return state, err
-		}
 	}
 	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
 	return history.Load(ctx, s.conn, batch)

@@ -27,35 +27,14 @@ type cutter struct {
 	resolved fleet.Timestamp // the newest mark
 	closed   fleet.Timestamp // the newest cut
 	open     []*interval     // by rising line
-	resident int             // how many tags the open intervals hold in memory
-
-	running map[uint32]*openTransaction // by xid
-	// roomForPieces is how many bytes of those transactions the twin can keep.
-	roomForPieces int64
+	resident int             // how many Sums the open intervals hold in memory
 }
 
 type interval struct {
 	line     fleet.Timestamp
 	firstLSN fleet.LSN // of its earliest commit in the log
-	tags     tags
+	sums     checksum.Sums
 	spilled  []extent
-}
-
-// tags has the checksum of some changes to each table.
-type tags map[change.TableID]*checksum.Tag
-
-func (t tags) of(table change.TableID) *checksum.Tag {
-	tag := t[table]
-	if tag == nil {
-		tag = new(checksum.Tag)
-		t[table] = tag
-	}
-	return tag
-}
-
-func (t tags) add(table change.TableID, changes checksum.Tag) {
-	tag := t.of(table)
-	*tag = tag.Plus(changes)
 }
 
 // parcel is what one message from the plugin comes to.
@@ -65,23 +44,17 @@ type parcel struct {
 	cuts      []*wire.Cut
 
 	schemaChanges uint32 // among the records
-
-	of      *openTransaction // whose pieces the records are, if they have not committed yet
-	outcome *wire.Outcome    // in place of records
 }
 
 func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
 	return &cutter{
 		grid: grid, from: from, overlap: o, spill: s,
-		anchored: from.Anchor == fleet.Mark{}, closed: from.U, running: map[uint32]*openTransaction{},
+		anchored: from.Anchor == fleet.Mark{}, closed: from.U,
 	}
 }
 
 // feed takes the next message. It drops what the twin already has by moving the rest down within the message.
 func (c *cutter) feed(message []byte) (parcel, error) {
-	if change.IsOfOpenTransaction(message) {
-		return c.feedOpen(message)
-	}
 	p := parcel{records: message[:0]}
 	var current *interval // nil while a commit is being dropped
 	err := change.EachRecord(message, func(r *change.Record) (err error) {
@@ -106,7 +79,10 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 			}
 		case change.KindRow:
 			if keep = keep && c.overlap.lacksRow(r.Commit, r.Table); keep {
-				c.tagIn(current, r.Table).Change(r.Row)
+				if current.sums[r.Table] == nil {
+					c.resident++
+				}
+				current.sums.Of(r.Table).Change(r.Row)
 			}
 		}
 		if keep {
@@ -119,20 +95,6 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 		err = c.spill.evict(c.open)
 	}
 	return p, err
-}
-
-// tagIn gives a table's tag in an open interval, for the caller to change.
-func (c *cutter) tagIn(in *interval, table change.TableID) *checksum.Tag {
-	if in.tags[table] == nil {
-		c.resident++
-	}
-	return in.tags.of(table)
-}
-
-// add counts changes that were hashed elsewhere into an open interval.
-func (c *cutter) add(in *interval, table change.TableID, changes checksum.Tag) {
-	tag := c.tagIn(in, table)
-	*tag = tag.Plus(changes)
 }
 
 // begin gives a commit's interval, or nil if the twin has it already.
@@ -151,7 +113,7 @@ func (c *cutter) begin(commit change.Commit) (*interval, error) {
 		i--
 	}
 	if i == len(c.open) || c.open[i].line != line {
-		c.open = slices.Insert(c.open, i, &interval{line: line, firstLSN: commit.LSN, tags: tags{}})
+		c.open = slices.Insert(c.open, i, &interval{line: line, firstLSN: commit.LSN, sums: checksum.Sums{}})
 	}
 	return c.open[i], nil
 }
@@ -184,15 +146,15 @@ func (c *cutter) mark(m fleet.Mark, p *parcel) error {
 	n := 0
 	for ; n < len(c.open) && c.open[n].line <= line; n++ {
 		in := c.open[n]
-		c.resident -= len(in.tags)
+		c.resident -= len(in.sums)
 		if err := c.spill.restore(in); err != nil {
 			return err
 		}
 		cut := cutAt(in.line, n+1)
-		for table, tag := range in.tags {
-			cut.AddTag(table, *tag)
+		for table, sum := range in.sums {
+			cut.AddTag(table, sum.Tag())
 		}
-		in.tags = nil
+		in.sums = nil
 	}
 	if c.closed < line {
 		cutAt(line, n)

@@ -11,45 +11,32 @@ import (
 
 // passLong hashes a long row while it goes from the server to the twin, as a message of its own.
 func passLong(row *change.LongRow, intervals *cutter, out *sender) error {
-	if row.Commit.Timestamp == 0 {
-		t := intervals.runningAs(row.Commit.XID)
-		sum, err := sendLong(row, t, out)
-		if err != nil {
-			return err
-		}
-		t.note(row.Commit.LSN, row.Table, sum.Tag())
-		return nil
-	}
 	in, err := intervals.begin(row.Commit)
 	if err != nil || in == nil || !intervals.overlap.lacksRow(row.Commit, row.Table) {
 		return err
 	}
-	sum, err := sendLong(row, nil, out)
-	if err != nil {
-		return err
-	}
-	intervals.add(in, row.Table, sum.Tag())
-	return nil
-}
-
-func sendLong(row *change.LongRow, of *openTransaction, out *sender) (*checksum.Sum, error) {
-	if err := out.finishPieces(0); err != nil {
-		return nil, err
-	}
 	start := row.AppendStart(nil)
-	frames := bufio.NewWriterSize(&longMessage{out, of, int64(row.Commit.Timestamp), int64(len(start)) + row.Size}, wire.MaxFrameRecords)
+	frames := bufio.NewWriterSize(&longMessage{out, int64(row.Commit.Timestamp), int64(len(start)) + row.Size}, wire.MaxFrameRecords)
 	frames.Write(start)
 	var sum checksum.Sum
 	if err := sum.ApplyFrom(io.TeeReader(row.Delta.Reader(), frames)); err != nil {
-		return nil, err
+		return err
 	}
-	return &sum, frames.Flush()
+	intervals.add(in, row.Table, &sum)
+	return frames.Flush()
+}
+
+// add counts changes that were hashed elsewhere into an open interval.
+func (c *cutter) add(in *interval, table change.TableID, sum *checksum.Sum) {
+	if in.sums[table] == nil {
+		c.resident++
+	}
+	in.sums.Of(table).Add(sum)
 }
 
 // longMessage sends what is written to it as the frames of one message.
 type longMessage struct {
 	out       *sender
-	of        *openTransaction // or nil
 	timestamp int64
 	remaining int64
 }
@@ -59,7 +46,7 @@ func (m *longMessage) Write(b []byte) (int, error) {
 		size := min(len(rest), wire.MaxFrameRecords)
 		m.remaining -= int64(size)
 		frame := &wire.Frame{Remaining: uint64(m.remaining), Low: m.timestamp, High: m.timestamp}
-		m.out.pack(frame, rest[:size], m.of)
+		m.out.pack(frame, rest[:size])
 		if err := m.out.sendFrame(frame); err != nil {
 			return 0, err
 		}

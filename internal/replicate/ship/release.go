@@ -42,13 +42,6 @@ func (r *release) noteConfirmed(lsn fleet.LSN) {
 	r.confirmed = max(r.confirmed, lsn)
 }
 
-// isConfirmed reports whether the twin needs no commit before lsn.
-func (r *release) isConfirmed(lsn fleet.LSN) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.confirmed >= lsn
-}
-
 // position says how far the slot may move, given a head that the ledger has had.
 //
 // While the ledger is empty, all that was sent counts as covered. No sync point can be harmed yet, and the primary need

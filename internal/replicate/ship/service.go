@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -34,9 +35,7 @@ type Service struct {
 	counters counters
 	// hangs counts the WAL senders that were given up on since anything was last shipped.
 	hangs atomic.Int32
-	// unstreamed is set while open transactions are not to be sent. See streaming.go.
-	unstreamed atomic.Bool
-	head       atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
+	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -94,12 +93,6 @@ func (s *Service) Admit(twin *wire.Twin) error {
 	return err
 }
 
-// RoleFor is Admit, and gives the role record under which this server is serving.
-func (s *Service) RoleFor(twin *wire.Twin) (fleet.Role, error) {
-	_, role, err := s.admit(twin)
-	return role, err
-}
-
 func (s *Service) admit(twin *wire.Twin) (context.Context, fleet.Role, error) {
 	if twin.GetDeployment() != s.config.Deployment || twin.GetCluster() != string(s.server.Cluster) || twin.GetNode() != string(s.server.Node) {
 		return nil, fleet.Role{}, problem.New(problem.WrongPeer, "cannot stream from %q: it is the wrong twin", s.server.Name).
@@ -147,13 +140,15 @@ func (s *Service) Ship(stream wire.Feed_ShipServer) error {
 	return s.lastErr
 }
 
-func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, role fleet.Role) (err error) {
+func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, role fleet.Role) error {
 	from := open.GetFrom().Value()
 	copied, err := parseOverlap(open.GetOverlap())
 	if err != nil {
 		return err
 	}
-	out, err := newSender(stream, &s.counters, &word.Signer{Keys: s.keys, Reign: role.Reign, From: from, FilteredThrough: copied.readyAt})
+	out, err := newSender(stream, &s.counters, func(through fleet.Timestamp) (*wire.Word, error) {
+		return word.Give(s.keys, role.Reign, through)
+	})
 	if err != nil {
 		return err
 	}
@@ -164,20 +159,10 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		return err
 	}
 	defer database.Close(conn)
-	defer func() {
-		if problem.Has(err, Forked) {
-			noteFork(ctx, conn)
-		}
-	}()
 	if err := s.claimSlot(ctx, conn, from); err != nil {
 		return err
 	}
-	largeKiB := 0
-	if open.RoomForPieces > 0 && !s.unstreamed.Load() {
-		largeKiB = s.config.Agent.LargeTransactionKiB
-		defer func() { err = s.suspectStreaming(err) }()
-	}
-	log, err := decode.OpenStreaming(ctx, s.server, from.Resume, largeKiB)
+	log, err := decode.Open(ctx, s.server, from.Resume)
 	if err != nil {
 		return err
 	}
@@ -185,14 +170,10 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	var releasable release
 	go func() { stop(hearConfirms(stream, &releasable)) }()
 	go func() { stop(s.moveSlot(ctx, log, &releasable)) }()
-	if largeKiB == 0 && open.RoomForPieces > 0 {
-		go func() { stop(s.resumeStreaming(ctx, &releasable)) }()
-	}
 
-	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / residentTagSize}
+	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
 	defer overflow.close()
 	intervals := newCutter(role.Grid, from, copied, overflow)
-	intervals.roomForPieces = open.RoomForPieces
 	sequences := sampler{conn: conn}
 	var reads reading
 	go func() { stop(s.watchSender(ctx, &reads)) }()
@@ -231,42 +212,15 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	}
 }
 
-// noteFork records a fork for RequireNoFork. If that fails, the twin's next stream finds the fork again.
-func noteFork(ctx context.Context, q database.Querier) {
-	_, _ = q.Exec(ctx, `UPDATE tidemark.pins SET fork_found_at = tidemark.clock()`)
-}
-
-// RequireNoFork fails if a stream has found a fork since the twin reached a position. A twin that has given up its books has none.
-func RequireNoFork(ctx context.Context, q database.Querier, from fleet.Position) error {
-	var found fleet.Timestamp
-	if err := q.QueryRow(ctx, `SELECT fork_found_at FROM tidemark.pins`).Scan(&found); err != nil {
-		return err
-	}
-	if from.Anchor.LSN != 0 && from.U < found {
-		return problem.New(Forked, "cannot resync: an earlier stream found that the primary's log is not the one that the standby followed").
-			WithHint(`The standby may hold the only good copy, so it is left alone. Restore the primary's disk, or run "tidemark failover".`)
-	}
-	return nil
-}
-
-// RequireReached fails if a primary's log ends before a position that its twin has reached, or did when it lost its slot.
-func RequireReached(ctx context.Context, q database.Querier, from fleet.Position) error {
+// claimSlot checks that the log can be read from a position, and frees the slot.
+func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.Position) error {
+	// This comes first. A server that is behind its standby must not be mistaken for one that merely lost its slot.
 	var end fleet.LSN
-	if err := q.QueryRow(ctx, `
-		SELECT (least(pg_current_wal_flush_lsn(), (SELECT min(slotless_since) FROM tidemark.clock_ceiling)) - '0/0')::bigint`).Scan(&end); err != nil {
+	if err := q.QueryRow(ctx, `SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&end); err != nil {
 		return err
 	}
 	if end < from.Anchor.LSN {
 		return forked(from.Anchor)
-	}
-	return nil
-}
-
-// claimSlot checks that the log can be read from a position, and frees the slot.
-func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.Position) error {
-	// This comes first. A server that is behind its standby must not be mistaken for one that merely lost its slot.
-	if err := RequireReached(ctx, q, from); err != nil {
-		return err
 	}
 	slot, err := database.SlotPosition(ctx, q)
 	if err != nil {
@@ -281,7 +235,7 @@ func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.
 	return database.FreeSlot(ctx, q)
 }
 
-// lostSlot says why the slot cannot be read. The resync that follows makes it anew.
+// lostSlot says why the slot cannot be read. The copy that follows makes it anew.
 func (s *Service) lostSlot(ctx context.Context, q database.Querier) error {
 	var segments []string
 	if err := q.QueryRow(ctx, `SELECT tidemark.missing_wal()`).Scan(&segments); err != nil {
@@ -290,10 +244,10 @@ func (s *Service) lostSlot(ctx context.Context, q database.Querier) error {
 	if len(segments) > 0 {
 		return problem.New(problem.StreamGap, "cannot continue the log of %q: it lacks WAL that its slot needs", s.server.Name).
 			WithDetail("Segments missing from pg_wal: %d. The name of the first ends in %s.", len(segments), segments[0]).
-			WithHint("The twin resyncs by itself. Before you promote a new replica, let its agent fetch that WAL.")
+			WithHint("The twin has to be copied again. Before you promote a new replica, let its agent fetch that WAL.")
 	}
 	return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
-		WithHint("The twin resyncs by itself. If max_slot_wal_keep_size was reached, consider raising it.")
+		WithHint("The twin has to be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
 }
 
 // dropUnreadableSlot is for a slot that has refused a position. If it has not been confirmed beyond that, it lacks its

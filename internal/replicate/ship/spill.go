@@ -10,13 +10,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// spill holds the tags of open intervals on disk.
+// spill holds the Sums of open intervals on disk.
 //
-// One or two intervals are open as a rule. While a prepared transaction holds the mark back they pile up, with a tag for
+// One or two intervals are open as a rule. While a prepared transaction holds the mark back they pile up, at 2 KiB for
 // each table in each, and we cannot stop reading, because the mark that frees them comes later in the log.
 type spill struct {
 	dir   string
-	after int // how many tags may stay in memory
+	after int // how many Sums may stay in memory
 
 	file *os.File // nameless, made on first use
 	end  int64
@@ -29,11 +29,7 @@ type extent struct {
 	crc    uint32
 }
 
-const (
-	spilledTagSize = 8 + len(checksum.Tag{})
-	// residentTagSize is about what a tag takes in memory, with its share of a map.
-	residentTagSize = 64
-)
+const spilledSumSize = 8 + checksum.SumSize
 
 func (s *spill) evict(open []*interval) (err error) {
 	if s.file == nil {
@@ -47,18 +43,18 @@ func (s *spill) evict(open []*interval) (err error) {
 	}
 	var b []byte
 	for _, in := range open {
-		if len(in.tags) == 0 {
+		if len(in.sums) == 0 {
 			continue
 		}
 		b = b[:0]
-		for table, tag := range in.tags {
-			b = append(binary.BigEndian.AppendUint64(b, uint64(table)), tag[:]...)
+		for table, sum := range in.sums {
+			b = sum.AppendTo(binary.BigEndian.AppendUint64(b, uint64(table)))
 		}
 		if _, err := s.file.WriteAt(b, s.end); err != nil {
 			return s.explain(err)
 		}
 		in.spilled = append(in.spilled, extent{s.end, len(b), crc32.ChecksumIEEE(b)})
-		in.tags = tags{}
+		in.sums = checksum.Sums{}
 		s.end += int64(len(b))
 		s.live++
 	}
@@ -74,8 +70,12 @@ func (s *spill) restore(in *interval) error {
 		if crc32.ChecksumIEEE(b) != e.crc {
 			return s.explain(os.ErrInvalid)
 		}
-		for ; len(b) > 0; b = b[spilledTagSize:] {
-			in.tags.add(change.TableID(binary.BigEndian.Uint64(b)), checksum.Tag(b[8:]))
+		for ; len(b) > 0; b = b[spilledSumSize:] {
+			sum, err := checksum.ParseSum(b[8:spilledSumSize])
+			if err != nil {
+				return err
+			}
+			in.sums.Of(change.TableID(binary.BigEndian.Uint64(b))).Add(sum)
 		}
 		if s.live--; s.live == 0 {
 			s.end = 0

@@ -18,19 +18,13 @@ import (
 type logged struct {
 	id uint64
 	at fleet.Timestamp
-	// large says that the commit is sent in two pieces, the first of them a while before its place in the log.
-	large bool
 }
-
-// lookAhead is how far before its commit a large transaction may start.
-const lookAhead = 12
 
 // server is one spool under test, with what a loss of power would leave of it.
 type server struct {
 	*Spool
 	stream *Stream
 	next   int              // the stream's place in the log
-	opened map[uint64]bool  // the large transactions that the stream has begun
 	synced map[string]int64 // the size of each file at the last Sync
 }
 
@@ -57,22 +51,10 @@ func (w *world) must(err error) {
 func (w *world) receive() {
 	s := w.leader
 	if s.stream == nil {
-		s.stream, s.next, s.opened = s.Begin(), 0, map[uint64]bool{}
-	}
-	for s.next < len(w.log) && w.log[s.next].at <= s.stream.From.U && !s.opened[w.log[s.next].id] {
-		s.next++
-	}
-	if frames := w.pieces(); frames != nil {
-		for _, f := range frames {
-			if s.stream.Append(w.now, f) != nil {
-				s.stream = nil
-				return
-			}
-		}
-		return
+		s.stream, s.next = s.Begin(), 0
 	}
 	f := &wire.Frame{}
-	for n := rapid.IntRange(1, 4).Draw(w.t, "records"); n > 0 && s.next < len(w.log) && !w.log[s.next].large; s.next++ {
+	for n := rapid.IntRange(1, 4).Draw(w.t, "records"); n > 0 && s.next < len(w.log); s.next++ {
 		switch l := w.log[s.next]; {
 		case l.at <= s.stream.From.U:
 		case l.id == 0:
@@ -90,35 +72,11 @@ func (w *world) receive() {
 	}
 }
 
-// pieces gives the start of a large transaction that commits soon, or the rest of one that commits now, or else nil. The id is
-// in its last piece, and the first has as many zeros.
-func (w *world) pieces() []*wire.Frame {
-	s := w.leader
-	piece := func(l logged, number uint64) *wire.Frame {
-		return &wire.Frame{Records: binary.BigEndian.AppendUint64(nil, l.id*number), RecordsSize: 8, Piece: &wire.Piece{Transaction: l.id, Number: number}}
-	}
-	for _, l := range w.log[s.next:min(s.next+lookAhead, len(w.log))] {
-		if l.large && !s.opened[l.id] {
-			s.opened[l.id] = true
-			return []*wire.Frame{piece(l, 0)}
-		}
-	}
-	if s.next == len(w.log) || !w.log[s.next].large {
-		return nil
-	}
-	l := w.log[s.next]
-	s.next++
-	return []*wire.Frame{piece(l, 1), {Outcome: &wire.Outcome{Transaction: l.id, Timestamp: int64(l.at), Pieces: 2}}}
-}
-
 // apply reads a batch, which must hold each of its commits exactly once.
 func (w *world) apply(through fleet.Timestamp) error {
 	var got, want []uint64
 	if err := w.reader.Read(w.now, through, func(f *wire.Frame) error {
 		for record := range slices.Chunk(f.Records, 8) {
-			if binary.BigEndian.Uint64(record) == 0 {
-				continue
-			}
 			l := w.log[binary.BigEndian.Uint64(record)-1]
 			if l.at > w.applied && l.at <= through && int64(l.at) >= f.Low && int64(l.at) <= f.High {
 				got = append(got, l.id)
@@ -148,7 +106,7 @@ func (w *world) sync(s *server) {
 	if s.Sync(w.now) != nil {
 		return // there was no new cut
 	}
-	for _, segment := range s.files() {
+	for _, segment := range s.segments {
 		s.synced[segment.file.Name()] = segment.end
 	}
 }
@@ -157,12 +115,12 @@ func (w *world) sync(s *server) {
 func (w *world) losePower(s *server) {
 	promised := s.Holding().Durable
 	s.Close()
-	for i, segment := range s.files() {
+	for i, segment := range s.segments {
 		name := segment.file.Name()
 		info, err := os.Stat(name)
 		w.must(err)
 		synced, known := s.synced[name]
-		if !known && s.folderDirty && i >= len(s.segments)-1 && rapid.Bool().Draw(w.t, "vanishes") {
+		if !known && s.folderDirty && i == len(s.segments)-1 && rapid.Bool().Draw(w.t, "vanishes") {
 			w.must(os.Remove(name))
 		} else {
 			w.must(os.Truncate(name, rapid.Int64Range(min(synced, info.Size()), info.Size()).Draw(w.t, "size")))
@@ -206,7 +164,7 @@ func TestNoFaultRepeatsOrLosesACommit(t *testing.T) {
 		w := &world{t: t, now: now, limit: rapid.SampledFrom([]int64{150, 400, 1 << 20}).Draw(t, "limit")}
 		var resolved fleet.Timestamp
 		for i := range 200 {
-			l := logged{uint64(i + 1), resolved + fleet.Timestamp(rapid.IntRange(1, 35).Draw(t, "ahead")), rapid.IntRange(0, 9).Draw(t, "size") == 9}
+			l := logged{uint64(i + 1), resolved + fleet.Timestamp(rapid.IntRange(1, 35).Draw(t, "ahead"))}
 			if rapid.IntRange(0, 5).Draw(t, "kind") == 5 {
 				resolved = grid.Ceil(l.at)
 				l = logged{at: resolved}

@@ -17,7 +17,7 @@ import (
 // Open takes up what an earlier process has left in dir, which need not exist. limit is about how many bytes the spool may
 // take. Open reads every file. Whatever is torn, damaged or missing becomes a hole or, at the end, is left out.
 func Open(dir string, limit int64) (*Spool, error) {
-	s := &Spool{dir: dir, limit: limit, changed: make(chan struct{}), cursors: map[*cursor]bool{}, open: map[uint64]*Transaction{}}
+	s := &Spool{dir: dir, limit: limit, changed: make(chan struct{}), cursors: map[*cursor]bool{}}
 	names, err := os.ReadDir(dir) // sorted
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, diskTrouble(dir, err)
@@ -49,7 +49,6 @@ func Open(dir string, limit int64) (*Spool, error) {
 		s.removeSegment(len(headers) - 1)
 	}
 	s.load(headers)
-	s.removeStrayPieces(names)
 	if s.last.U < s.final.U {
 		// The cut that let the earlier files go has been lost, or the stream that replaced their commits has.
 		s.restart(s.lineage, fleet.Position{U: fleet.Timestamp(headers[0].From.GetU())})
@@ -99,9 +98,6 @@ func (s *Spool) loadFrames(segment *segment, size int64) {
 		length := scanRecord(in, frame)
 		if length == 0 {
 			return
-		}
-		if frame.Outcome != nil {
-			segment.commits = s.loadTransaction(frame)
 		}
 		s.add(location{segment, segment.end, uint32(length)}, frame)
 		segment.end += int64(length)

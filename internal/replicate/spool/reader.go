@@ -156,8 +156,6 @@ func (r *Reader) offerAhead() {
 
 // Read visits, in order, the frames that hold commits or cuts between the last Read and through. It waits for those
 // that have not arrived. A commit counts only if it lies between its frame's Low and High, and a cut may come twice.
-//
-// The outcome of a transaction that came in pieces is followed by those pieces, unless visit answers it with wire.ErrSkipPieces.
 func (r *Reader) Read(ctx context.Context, through fleet.Timestamp, visit func(*wire.Frame) error) error {
 	s, c := r.spool, &r.cursor
 	s.mu.Lock()
@@ -170,7 +168,7 @@ func (r *Reader) Read(ctx context.Context, through fleet.Timestamp, visit func(*
 		})
 		if err == nil && (e.holds(r.read, through) || e.cut.U > r.read) {
 			r.weight += e.weight
-			err = s.hand(c, e, through, e.withPieces(visit))
+			err = s.hand(c, e, through, visit)
 		}
 		if err != nil {
 			r.starved = false

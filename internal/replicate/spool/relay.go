@@ -23,11 +23,7 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 	// A cut has samples only of the sequences that have moved since its own stream's last sample. The other spool may have had
 	// the earlier cuts from a different stream, so their samples are sent along with the first cut that it lacks.
 	earlier := &wire.Cut{Sequences: map[int64]int64{}}
-	sent := relayedPieces{}
 	for {
-		if err := s.relayOpen(ctx, c, sent, visit); err != nil {
-			return err
-		}
 		e, err := s.step(ctx, c, func() {})
 		if err != nil {
 			return err
@@ -47,68 +43,11 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 			if !wanted {
 				return nil
 			}
-			if e.commits != nil {
-				if err := e.commits.eachPiece(sent[e.commits], visit); err != nil {
-					return err
-				}
-				delete(sent, e.commits)
-			}
 			return visit(frame)
 		}); err != nil {
 			return err
 		}
 	}
-}
-
-// relayedPieces says how many pieces of each transaction a relay has sent, until it has sent the outcome.
-type relayedPieces map[*Transaction]int
-
-// relayOpen sends the pieces of open transactions until the cursor has an entry to go on with. Entries come first, since the
-// secured watermark waits for their cuts.
-func (s *Spool) relayOpen(ctx context.Context, c *cursor, sent relayedPieces, visit func(*wire.Frame) error) error {
-	for {
-		var t *Transaction
-		if err := s.waitUntil(ctx, func() bool {
-			t = nil
-			if c.err != nil || max(c.next, s.dropped) < s.dropped+len(s.index) {
-				return true
-			}
-			t = s.unrelayed(sent)
-			return t != nil
-		}); err != nil || t == nil {
-			return err
-		}
-		frame := &wire.Frame{Outcome: &wire.Outcome{Transaction: t.id}}
-		if t.state != running {
-			delete(sent, t)
-		} else if frame = t.read(sent[t]); frame != nil {
-			sent[t]++
-		} else {
-			continue
-		}
-		s.mu.Unlock()
-		err := visit(frame)
-		s.mu.Lock()
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// unrelayed gives a transaction about which a relay that has passed every entry has more to say, or nil. If that transaction has
-// ended, its commit was not sent, and so the other spool must discard it.
-func (s *Spool) unrelayed(sent relayedPieces) *Transaction {
-	for t := range sent {
-		if t.state != running {
-			return t
-		}
-	}
-	for _, t := range s.open {
-		if sent[t] < len(t.pieces) {
-			return t
-		}
-	}
-	return nil
 }
 
 func takeSamples(into *wire.Cut, cuts ...*wire.Cut) {
@@ -133,7 +72,7 @@ func (s *Spool) Remains(u fleet.Timestamp, visit func(*wire.Frame) error) error 
 			return err
 		}
 		setWindow(frame, max(e.low, u+1), e.high)
-		if err := e.withPieces(visit)(frame); err != nil {
+		if err := visit(frame); err != nil {
 			return err
 		}
 	}

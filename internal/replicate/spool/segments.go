@@ -38,8 +38,6 @@ type segment struct {
 	live   int  // how many of its frames are in the index
 	full   bool // it takes no more frames
 	dirty  bool // it has been written since it was last synced
-	// commits is the transaction whose outcome is its last frame, if any. That one's file is removed with this one.
-	commits *Transaction
 }
 
 type location struct {
@@ -50,11 +48,11 @@ type location struct {
 
 func segmentName(number uint64) string { return fmt.Sprintf("%020d.spool", number) }
 
-func createSegment(dir, name string, number uint64) (*segment, error) {
+func createSegment(dir string, number uint64) (*segment, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, segmentName(number)), os.O_CREATE|os.O_EXCL|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -11,8 +11,6 @@
 // Holes come from damage, and from a transaction that is larger than the spool. The frames of such a transaction are dropped as
 // they are applied. If the session ends before their sync point is published, the spool is cut back to the hole and they are
 // fetched again.
-//
-// A large transaction may also arrive in pieces while it is still open. See Transaction.
 package spool
 
 import (
@@ -85,9 +83,6 @@ type Spool struct {
 	diskFull      bool   // a stream is waiting for room on the disk
 	buffer        []byte
 
-	open    map[uint64]*Transaction // those that the present stream has begun and not ended, by id
-	cramped bool                    // pieces have filled the disk, so the next stream should bring none
-
 	stream  *Stream // the only one that may append
 	reader  *Reader
 	cursors map[*cursor]bool
@@ -99,7 +94,6 @@ type entry struct {
 	low, high fleet.Timestamp // the window of its commits that count
 	cut       fleet.Position  // its last, or zero
 	samples   bool            // its cuts have samples of sequences
-	commits   *Transaction    // the one whose outcome it is, if any
 	missing   bool            // it is a hole: the frame is not on disk
 }
 
@@ -166,9 +160,6 @@ func (s *Spool) forget(e entry) {
 
 func (s *Spool) removeSegment(i int) {
 	s.segments[i].remove()
-	if t := s.segments[i].commits; t != nil {
-		s.discard(t)
-	}
 	s.segments = slices.Delete(s.segments, i, i+1)
 	s.freed++
 }
@@ -206,7 +197,6 @@ func (s *Spool) cutBack(i int) {
 	}
 	s.durable = min(s.durable, s.last.U)
 	s.stream = nil
-	s.discardOpen()
 	s.rewinds++
 	for c := range s.cursors {
 		c.err = ErrRewound
@@ -262,8 +252,8 @@ func (s *Spool) MoveTo(dir string) error {
 
 // Close closes the files and leaves them. Nothing may be using the spool.
 func (s *Spool) Close() {
-	for _, file := range s.files() {
-		file.file.Close()
+	for _, segment := range s.segments {
+		segment.file.Close()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -18,9 +17,6 @@ type Stream struct {
 	Lineage Lineage
 	// From is the cut after which the frames must start. Its Resume is 0 if only its U is known, which is not enough for the twin.
 	From fleet.Position
-	// RoomForPieces is how many bytes of open transactions the stream may bring. They cannot be made to wait for room, since the
-	// cuts that free it come behind them.
-	RoomForPieces int64
 
 	spool  *Spool
 	opened bool // it has a file
@@ -32,12 +28,7 @@ type Stream struct {
 func (s *Spool) Begin() *Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stream = &Stream{Lineage: s.lineage, From: s.last, RoomForPieces: s.limit / 4 * 3, spool: s}
-	if s.cramped {
-		// With 0 the twin would never send pieces again. This way it waits only until the next large transaction has passed.
-		s.stream.RoomForPieces, s.cramped = 1, false
-	}
-	s.discardOpen()
+	s.stream = &Stream{Lineage: s.lineage, From: s.last, spool: s}
 	s.announce()
 	return s.stream
 }
@@ -55,19 +46,7 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		s.narrow(t.From.U)
 		s.freeSpent()
 	}
-	if s.stream != t {
-		return ErrRewound
-	}
-	if o := frame.Outcome; o != nil && fleet.Timestamp(o.Timestamp) <= t.From.U {
-		if open := s.open[o.Transaction]; open != nil {
-			s.discard(open)
-		}
-		return nil
-	} else if o != nil {
-		setWindow(frame, fleet.Timestamp(o.Timestamp), fleet.Timestamp(o.Timestamp))
-	} else if frame.Piece == nil {
-		setWindow(frame, max(fleet.Timestamp(frame.Low), t.From.U+1), fleet.Timestamp(frame.High))
-	}
+	setWindow(frame, max(fleet.Timestamp(frame.Low), t.From.U+1), fleet.Timestamp(frame.High))
 	if s.full() {
 		s.reader.offerAhead()
 	}
@@ -83,9 +62,6 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		if err == nil {
 			return nil
 		}
-		if problem.Has(err, problem.Corrupt) {
-			return err
-		}
 		if !isDiskFull(err) {
 			return diskTrouble(s.dir, err)
 		}
@@ -99,7 +75,6 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		}
 		s.dropApplied()
 		if s.freed == before {
-			s.cramped = len(s.open) > 0
 			return diskTrouble(s.dir, err)
 		}
 	}
@@ -137,13 +112,6 @@ func (s *Spool) narrow(cut fleet.Timestamp) {
 
 func (t *Stream) write(frame *wire.Frame) (err error) {
 	s := t.spool
-	if frame.Piece != nil {
-		return s.writePiece(frame)
-	}
-	commits, err := s.concernedBy(frame)
-	if err != nil {
-		return err
-	}
 	var at location
 	if n := len(s.segments); n > 0 && !s.segments[n-1].full {
 		at, err = s.segments[n-1].write(frame, &s.buffer)
@@ -154,11 +122,6 @@ func (t *Stream) write(frame *wire.Frame) (err error) {
 		return err
 	}
 	at.segment.full = at.segment.end >= min(s.limit/4, maxSegmentBytes)
-	if commits != nil {
-		delete(s.open, commits.id)
-		commits.state = committed
-		at.segment.commits, at.segment.full = commits, true
-	}
 	s.add(at, frame)
 	s.reader.hear(frame)
 	s.announce()
@@ -181,7 +144,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 		}
 	}
 	s.created++
-	segment, err := createSegment(s.dir, segmentName(s.created), s.created)
+	segment, err := createSegment(s.dir, s.created)
 	if err != nil {
 		return location{}, err
 	}
@@ -197,27 +160,14 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 	return at, nil
 }
 
-func weigh(frame *wire.Frame) int64 {
-	return int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes
-}
-
 func (s *Spool) add(at location, frame *wire.Frame) {
 	e := entry{
-		location: at, weight: weigh(frame),
+		location: at, weight: int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes,
 		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High),
 	}
 	for _, cut := range frame.Cuts {
 		e.cut = cut.GetPosition().Value()
 		e.samples = e.samples || len(cut.Sequences) > 0
-	}
-	if frame.Outcome != nil {
-		e.commits = at.segment.commits
-		if e.commits != nil {
-			e.weight = e.commits.weight
-		} else {
-			e.missing = true
-			s.holes++
-		}
 	}
 	s.addEntry(e)
 }

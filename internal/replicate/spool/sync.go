@@ -21,7 +21,7 @@ func (s *Spool) Sync(ctx context.Context) error {
 		return err
 	}
 	var files []*os.File
-	for _, segment := range s.files() {
+	for _, segment := range s.segments {
 		if segment.dirty {
 			files, segment.dirty = append(files, segment.file), false
 		}

@@ -18,15 +18,11 @@ import (
 // The watermark trails the spools by about this much at worst.
 const unaskedLoss = 500 * time.Millisecond
 
-// longestStandstill is how long a failover that is past its deadline still waits for the next sync point below the secured
-// watermark. It is several times what a full batch takes.
-const longestStandstill = 15 * time.Second
-
 // reach is how far the standby could catch up, by the reports of the nodes that have made one.
 func (s situation) reach() fleet.Timestamp {
 	var nodes []fleet.NodeName
 	held := map[fleet.NodeName]barrier.Secured{}
-	for _, node := range s.Role.Covering() {
+	for _, node := range s.Role.Nodes {
 		if report, reported := s.Holding[node]; reported {
 			if s.watermarkLost() {
 				report.Earliest = 0 // an agent that has just started may take its node for one that is still being copied
@@ -34,17 +30,14 @@ func (s situation) reach() fleet.Timestamp {
 			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach}
 		}
 	}
-	if len(s.Role.Aim.Without) > 0 {
-		return min(barrier.Watermark(nodes, held), s.Secured.Through)
-	}
 	return barrier.Watermark(nodes, held)
 }
 
 // stuck says why a node cannot apply, if one has said so.
 func (s situation) stuck() string {
-	for _, node := range s.Role.Covering() {
-		if report := s.Holding[node]; report.Stuck != "" && !s.avoids(report.FailsAt) {
-			return fmt.Sprintf("%s to apply its spool: %s", node, report.Stuck)
+	for _, node := range s.Role.Nodes {
+		if why := s.Holding[node].Stuck; why != "" {
+			return fmt.Sprintf("%s to apply its spool: %s", node, why)
 		}
 	}
 	return ""
@@ -60,62 +53,39 @@ func (s situation) catchingUpFor() time.Duration {
 	return 0
 }
 
-// owed is the highest secured watermark that anybody can have been shown, by this etcd or by one before a rebuild.
-func (s situation) owed() fleet.Timestamp { return max(s.Secured.Through, s.Role.LostWatermark) }
-
-// watermarkLost reports whether an earlier etcd may have shown a higher watermark than this one does.
-func (s situation) watermarkLost() bool { return s.Secured.Through < s.Role.LostWatermark }
+// watermarkLost reports whether an earlier etcd may have shown a higher watermark than this one does. A rebuild cannot restore
+// it, but it cannot have been above the time of the rebuild.
+func (s situation) watermarkLost() bool {
+	return s.Role.FirstNumber != 0 && s.Secured.Through < s.Role.Identity.At
+}
 
 // keptAll: the head holds all that every node has received, or as much of it as can be had.
 //
 // Without an operator's consent the head is never below the secured watermark. That does not rest on the nodes' reports, which
 // may be stale or missing. They only let the failover save what the watermark had not counted yet, as when there was no coordinator.
-// If the watermark was lost with etcd, the rebuild's bound on it takes its place.
+// If the watermark was lost with etcd, the reports are all that there is, so every node must make one.
 func keptAll(s situation) (bool, string) {
 	if s.Secured.Under < s.Role.Revision {
 		return false, "etcd" // the watermark may have risen between that reading and the first fence
 	}
-	away, reach, stuck := s.Holding.Missing(s.Role.Covering()), s.reach(), s.stuck()
-	secured := s.Head.U >= s.owed()
-	leaseOver := s.leaseOver()
+	away, reach, stuck := s.Holding.Missing(s.Role.Nodes), s.reach(), s.stuck()
+	secured := s.Head.U >= s.Secured.Through
+	leaseOver := s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease)
 	drained := len(away) == 0 && s.Head.U >= reach
 	switch {
 	case secured && drained,
-		secured && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
-		s.givesUpAtOnce() && (drained || len(away) > 0 || stuck != "" || s.atLastGoodLine()),
-		s.Handoff.AcceptLoss && s.pastDeadline() && (secured || s.standsStill() || s.atLastGoodLine()):
+		secured && !s.watermarkLost() && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
+		s.Handoff.AcceptLoss && leaseOver && (drained || len(away) > 0 || stuck != ""),
+		s.Handoff.AcceptLoss && s.catchingUpFor() >= s.Handoff.Deadline:
 		return true, ""
 	case len(away) > 0:
 		return false, "the agent of " + NameNodes(away) + " in the standby"
 	case stuck != "":
 		return false, stuck
-	case drained && s.watermarkLost():
-		return false, "changes that may have been secured before etcd was rebuilt, and that not every spool has"
 	case drained:
 		return false, "changes below the secured watermark that a spool has lost"
 	}
 	return false, "the standby to apply what it has received"
-}
-
-func (s situation) leaseOver() bool { return s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease) }
-
-func (s situation) pastDeadline() bool { return s.catchingUpFor() >= s.Handoff.Deadline }
-
-// givesUpAtOnce reports whether an obstacle may end the catching up before the deadline. An operator who only meant to leave a
-// living primary has not asked for that, and an agent or a server that is restarting would cost secured commits.
-func (s situation) givesUpAtOnce() bool {
-	secured := s.Head.U >= s.Secured.Through && !s.watermarkLost()
-	return s.Handoff.AcceptLoss && s.leaseOver() && (!s.Handoff.Unforeseen || secured)
-}
-
-// standsStill reports whether sync points have stopped coming. A standby that is merely slow can still reach the watermark, so
-// the deadline does not cut it short.
-func (s situation) standsStill() bool {
-	patience := longestStandstill
-	if s.Role.Aim.Through == 0 {
-		patience = min(patience, s.Handoff.Deadline)
-	}
-	return s.now.Sub(s.sawProgress) >= patience
 }
 
 // consenting: the operator accepts a loss that whoever began the failover did not, or will wait less long for it.
@@ -127,13 +97,12 @@ func consenting(s situation) (bool, string) {
 func accept(s situation, m *store.Move) {
 	m.ChangesRole = false // that would start every node's session again
 	m.Handoff.AcceptLoss = true
-	note(m, s.By+" accepts the loss of what cannot be applied in time")
 	m.Handoff.Deadline = min(s.Handoff.Deadline, s.catchingUpFor()+s.Request.Deadline)
 }
 
 func closeLedger(s situation, m *store.Move) {
-	m.Role.CatchingUp, m.Role.Aim = false, fleet.Aim{}
-	m.Handoff.Secured = max(s.owed(), s.Head.U)
+	m.Role.CatchingUp = false
+	m.Handoff.Secured = max(s.Secured.Through, s.Head.U)
 }
 
 // fallingShort is the refusal for an operator who has not accepted a loss, once the standby has had its time to catch up. The
@@ -144,8 +113,7 @@ func (m *Machine) fallingShort(now time.Time, v View, waitingFor string) error {
 		waited < max(m.Request.Deadline, lease.Outlast(v.Role.Lease)) {
 		return nil
 	}
-	s := situation{v, m, now}
-	goal := max(s.owed(), s.reach())
+	goal := max(v.Secured.Through, situation{v, m, now}.reach())
 	return problem.New(problem.Refused, "cannot promote %q without losing changes that it has received: it still waits for %s", v.Role.Standby, waitingFor).
 		WithDetail("Sync point %d lacks the last %v of them. %s gets no more leases, so no cluster takes writes. The standby goes on "+
 			"catching up, and is promoted as soon as it has.", v.Head.Number, goal.Sub(v.Head.U).Round(time.Millisecond), v.Role.Primary).

@@ -24,8 +24,6 @@ type Wish struct {
 	At    time.Time
 	// AcceptLoss consents to the plan's Losses.
 	AcceptLoss bool
-	// LeaveAlive consents to one of them alone: that the primary is alive. Nothing that is secured is given up.
-	LeaveAlive bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -177,7 +175,7 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 
 // RequireStillLost refuses a plan whose primary has come back since it was made, as it may while a person reads the plan.
 func (p Planner) RequireStillLost(ctx context.Context, plan Plan, wish Wish) error {
-	if wish.AcceptLoss || wish.LeaveAlive || plan.Pulse.QuietSince.IsZero() {
+	if wish.AcceptLoss || plan.Pulse.QuietSince.IsZero() {
 		return nil
 	}
 	renewals, err := p.Store.Renewals(ctx, plan.Role, false)
@@ -201,25 +199,16 @@ func refuseRepeat(plan Plan, wish Wish) error {
 		WithHint(`To go back and lose nothing, run "tidemark switchover --to %s". If you do mean another failover, pass --to %s.`, role.Standby, role.Standby)
 }
 
-// OnlyLeavesAlive reports whether the plan's one loss is that it leaves a living primary.
-func (plan Plan) OnlyLeavesAlive() bool {
-	return len(plan.Losses) == 1 && plan.Pulse.Alive() && plan.Course == fleet.Across
-}
-
 // RequireConsent refuses a plan with losses that the operator has not accepted.
 func (plan Plan) RequireConsent(wish Wish) error {
-	if len(plan.Losses) == 0 || wish.AcceptLoss || wish.LeaveAlive && plan.OnlyLeavesAlive() {
+	if len(plan.Losses) == 0 || wish.AcceptLoss {
 		return nil
 	}
 	refusal := problem.New(problem.Refused, "cannot fail over without --accept-loss: it would lose more than what was in flight").
 		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " "))
 	if plan.Pulse.Alive() && plan.Course == fleet.Across && !wish.namesPoint() {
-		hint := "If the link or a node can be mended, do that, and nothing is lost. If all is well, a switchover loses nothing either. " +
-			"If a node's disks are gone for good, or you cannot wait, pass --accept-loss."
-		if plan.OnlyLeavesAlive() {
-			hint += " Or pass --leave-living-primary, which gives up nothing that has crossed the link."
-		}
-		return refusal.WithHint("%s", hint)
+		return refusal.WithHint("If the link or a node can be mended, do that, and nothing is lost. If all is well, a switchover loses nothing either. " +
+			"If a node's disks are gone for good, or you cannot wait, pass --accept-loss.")
 	}
 	return refusal.WithHint("If that is the lesser evil, pass --accept-loss.")
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/session"
-	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -44,21 +43,9 @@ func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error
 	if err != nil {
 		return Forecast{}, err
 	}
-	standing, err := p.Store.Standing(ctx, role.Epoch)
-	if err != nil {
-		return Forecast{}, err
-	}
-	damaged, err := p.Store.Quarantine(ctx, role)
-	if err != nil {
-		return Forecast{}, err
-	}
-	latecomers := standing.Latecomers()
 	statuses := p.askAgents(ctx, p.Config.Cluster(role.Standby))
 	f := Forecast{Applied: now.Head.U, Secured: now.Secured}
 	for _, name := range role.Nodes {
-		if slices.Contains(latecomers, name) {
-			continue // the failover does without it if need be
-		}
 		var spooled fleet.Timestamp
 		var takes int64
 		silent := false
@@ -73,26 +60,18 @@ func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error
 		if reach := max(spooled, f.Applied); (!silent || spooled != 0) && (f.Reach == 0 || reach < f.Reach) {
 			f.Reach = reach
 		}
-		f.judge(name, statuses[now.Leader(role.Standby, name)], !silent && spooled < f.Secured, damaged)
-	}
-	if len(latecomers) > 0 {
-		f.Reach = min(f.Reach, f.Secured)
+		f.judge(name, statuses[now.Leader(role.Standby, name)], !silent && spooled < f.Secured)
 	}
 	f.Reach = max(f.Reach, f.Applied)
 	return f, nil
 }
 
 // judge notes what stands in one node's way. leader is nil if its agent did not answer.
-func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksFrames bool, damaged []store.DamagedTable) {
+func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksFrames bool) {
 	a := leader.GetApplying()
 	switch code := problem.Code(a.GetFailure().GetCode()); {
 	case leader == nil:
 		f.Delays = append(f.Delays, fmt.Sprintf("the agent of %s does not answer", node))
-	case code == problem.Diverged && !lacksFrames && slices.ContainsFunc(damaged, func(d store.DamagedTable) bool {
-		return d.Node == node && d.Shard == a.Failure.Shard && d.Table == a.Failure.Table
-	}):
-		// A failover starts only if it accepts that damage, and then overrides it.
-		f.Delays = append(f.Delays, fmt.Sprintf("%s has stopped at a damaged row, which the failover will try to put right", node))
 	case apply.Stops(code):
 		f.Obstacles = append(f.Obstacles, fmt.Sprintf("%s: %s", node, a.Failure.Fact))
 	case a.GetStage() == string(session.Copying) && a.GetReceived() == 0:
@@ -135,26 +114,19 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
 			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
 	}
-	if why := f.shortOfLostWatermark(plan.Role); err == nil && why != "" {
-		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above the newest sync point. "+
-			"%s cannot be shown to reach that (%s), so this failover may leave secured changes behind.",
-			plan.Role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), plan.Role.Standby, why))
+	if err == nil && f.blindAfterRebuild(plan.Role, plan.Head) {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and cannot be worked out again (%s). "+
+			"%s may have received changes that this failover would leave behind.", slices.Concat(f.Obstacles, f.Delays)[0], plan.Role.Standby))
 	}
 	return err
 }
 
-// shortOfLostWatermark says why the standby may not reach a watermark that an etcd before the last rebuild may have shown, or is empty.
-func (f Forecast) shortOfLostWatermark(role fleet.Role) string {
-	hindrances := slices.Concat(f.Obstacles, f.Delays)
-	switch {
-	case max(f.Applied, f.Secured) >= role.LostWatermark:
-		return ""
-	case len(hindrances) > 0:
-		return hindrances[0]
-	case f.Reach < role.LostWatermark:
-		return "not every spool goes that far"
-	}
-	return ""
+// blindAfterRebuild reports whether the old etcd may have had a higher secured watermark than a failover would now wait for.
+// A rebuild cannot restore the watermark. It comes back from the spools, which takes a report from every node.
+func (f Forecast) blindAfterRebuild(role fleet.Role, head fleet.Marker) bool {
+	// The first sync point after the gap may be the rebuild's own, so it does not show that the agents have reported.
+	reported := f.Secured > f.Applied || head.Epoch >= role.Identity.Since && head.Skipped == 0
+	return role.Identity.Since > 1 && !reported && len(f.Obstacles)+len(f.Delays) > 0
 }
 
 // Describe says what each choice would lose.

@@ -15,7 +15,7 @@ func chosen(s situation) (bool, string) {
 
 func choose(s situation, m *store.Move) {
 	begin(s, m, fleet.Revoked)
-	m.Role.CatchingUp, m.Role.Aim = false, fleet.Aim{}
+	m.Role.CatchingUp = false
 	h := &m.Handoff
 	h.Damaged, h.AcceptLoss, h.Course, h.Target = s.Request.Damaged, s.Request.AcceptLoss, s.Request.Course, s.Request.Target
 	if h.Course == fleet.Again {

@@ -1,8 +1,8 @@
 // Package handoff moves the primary role from one cluster to the other.
 //
 // A handoff is a record in etcd and a table of moves. Each move is one compare-and-swap, so any number of processes may
-// drive the same handoff at once, and any of them may die at any point. No move changes a database: agents watch
-// the records, do their node's part (package reign), and report it. A report that a node has sealed is checked with its servers.
+// drive the same handoff at once, and any of them may die at any point. No move touches a database: agents watch
+// the records, do their node's part (package reign), and report it.
 //
 // The invariant: a reign starts only when the one before it can commit nothing more, either because every node has
 // sealed, or because every lease has run out. model/handoff.pml checks the same moves under the same names.
@@ -24,7 +24,6 @@ import (
 type View struct {
 	store.Standing
 	Sealed  store.Reports // in the epoch that ends
-	Drains  Drains        // of that epoch, as the servers themselves tell it
 	Opened  store.Reports // in the next
 	Holding store.Reports // of the standby's nodes, after a failover's first fence
 }
@@ -39,8 +38,6 @@ type Request struct {
 	Target fleet.Marker
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
 	AcceptLoss bool
-	// Unforeseen says that the operator was shown no loss but that of leaving a living primary. See fleet.Handoff.
-	Unforeseen bool
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -56,9 +53,6 @@ type Machine struct {
 	quietSince time.Time
 	// When this process first saw that the handoff had begun, and that the leases had been revoked.
 	sawBegun, sawRevoked time.Time
-	// When it last saw the ledger's head or the role record change, and the newer of their revisions then.
-	sawProgress time.Time
-	progress    int64
 }
 
 // situation is what guards and effects look at.
@@ -85,8 +79,6 @@ type steps = []fleet.Step
 var moves = []move{
 	{"choose", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing, fleet.CatchingUp}, fleet.Closed, chosen, choose},
 	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.CatchingUp, requested(fleet.Failover), revoke},
-	{"leave out", steps{fleet.CatchingUp}, fleet.CatchingUp, heldByLatecomers, leaveOut},
-	{"narrow", steps{fleet.CatchingUp}, fleet.CatchingUp, canGetNearer, narrow},
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, keptAll, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
@@ -113,9 +105,6 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 	}
 	if (step == fleet.CatchingUp || step == fleet.Closed) && m.sawRevoked.IsZero() {
 		m.sawRevoked = now
-	}
-	if revision := max(v.Head.Revision, v.Role.Revision); revision > m.progress {
-		m.sawProgress, m.progress = now, revision
 	}
 	s := situation{v, m, now}
 	if !s.consistent() {
@@ -173,25 +162,17 @@ func flowing(s situation) (bool, string) {
 	if s.Head.Revision <= s.Role.Revision {
 		return false, "a new sync point"
 	}
-	// A driver that could not confirm the seals would stop the writes for nothing.
-	if silent := s.Drains.lacking(s.Role.Nodes, func(d Drain) bool { return d.Answers }); len(silent) > 0 {
-		return false, "the leader of " + NameNodes(silent) + " to answer" + s.Drains[silent[0]].because()
-	}
 	return s.Head.D.Sub(s.Head.U) <= freshWithin || s.elapsed() >= min(s.Handoff.Deadline/10, longestCatchUp), "the standby to catch up"
 }
 
-// caughtUp: no node will commit again, and the head holds all that they did commit. It takes both words. The report in etcd
-// keeps a server that lacks the seal from ever getting a lease, and the server's word keeps a stolen key from forging it.
+// caughtUp: no node will commit again, and the head holds all that they did commit.
 func caughtUp(s situation) (bool, string) {
 	if missing := s.Sealed.Missing(s.Role.Nodes); len(missing) > 0 {
 		return false, NameNodes(missing) + " to finish the commits in flight"
 	}
-	if unconfirmed := s.Drains.lacking(s.Role.Nodes, func(d Drain) bool { return d.Clock != 0 }); len(unconfirmed) > 0 {
-		return false, "the leader of " + NameNodes(unconfirmed) + " to confirm the seal that was reported for it" + s.Drains[unconfirmed[0]].because()
-	}
 	var last fleet.Timestamp
-	for _, node := range s.Role.Nodes {
-		last = max(last, s.Sealed[node].Clock, s.Drains[node].Clock)
+	for _, report := range s.Sealed {
+		last = max(last, report.Clock)
 	}
 	return s.Head.U >= last, "the standby to reach the last commit"
 }
@@ -237,7 +218,6 @@ func revoke(s situation, m *store.Move) {
 	m.Role.CatchingUp = true
 	m.Handoff.Damaged = s.Request.Damaged
 	m.Handoff.Deadline, m.Handoff.AcceptLoss = s.Request.Deadline, s.Request.AcceptLoss
-	m.Handoff.Unforeseen = s.Request.AcceptLoss && s.Request.Unforeseen
 }
 
 func closeEpoch(_ situation, m *store.Move) { m.Role.Phase = fleet.Revoked }
@@ -261,11 +241,7 @@ func swap(s situation, m *store.Move) {
 		r.Standby = s.Role.Standby
 	}
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
-	r.LostWatermark = 0
 	setOrigin(s, m)
-	if s.Handoff.Kind == fleet.Failover && s.Handoff.Course == fleet.Across {
-		m.Handoff.Secured = max(s.Handoff.Secured, s.owed(), s.Head.U) // a chosen point has not noted it yet
-	}
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
 	for _, node := range s.Role.Uncovered(s.Head.Marker, s.Head.Under) {
 		*r = r.Abandon(node)

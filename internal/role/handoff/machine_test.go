@@ -15,26 +15,22 @@ import (
 
 // Each file in testdata tells one story. Run with -rewrite to record a new one.
 //
-//	step by=NAME [ask=KIND] [accept-loss] [unforeseen] [stale]
+//	step by=NAME [ask=KIND] [accept-loss] [stale]
 //	                                  a process looks, and makes at most one move; "stale" keeps its last view
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
-//	sealed node=A clock=N [forged]    a report, which the node's server confirms unless it is forged
-//	server node=A [clock=N] [silent]  what the node's server says
-//	opened node=A
+//	sealed node=A clock=N, opened node=A
 //	secured u=N                       the watermark
-//	rebuilt u=N                       etcd was rebuilt, and the lost watermark was at most this
-//	add node=A                        a new member
-//	holding node=A u=N [stuck] [copying] [fails=N [first]]
+//	rebuilt u=N                       etcd was rebuilt at that time
+//	holding node=A u=N [stuck] [copying]
 //	                                  a standby node's report to a failover
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		now, revision := time.Unix(0, 0), int64(2)
 		etcd := View{Sealed: store.Reports{}, Opened: store.Reports{}, Holding: store.Reports{}, Standing: store.Standing{
-			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Grid: fleet.Grid(time.Second), Lease: 6 * time.Second, Revision: 1},
-			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100, Nodes: 2}, Revision: 2},
+			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Lease: 6 * time.Second, Revision: 1},
+			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100}, Revision: 2},
 		}}
-		etcd.Drains = Drains{"a": {Answers: true}, "b": {Answers: true}}
 		machines, views := map[string]*Machine{}, map[string]View{}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
@@ -55,31 +51,20 @@ func TestTranscripts(t *testing.T) {
 					now = now.Add(span)
 				case "publish":
 					etcd.Head = store.Tip{Marker: fleet.Marker{Number: etcd.Head.Number + 1, Epoch: 1, U: fleet.Timestamp(number)}, Revision: revision}
-					etcd.Head.Nodes, etcd.Head.Under = len(etcd.Role.Covering()), etcd.Role.Revision
 					var late time.Duration
 					event.MaybeScanArgs(t, "late", &late)
 					etcd.Head.D = fleet.Timestamp(number + late.Microseconds())
 				case "sealed":
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
-					if !event.HasArg("forged") {
-						etcd.Drains[fleet.NodeName(node)] = Drain{Answers: true, Clock: fleet.Timestamp(number)}
-					}
-				case "server":
-					etcd.Drains[fleet.NodeName(node)] = Drain{Answers: !event.HasArg("silent"), Clock: fleet.Timestamp(number)}
 				case "secured":
-					etcd.Secured.Through, etcd.Secured.RaisedUnder = fleet.Timestamp(number), etcd.Role.Revision
-				case "add":
-					etcd.Role = etcd.Role.Add(fleet.NodeName(node))
-					etcd.Role.Revision = revision
+					etcd.Secured.Through = fleet.Timestamp(number)
 				case "rebuilt":
-					etcd.Role.LostWatermark = fleet.Timestamp(number)
+					etcd.Role.FirstNumber, etcd.Role.Identity.At = 1000, fleet.Timestamp(number)
 				case "holding":
 					report := store.Report{Reach: fleet.Timestamp(number)}
 					if event.HasArg("copying") {
 						report.Earliest = math.MaxInt64
 					}
-					event.MaybeScanArgs(t, "fails", (*int64)(&report.FailsAt))
-					report.FailsFirstThere = event.HasArg("first")
 					if event.HasArg("stuck") {
 						report.Stuck = "a statement fails"
 					}
@@ -90,7 +75,6 @@ func TestTranscripts(t *testing.T) {
 					if event.ScanArgs(t, "by", &name); machines[name] == nil {
 						event.MaybeScanArgs(t, "ask", &kind)
 						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, AcceptLoss: event.HasArg("accept-loss")}}
-						machines[name].Request.Unforeseen = event.HasArg("unforeseen")
 					}
 					if !event.HasArg("stale") {
 						etcd.Secured.Under = etcd.Role.Revision
@@ -121,7 +105,7 @@ func advance(etcd *store.Standing, d Decision, revision int64) string {
 		return "nothing to do"
 	case d.Name == "":
 		return "waits for " + d.WaitingFor
-	case m.Role.Revision != etcd.Role.Revision || m.Handoff.Revision != etcd.Handoff.Revision || m.AtHead != 0 && m.AtHead != etcd.Head.Number ||
+	case m.Role.Revision != etcd.Role.Revision || m.Handoff.Revision != etcd.Handoff.Revision ||
 		m.ChangesRole && m.Role.Reign > m.Handoff.Epoch && m.Role.Base.Number != etcd.Head.Number:
 		return d.Name + " is refused by etcd"
 	}
@@ -130,12 +114,6 @@ func advance(etcd *store.Standing, d Decision, revision int64) string {
 	if r := m.Role; m.ChangesRole {
 		etcd.Role, etcd.Role.Revision = r, revision
 		text += fmt.Sprintf("; %s is %s in epoch %d of reign %d, base %d, diverged %t", r.Primary, r.Phase, r.Epoch, r.Reign, r.Base.Number, r.Diverged)
-		if r.Aim.Through != 0 {
-			text += fmt.Sprintf("; aims at %v without %v", r.Aim.Through, r.Aim.Without)
-		}
-		if len(r.Retired) > 0 {
-			text += fmt.Sprintf("; retired %v", r.Retired)
-		}
 	}
 	if d.Name == "abort" {
 		text += "; " + m.Handoff.Reason

@@ -1,7 +1,6 @@
 package handoff
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,11 +16,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/indexes"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -41,12 +38,6 @@ type Planner struct {
 	Config    *config.Config
 	Store     *store.Store
 	Transport *transport.Transport
-	// Disbelieved are servers of the standby whose claim to know more than etcd is, on the operator's word, forged.
-	Disbelieved []fleet.ServerName
-	// IndexTimeout is how long a switchover waits for the standby's index builds. Awaiting, if set, is told what it waits for,
-	// from one goroutine for each node.
-	IndexTimeout time.Duration
-	Awaiting     func(fleet.NodeName, []indexes.Build)
 }
 
 // Plan is the handoff to drive.
@@ -66,8 +57,6 @@ type Plan struct {
 	// Replaying are the standby's nodes that are busy with schema changes, if it is too far behind and otherwise fit. The
 	// switchover must not begin until CatchUp has succeeded.
 	Replaying []fleet.NodeName
-	// IndexWait is how long the planning of a switchover waited for index builds.
-	IndexWait time.Duration
 
 	// The rest is known only for a failover.
 
@@ -93,15 +82,12 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 		return plan, last, err
 	}
 	// etcd is read after the servers, so it is behind them only if it has gone back.
-	standby, overheard := p.Config.Cluster(plan.Role.Standby), make(chan coordinator.Overheard, 1)
-	go func() { overheard <- coordinator.NewestOverheard(ctx, p.Transport, standby.Coordinators) }()
-	known := database.PinsOf(ctx, standby.Servers())
-	seen := <-overheard
+	known := database.NewestPins(ctx, p.Config.Cluster(plan.Role.Standby).Servers())
 	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
 	if err != nil {
 		return plan, last, err
 	}
-	if err := cmp.Or(p.requireCurrent(standby.Servers(), known, previous), seen.Check(previous.Role, previous.Head.Marker)); err != nil {
+	if err := known.Check(previous.Role, previous.Head.Marker); err != nil {
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff
@@ -160,11 +146,6 @@ func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience 
 		plan.Epoch, plan.Begun = last.Epoch, true
 		return plan, nil
 	}
-	began := time.Now()
-	if err := p.awaitIndexes(ctx, plan.Role); err != nil {
-		return plan, err
-	}
-	plan.IndexWait = time.Since(began)
 	for giveUp := time.Now().Add(patience); ; {
 		unfit, err := p.assess(ctx, &plan)
 		if err != nil || unfit == nil || mayHold && len(plan.Replaying) > 0 {
@@ -240,13 +221,9 @@ func refuse(plan Plan, unfit error) *problem.Error {
 type behind struct {
 	age       time.Duration
 	replaying []fleet.NodeName
-	building  []fleet.NodeName // those of them that have unbuilt indexes
 }
 
 func (b behind) Error() string {
-	if len(b.building) > 0 {
-		return "it is building indexes on " + NameNodes(b.building)
-	}
 	return fmt.Sprintf("it is %v behind", b.age.Round(100*time.Millisecond))
 }
 
@@ -259,7 +236,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	}
 	var mu sync.Mutex
 	var clock fleet.Timestamp
-	var replaying, building []fleet.NodeName
+	var replaying []fleet.NodeName
 	group, checks := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	group.Go(func() error { return p.reachCoordinator(checks, role.Primary) })
@@ -269,11 +246,8 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 				state, err := p.checkNode(checks, role, cluster, node, admitted.Leader(cluster, node))
 				if mu.Lock(); cluster == role.Primary {
 					clock = max(clock, state.Clock)
-				} else if state.replaying || state.building {
+				} else if state.replaying {
 					replaying = append(replaying, node)
-				}
-				if state.building {
-					building = append(building, node)
 				}
 				mu.Unlock()
 				return err
@@ -290,18 +264,16 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	if head.Epoch < role.Reign {
 		return 0, fmt.Errorf("it has published no sync point since %q became the primary", role.Primary)
 	}
-	age = max(clock.Sub(head.U), 0)
-	if age > maxAge+time.Duration(role.Grid) || len(building) > 0 {
+	if age = max(clock.Sub(head.U), 0); age > maxAge+time.Duration(role.Grid) {
 		slices.Sort(replaying)
-		slices.Sort(building)
-		return age, behind{age, replaying, building}
+		return age, behind{age, replaying}
 	}
 	return age, nil
 }
 
 type nodeState struct {
 	database.State
-	replaying, building bool
+	replaying bool
 }
 
 func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state nodeState, err error) {
@@ -310,9 +282,6 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	server, err := p.Config.Server(leader)
 	if err != nil {
 		return state, fmt.Errorf("node %s of %q has no leader", node, cluster)
-	}
-	if slices.Contains(p.Disbelieved, leader) {
-		return state, fmt.Errorf("server %q is disbelieved, and still leads node %s; promote a replica, or replace it", leader, node)
 	}
 	conn, err := database.Connect(ctx, server, "switchover")
 	if err != nil {
@@ -330,9 +299,6 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	}
 	if cluster == role.Standby {
 		if err := checkDecodes(ctx, server); err != nil {
-			return state, err
-		}
-		if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.index_builds)`).Scan(&state.building); err != nil {
 			return state, err
 		}
 		state.replaying, err = isReplaying(ctx, conn)

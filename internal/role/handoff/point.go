@@ -35,9 +35,7 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 			WithHint("Choose that point, or an earlier one.")
 	}
 	ways := s.ways(ctx, wanted)
-	// Consent that a living primary calls for anyway does not show that the operator knows of a silent node.
-	patient := !wish.AcceptLoss || plan.OnlyLeavesAlive()
-	for giveUp := time.Now().Add(wish.Patience); len(ways.With(Unheard)) > 0 && patient && time.Now().Before(giveUp); {
+	for giveUp := time.Now().Add(wish.Patience); len(ways.With(Unheard)) > 0 && !wish.AcceptLoss && time.Now().Before(giveUp); {
 		if err := supervise.Pause(ctx, 5*lookEvery); err != nil {
 			return err
 		}

@@ -109,10 +109,6 @@ func TestAStuckFailoverKeepsItsWayBackAfterARebuild(t *testing.T) {
 		t.Fatal("the failover finished without n1")
 	}
 	pgtest.Eventually(t, "n0 has opened", func() bool { return takesWrites(t, lab, "west") })
-	pgtest.Eventually(t, "status names the node that is away, and not a rejoin", func() bool {
-		screen, _ := lab.Tidemark(ctx, "status").Output()
-		return strings.Contains(string(screen), "n1 of west has not opened") && !strings.Contains(string(screen), "tidemark rejoin")
-	})
 	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west-n1"))
 	pgtest.Must(t, lab.Mend(ctx))
 	pgtest.Must(t, lab.LoseEtcd(ctx))

@@ -36,8 +36,6 @@ type Env struct {
 	Memory *Memory
 	// ByOperator says that an operator has given their word that the standby was not promoted.
 	ByOperator bool
-	// Disbelieved are servers of the standby that are not asked about that, on the same operator's word.
-	Disbelieved []fleet.ServerName
 }
 
 // Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.

@@ -25,7 +25,6 @@ type keeper struct {
 	roles    chan fleet.Role // the newest record that the renewer has not been given
 	conn     *pgx.Conn
 	lastNews string
-	sighted  sighting
 }
 
 func newKeeper(env Env, role fleet.Role) *keeper {
@@ -122,18 +121,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
-	if err := k.awaitOldEpoch(ctx, o); err != nil {
-		return refused, err
-	}
 	// A reign's first leases rest on the handoff that began it, and a failover cannot wait to ask the old primary.
 	first := o.Epoch < k.role.Reign && k.env.Memory.mayBegin(k.role)
 	if !first {
 		if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
 			return refused, err
 		}
-	}
-	if err := k.env.Memory.stillSuspect(ctx, k.env, k.role, o.State); err != nil {
-		return refused, err
 	}
 	verdict, err := k.env.Store.Renew(ctx, renewal)
 	if err != nil {
@@ -148,11 +141,6 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		// Once the reign has a sync point, the standby can be promoted. This node is then only late, or was added.
 		if first && verdict.Head.Epoch >= k.role.Reign {
 			if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
-				return refused, err
-			}
-		}
-		if !first || verdict.Head.Epoch >= k.role.Reign {
-			if err := k.env.Memory.ruleOutRestore(ctx, k.env, k.role, o.State, began); err != nil {
 				return refused, err
 			}
 		}

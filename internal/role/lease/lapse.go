@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,15 +12,15 @@ import (
 )
 
 // etcd's word is enough to prolong a cluster's leases, because no failover can end while any of them runs. It is not enough
-// to resume them once all have lapsed. Meanwhile the standby may have been promoted without this etcd: by force, while this region
-// and the witness were down together. (Or through this etcd, before it was restored from a snapshot. restored.go deals with that.)
+// to resume them once all have lapsed. Meanwhile the standby may have been promoted without this etcd: through the present
+// etcd, if this one was restored from a snapshot; or by force, while this region and the witness were down together.
 //
 // So a lapsed cluster first asks the standby's agents. One that knows a later role record stops it. If none answers, it goes
 // on only after a short lapse, which a forced failover waits out, or on an operator's word.
 
 const (
-	// shortLapseLeases is how many leases long a short lapse is. It allows for a pause of the witness, or a restart of a
-	// server, while the standby's region is down.
+	// shortLapseLeases is how many leases long a short lapse is. It allows for a restart of the witness, or of a server,
+	// while the standby's region is down.
 	shortLapseLeases = 3
 	// askTimeout leaves time for a TLS handshake across an ocean.
 	askTimeout = 1500 * time.Millisecond
@@ -51,16 +50,6 @@ type Memory struct {
 	verdictUntil time.Time
 	// handoffUntil is how long the handoff that this process has followed can stand in for a lease. See mayBegin.
 	handoffUntil time.Time
-
-	// The rest is for restored.go. undrainedAt is the last time at which some server held a lease and had not drained, by identity.
-	undrainedAt map[string]time.Time
-	// Under the record provenFor, a restore has been ruled out for leases that are allowed before provenUntil.
-	provenFor   fleet.RoleVersion
-	provenUntil time.Time
-	// suspicion is why the last attempt to rule one out failed, if it did.
-	suspicion    error
-	suspectedFor fleet.RoleVersion
-	suspectedAt  time.Time
 }
 
 // sawLease notes what was left of a server's lease, if its epoch shows it to be from the etcd of this role record. asked is a
@@ -73,10 +62,6 @@ func (m *Memory) sawLease(role fleet.Role, asked time.Time, server database.Stat
 	defer m.mu.Unlock()
 	if m.heldUntil == nil {
 		m.heldUntil = map[string]time.Time{}
-		m.undrainedAt = map[string]time.Time{}
-	}
-	if server.SealedEpoch < server.Epoch && asked.After(m.undrainedAt[role.Identity.ID]) {
-		m.undrainedAt[role.Identity.ID] = asked
 	}
 	if end := asked.Add(server.LeaseLeft); end.After(m.heldUntil[role.Identity.ID]) {
 		m.heldUntil[role.Identity.ID] = end
@@ -85,22 +70,17 @@ func (m *Memory) sawLease(role fleet.Role, asked time.Time, server database.Stat
 
 // testimony sums up what the standby's agents said of a role record.
 type testimony struct {
-	confirmed map[fleet.NodeName]bool // by the leaders of these nodes, which know no later one
-	denied    fleet.ServerName        // by this server, which does
-}
-
-func deniedBy(role fleet.Role, server fleet.ServerName) error {
-	return problem.New(database.StaleEtcd, "cannot resume the leases of %q: server %q knows a later role record than that of epoch %d",
-		role.Primary, server, role.Epoch).
-		WithHint(`%s If you are certain that etcd is well and that this claim is forged, run "tidemark unfence --disbelieve %s".`, database.RebuildHint, server)
+	confirmed bool             // by a leader that knows no later one
+	denied    fleet.ServerName // by this server, which does
 }
 
 // judgeLapse holds the rule. lapse is how long ago the last known lease ended, if any is known.
 func judgeLapse(role fleet.Role, said testimony, lapse time.Duration, known, byOperator bool) error {
 	switch {
 	case said.denied != "":
-		return deniedBy(role, said.denied)
-	case len(said.confirmed) > 0, byOperator, known && lapse < shortLapseLeases*role.Lease:
+		return problem.New(database.StaleEtcd, "cannot resume the leases of %q: server %q knows a later role record than that of epoch %d",
+			role.Primary, said.denied, role.Epoch).WithHint(database.RebuildHint)
+	case said.confirmed, byOperator, known && lapse < shortLapseLeases*role.Lease:
 		return nil
 	}
 	return problem.New(Lapsed, "cannot resume the leases of %q: they have lapsed, and no agent of %q answers", role.Primary, role.Standby).
@@ -132,7 +112,7 @@ func (m *Memory) mayResume(ctx context.Context, env Env, role fleet.Role) error 
 	switch {
 	case m.verdict != nil:
 		m.verdictUntil = now.Add(askEvery)
-	case len(said.confirmed) > 0 || env.ByOperator:
+	case said.confirmed || env.ByOperator:
 		m.verdictUntil = asked.Add(role.Lease)
 	default:
 		m.verdictUntil = asked.Add(min(role.Lease, heldUntil.Add(shortLapseLeases*role.Lease).Sub(asked)))
@@ -156,13 +136,9 @@ func (m *Memory) recall(role fleet.Role) (settled bool, verdict error) {
 func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) {
 	ctx, cancel := context.WithTimeout(ctx, min(askTimeout, role.Lease/3))
 	defer cancel()
-	said.confirmed = map[fleet.NodeName]bool{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, server := range env.Config.Cluster(role.Standby).Servers() {
-		if slices.Contains(env.Disbelieved, server.Name) {
-			continue
-		}
 		all.Go(func() {
 			conn, err := env.Transport.Shared(server.Address)
 			if err != nil {
@@ -177,7 +153,7 @@ func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) 
 			case known.Outdates(role):
 				said.denied = server.Name
 			case !status.Database.Replica:
-				said.confirmed[server.Node] = true
+				said.confirmed = true
 			}
 		})
 	}
@@ -186,7 +162,7 @@ func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) 
 }
 
 // Unfence gives a server of the primary one lease, on the word of the operator who calls it that the standby has not been
-// promoted. Its agent goes on from there. A standby that says otherwise still stops it, unless the operator disbelieves it.
+// promoted. Its agent goes on from there. A standby that says otherwise still stops it.
 func Unfence(ctx context.Context, env Env, role fleet.Role) error {
 	env.ByOperator = true
 	k := newKeeper(env, role)

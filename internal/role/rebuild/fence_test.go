@@ -28,27 +28,3 @@ func TestFencingEndsThePrimarysLeaseInTheOldEpoch(t *testing.T) {
 		t.Errorf("a write in the old epoch gave %v", err)
 	}
 }
-
-// An agent that starts a session ends the connection of whoever is taking the apply term, and it does so often while its twin is gone.
-func TestFencingOutlivesAnAgentThatEndsItsConnection(t *testing.T) {
-	s := pgtest.Start(t)
-	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
-	blocker, agent := s.Connect("postgres"), s.Connect("postgres")
-	_, err := blocker.Exec(t.Context(), `SET tidemark.internal = on; BEGIN; LOCK tidemark.pins`)
-	pgtest.Must(t, err)
-
-	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
-	leader.state.Side = fleet.Standby
-	role := fleet.Role{Primary: "east", Standby: "west", Epoch: 2, Reign: 1, Identity: fleet.NewIdentity(2, time.Now())}
-	fenced := make(chan error, 1)
-	go func() { fenced <- fence(t.Context(), leader, role) }()
-	pgtest.Eventually(t, "the rebuild's connection is ended", func() (ended bool) {
-		pgtest.Must(t, agent.QueryRow(t.Context(), `
-			SELECT count(pg_terminate_backend(pid)) > 0 FROM pg_stat_activity
-			WHERE application_name = 'tidemark rebuild' AND wait_event_type = 'Lock'`).Scan(&ended))
-		return ended
-	})
-	_, err = blocker.Exec(t.Context(), `COMMIT`)
-	pgtest.Must(t, err)
-	pgtest.Must(t, <-fenced)
-}

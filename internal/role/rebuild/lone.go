@@ -1,7 +1,6 @@
 package rebuild
 
 import (
-	"errors"
 	"reflect"
 	"slices"
 	"time"
@@ -21,20 +20,6 @@ const (
 	leapOfTime    = time.Minute
 )
 
-// errDisbelieved stands in for the records of a server that was not asked.
-var errDisbelieved = errors.New("the operator disbelieves it")
-
-// requireOfStandby refuses to pass over a running server of the primary, which would not be fenced.
-func (b Rebuilder) requireOfStandby(role fleet.Role) error {
-	for _, server := range b.Config.Cluster(role.Primary).Servers() {
-		if slices.Contains(b.Disbelieved, server.Name) {
-			return problem.New(problem.Refused, "cannot disbelieve server %q: it belongs to the primary, and would go on taking writes", server.Name).
-				WithHint("Stop it, and name it in --without.")
-		}
-	}
-	return nil
-}
-
 // requireSecondWord refuses a role record, a head or a count that only one node vouches for.
 func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 	for _, r := range e.servers {
@@ -48,16 +33,13 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 		}
 		refuse := func(claim string, args ...any) error {
 			return problem.New(problem.Refused, "cannot rebuild on the word of server %q alone", r.Name).WithDetail("No other node confirms "+claim+".", args...).
-				WithHint(`If that is what happened, run "tidemark rebuild --believe %s". If not, its records may be forged: pass --disbelieve %s.`, r.Name, r.Name)
+				WithHint(`If that is what happened, run "tidemark rebuild --believe %s". If not, its records may be forged: stop it, and name it in --without.`, r.Name)
 		}
 		switch {
 		case saysTheSame(r.role, role) && !rest.confirmsRole(role):
 			return refuse("its role record, by which %s has been the primary since epoch %d, with the nodes %v", role.Primary, role.Reign, role.Nodes)
 		case slices.ContainsFunc(r.markers, func(m fleet.Marker) bool { return m.Hash() == head.Hash() }) && !rest.confirmsHead(role, head):
 			return refuse("its sync point %d, at %v", head.Number, head.U)
-		case r.pins.Role.Compare(role.Version()) > 0:
-			// It would deny the rebuilt record too, and so keep the primary, which the rebuild fences, from resuming.
-			return refuse("the role record of epoch %d that it claims to have seen, and cannot show", r.pins.Role.Epoch)
 		case rest.isLeftBehindBy(r):
 			return refuse("its epoch, %d, or its count of sync points, %d", r.highestEpoch(), r.highestNumber())
 		}
@@ -69,8 +51,6 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 func saysTheSame(a, b fleet.Role) bool {
 	a.Epoch, a.Phase, a.CatchingUp, a.Revision = b.Epoch, b.Phase, b.CatchingUp, b.Revision
 	a.Identity, a.FirstNumber, a.AddedAfter = b.Identity, b.FirstNumber, b.AddedAfter
-	a.Aim = b.Aim
-	a.LostWatermark = b.LostWatermark
 	return reflect.DeepEqual(a, b)
 }
 

@@ -2,7 +2,6 @@ package rebuild
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -79,7 +78,6 @@ func (e evidence) plan(without []string) (Plan, error) {
 	p.Role = newest
 	role := &p.Role
 	role.Epoch, role.Phase, role.CatchingUp, role.Revision = highest+1, fleet.Open, false, 0
-	role.Aim = fleet.Aim{}
 	role.Identity = fleet.NewIdentity(role.Epoch, e.now)
 	role.Identity.Forced = p.NoQuorum || newest.Identity.Forced && e.etcd.Role.Identity.Forced
 	role.FirstNumber = e.firstNumber(newest, p.Head)
@@ -118,11 +116,6 @@ func (e evidence) finding() string {
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", r.Name)
 		}
 	}
-	for _, c := range e.coordinators {
-		if e.etcd.Role.HasForgotten(c.newest, e.etcd.Head) {
-			return fmt.Sprintf("etcd's ledger ends at sync point %d, and a coordinator of %s has seen %d", e.etcd.Head.Number, c.cluster, c.newest.Number)
-		}
-	}
 	return ""
 }
 
@@ -140,7 +133,7 @@ func (e evidence) unheard(role fleet.Role, without []string) (vouchedFor []strin
 			lost++
 			place, unnamed := fmt.Sprintf("%s-%s", cluster, node), 0
 			for _, r := range e.servers {
-				if r.Cluster == cluster && r.Node == node && r.err != nil && !errors.Is(r.err, errDisbelieved) && !slices.Contains(without, string(r.Name)) {
+				if r.Cluster == cluster && r.Node == node && r.err != nil && !slices.Contains(without, string(r.Name)) {
 					silent = append(silent, string(r.Name))
 					unnamed++
 				}
@@ -305,7 +298,6 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	if len(c.Markers) > 0 {
 		head = c.Markers[len(c.Markers)-1]
 	}
-	c.Role.LostWatermark = e.securedAtMost(role, head)
 	c.Role.FirstNumber = max(role.FirstNumber, head.Number+spareNumbers)
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts []checksum.Part

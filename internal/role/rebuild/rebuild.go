@@ -51,8 +51,6 @@ type Rebuilder struct {
 	Without []string
 	// Believe names the servers whose records count even if no other node confirms them.
 	Believe []string
-	// Disbelieved are servers of the standby whose records are, on the operator's word, forged. They count as down.
-	Disbelieved []fleet.ServerName
 	// Say is told each step as it begins.
 	Say func(format string, args ...any)
 }
@@ -79,9 +77,6 @@ func (b Rebuilder) Plan(ctx context.Context) (Plan, error) {
 		return Plan{}, err
 	}
 	plan, err := e.plan(b.Without)
-	if err == nil {
-		err = b.requireOfStandby(plan.Role)
-	}
 	if err == nil && plan.NoQuorum {
 		_, err = b.Store.ChooseFounder(ctx, b.Without)
 	}
@@ -144,7 +139,7 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 			answering = append(answering, r.Server)
 		}
 	}
-	result.Fenced = Unfence(ctx, lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time, Disbelieved: b.Disbelieved}, result.Role, answering)
+	result.Fenced = Unfence(ctx, lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}, result.Role, answering)
 	return result, nil
 }
 
@@ -189,23 +184,6 @@ func tryWrite(ctx context.Context, r record) error {
 
 // fence is durable, on the node's replica too, before it returns.
 func fence(ctx context.Context, r record, role fleet.Role) error {
-	return despiteAgent(func() error { return tryFence(ctx, r, role) })
-}
-
-// despiteAgent repeats work whose connection was ended. A standby's agent ends whoever holds the apply term each time that it starts
-// a session, which it does twice a second while its twin is gone.
-func despiteAgent(work func() error) (err error) {
-	const attempts, adminShutdown = 5, "57P01"
-	for range attempts {
-		err = work()
-		if database.ServerError(err).Code != adminShutdown {
-			break
-		}
-	}
-	return err
-}
-
-func tryFence(ctx context.Context, r record, role fleet.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	conn, err := database.Connect(ctx, r.Server, "rebuild")
@@ -254,8 +232,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	for _, r := range nodes {
 		if slices.Contains(r.held, u) {
 			i := slices.IndexFunc(e.servers, func(other record) bool { return other.Name == r.Name })
-			commit := func() error { return commitHeld(ctx, r.Server, u) }
-			if err := errors.Join(despiteAgent(commit), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
+			if err := errors.Join(commitHeld(ctx, r.Server, u), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
 				return e, err
 			}
 		}

@@ -23,8 +23,8 @@ const (
 	// serverTimeout bounds all that is asked of one server, and archiveTimeout the search for the archive's newest marker.
 	serverTimeout  = 15 * time.Second
 	archiveTimeout = time.Minute
-	// A rebuild can do without a coordinator or an agent, so it waits little for one.
-	processTimeout = 3 * time.Second
+	// A rebuild can do without a coordinator, so it waits little for one.
+	coordinatorTimeout = 3 * time.Second
 	// recentMarkers is how many are put back into etcd. A node that lacks older ones takes them from the others.
 	recentMarkers = 200
 	// recentBatches is far more than a node can have sealed beyond the last sync point.
@@ -50,15 +50,11 @@ type recollection struct {
 	cluster fleet.ClusterName
 	// overheard it saw in etcd, in this order. proposed it sent there, and may or may not have been published.
 	overheard, proposed []fleet.Marker
-	newest              fleet.Marker // of all that it has overheard
-	securing            securing
 }
 
 // record is what one server says.
 type record struct {
 	config.Server
-	securing securing // its agent's, which may answer even if the server does not
-
 	err      error // it did not answer, and nothing below is set
 	leader   bool  // it is out of recovery
 	enrolled bool  // if not, nothing below is set
@@ -84,20 +80,11 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	}
 	var all sync.WaitGroup
 	for i := range e.servers {
-		if slices.Contains(b.Disbelieved, e.servers[i].Name) {
-			e.servers[i].err = errDisbelieved
-			continue
-		}
 		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
 	}
 	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
-	agents := make([]securing, len(e.servers))
-	for i, server := range slices.Concat(cfg.Clusters[0].Servers(), cfg.Clusters[1].Servers()) {
-		all.Go(func() { agents[i] = securingOf(b.describe(ctx, server.Address)) })
-	}
 	all.Wait()
-	for i, r := range e.servers {
-		e.servers[i].securing = agents[i]
+	for _, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
 			return e, r.err
 		}
@@ -115,19 +102,9 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	return e, ctx.Err()
 }
 
-// describe gives nil if the process does not answer.
-func (b Rebuilder) describe(ctx context.Context, address string) *wire.ProcessStatus {
-	ctx, cancel := context.WithTimeout(ctx, processTimeout)
-	defer cancel()
-	conn, err := b.Transport.Shared(address)
-	if err != nil {
-		return nil
-	}
-	status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{WithRecentPoints: true})
-	return status
-}
-
 func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
 	coordinators := slices.Concat(b.Config.Clusters[0].Coordinators, b.Config.Clusters[1].Coordinators)
 	answers := make([]recollection, len(coordinators))
 	var all sync.WaitGroup
@@ -135,9 +112,11 @@ func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
 		answer := &answers[i]
 		answer.cluster = coordinator.Cluster
 		all.Go(func() {
-			status := b.describe(ctx, coordinator.Address)
-			answer.newest = status.GetOverheardPoint().Value()
-			answer.securing = securingOf(status)
+			conn, err := b.Transport.Shared(coordinator.Address)
+			if err != nil {
+				return
+			}
+			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{WithRecentPoints: true})
 			for _, m := range status.GetRecentPoints() {
 				answer.overheard = append(answer.overheard, m.Value())
 			}
@@ -187,7 +166,7 @@ func (r *record) read(ctx context.Context, deployment string) error {
 		return err
 	}
 	defer database.Close(conn)
-	read := record{Server: r.Server, securing: r.securing, leader: conn.PgConn().ParameterStatus("in_hot_standby") != "on"}
+	read := record{Server: r.Server, leader: conn.PgConn().ParameterStatus("in_hot_standby") != "on"}
 	err = database.CheckIdentity(ctx, conn, deployment, r.Server)
 	if problem.Has(err, database.NotEnrolled) {
 		*r = read

@@ -120,13 +120,6 @@ func rewindCheckpoint(ctx context.Context, tx pgx.Tx, term history.Term, u fleet
 	}); err != nil {
 		return err
 	}
-	adjustments, err := history.Adjustments(ctx, tx, u, at)
-	if err != nil {
-		return err
-	}
-	for id, sum := range adjustments {
-		sums.Of(id).Subtract(sum)
-	}
 	return history.Checkpoint{U: u, Sums: sums}.Save(ctx, tx, term)
 }
 

@@ -136,7 +136,6 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if role.Diverged {
 		gap = gapSince(env, role, role.Origin())
 	}
-	xidEpoch := contents.UnusedXidEpoch()
 	contents.NarrowSequences(base.U)
 	contents.QueueSequences(statements, gap)
 	if role.Forked() {
@@ -146,14 +145,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 			return err
 		}
 		abandoned.QueueSequences(statements, gapSince(env, role, role.Fork.From))
-		xidEpoch = max(xidEpoch, abandoned.UnusedXidEpoch())
-	}
-	if err := raiseXids(ctx, conn, xidEpoch, env.Log); err != nil {
-		return err
 	}
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
-	history.QueueForgetResync(statements)
 	statements.Queue(`SELECT tidemark.announce_extension_tables()`)
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	// A standby moves its slot on, but not past this lock on the node's row, and never again after it. So the slot stays

@@ -6,7 +6,7 @@
 //	save    read the log, and store every commit above the base: as a report, and as history
 //	rewind  undo that history, and prove by a scan that the tables are the twin's at the base
 //	start   open the books at the base, from where the ordinary session takes over
-//	recopy  in place of the last two, if the log cannot take the node back: it gives up its books, and resyncs by difference
+//	recopy  in place of the last two, if the log cannot take the node back
 //
 // If the failover went back to an earlier sync point, the log no longer has all that must be undone: the slot has moved on with
 // the sync points. The save then starts with the history that the twin saved before it went back.
@@ -27,7 +27,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/resync"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -193,7 +193,7 @@ func (f *follower) start(ctx context.Context, base history.State) error {
 
 func (f *follower) recopy(ctx context.Context) (err error) {
 	if f.refill == nil {
-		err = resync.Prepare(ctx, f.conn, f.term, "its log cannot take it back to the start of the reign")
+		err = seed.Reset(ctx, f.conn, f.term)
 	} else if err = f.refill(ctx); err == nil {
 		f.term, err = history.TakeTerm(ctx, f.conn) // the refill took one of its own
 	}

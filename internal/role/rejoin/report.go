@@ -24,22 +24,12 @@ type Change struct {
 	// Before and After give each column's text by its name, or null.
 	Before map[string]*string `json:"before,omitzero"`
 	After  map[string]*string `json:"after,omitzero"`
-	// Unchanged names the large values that an update left alone. The log does not have them, so Before and After lack them.
-	Unchanged []string `json:"unchanged,omitempty"`
-	SQL       string   `json:"sql,omitempty"`
+	SQL    string             `json:"sql,omitempty"`
 }
 
 // describe loses nothing if the definition is unknown or out of date: ids stand in for the names.
 func describe(id change.TableID, d change.Definition, p change.Pair) Change {
 	c := Change{Operation: "update", Schema: d.Schema, Table: d.Name, Before: columns(d, p.Old), After: columns(d, p.New)}
-	for e := range p.New.Entries() {
-		if e.Kind == change.LargeEntry && e.Text == nil {
-			name := columnName(d, e.ID)
-			c.Unchanged = append(c.Unchanged, name)
-			delete(c.Before, name)
-			delete(c.After, name)
-		}
-	}
 	if d.ID == 0 {
 		c.Table = fmt.Sprintf("#%d", id)
 	}
@@ -51,21 +41,12 @@ func describe(id change.TableID, d change.Definition, p change.Pair) Change {
 	return c
 }
 
-func columnName(d change.Definition, id change.ColumnID) string {
-	for _, column := range d.Columns {
-		if column.ID == id {
-			return column.Name
-		}
-	}
-	return fmt.Sprintf("#%d", id)
-}
-
 func columns(d change.Definition, image change.Image) map[string]*string {
 	if image == nil {
 		return nil
 	}
 	values := map[change.ColumnID]*string{}
-	for id, text := range d.Values(image) {
+	for id, text := range image.Columns() {
 		values[id] = new(string(text))
 	}
 	row := make(map[string]*string, len(d.Columns))
@@ -74,7 +55,7 @@ func columns(d change.Definition, image change.Image) map[string]*string {
 		delete(values, column.ID)
 	}
 	for id, value := range values {
-		row[columnName(d, id)] = value
+		row[fmt.Sprintf("#%d", id)] = value
 	}
 	return row
 }

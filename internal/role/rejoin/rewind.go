@@ -4,8 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
-	"time"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -14,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // mismatch says how the node differs from its twin at the base.
@@ -44,31 +42,7 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 	} else if err != nil {
 		return err
 	}
-	if err := f.quarantineProvisional(ctx, base); err != nil {
-		return err
-	}
 	return f.moveTo(ctx, stageStart, "")
-}
-
-// quarantineProvisional keeps the node from being promoted or read until the rows of its provisional tables have been compared with
-// its twin's. Their digests could prove only their counts.
-func (f *follower) quarantineProvisional(ctx context.Context, base history.State) error {
-	var tables []store.DamagedTable
-	statements := f.term.Statements()
-	for _, id := range base.ProvisionalTables() {
-		d := base.Definitions[id]
-		tables = append(tables, store.DamagedTable{Node: f.Server.Node, Shard: d.Schema, Table: d.Name, Found: time.Now(), Unproved: true})
-		statements.Queue(`
-			INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name) VALUES ($1, $2, $3, 'either', $4, $5)
-			ON CONFLICT (table_id, damaged) DO UPDATE SET reign = excluded.reign`, int64(id), int64(f.role.Reign), int64(math.MaxInt64), d.Schema, d.Name)
-	}
-	if len(tables) == 0 {
-		return nil
-	}
-	if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
-		return err
-	}
-	return f.Store.SetQuarantine(ctx, f.role.Reign, f.Server.Node, tables)
 }
 
 func (f *follower) compareDefinitions(ctx context.Context, base history.State) error {
@@ -80,7 +54,7 @@ func (f *follower) compareDefinitions(ctx context.Context, base history.State) e
 		if err != nil {
 			return err
 		}
-		if theirs := missing[own.ID]; theirs.String() != own.String() || !theirs.SameColumns(own) {
+		if theirs := missing[own.ID]; theirs.String() != own.String() || !slices.Equal(theirs.Columns, own.Columns) {
 			return mismatch(fmt.Sprintf("%v is not defined as it was at sync point %d", own, f.role.Origin().Number))
 		}
 		delete(missing, own.ID)
@@ -111,13 +85,16 @@ func (f *follower) compareRows(ctx context.Context, base history.State) error {
 			}
 			defer database.Close(conn)
 			for d := range tables {
-				var sum checksum.Sum
+				var sum, want checksum.Sum
 				var delta []byte
 				rows, _ := conn.Query(ctx, `SELECT tidemark.images($1)`, int64(d.ID))
 				if _, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return sum.Apply(delta) }); err != nil {
 					return fmt.Errorf("could not scan %v: %w", d, err)
 				}
-				if !base.Holds(d.ID, &sum) {
+				if theirs := base.Sums[d.ID]; theirs != nil {
+					want = *theirs
+				}
+				if sum != want {
 					return mismatch(fmt.Sprintf("with its log undone, %v still differs from sync point %d", d, f.role.Origin().Number))
 				}
 			}

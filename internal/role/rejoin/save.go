@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 )
 
@@ -173,11 +172,6 @@ func (s *saver) note(lost Change, commit change.Commit) error {
 // addRoleChanges takes the changes to roles that were made from another database, and had not reached the log. They have no
 // commit there, so the report files them under the first moment that was lost.
 func (s *saver) addRoleChanges(ctx context.Context) error {
-	statements := &pgx.Batch{}
-	seed.QueueUnloggedRoleChanges(statements)
-	if err := s.tx.SendBatch(ctx, statements).Close(); err != nil {
-		return err
-	}
 	rows, _ := s.tx.Query(ctx, `WITH taken AS (DELETE FROM tidemark.role_change_notes RETURNING *) SELECT note FROM taken ORDER BY number`)
 	notes, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
 	for i := 0; err == nil && i < len(notes); i++ {

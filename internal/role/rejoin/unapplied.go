@@ -144,9 +144,6 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 	var message []byte
 	skipping := false // the rest of a long row
 	err = frames.Remains(after, func(f *wire.Frame) (err error) {
-		if f.RecordsSize == 0 {
-			return nil
-		}
 		if skipping {
 			skipping = f.Remaining > 0
 			return nil
@@ -158,15 +155,13 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 		if size := int64(len(message)) + int64(f.Remaining); first && size > change.Long {
 			if _, row := change.SplitLong(message, size); row != nil {
 				d := w.contents.Definitions[row.Table]
-				if commit := f.CommitOf(row.Commit, row.Table); commit.Timestamp != 0 {
-					w.add(commit, map[string]any{"op": "unlisted", "schema": d.Schema, "table": d.Name, "bytes": row.Size})
-				}
+				w.add(row.Commit, map[string]any{"op": "unlisted", "schema": d.Schema, "table": d.Name, "bytes": row.Size})
 				message, skipping = nil, f.Remaining > 0
 				return nil
 			}
 		}
 		if f.Remaining == 0 {
-			err = w.addMessage(message, f)
+			err = w.addMessage(message, fleet.Timestamp(f.Low), fleet.Timestamp(f.High))
 			message = message[:0]
 		}
 		return errors.Join(err, ctx.Err())
@@ -175,21 +170,19 @@ func (w *unappliedWriter) writeAll(ctx context.Context, frames *spool.Spool, aft
 	return err
 }
 
-func (w *unappliedWriter) addMessage(message []byte, last *wire.Frame) error {
-	low, high := fleet.Timestamp(last.Low), fleet.Timestamp(last.High)
+func (w *unappliedWriter) addMessage(message []byte, low, high fleet.Timestamp) error {
 	return change.EachRecord(message, func(r *change.Record) error {
-		commit := last.CommitOfRecord(r)
-		switch at := commit.Timestamp; {
+		switch at := r.Commit.Timestamp; {
 		case at < low || at > high:
 		case r.Kind == change.KindRow:
-			w.add(commit, describe(r.Table, w.contents.Definitions[r.Table], r.Row))
+			w.add(r.Commit, describe(r.Table, w.contents.Definitions[r.Table], r.Row))
 		case r.Kind == change.KindSchema:
 			s, err := change.ParseSchemaChange(r.Schema)
 			if err != nil {
 				return err
 			}
 			w.contents.Redefine(s)
-			w.add(commit, Change{Operation: "schema", SQL: s.SQL})
+			w.add(r.Commit, Change{Operation: "schema", SQL: s.SQL})
 		}
 		return nil
 	})

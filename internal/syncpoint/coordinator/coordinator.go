@@ -35,17 +35,12 @@ type Coordinator struct {
 	Keys *identity.Keyring
 	// Config, if it is set, leads to the servers in which the agents at the barrier must be at work.
 	Config *config.Config
-	// Transport, if it is set together with Config, leads to the other coordinators, which may know that etcd has been restored.
-	Transport *transport.Transport
 
 	self  config.Coordinator
 	store *store.Store
 	log   *slog.Logger
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
-
-	mostSecured   highest   // see MostSecured
-	ledgerChecked time.Time // belongs to publish; see checkedHead
 }
 
 // New gives a coordinator that does nothing until Run.
@@ -65,7 +60,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 				if role.Standby != c.self.Cluster || !role.Publishes() {
 					return nil
 				}
-				role.Nodes = role.Covering()
 				return c.publish(ctx, store.Authority{Role: role, Term: term})
 			})
 		})
@@ -78,15 +72,13 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 	if _, err := c.store.LastPoints(ctx, authority.Role); err != nil {
 		return err
 	}
-	head, err := c.checkedHead(ctx, authority)
+	head, err := c.store.HeadUnder(ctx, authority)
 	if err == nil {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
 		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
 		r.now = c.Now
-		r.mostSecured = &c.mostSecured
-		r.secured.raise(c.Secured(authority.Role.Reign))
 		c.round.Store(r)
 		c.last.Store(r)
 		defer c.round.Store(nil)

@@ -33,20 +33,19 @@ const (
 
 // round is one barrier under one authority. All its state belongs to the goroutine in run; others post to it.
 type round struct {
-	ctx         context.Context
-	fail        context.CancelCauseFunc
-	store       *store.Store
-	log         *slog.Logger
-	authority   store.Authority
-	inbox       chan func()
-	onPublish   func(fleet.Marker)
-	onPropose   func(fleet.Marker)
-	now         func() time.Time
-	flowing     chan struct{} // holds a token once the round has published
-	holdings    holdings
-	proposed    atomic.Int64 // the U of tail
-	secured     highest      // watermark that etcd has shown in this reign
-	mostSecured *highest     // the coordinator's
+	ctx       context.Context
+	fail      context.CancelCauseFunc
+	store     *store.Store
+	log       *slog.Logger
+	authority store.Authority
+	inbox     chan func()
+	onPublish func(fleet.Marker)
+	onPropose func(fleet.Marker)
+	now       func() time.Time
+	flowing   chan struct{} // holds a token once the round has published
+	holdings  holdings
+	proposed  atomic.Int64 // the U of tail
+	secured   atomic.Int64 // the watermark in etcd
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
@@ -73,7 +72,6 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
-	r.barrier.Limit(authority.Role.Aim.Through)
 	r.proposed.Store(int64(head.U))
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	return r
@@ -158,7 +156,6 @@ func (r *round) step(event barrier.Event) {
 		role := r.authority.Role
 		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(role.FirstNumber)
 		r.proposed.Store(int64(p.U))
-		r.mostSecured.raise(p.U)
 		r.proposals <- r.tail // it has room for every target
 	}
 }

@@ -11,8 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes. What the caller's credentials do
-// not allow fails with fs.ErrPermission.
+// Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes.
 type Bucket interface {
 	// Put stores an object, unless the key has one already. That is no error.
 	Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error

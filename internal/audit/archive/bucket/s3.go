@@ -57,14 +57,6 @@ func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int
 	if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
-	return markDenied(err)
-}
-
-// markDenied lets callers recognise a refusal as they do a folder's.
-func markDenied(err error) error {
-	if err != nil && minio.ToErrorResponse(err).Code == minio.AccessDenied {
-		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
-	}
 	return err
 }
 
@@ -73,7 +65,7 @@ func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	if err != nil && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
 	}
-	return content, markDenied(err)
+	return content, err
 }
 
 func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
@@ -81,7 +73,7 @@ func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
 	prefix := path.Join(s.prefix, dir) + "/"
 	for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, markDenied(object.Err)
+			return nil, object.Err
 		}
 		entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"), object.Size})
 	}
@@ -90,5 +82,5 @@ func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
 }
 
 func (s s3) Delete(ctx context.Context, key string) error {
-	return markDenied(s.client.RemoveObject(ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{}))
+	return s.client.RemoveObject(ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{})
 }

@@ -9,13 +9,12 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// Table is one table of a sync point.
-type Table struct {
+// OtherTable is a table whose rows do not follow from the record of transfers: one that a migration has made, or has given
+// another column. Its digest is worked out from what the standby gives at D.
+type OtherTable struct {
 	Node, Schema, Name string
-	Shape              [32]byte
-	// Rows is the digest of its rows, worked out from what the standby gives at D. It is nil if they follow from the record
-	// of transfers, as they do unless a migration has made the table or given it another column.
-	Rows *[32]byte
+	Rows               uint64
+	Digest             [32]byte
 }
 
 // pastTable is one line of tidemark.tables_at.
@@ -23,15 +22,21 @@ type pastTable struct {
 	Qualified  string
 	Definition struct {
 		Schema, Name string
-		shape
+		Parents      []string // every ancestor
+		Columns      []pastColumn
 	}
+}
+
+type pastColumn struct {
+	ID   int
+	Name string
 }
 
 // paymentsColumns is how many columns each table of a shard is made with.
 var paymentsColumns = map[string]int{"bounds": 2, "accounts": 3, "ledger": 6}
 
-// readTables gives the tables of one node at D. It reads the rows of those that the snapshot does not have whole.
-func (s *Snapshot) readTables(ctx context.Context, conn *pgx.Conn, node string, d int64) ([]Table, error) {
+// readOthers gives the tables of one node at D, less those that the snapshot has whole.
+func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, d int64) ([]OtherTable, error) {
 	rows, _ := conn.Query(ctx, "SELECT name, definition FROM tidemark.tables_at($1)", d)
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[pastTable])
 	if err != nil {
@@ -41,16 +46,15 @@ func (s *Snapshot) readTables(ctx context.Context, conn *pgx.Conn, node string, 
 	slices.SortFunc(tables, func(a, b pastTable) int { return len(b.Definition.Parents) - len(a.Definition.Parents) })
 	type inherited struct{ table, row string }
 	ofDescendants := map[inherited]int{}
-	var listed []Table
+	var others []OtherTable
 	for _, table := range tables {
 		is := table.Definition
-		slices.SortFunc(is.Columns, func(a, b column) int { return a.ID - b.ID })
 		if len(is.Columns) == paymentsColumns[is.Name] && slices.ContainsFunc(s.Shards, func(shard Shard) bool {
 			return shard.Name == is.Schema && shard.Node == node
 		}) {
-			listed = append(listed, Table{node, is.Schema, is.Name, is.digest(), nil})
 			continue
 		}
+		slices.SortFunc(is.Columns, func(a, b pastColumn) int { return a.ID - b.ID })
 		var sum tableSum
 		var row string
 		rows, _ := conn.Query(ctx, "SELECT tidemark.rows_at($1, $2)::text", table.Qualified, d)
@@ -62,14 +66,24 @@ func (s *Snapshot) readTables(ctx context.Context, conn *pgx.Conn, node string, 
 			for _, parent := range is.Parents {
 				ofDescendants[inherited{parent, row}]++
 			}
-			var values map[string]*string
-			err := json.Unmarshal([]byte(row), &values)
-			sum.addRow(is.shape, values)
+			image, err := imageOf(row, is.Columns)
+			sum.addImage(image)
 			return err
 		}); err != nil {
 			return nil, fmt.Errorf("could not read %s on %s: %w", table.Qualified, node, err)
 		}
-		listed = append(listed, Table{node, is.Schema, is.Name, is.digest(), new(sum.digest())})
+		others = append(others, OtherTable{node, is.Schema, is.Name, sum.rows, sum.digest()})
 	}
-	return listed, nil
+	return others, nil
+}
+
+func imageOf(row string, columns []pastColumn) (image []byte, err error) {
+	var values map[string]*string
+	err = json.Unmarshal([]byte(row), &values)
+	for _, column := range columns {
+		if value := values[column.Name]; value != nil {
+			image = appendValue(image, column.ID, *value)
+		}
+	}
+	return image, err
 }

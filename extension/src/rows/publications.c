@@ -1,8 +1,8 @@
 /*
  * publications.c
- *		Keeps column lists of publications away from tables that cannot be captured.
+ *		Keeps column lists of publications away from replicated tables.
  *
- * Those tables have REPLICA IDENTITY FULL.  PostgreSQL refuses every UPDATE
+ * A replicated table has REPLICA IDENTITY FULL.  PostgreSQL refuses every UPDATE
  * and DELETE of such a table if a publication sends those with a column list, even
  * one that names all the columns.  So whichever of the two would come second is
  * refused instead, and the table's writes never are.
@@ -15,7 +15,6 @@
 #include "tcop/utility.h"
 #include "utils/rel.h"
 
-#include "capture/capture.h"
 #include "rows/registry.h"
 #include "tidemark.h"
 
@@ -25,15 +24,14 @@ void
 tm_check_publications(Oid relid)
 {
 	Relation	rel = table_open(relid, AccessShareLock);
-	PublicationDesc published = {.cols_valid_for_update = true,.cols_valid_for_delete = true};
+	PublicationDesc published;
 
-	if (tm_needs_full_identity(rel))
-		RelationBuildPublicationDesc(rel, &published);
+	RelationBuildPublicationDesc(rel, &published);
 	if (!published.cols_valid_for_update || !published.cols_valid_for_delete)
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot replicate table \"%s\" while a publication has a column list for it", RelationGetRelationName(rel)),
-				 errdetail("Tidemark cannot capture this table's old rows, and so needs REPLICA IDENTITY FULL. With both, PostgreSQL would refuse every UPDATE and DELETE of the table."),
+				 errdetail("Tidemark needs REPLICA IDENTITY FULL, and with both PostgreSQL would refuse every UPDATE and DELETE of the table."),
 				 errhint("Publish the whole table, or only its inserts, and leave out the columns in the consumer."),
 				 errtable(rel)));
 	table_close(rel, AccessShareLock);
