@@ -112,6 +112,38 @@ func TestSchemaEnumLabelAddedAndUsedInOneBatch(t *testing.T) {
 	w.expect(w.reader, "SELECT count(*) FROM s.t WHERE m >= 'm'", "11")
 }
 
+// An index keeps the entries of a batch that was rolled back, and compares them by the type as it was before.
+func TestSchemaBatchThatChangedAnIndexedTypeIsRolledBack(t *testing.T) {
+	const fill = "INSERT INTO t (id, p.a) SELECT i, i % 7 FROM generate_series(1, 900) i"
+	for name, story := range map[string]struct{ before, batch, after string }{
+		"field of a type": {"CREATE TYPE pair AS (a int, b int); CREATE TABLE t (id int, p pair); CREATE INDEX ON t (p)",
+			"ALTER TYPE pair ADD ATTRIBUTE c int;" + fill, fill},
+		"column of a table": {"CREATE TABLE pair (a int, b int); CREATE TABLE t (id int, p pair); CREATE INDEX ON t ((ARRAY[p]))",
+			"ALTER TABLE pair ADD c int;" + fill, fill},
+		"column of a view": {"CREATE VIEW pair AS SELECT 1 a, 2 b; CREATE TABLE t (id int, p pair); CREATE INDEX ON t (p)",
+			"CREATE OR REPLACE VIEW pair AS SELECT 1 a, 2 b, 3 c;" + fill, fill},
+		"dropped field": {"CREATE TYPE pair AS (b int, a int); CREATE TABLE t (id int, p pair); CREATE INDEX ON t (p);" +
+			"INSERT INTO t SELECT i, (i, 900 - i)::pair FROM generate_series(1, 900) i",
+			"ALTER TYPE pair DROP ATTRIBUTE b;" + fill, "INSERT INTO t SELECT i, (i, i)::pair FROM generate_series(1, 900) i"},
+		"label from an expression": {`CREATE TYPE mood AS ENUM ('z'); CREATE TABLE t (id int);
+			CREATE FUNCTION least_mood(int) RETURNS mood IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN enum_first(NULL::s.mood); END';
+			CREATE INDEX ON t (least_mood(id))`,
+			"ALTER TYPE mood ADD VALUE 'new' BEFORE 'z'; COMMIT; INSERT INTO t VALUES (1), (2)", "INSERT INTO t VALUES (3)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startSchemaTwins(t)
+			w.exec(w.admin, "CREATE EXTENSION amcheck")
+			w.replicates(story.before)
+			w.exec(w.app, story.batch)
+			w.read()
+			pgtest.Must(t, w.prepare())
+			w.exec(w.applier, "ROLLBACK PREPARED 'batch'", "SELECT tidemark.take_side('primary', 2)")
+			w.exec(w.applier, "SET search_path = s, public", story.after,
+				"SELECT bt_index_parent_check(indexrelid, true, true) FROM pg_index WHERE indrelid = 't'::regclass")
+		})
+	}
+}
+
 func TestSchemaRandomStatements(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -19,7 +19,7 @@
  * adapt.c		what a statement needs changed to run there
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
- * labels.c		lets a batch use an enum label that it added
+ * retyped.c	lets a batch store values of a type that it has changed
  * former.c		reads a table at a sync point without its row type
  * query.c		calls the helpers that are written in SQL
  *
@@ -202,8 +202,9 @@ extern void tm_trust_foreign_keys(Node *tree);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
 
-/* labels.c */
+/* retyped.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
+extern void tm_allow_new_shape(Oid relid);
 
 /* query.c */
 typedef struct TmArgument

@@ -1,0 +1,160 @@
+/*
+ * retyped.c
+ *		Lets a batch store values of a type that it has changed.
+ *
+ * A batch can be rolled back, and an index keeps the entries of a transaction
+ * that was.  It goes on comparing them, by the type as it was before.  An entry
+ * with an enum label or a field that no longer exists then fails every
+ * comparison, and one that was placed while a field was missing is out of order.
+ * So before a batch stores such a value, the indexes that could take it in are
+ * rebuilt into new files, which a rollback discards.
+ *
+ * That also makes it safe to use a new enum label in the transaction that added
+ * it, which PostgreSQL forbids for this very reason.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "catalog/pg_enum.h"
+#include "mb/pg_wchar.h"
+#include "nodes/nodeFuncs.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+
+#include "rows/image.h"
+#include "schema/schema.h"
+
+/* The enum labels that this transaction added, in UTF-8. */
+static List *new_labels;
+
+/* The OIDs of the row types to which it added a field, or from which it dropped one. */
+static List *reshaped_types;
+
+static bool
+may_hold_new_label(const char *delta, int length)
+{
+	ListCell   *cell;
+
+	foreach(cell, new_labels)
+	{
+		const char *label = lfirst(cell);
+
+		/* An array or a composite value would escape these. */
+		if (strpbrk(label, "\"\\") != NULL || memmem(delta, length, label, strlen(label)) != NULL)
+			return true;
+	}
+	return false;
+}
+
+static bool
+holds_changed_type(Oid type, bool may_be_new_label)
+{
+	ListCell   *cell;
+
+	foreach(cell, tm_types_within(type))
+		if (list_member_oid(reshaped_types, lfirst_oid(cell)) || (may_be_new_label && type_is_enum(lfirst_oid(cell))))
+			return true;
+	return false;
+}
+
+/*
+ * Could the delta leave an entry in this index that a rollback would spoil?  The
+ * index's own descriptor does not tell, since it may name only "anyrange".
+ */
+static bool
+is_at_risk(Relation rel, Oid oid, bool delta_has_label)
+{
+	Relation	index = index_open(oid, AccessShareLock);
+	bool		is_new = index->rd_createSubid != InvalidSubTransactionId ||
+		index->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
+	bool		holds = false;
+	ListCell   *cell;
+
+	for (int i = 0; i < IndexRelationGetNumberOfAttributes(index); i++)
+	{
+		AttrNumber	column = index->rd_index->indkey.values[i];
+
+		if (column > 0)
+			holds |= holds_changed_type(TupleDescAttr(RelationGetDescr(rel), column - 1)->atttypid, delta_has_label);
+	}
+
+	/* An expression can give a label that is nowhere in the row.  The dummies have its type, and call nothing. */
+	foreach(cell, RelationGetDummyIndexExpressions(index))
+		holds |= holds_changed_type(exprType(lfirst(cell)), new_labels != NIL);
+	index_close(index, NoLock);
+	return holds && !is_new;
+}
+
+static void
+before_delta(int64 table_id, const char *delta, int length)
+{
+	ReindexParams options = {0};
+	Relation	rel = tm_open_table(table_id, RowExclusiveLock);
+	bool		has_label = may_hold_new_label(delta, length);
+	ListCell   *cell;
+
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		if (!is_at_risk(rel, lfirst_oid(cell), has_label))
+			continue;
+		XactReadOnly = true;	/* for the index's expressions */
+		tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+		XactReadOnly = false;
+		CommandCounterIncrement();
+	}
+	table_close(rel, NoLock);
+}
+
+static void
+forget_changes(void *arg)
+{
+	new_labels = NIL;
+	reshaped_types = NIL;
+	tm_before_delta = NULL;
+}
+
+static void
+watch_deltas(void)
+{
+	MemoryContextCallback *at_end;
+
+	if (tm_before_delta != NULL)
+		return;
+	at_end = MemoryContextAllocZero(TopTransactionContext, sizeof(MemoryContextCallback));
+	at_end->func = forget_changes;
+	MemoryContextRegisterResetCallback(TopTransactionContext, at_end);
+	tm_before_delta = before_delta;
+}
+
+/* Call this after a label was added or renamed.  A renamed one may be new. */
+void
+tm_allow_new_label(AlterEnumStmt *alter)
+{
+	const char *label = alter->newVal;
+	MemoryContext caller;
+
+	if (alter->oldVal != NULL && new_labels == NIL)
+		return;
+	watch_deltas();
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	new_labels = lappend(new_labels, pstrdup(pg_server_to_any(label, strlen(label), PG_UTF8)));
+	MemoryContextSwitchTo(caller);
+	AtEOXact_Enum();
+}
+
+/* Call this when a composite type, a table or a view gains or loses a column. */
+void
+tm_allow_new_shape(Oid relid)
+{
+	Oid			type = get_rel_type_id(relid);
+	MemoryContext caller;
+
+	watch_deltas();
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	reshaped_types = list_append_unique_oid(reshaped_types, type);
+	MemoryContextSwitchTo(caller);
+}
