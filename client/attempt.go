@@ -127,6 +127,19 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	return nil
 }
 
+// checkLogin refuses a part that an agent would not commit on the home's word. Any role can decide an identifier, so an agent
+// takes the decision of another login for a stranger's, and rolls the part back.
+func (t *attempt) checkLogin(l *leg) error {
+	home := t.home.conn.Conn().PgConn()
+	decider := home.ParameterStatus("session_authorization")
+	owner := l.conn.Conn().PgConn().ParameterStatus("session_authorization")
+	if decider == owner || home.ParameterStatus("is_superuser") == "on" {
+		return nil
+	}
+	return fmt.Errorf("cannot commit across nodes as %q on %s and as %q on %s: use a login of the same name on all nodes",
+		decider, t.home.node.name, owner, l.node.name)
+}
+
 // conclude sends the transaction's last steps, which are for one leg, and then commits.
 //
 // No leg is prepared until all have their locks. A prepared transaction holds back its node's mark, and so every sync
@@ -154,6 +167,9 @@ func (t *attempt) conclude(ctx context.Context, last *leg, steps []step) error {
 
 // prepare sends a leg's last steps, and step 1 with them.
 func (t *attempt) prepare(ctx context.Context, l *leg, steps []step) error {
+	if err := t.checkLogin(l); err != nil {
+		return err
+	}
 	steps = append(steps, prepareAs(t.gid))
 	x, receipt := sendToEnd(ctx, l.conn.Conn(), steps)
 	l.prepared, l.epoch = x.done == len(steps), receipt.epoch

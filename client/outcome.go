@@ -37,8 +37,8 @@ var errFenced = errors.New("the server is fenced")
 // Receipt is returned with an error too.
 type Receipt struct {
 	Outcome Outcome
-	// Timestamp is set if the transaction was committed and wrote something. It is in every sync point whose U is at or
-	// above it.
+	// Timestamp is set if the transaction was committed and tried to write, even if it changed no row. It is in every sync
+	// point whose U is at or above it.
 	Timestamp Timestamp
 	// Node, Server and Cluster say where the commit was sent, or would have been.
 	Node, Server, Cluster string

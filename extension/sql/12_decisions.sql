@@ -1,14 +1,16 @@
 
 -- Transactions across nodes: see src/commit/decision.c and prepared.c.
 
--- A row without a timestamp is a refusal. Refusals are rare and are kept for good, because nothing bounds how late a
--- paused client may try to commit.
+-- A row without a timestamp is a refusal. A row that a resolver has read is kept for good, whether it is a refusal or a
+-- stranger's commit: the resolver may have rolled a part back, and nothing bounds how late a paused client may try to commit.
 CREATE TABLE tidemark.decisions (
-    gid     text COLLATE "C" PRIMARY KEY,
-    ts      bigint,
-    decider text -- the role that committed, unless it was a superuser
+    gid      text COLLATE "C" PRIMARY KEY,
+    ts       bigint,
+    after    bigint, -- what the client passed to decide()
+    deciders text[], -- the login that committed and its current role, unless either was a superuser
+    expires  bigint  -- the same as ts, until a resolver has read the row; then NULL
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
-CREATE INDEX ON tidemark.decisions (ts);
+CREATE INDEX ON tidemark.decisions (expires);
 
 CREATE FUNCTION tidemark.decide(gid text, after bigint, epoch bigint DEFAULT NULL) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_decide';
@@ -27,23 +29,20 @@ BEGIN
         RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server is not enrolled', HINT = 'Run "tidemark init".';
     END IF;
     INSERT INTO tidemark.decisions AS d VALUES (gid, NULL)
-        ON CONFLICT ON CONSTRAINT decisions_pkey DO UPDATE SET ts = d.ts
+        ON CONFLICT ON CONSTRAINT decisions_pkey DO UPDATE SET expires = NULL
         RETURNING d.ts INTO decided;
     RETURN decided;
 END $$;
 
--- It is volatile, so that it sees the decision that resolve() has just waited for in the same statement.
-CREATE FUNCTION tidemark.decider(gid text) RETURNS text
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN (SELECT d.decider FROM tidemark.decisions d WHERE d.gid = decider.gid);
-END $$;
+-- On a participant: has the client asked to commit gid at ts, and been told that this is too early?
+CREATE FUNCTION tidemark.asked_too_early(gid text, ts bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_asked_too_early';
 
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off SET enable_bitmapscan = off AS $$
-    DELETE FROM tidemark.decisions WHERE ts <= through;
+    DELETE FROM tidemark.decisions WHERE expires <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.decider, tidemark.forget_decisions FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.asked_too_early, tidemark.forget_decisions FROM PUBLIC;

@@ -19,12 +19,12 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION tidemark.require_login FROM PUBLIC;
 
-CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT decider text)
+CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT after bigint, OUT deciders text[])
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM tidemark.require_login('tidemark_peer');
     ts := tidemark.resolve(gid);
-    decider := tidemark.decider(gid);
+    SELECT d.after, d.deciders INTO after, deciders FROM tidemark.decisions d WHERE d.gid = peer_resolve.gid;
 END $$;
 
 CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS SETOF tidemark.decisions

@@ -91,7 +91,7 @@ func zombie(ctx context.Context, r *Run) error {
 			batch.Queue(probeWrite)
 			batch.Queue(probeWrite)
 			return conn.SendBatch(ctx, batch).Close()
-		}})
+		}, isFenced})
 	}
 	running, err := connect(false, "")
 	if err != nil {
@@ -116,7 +116,11 @@ func zombie(ctx context.Context, r *Run) error {
 		return err
 	}
 	frozen := time.Now()
-	afterwards = append(afterwards, statement(ctx, "a prepared transaction", prepared, fmt.Sprintf("COMMIT PREPARED 'tidemark:n1:early@%d'", frozen.UnixMicro())))
+	finish := statement(ctx, "a prepared transaction", prepared, fmt.Sprintf("COMMIT PREPARED 'tidemark:n1:early@%d'", frozen.UnixMicro()))
+	finish.isRefusal = func(e *pgconn.PgError) bool {
+		return e.Code == "55000" && strings.Contains(e.Detail, "this server is fenced")
+	}
+	afterwards = append(afterwards, finish)
 	pending := []func() error{procedure}
 	for _, a := range during {
 		pending = append(pending, a.start())
@@ -173,13 +177,17 @@ func (r *Run) afterZombie(ctx context.Context, failover handed, old string, froz
 type attempt struct {
 	name  string
 	write func() error
+	// isRefusal knows the fence's answer. To the last step of a transaction across nodes, that must not say to try again.
+	isRefusal func(*pgconn.PgError) bool
 }
+
+func isFenced(e *pgconn.PgError) bool { return e.Code == "25006" }
 
 func statement(ctx context.Context, name string, conn *pgx.Conn, sql string) attempt {
 	return attempt{name, func() error {
 		_, err := conn.Exec(ctx, sql)
 		return err
-	}}
+	}, isFenced}
 }
 
 // start sends the write, and gives a function that waits for it to be refused by the fence or cut off.
@@ -189,7 +197,7 @@ func (a attempt) start() func() error {
 	return func() error {
 		select {
 		case err := <-done:
-			if refusal, answered := errors.AsType[*pgconn.PgError](err); err == nil || answered && refusal.Code != "25006" {
+			if refusal, answered := errors.AsType[*pgconn.PgError](err); err == nil || answered && !a.isRefusal(refusal) {
 				return fmt.Errorf("the fence did not stop %s: %v", a.name, err)
 			}
 			return nil

@@ -253,6 +253,7 @@ extern void tm_nextval_forget(void);
 
 /* stamp.c */
 extern void tm_stamp_init(void);
+extern void tm_forget_last_commit(void);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
 extern int64 tm_flights_floor(int64 limit);
@@ -274,7 +275,8 @@ extern Size tm_prepared_size(void);
 extern void tm_prepared_attach(void *memory, bool found);
 extern int	tm_gid_home_length(const char *gid);
 extern void tm_prepared_load(void);
-extern void tm_prepared_name(const char *gid);
+extern void tm_prepared_note_statement(const TransactionStmt *statement);
+extern void tm_prepared_check_replica(const TransactionStmt *statement);
 extern void tm_prepared_before_prepare(int64 floor);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);

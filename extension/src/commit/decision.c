@@ -7,25 +7,35 @@
  * commit's row holds its timestamp, and so is written at the last moment.
  *
  * Any role can read a gid in pg_prepared_xacts, and we cannot know here whose
- * it is.  So the row also names the role that decided, and a resolver commits
- * only that role's prepared transactions on its word.
+ * it is.  So the row also names the login that decided, and its current role.  On
+ * their word a resolver commits only a transaction that one of them could have
+ * committed by hand.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "catalog/indexing.h"
+#include "catalog/pg_type.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
 #include "commit/commit.h"
 
+/* The columns of tidemark.decisions, from 0. */
+enum
+{
+	DECISIONS_GID, DECISIONS_TS, DECISIONS_AFTER, DECISIONS_DECIDERS, DECISIONS_EXPIRES, DECISIONS_NATTS
+};
+
 static struct
 {
 	char		gid[GIDSIZE];	/* empty if there is none */
+	int64		after;			/* the highest that the client has passed */
 	Oid			table;
 	SubTransactionId made_in;
 }			decision;
@@ -81,8 +91,10 @@ tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch)
 	{
 		decision.table = tm_own_table("decisions");
 		decision.made_in = GetCurrentSubTransactionId();
+		decision.after = after;
 		strlcpy(decision.gid, gid, GIDSIZE);
 	}
+	decision.after = Max(decision.after, after);
 }
 
 /* Not strict: a NULL that did nothing would let the home commit alone. */
@@ -111,19 +123,24 @@ void
 tm_decision_write(int64 ts)
 {
 	MemoryContext context = CurrentMemoryContext;
-	Datum		values[3];
-	bool		nulls[3] = {false, false, false};
+	Datum		values[DECISIONS_NATTS];
+	bool		nulls[DECISIONS_NATTS] = {0};
+	Datum		deciders[2];
 	int			lock_timeout = LockTimeout;
 	Relation	volatile table = NULL;
 
 	if (!tm_decision_pending())
 		return;
 	Assert(ts > 0 && TransactionIdIsValid(GetTopTransactionIdIfAny()));
-	values[0] = CStringGetTextDatum(decision.gid);
-	values[1] = Int64GetDatum(ts);
+	values[DECISIONS_GID] = CStringGetTextDatum(decision.gid);
+	values[DECISIONS_TS] = Int64GetDatum(ts);
+	values[DECISIONS_AFTER] = Int64GetDatum(decision.after);
+	deciders[0] = CStringGetTextDatum(GetUserNameFromId(GetAuthenticatedUserId(), false));
+	deciders[1] = CStringGetTextDatum(GetUserNameFromId(GetUserId(), false));
+	values[DECISIONS_DECIDERS] = PointerGetDatum(construct_array(deciders, lengthof(deciders), TEXTOID, -1, false, TYPALIGN_INT));
 	/* As with COMMIT PREPARED, a superuser may speak for anyone. */
-	nulls[2] = superuser();
-	values[2] = CStringGetTextDatum(GetUserNameFromId(GetUserId(), false));
+	nulls[DECISIONS_DECIDERS] = superuser() || superuser_arg(GetAuthenticatedUserId());
+	values[DECISIONS_EXPIRES] = Int64GetDatum(ts);
 	PG_TRY();
 	{
 		/* This commit is in flight, so every sync point waits with it. */

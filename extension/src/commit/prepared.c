@@ -13,14 +13,23 @@
  *
  * A prepared transaction outside the protocol (our own, or one from before the
  * enrolment) has no floor.  It gets a fresh timestamp when it commits.
+ *
+ * A client must hear of success only if every part commits, and of failure only
+ * if none does.  So a PREPARE that succeeds has always prepared something that
+ * an agent can finish, and no error of COMMIT PREPARED says to try again.
  */
 #include "postgres.h"
 
 #include "access/twophase.h"
+#include "access/xlog.h"
 #include "executor/spi.h"
+#include "fmgr.h"
+#include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "storage/lock.h"
 #include "storage/procarray.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
 
 #include "commit/commit.h"
 
@@ -31,7 +40,9 @@ typedef struct Participant
 	TransactionId xid;			/* invalid if the entry is free */
 	bool		prepared;		/* false until PREPARE has succeeded */
 	bool		claimed;		/* a backend is finishing it */
+	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
+	int64		too_early;		/* a timestamp that its client was refused, or 0 */
 	char		gid[GIDSIZE];
 } Participant;
 
@@ -46,6 +57,8 @@ static Participants *participants;
 
 static char preparing_gid[GIDSIZE];
 static Participant *mine;		/* that this backend is preparing or finishing */
+static bool block_begun;		/* by a BEGIN, and not by a message of several statements */
+static Oid	finisher;			/* the role to go back to, while we act as the owner */
 
 /* Each backend may hold an entry for which PostgreSQL has no room, or no more use. */
 static int
@@ -83,7 +96,7 @@ tm_gid_home_length(const char *gid)
 }
 
 static Participant *
-add_participant(const char *gid, TransactionId xid, int64 floor, bool prepared)
+add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool prepared)
 {
 	Participant *entry = participants->entries;
 
@@ -94,7 +107,7 @@ add_participant(const char *gid, TransactionId xid, int64 floor, bool prepared)
 	if (entry == participants->entries + capacity())
 		elog(ERROR, "Tidemark's table of prepared transactions is full");
 	participants->used = Max(participants->used, entry - participants->entries + 1);
-	*entry = (Participant) {.xid = xid,.prepared = prepared,.floor = floor};
+	*entry = (Participant) {.xid = xid,.prepared = prepared,.owner = owner,.floor = floor};
 	strlcpy(entry->gid, gid, GIDSIZE);
 	LWLockRelease(tm_shared->prepared_lock);
 	return entry;
@@ -123,11 +136,11 @@ void
 tm_prepared_load(void)
 {
 	const char *query =
-		"SELECT p.gid, p.transaction, coalesce(l.classid::int8 << 32 | l.objid::int8, 0)"
-		"  FROM pg_prepared_xacts p LEFT JOIN pg_locks l"
+		"SELECT p.gid, p.transaction, coalesce(l.classid::int8 << 32 | l.objid::int8, 0), p.ownerid"
+		"  FROM pg_prepared_xact() p LEFT JOIN pg_locks l"
 		"    ON l.locktype = 'userlock' AND l.objsubid = " CppAsString2(FLOOR_LOCK_CLASS)
 		"   AND l.database::text = p.transaction::text"
-		" WHERE p.database = current_database()";
+		" WHERE p.dbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
 
 	participants->used = 0;
 	SPI_connect();
@@ -142,16 +155,72 @@ tm_prepared_load(void)
 
 		if (tm_gid_home_length(gid) > 0)
 			add_participant(gid, DatumGetTransactionId(SPI_getbinval(row, columns, 2, &isnull)),
+							DatumGetObjectId(SPI_getbinval(row, columns, 4, &isnull)),
 							DatumGetInt64(SPI_getbinval(row, columns, 3, &isnull)), true);
 	}
 	SPI_finish();
 }
 
-/* The callback before PREPARE is not told the gid. */
-void
-tm_prepared_name(const char *gid)
+/*
+ * PostgreSQL lets PREPARE succeed when there is no work to prepare: it rolls a
+ * failed transaction back, and outside a transaction it only warns.  The client
+ * would go on to commit the home alone.
+ */
+static void
+require_work(const char *gid)
 {
-	strlcpy(preparing_gid, gid, GIDSIZE);
+	if (IsAbortedTransactionBlockState())
+		ereport(ERROR,
+				(errcode(ERRCODE_IN_FAILED_SQL_TRANSACTION),
+				 errmsg("cannot prepare \"%s\": an earlier statement of the transaction has failed", gid),
+				 errhint("Roll the transaction back on every node.")));
+	if (!IsTransactionBlock() || (!block_begun && !TransactionIdIsValid(GetTopTransactionIdIfAny())))
+		ereport(ERROR,
+				(errcode(ERRCODE_NO_ACTIVE_SQL_TRANSACTION),
+				 errmsg("cannot prepare \"%s\": there is no transaction in progress", gid),
+				 errhint("Roll the transaction back on every node.")));
+}
+
+/* Before each statement that controls a transaction.  The callback before PREPARE is not told the gid. */
+void
+tm_prepared_note_statement(const TransactionStmt *statement)
+{
+	switch (statement->kind)
+	{
+		case TRANS_STMT_BEGIN:
+		case TRANS_STMT_START:
+			block_begun = true;
+			break;
+		case TRANS_STMT_COMMIT:
+		case TRANS_STMT_ROLLBACK:
+			block_begun = statement->chain;
+			break;
+		case TRANS_STMT_PREPARE:
+			if (tm_gid_home_length(statement->gid) > 0)
+				require_work(statement->gid);
+			strlcpy(preparing_gid, statement->gid, GIDSIZE);
+			block_begun = false;
+			break;
+		default:
+			break;
+	}
+}
+
+/*
+ * Agents read and send identifiers in UTF-8, and the home may store them so.
+ * One that did not survive that could never be resolved.  The conversions raise
+ * an error for a character that has no equivalent.
+ */
+static void
+require_portable(const char *gid)
+{
+	const char *utf8 = pg_server_to_any(gid, strlen(gid), PG_UTF8);
+
+	if (strlen(utf8) >= GIDSIZE || strcmp(pg_any_to_server(utf8, strlen(utf8), PG_UTF8), gid) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot prepare a transaction whose identifier is too long, or another, in UTF-8"),
+				 errhint("Use fewer than %d characters of ASCII.", GIDSIZE)));
 }
 
 /* The caller's flight holds marks back until the entry does. */
@@ -172,17 +241,20 @@ tm_prepared_before_prepare(int64 floor)
 				 errhint("Name it \"tidemark:<home node>:<anything unique, without @>\", and commit the home with tidemark.decide().")));
 	}
 
+	require_portable(preparing_gid);
+
 	Assert(mine == NULL && floor > tm_get(&tm_shared->resolved));
 	SET_LOCKTAG_ADVISORY(tag, xid, (uint32) (floor >> 32), (uint32) floor, FLOOR_LOCK_CLASS);
 	tag.locktag_type = LOCKTAG_USERLOCK;
 	(void) LockAcquire(&tag, ShareLock, false, false);
-	mine = add_participant(preparing_gid, xid, floor, false);
+	mine = add_participant(preparing_gid, xid, GetUserId(), floor, false);
 }
 
 void
 tm_prepared_after_transaction(bool prepared)
 {
 	preparing_gid[0] = '\0';
+	finisher = InvalidOid;		/* an abort has restored the role */
 	/* We still hold a claim only if the statement failed, perhaps after it had done its work. */
 	if (mine != NULL)
 		release_mine(mine->claimed ? TransactionIdIsInProgress(mine->xid) : prepared);
@@ -220,7 +292,8 @@ claim(const char *gid)
 	if (mine == NULL)
 		ereport(ERROR,
 				(errcode(ERRCODE_UNDEFINED_OBJECT),
-				 errmsg("there is no prepared transaction \"%s\"", gid)));
+				 errmsg("there is no prepared transaction \"%s\"", gid),
+				 errhint("An agent may have finished it. If its home has committed, do not run it again.")));
 }
 
 /* Splits "<gid>@<timestamp>".  Anything else is returned whole, with a timestamp of 0. */
@@ -241,6 +314,81 @@ split_timestamp(char *text, int64 *ts)
 	return gid;
 }
 
+/*
+ * The home has committed by the time that a client commits a part.  The fence's
+ * SQLSTATE would tell that client to run the whole transaction again.
+ */
+static void
+leave_to_agent(const char *gid, const char *why)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+			 errmsg("cannot finish prepared transaction \"%s\" on this server now", gid),
+			 errdetail_internal("%s", why),
+			 errhint("Do not run it again. Its home's commit has decided it, and an agent finishes this part, or already has.")));
+}
+
+/* PostgreSQL refuses COMMIT PREPARED on a replica with the fence's SQLSTATE. */
+void
+tm_prepared_check_replica(const TransactionStmt *statement)
+{
+	int64		ts;
+
+	if (statement->kind == TRANS_STMT_COMMIT_PREPARED && RecoveryInProgress() &&
+		tm_gid_home_length(split_timestamp(statement->gid, &ts)) > 0)
+		leave_to_agent(statement->gid, "This server is a replica.");
+}
+
+static void
+begin_commit(const char *gid, int64 ts)
+{
+	MemoryContext context = CurrentMemoryContext;
+
+	PG_TRY();
+	{
+		tm_finish_begin(true, ts);
+	}
+	PG_CATCH();
+	{
+		ErrorData  *fence;
+
+		if (ts == 0 || geterrcode() != ERRCODE_READ_ONLY_SQL_TRANSACTION)
+			PG_RE_THROW();
+		MemoryContextSwitchTo(context);
+		fence = CopyErrorData();
+		FlushErrorState();
+		leave_to_agent(gid, psprintf("The fence says: %s. %s", fence->message, fence->detail ? fence->detail : ""));
+	}
+	PG_END_TRY();
+}
+
+static void
+switch_role(Oid role)
+{
+	Oid			user;
+	int			security;
+
+	GetUserIdAndSecContext(&user, &security);
+	SetUserIdAndSecContext(role, security);
+}
+
+/*
+ * PostgreSQL lets only the owner finish a prepared transaction, and the owner's
+ * role is gone if SET LOCAL ROLE gave it.  A login that could take that role
+ * again is spared doing so.  Says whether the caller may finish it.
+ */
+static bool
+act_as_owner(void)
+{
+	if (GetUserId() == mine->owner || superuser())
+		return true;
+	if (!is_member_of_role(GetAuthenticatedUserId(), mine->owner))
+		return false;
+	finisher = GetUserId();
+	switch_role(mine->owner);
+	return true;
+}
+
 /* Before COMMIT PREPARED or ROLLBACK PREPARED.  Returns the statement that PostgreSQL is to run. */
 PlannedStmt *
 tm_prepared_begin_finish(PlannedStmt *planned)
@@ -254,12 +402,20 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 	committing = statement->kind == TRANS_STMT_COMMIT_PREPARED;
 	PreventInTransactionBlock(true, committing ? "COMMIT PREPARED" : "ROLLBACK PREPARED");
 	if (committing)
+	{
 		statement->gid = split_timestamp(statement->gid, &ts);
-
-	tm_finish_begin(committing, ts);
+		begin_commit(statement->gid, ts);
+	}
+	else
+		tm_finish_begin(false, 0);
 	if (tm_gid_home_length(statement->gid) == 0)
 		return planned;
 	claim(statement->gid);
+	if (!act_as_owner())
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("permission denied to finish prepared transaction \"%s\"", statement->gid),
+				 errhint("Log in as the role that prepared it, or as a member of that role.")));
 
 	/* An operator's own session may leave the timestamp out, to end what a client got wrong. */
 	if (committing && ts == 0 && !tm_internal)
@@ -268,11 +424,19 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 				 errmsg("cannot commit \"%s\" without its timestamp", statement->gid),
 				 errhint("Use COMMIT PREPARED '%s@<the home's tidemark.last_commit_ts()>'.", statement->gid)));
 	if (ts != 0 && ts <= mine->floor)
+	{
+		if (!tm_internal)
+		{
+			LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+			mine->too_early = ts;
+			LWLockRelease(tm_shared->prepared_lock);
+		}
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot commit \"%s\" at " INT64_FORMAT, statement->gid, ts),
 				 errdetail("It was prepared at " INT64_FORMAT ", and must commit after that.", mine->floor),
 				 errhint("Read tidemark.clock() after each PREPARE, and pass the highest to tidemark.decide().")));
+	}
 	/* The floor has kept marks below this timestamp. */
 	Assert(ts == 0 || mine->floor == 0 || ts > tm_get(&tm_shared->resolved));
 	return planned;
@@ -281,8 +445,30 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 void
 tm_prepared_end_finish(void)
 {
+	if (OidIsValid(finisher))
+		switch_role(finisher);
 	release_mine(false);
 	tm_finish_end();
+}
+
+/* Has the client of this prepared transaction asked to commit it at this timestamp, which is below its floor? */
+PG_FUNCTION_INFO_V1(tm_asked_too_early);
+Datum
+tm_asked_too_early(PG_FUNCTION_ARGS)
+{
+	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
+	bool		asked = false;
+
+	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
+	for (int i = 0; i < participants->used; i++)
+	{
+		Participant *entry = &participants->entries[i];
+
+		if (TransactionIdIsValid(entry->xid) && strcmp(entry->gid, gid) == 0 && entry->too_early == PG_GETARG_INT64(1))
+			asked = true;
+	}
+	LWLockRelease(tm_shared->prepared_lock);
+	PG_RETURN_BOOL(asked);
 }
 
 /* The highest timestamp, up to "limit", that is below every prepared transaction. */

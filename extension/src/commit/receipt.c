@@ -70,6 +70,11 @@ tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments)
 	if (arguments == NULL || arguments->numParams == 0 || arguments->paramFetch != NULL ||
 		(kind != TRANS_STMT_COMMIT && kind != TRANS_STMT_PREPARE))
 		return;
+	if (IsAbortedTransactionBlockState())
+		ereport(ERROR,
+				(errcode(ERRCODE_IN_FAILED_SQL_TRANSACTION),
+				 errmsg("cannot end the transaction in this way: an earlier statement of it has failed"),
+				 errhint("Roll it back.")));
 	tm_node_require();
 	take_arguments(kind, arguments);
 	receipt.clock = tm_clock_visible();

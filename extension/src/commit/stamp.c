@@ -243,13 +243,17 @@ before_commit(void)
 	if (need == TM_NEED_NOTHING && tm_is_stalled())
 		local = true;
 
-	ts = take_off(xid, need, has_xid && !local);
+	/*
+	 * A write that changed nothing is given a timestamp too.  It has told its
+	 * client that a row is there, and a sync point at that timestamp has the row.
+	 */
+	ts = take_off(xid, need, !local);
+	if (!local)
+		commit.ts = ts;
 	if (has_xid)
 	{
 		tm_decision_write(ts);
 		stamp(ts);
-		if (!local)
-			commit.ts = ts;
 	}
 	if (need == TM_NEED_OPEN)
 		tm_order_begin();
@@ -440,6 +444,17 @@ tm_require_durable(PG_FUNCTION_ARGS)
 		tm_fence_check(need_required);
 	}
 	PG_RETURN_VOID();
+}
+
+/*
+ * Before COMMIT.  If that only ends a read, or a transaction that has failed, it
+ * must not seem to have the timestamp of the connection's previous commit.  Behind
+ * a pooler that one is another client's.
+ */
+void
+tm_forget_last_commit(void)
+{
+	last_commit_ts = 0;
 }
 
 PG_FUNCTION_INFO_V1(tm_last_commit_ts);

@@ -285,8 +285,10 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_receipt_ask(statement->kind, context == PROCESS_UTILITY_TOPLEVEL ? params : NULL);
 		if (statement->chain)
 			lift_read_only();
-		if (statement->kind == TRANS_STMT_PREPARE)
-			tm_prepared_name(statement->gid);
+		if (statement->kind == TRANS_STMT_COMMIT && IsTransactionBlock())
+			tm_forget_last_commit();
+		tm_prepared_note_statement(statement);
+		tm_prepared_check_replica(statement);
 		finishing = (statement->kind == TRANS_STMT_COMMIT_PREPARED ||
 					 statement->kind == TRANS_STMT_ROLLBACK_PREPARED) && applies();
 		if (finishing)

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 // stepDown puts the server on the standby side of the reign, with the first stage that it needs.
@@ -72,10 +73,13 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (string, er
 	if incumbent.Ceiling > o.Vouched && !f.consent.Discard {
 		return "", f.unreported(fmt.Sprintf("its disk is %v older than the one that it last showed", incumbent.Ceiling.Sub(o.Vouched)))
 	}
+	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
+		return f.Store.Leader(ctx, f.Server.Cluster, node)
+	}
 	return stageSave, reign.Await(ctx, func() (drained bool, err error) {
 		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
 		// been told of success, so the report must have them.
-		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), f.consent.Discard, f.Log); err != nil {
+		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), admitted, f.consent.Discard, f.Log); err != nil {
 			return false, err
 		}
 		err = f.conn.QueryRow(ctx, `SELECT tidemark.drain($1) IS NOT NULL`, int64(ended)).Scan(&drained)

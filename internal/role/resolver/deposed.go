@@ -2,26 +2,34 @@ package resolver
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
+
+// Admitted gives the leader that etcd has on record for a node of the cluster. Its Term is 0 if there is none.
+type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 
 // FinishDeposed ends every prepared transaction on a server of a former primary, as its home decided.
 //
 // No home there has a lease any more, so none can refuse a transaction, and none needs to: a commit that it does not show
-// by now was never acknowledged. With discard, a transaction whose home does not answer is rolled back.
-func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, discard bool, log *slog.Logger) error {
+// by now was never acknowledged. That holds only for the server that was last admitted as the home's leader, which admitted
+// names. With discard, a transaction whose home does not answer is rolled back.
+func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
 	if err != nil {
 		return err
 	}
 	for _, p := range listed {
-		d, err := lookUp(ctx, cluster, p.GID)
+		d, err := lookUp(ctx, cluster, admitted, p.GID)
 		if err != nil && !discard {
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
 				WithHint(`Start that node. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
@@ -34,22 +42,63 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 }
 
 // lookUp reads a decision without making one. It gives a refusal if there is none, and also beside an error.
-func lookUp(ctx context.Context, cluster config.Cluster, gid string) (decision, error) {
+func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (decision, error) {
 	refusal := decision{GID: gid}
 	name, ours := homeOf(gid)
 	node := cluster.Node(name)
 	if !ours || len(node.Servers) == 0 {
 		return refusal, nil
 	}
-	conn, _, err := database.ConnectLeader(ctx, node.As(database.PeerLogin), "rejoin")
+	conn, err := connectAdmitted(ctx, node, admitted)
 	if err != nil {
 		return refusal, err
 	}
 	defer database.Close(conn)
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, decider FROM tidemark.peer_decision($1)`, gid)
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders FROM tidemark.peer_decision($1)`, gid)
 	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 	if err != nil || len(found) == 0 {
 		return refusal, err
 	}
 	return found[0], nil
+}
+
+// connectAdmitted finds the leader that etcd has on record, or else the newest that has been promoted since. A leader that was
+// replaced may still be running, and lacks the decisions of its successor. Its timeline is the lower one.
+func connectAdmitted(ctx context.Context, node config.Node, admitted Admitted) (*pgx.Conn, error) {
+	leader, err := admitted(ctx, node.Name)
+	if err != nil {
+		return nil, err
+	}
+	var failures []error
+	var best config.Server
+	highest := leader.Timeline
+	for _, server := range node.As(database.PeerLogin).Servers {
+		timeline, err := timelineOf(ctx, server)
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		if timeline == leader.Timeline && server.Name == leader.Server {
+			return database.Connect(ctx, server, "rejoin")
+		}
+		if timeline > highest {
+			best = server
+			highest = timeline
+		}
+	}
+	if highest == leader.Timeline {
+		return nil, errors.Join(fmt.Errorf("the leader of node %q does not answer", node.Name), errors.Join(failures...))
+	}
+	return database.Connect(ctx, best, "rejoin")
+}
+
+// timelineOf fails for a replica.
+func timelineOf(ctx context.Context, server config.Server) (timeline uint32, err error) {
+	conn, err := database.Connect(ctx, server, "rejoin")
+	if err != nil {
+		return 0, err
+	}
+	defer database.Close(conn)
+	err = conn.QueryRow(ctx, `SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint`).Scan(&timeline)
+	return timeline, err
 }

@@ -43,8 +43,8 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 	if !entitled {
 		err := run("ROLLBACK", d.GID)
 		if err == nil {
-			log.Warn("rolled back a prepared transaction that another role had decided", "gid", d.GID, "owner", owner, "decider", *d.Decider,
-				"hint", "If both roles are one client's, its home has committed alone. Give that client one role on all nodes.")
+			log.Warn("rolled back a prepared transaction that another role had decided", "gid", d.GID, "owner", owner, "decider", d.Deciders[0],
+				"hint", "If both roles are one client's, its home has committed alone. Give that client one login on all nodes.")
 		}
 		return err
 	}
@@ -58,6 +58,18 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 	if database.ServerError(err).Code != tooEarly {
 		return err
 	}
+	own, err := isOwnDecision(ctx, local, d)
+	if err != nil {
+		return err
+	}
+	if !own {
+		err := run("ROLLBACK", d.GID)
+		if err == nil {
+			log.Warn("rolled back a prepared transaction whose identifier had been decided before it was prepared", "gid", d.GID,
+				"hint", "Give each attempt at a transaction an identifier of its own, and pass this node's clock to tidemark.decide().")
+		}
+		return err
+	}
 	// Marks may have passed the home's timestamp, so this part needs a new one.
 	err = run("COMMIT", d.GID)
 	if err == nil {
@@ -66,6 +78,23 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 			"hint", "Sync points between the two hold only the home's part. The client must pass this node's clock to tidemark.decide().")
 	}
 	return err
+}
+
+// oldestReading is how far a clock that a client has just read may lie below its home's commit. What is lower still, such as 0,
+// was never a reading.
+const oldestReading = 24 * time.Hour
+
+// isOwnDecision judges a decision whose timestamp is from before the PREPARE of the part that is prepared here.
+//
+// A client that keeps the steps of the protocol never causes one. So it belongs to an earlier transaction with the same
+// identifier, and the home refuses the present one. The exception is a client that has given its home no clock, or a wrong
+// one. The first shows in the decision. The second shows when the client tries to commit this part at that timestamp.
+func isOwnDecision(ctx context.Context, local *pgx.Conn, d decision) (own bool, err error) {
+	if d.After == nil || *d.After < *d.Timestamp-oldestReading.Microseconds() {
+		return true, nil
+	}
+	err = local.QueryRow(ctx, `SELECT tidemark.asked_too_early($1, $2)`, d.GID, *d.Timestamp).Scan(&own)
+	return own, err
 }
 
 // maxLead is how far a home's timestamp may lie beyond the agreed time. It is far more than an honest clock runs ahead.
@@ -84,16 +113,16 @@ func checkLead(ctx context.Context, local *pgx.Conn, decided int64) error {
 		WithHint("Find out why that node's clock is ahead. docs/runbooks/wrong-clock.md says how to go on.")
 }
 
-// checkDecider says whether the role that committed the home may speak for the role that prepared here. Any role can read an
+// checkDecider says whether those who committed the home may speak for the role that prepared here. Any role can read an
 // identifier in pg_prepared_xacts and decide it, and a stranger's word must not commit this part.
 func checkDecider(ctx context.Context, local *pgx.Conn, d decision) (owner string, entitled bool, err error) {
-	if d.Decider == nil {
+	if len(d.Deciders) == 0 {
 		return "", true, nil // a superuser
 	}
 	// A transaction whose role has been dropped has no owner left to protect.
 	err = local.QueryRow(ctx, `
 		SELECT coalesce(p.owner, ''),
-		       p.owner IS NULL OR EXISTS (SELECT FROM pg_roles r WHERE r.rolname = $2 AND pg_has_role(r.oid, p.owner, 'MEMBER'))
-		FROM pg_prepared_xacts p WHERE p.gid = $1`, d.GID, *d.Decider).Scan(&owner, &entitled)
+		       p.owner IS NULL OR EXISTS (SELECT FROM pg_roles r WHERE r.rolname = ANY ($2::text[]) AND pg_has_role(r.oid, p.owner, 'MEMBER'))
+		FROM pg_prepared_xacts p WHERE p.gid = $1`, d.GID, d.Deciders).Scan(&owner, &entitled)
 	return owner, entitled, err
 }

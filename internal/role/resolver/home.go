@@ -14,8 +14,9 @@ import (
 // decision is a home's final word.
 type decision struct {
 	GID       string
-	Timestamp *int64  // nil if it is refused
-	Decider   *string // the role that committed; nil for a superuser
+	Timestamp *int64   // nil if it is refused
+	After     *int64   // the clock that the client passed to the home; nil if it is refused
+	Deciders  []string // the login that committed, and its role at that moment; none for a superuser
 }
 
 // home is the node that decides some transactions.
@@ -71,7 +72,7 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 
 // ask reads to the end of the reply, which comes only once the answers are durable.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, decider FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, gids)
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, gids)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 }
 

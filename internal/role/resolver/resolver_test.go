@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -22,7 +23,7 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 	t.Parallel()
 	start := func(name fleet.NodeName) *pgtest.Server {
 		s := pgtest.Start(t)
-		s.Exec(`CREATE TABLE t (a text); CREATE ROLE app; CREATE ROLE intruder; CREATE ROLE service IN ROLE app; GRANT ALL ON t TO app`)
+		s.Exec(`CREATE TABLE t (a text); CREATE ROLE app LOGIN; CREATE ROLE intruder LOGIN; CREATE ROLE service LOGIN IN ROLE app; GRANT ALL ON t TO app`)
 		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, name)
 		s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
 		cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Servers: []config.Server{{Conninfo: s.Conninfo("postgres")}}})
@@ -41,7 +42,8 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 	prepare("stray", "tidemark:nosuch:x")
 	for name, decider := range map[string]string{"superuser!": "postgres", "own!": "app", "member!": "service", "forged": "intruder"} {
 		prepare(name, "tidemark:n1:"+name)
-		home.Exec(fmt.Sprintf(`SET ROLE %s; SELECT tidemark.decide('tidemark:n1:%s', %d)`, decider, name, clock()))
+		_, err := home.Connect(decider).Exec(t.Context(), `SELECT tidemark.decide($1, $2)`, "tidemark:n1:"+name, clock())
+		pgtest.Must(t, err)
 	}
 	var early int64
 	decider := home.Connect("postgres")
@@ -52,6 +54,8 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 	prepare("early!", "tidemark:n1:early")
 	return cluster, local, home
 }
+
+func noRecord(context.Context, fleet.NodeName) (store.Leader, error) { return store.Leader{}, nil }
 
 func expectOutcomes(t *testing.T, local *pgtest.Server) {
 	conn := local.Connect("postgres")
@@ -87,7 +91,7 @@ func TestAFormerPrimaryEndsThemLikewise(t *testing.T) {
 	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()))
 	expectOutcomes(t, local)
 }
 
@@ -98,7 +102,7 @@ func TestAHomeCannotMoveTheClockOfAnotherNode(t *testing.T) {
 	conn, err := database.Connect(t.Context(), cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
 	defer database.Close(conn)
-	if err := resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()); !problem.Has(err, problem.Refused) {
+	if err := resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()); !problem.Has(err, problem.Refused) {
 		t.Errorf("a decision that is a day ahead gave %v", err)
 	}
 	var ahead bool
@@ -108,6 +112,6 @@ func TestAHomeCannotMoveTheClockOfAnotherNode(t *testing.T) {
 	}
 
 	local.Exec(`SELECT tidemark.advance_clock(tidemark.clock() + ` + day + `)`) // the operator levels the fleet
-	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, false, slog.Default()))
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, cluster, noRecord, false, slog.Default()))
 	expectOutcomes(t, local)
 }
