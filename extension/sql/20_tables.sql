@@ -21,6 +21,27 @@ CREATE TABLE tidemark.regroupings (
     u      bigint NOT NULL
 );
 
+-- On the primary: where each sequence stood when it was restarted or dropped, for as long as the slot is behind that moment.
+-- The C code knows the order of the columns.
+CREATE TABLE tidemark.former_positions (
+    lsn    pg_lsn  NOT NULL,
+    clock  bigint  NOT NULL, -- above the timestamp of every commit that had drawn a value
+    id     bigint  NOT NULL,
+    value  bigint  NOT NULL,
+    called boolean NOT NULL
+);
+CREATE INDEX former_positions_lsn_idx ON tidemark.former_positions (lsn);
+CREATE INDEX former_positions_clock_idx ON tidemark.former_positions (clock);
+
+-- Where the sequences stood when a former primary began to open again in a reign. Each attempt to open skips ahead from these
+-- positions, so attempts that fail do not add up.
+CREATE TABLE tidemark.resumed_positions (
+    reign  bigint  NOT NULL,
+    id     bigint  NOT NULL,
+    value  bigint  NOT NULL,
+    called boolean NOT NULL
+);
+
 CREATE FUNCTION tidemark.untracked() RETURNS SETOF regclass
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_untracked';
 CREATE FUNCTION tidemark.track(regclass) RETURNS bigint
@@ -31,7 +52,7 @@ CREATE FUNCTION tidemark.definitions() RETURNS SETOF jsonb
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_definitions';
 CREATE FUNCTION tidemark.bind(definition jsonb) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_bind';
-CREATE FUNCTION tidemark.sequence_values(only_news boolean DEFAULT false, OUT id bigint, OUT value bigint) RETURNS SETOF record
+CREATE FUNCTION tidemark.sequence_values(only_news boolean DEFAULT false, OUT id bigint, OUT value bigint, OUT called boolean) RETURNS SETOF record
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_sequence_values';
 CREATE FUNCTION tidemark.images(id bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_images';

@@ -32,6 +32,8 @@ _PG_init(void)
 	tm_schema_init();
 	tm_restored_init();
 	tm_commit_init();
+	/* It writes just before a commit, and must be done when the commit takes its timestamp. */
+	tm_former_positions_init();
 	tm_gate_init();
 
 	MarkGUCPrefixReserved("tidemark");

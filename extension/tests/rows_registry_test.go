@@ -53,8 +53,8 @@ func TestRowsSequenceValuesNeverWait(t *testing.T) {
 	s := rowsStart(t, "primary")
 	s.define(`CREATE SEQUENCE unused; CREATE SEQUENCE used; CREATE SEQUENCE moved; CREATE SEQUENCE dropped`)
 	s.run(`SELECT nextval('used'), nextval('used'), setval('moved', 50, false), nextval('dropped')`)
-	const values = `SELECT value FROM tidemark.sequence_values() ORDER BY 1`
-	s.expect("1 2 50", values)
+	const values = `SELECT value || CASE WHEN called THEN '' ELSE '?' END FROM tidemark.sequence_values() ORDER BY value, called`
+	s.expect("1? 1 2 50?", values)
 
 	// After a clean restart the pages are only on disk.
 	s.run(`CHECKPOINT`)
@@ -62,11 +62,11 @@ func TestRowsSequenceValuesNeverWait(t *testing.T) {
 	s.Boot()
 	s.rowsConn = s.internal()
 	migration := s.internal()
-	s.expect("1 2 50", values)
+	s.expect("1? 1 2 50?", values)
 	migration.run(`BEGIN; SELECT nextval('used'); ALTER SEQUENCE used RENAME TO renamed; ALTER SEQUENCE renamed RESTART 70; DROP SEQUENCE dropped`)
-	s.expect("1 3 50", values)
+	s.expect("1? 1 3 50?", values)
 	migration.run(`SELECT nextval('renamed'); COMMIT`)
-	s.expect("50 70", values)
+	s.expect("1? 50? 70", values)
 }
 
 func TestRowsSequenceNewsFollowsASequenceToItsNewFile(t *testing.T) {
@@ -84,6 +84,8 @@ func TestRowsSequenceNewsFollowsASequenceToItsNewFile(t *testing.T) {
 		{`VACUUM FULL pg_class`, "news:"},
 		{`SELECT nextval('a'), nextval('b')`, "news: 51 101"},
 		{`SELECT setval('b', 100)`, "news: 100"},
+		{`SELECT setval('b', 100, false)`, "news: 100"},
+		{`ALTER SEQUENCE a RESTART`, "news: 1"},
 	} {
 		s.run(step[0])
 		sampler.expect(step[1], news)

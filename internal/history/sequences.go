@@ -1,6 +1,8 @@
 package history
 
 import (
+	"maps"
+
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -8,43 +10,121 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
+// SequencePosition is a sequence's last_value and is_called.
+type SequencePosition struct {
+	Value  int64
+	Called bool // Value has been given out. Otherwise it is the next to be.
+}
+
+func positionOf(p *wire.SequencePosition) SequencePosition {
+	return SequencePosition{p.GetValue(), p.GetCalled()}
+}
+
+// CollectPositions reads rows of a sequence's id, last_value and is_called.
+func CollectPositions(rows pgx.Rows) (map[int64]*wire.SequencePosition, error) {
+	positions := map[int64]*wire.SequencePosition{}
+	var id, value int64
+	var called bool
+	_, err := pgx.ForEachRow(rows, []any{&id, &value, &called}, func() error {
+		positions[id] = &wire.SequencePosition{Value: value, Called: called}
+		return nil
+	})
+	return positions, err
+}
+
+// Span holds the furthest of some positions in each direction. Of two with one value, the one that was called is further.
+type Span struct{ Low, High SequencePosition }
+
+func (s Span) with(p SequencePosition) Span {
+	if p.Value < s.Low.Value || p.Value == s.Low.Value && p.Called {
+		s.Low = p
+	}
+	if p.Value > s.High.Value || p.Value == s.High.Value && p.Called {
+		s.High = p
+	}
+	return s
+}
+
 // Range says where a sequence may have stood at a batch.
 //
 // A sample is taken some time after the batch that brings it, and a sequence can go back in between: by RESTART, by
 // setval, or round a cycle. So the newest sample alone could be below ids that the batch's rows hold. All samples together
 // would be safe, but would undo a RESTART for good. A sample is therefore forgotten once a later one lies in the past.
 type Range struct {
-	Low, High int64 // of the samples that are not forgotten
-	Last      int64
+	Span // of the samples that are not forgotten
+	Last SequencePosition
 
-	// The samples from the one that was taken at since, which is 0 if there is none but the copy's.
-	recentLow, recentHigh int64
-	since                 fleet.Timestamp
+	lastTaken fleet.Timestamp // when Last was sampled, or 0 if it is the copy's
+	recent    Span            // of the samples from the one that was taken at since
+	since     fleet.Timestamp // 0 if there is no sample but the copy's
 }
 
 // at forgets what a sample at or below u has superseded.
 func (r Range) at(u fleet.Timestamp) Range {
+	if r.lastTaken != 0 && r.lastTaken <= u {
+		r.recent = Span{r.Last, r.Last}
+	}
 	if r.since != 0 && r.since <= u {
-		r.Low, r.High = r.recentLow, r.recentHigh
+		r.Span = r.recent
 	}
 	return r
 }
 
-// SeeSequence takes in a sample that batch u has brought. taken is the primary's clock after it, or 0 if that is unknown.
-func (c Contents) SeeSequence(id change.TableID, value int64, taken, u fleet.Timestamp) {
-	r, known := c.Sequences[id]
-	if !known {
-		r = Range{Low: value, High: value}
+// see takes in a sample that batch u has brought: the position at the time taken, and those that the sequence had left
+// behind before that by a restart.
+func (r Range) see(last SequencePosition, former []SequencePosition, taken, u fleet.Timestamp) Range {
+	r = r.at(u)
+	r.Last = last
+	r.lastTaken = taken
+	for _, p := range append(former, last) {
+		r.Span = r.with(p)
+		r.recent = r.recent.with(p)
 	}
-	if r = r.at(u); r.since <= u {
-		r.recentLow, r.recentHigh, r.since = value, value, taken
+	if r.since <= u {
+		r.recent = Span{last, last}
+		r.since = taken
 	}
-	r.Low, r.High, r.Last = min(r.Low, value), max(r.High, value), value
-	r.recentLow, r.recentHigh = min(r.recentLow, value), max(r.recentHigh, value)
-	c.Sequences[id] = r
+	return r
 }
 
-// NarrowSequences is for the contents of batch u, before QueueSequences. A sample that was still ahead when it came may
+// SeeSample takes in the sample of a cut that batch u has brought, and lists the sequences in it. A sample whose time is 0,
+// such as the copy's, counts until any later one lies in the past.
+func (c Contents) SeeSample(cut *wire.Cut, u fleet.Timestamp) (ids []change.TableID) {
+	former := map[change.TableID][]SequencePosition{}
+	last := map[change.TableID]SequencePosition{}
+	for _, f := range cut.FormerPositions {
+		id := change.TableID(f.GetId())
+		former[id] = append(former[id], positionOf(f.GetPosition()))
+		// A sequence that the sample lacks has been dropped, or stands where it was last seen.
+		last[id] = positionOf(f.GetPosition())
+		if r, known := c.Sequences[id]; known {
+			last[id] = r.Last
+		}
+	}
+	for id, position := range cut.Sequences {
+		last[change.TableID(id)] = positionOf(position)
+	}
+	for id, position := range last {
+		r, known := c.Sequences[id]
+		if !known {
+			r = Range{Span: Span{position, position}, recent: Span{position, position}}
+		}
+		c.Sequences[id] = r.see(position, former[id], fleet.Timestamp(cut.SampledAt), u)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// ForgetDroppedSequences is for the contents of batch u. A sequence with no definition may be one that is yet to be created,
+// but not if it was sampled at or before u.
+func (c Contents) ForgetDroppedSequences(u fleet.Timestamp) {
+	maps.DeleteFunc(c.Sequences, func(id change.TableID, r Range) bool {
+		_, defined := c.Definitions[id]
+		return !defined && r.lastTaken != 0 && r.lastTaken <= u
+	})
+}
+
+// NarrowSequences is for the contents of batch u, before MoveSequences. A sample that was still ahead when it came may
 // lie in the past by then.
 func (c Contents) NarrowSequences(u fleet.Timestamp) {
 	for id, r := range c.Sequences {
@@ -52,37 +132,31 @@ func (c Contents) NarrowSequences(u fleet.Timestamp) {
 	}
 }
 
+// positions lists the range's positions in the order of a summary's fields.
+func (r *Range) positions() []*SequencePosition {
+	return []*SequencePosition{&r.Low, &r.High, &r.Last, &r.recent.Low, &r.recent.High}
+}
+
 func (r Range) summary(id change.TableID) *wire.SequenceSummary {
-	return &wire.SequenceSummary{
-		Id: int64(id), Low: r.Low, High: r.High,
-		Last: r.High - r.Last, RecentLow: r.High - r.recentLow, RecentHigh: r.High - r.recentHigh, Since: int64(r.since),
+	high := r.High.Value
+	s := &wire.SequenceSummary{
+		Id: int64(id), Low: r.Low.Value, High: high,
+		Last: high - r.Last.Value, RecentLow: high - r.recent.Low.Value, RecentHigh: high - r.recent.High.Value,
+		Since: int64(r.since), LastTaken: int64(r.lastTaken - r.since),
 	}
+	for bit, p := range r.positions() {
+		if !p.Called {
+			s.Uncalled |= 1 << bit
+		}
+	}
+	return s
 }
 
 func rangeOf(s *wire.SequenceSummary) Range {
-	return Range{s.Low, s.High, s.High - s.Last, s.High - s.RecentLow, s.High - s.RecentHigh, fleet.Timestamp(s.Since)}
-}
-
-// QueueSequences moves each sequence beyond its range, and gap values further. It never moves one back, except that a
-// cycle has no back, and goes on from its last sample. The gap takes at most a sixteenth of what a sequence has left, so
-// it cannot use one up.
-func (c Contents) QueueSequences(statements *pgx.Batch, gap int64) {
-	var ids, lows, highs, lasts []int64
-	for id, r := range c.Sequences {
-		ids, lows, highs, lasts = append(ids, int64(id)), append(lows, r.Low), append(highs, r.High), append(lasts, r.Last)
+	r := Range{since: fleet.Timestamp(s.Since), lastTaken: fleet.Timestamp(s.Since + s.LastTaken)}
+	values := []int64{s.Low, s.High, s.High - s.Last, s.High - s.RecentLow, s.High - s.RecentHigh}
+	for bit, p := range r.positions() {
+		*p = SequencePosition{Value: values[bit], Called: s.Uncalled&(1<<bit) == 0}
 	}
-	statements.Queue(`
-		WITH known AS (
-			SELECT t.relid, s.seqincrement::numeric AS step,
-			       CASE WHEN NOT s.seqcycle OR seen.id IS NULL THEN pg_sequence_last_value(t.relid)::numeric END AS own,
-			       CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric AS bound,
-			       least(s.seqmax, greatest(s.seqmin,
-			             coalesce(CASE WHEN s.seqcycle THEN seen.last WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart)))::numeric AS used
-			FROM tidemark.tables t JOIN pg_sequence s ON s.seqrelid = t.relid
-			LEFT JOIN unnest($1::bigint[], $2::bigint[], $3::bigint[], $5::bigint[]) AS seen (id, low, high, last) USING (id)
-			WHERE seen.id IS NOT NULL OR $4::bigint > 0
-		), goals AS (
-			SELECT relid, step, own, used + step * least($4::bigint, div(bound - used, 16 * step)) AS goal FROM known
-		)
-		SELECT setval(relid, goal::bigint) FROM goals WHERE own IS NULL OR (goal - own) * step > 0`, ids, lows, highs, gap, lasts)
+	return r
 }

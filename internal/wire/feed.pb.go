@@ -533,8 +533,10 @@ type Cut struct {
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// For each table that changed since the previous cut: 8 bytes of id, and the checksum.Tag of those changes.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
-	// The sequences that have moved, sampled after the cut's commits.
-	Sequences map[int64]int64 `protobuf:"bytes,3,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The sequences that have moved, sampled after the cut's commits. A stream's first sample has every sequence.
+	Sequences map[int64]*SequencePosition `protobuf:"bytes,5,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Where sequences stood when they were restarted or dropped, since the sample before.
+	FormerPositions []*FormerPosition `protobuf:"bytes,6,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
 	// The node's clock after that sample.
 	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
 	// On the last cut of a frame. It is outside the frame's checksum, being its own.
@@ -587,9 +589,16 @@ func (x *Cut) GetTags() []byte {
 	return nil
 }
 
-func (x *Cut) GetSequences() map[int64]int64 {
+func (x *Cut) GetSequences() map[int64]*SequencePosition {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Cut) GetFormerPositions() []*FormerPosition {
+	if x != nil {
+		return x.FormerPositions
 	}
 	return nil
 }
@@ -608,6 +617,111 @@ func (x *Cut) GetWord() *Word {
 	return nil
 }
 
+// SequencePosition is a sequence's last_value and is_called.
+type SequencePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         int64                  `protobuf:"zigzag64,1,opt,name=value,proto3" json:"value,omitempty"`
+	Called        bool                   `protobuf:"varint,2,opt,name=called,proto3" json:"called,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SequencePosition) Reset() {
+	*x = SequencePosition{}
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SequencePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SequencePosition) ProtoMessage() {}
+
+func (x *SequencePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SequencePosition.ProtoReflect.Descriptor instead.
+func (*SequencePosition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SequencePosition) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *SequencePosition) GetCalled() bool {
+	if x != nil {
+		return x.Called
+	}
+	return false
+}
+
+type FormerPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Position      *SequencePosition      `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPosition) Reset() {
+	*x = FormerPosition{}
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPosition) ProtoMessage() {}
+
+func (x *FormerPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPosition.ProtoReflect.Descriptor instead.
+func (*FormerPosition) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FormerPosition) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FormerPosition) GetPosition() *SequencePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // Word is a primary's agent's signature that its node has sent every commit at or below a timestamp. See package word.
 type Word struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -621,7 +735,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +747,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +760,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Word) GetThrough() int64 {
@@ -710,17 +824,24 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
-	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\x8f\x02\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xfc\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
-	"\tsequences\x18\x03 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12\x1d\n" +
+	"\tsequences\x18\x05 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12F\n" +
+	"\x10former_positions\x18\x06 \x03(\v2\x1b.tidemark.v1.FormerPositionR\x0fformerPositions\x12\x1d\n" +
 	"\n" +
 	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x1a<\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"`\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\x03\x10\x04\"@\n" +
+	"\x10SequencePosition\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x12R\x05value\x12\x16\n" +
+	"\x06called\x18\x02 \x01(\bR\x06called\"[\n" +
+	"\x0eFormerPosition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x129\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\bposition\"`\n" +
 	"\x04Word\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
@@ -740,18 +861,20 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_feed_proto_goTypes = []any{
-	(*ShipRequest)(nil),  // 0: tidemark.v1.ShipRequest
-	(*Twin)(nil),         // 1: tidemark.v1.Twin
-	(*ShipOpen)(nil),     // 2: tidemark.v1.ShipOpen
-	(*Position)(nil),     // 3: tidemark.v1.Position
-	(*Overlap)(nil),      // 4: tidemark.v1.Overlap
-	(*CopySnapshot)(nil), // 5: tidemark.v1.CopySnapshot
-	(*Frame)(nil),        // 6: tidemark.v1.Frame
-	(*Cut)(nil),          // 7: tidemark.v1.Cut
-	(*Word)(nil),         // 8: tidemark.v1.Word
-	nil,                  // 9: tidemark.v1.Cut.SequencesEntry
+	(*ShipRequest)(nil),      // 0: tidemark.v1.ShipRequest
+	(*Twin)(nil),             // 1: tidemark.v1.Twin
+	(*ShipOpen)(nil),         // 2: tidemark.v1.ShipOpen
+	(*Position)(nil),         // 3: tidemark.v1.Position
+	(*Overlap)(nil),          // 4: tidemark.v1.Overlap
+	(*CopySnapshot)(nil),     // 5: tidemark.v1.CopySnapshot
+	(*Frame)(nil),            // 6: tidemark.v1.Frame
+	(*Cut)(nil),              // 7: tidemark.v1.Cut
+	(*SequencePosition)(nil), // 8: tidemark.v1.SequencePosition
+	(*FormerPosition)(nil),   // 9: tidemark.v1.FormerPosition
+	(*Word)(nil),             // 10: tidemark.v1.Word
+	nil,                      // 11: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
@@ -761,15 +884,18 @@ var file_internal_wire_feed_proto_depIdxs = []int32{
 	5,  // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
 	7,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
 	3,  // 6: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	9,  // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	8,  // 8: tidemark.v1.Cut.word:type_name -> tidemark.v1.Word
-	0,  // 9: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	6,  // 10: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	9,  // 8: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
+	10, // 9: tidemark.v1.Cut.word:type_name -> tidemark.v1.Word
+	8,  // 10: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
+	8,  // 11: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 12: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	6,  // 13: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	13, // [13:14] is the sub-list for method output_type
+	12, // [12:13] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_feed_proto_init() }
@@ -787,7 +913,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

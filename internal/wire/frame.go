@@ -36,8 +36,20 @@ func (f *Frame) Sum() uint32 {
 		at := cut.GetPosition()
 		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(cut.SampledAt), uint64(len(cut.Sequences)))
 		for _, id := range slices.Sorted(maps.Keys(cut.Sequences)) {
-			add(nil, uint64(id), uint64(cut.Sequences[id]))
+			add(nil, cut.Sequences[id].numbers(id)...)
+		}
+		for _, former := range cut.FormerPositions {
+			add(nil, former.GetPosition().numbers(former.GetId())...)
 		}
 	}
 	return sum
+}
+
+// numbers gives what a frame's checksum covers of the position of the sequence with this id.
+func (p *SequencePosition) numbers(id int64) []uint64 {
+	var called uint64
+	if p.GetCalled() {
+		called = 1
+	}
+	return []uint64{uint64(id), uint64(p.GetValue()), called}
 }

@@ -149,10 +149,14 @@ type SequenceSummary struct {
 	Low   int64                  `protobuf:"zigzag64,2,opt,name=low,proto3" json:"low,omitempty"`
 	High  int64                  `protobuf:"zigzag64,3,opt,name=high,proto3" json:"high,omitempty"`
 	// The newest samples, as distances from high: see history.Range.
-	Last          int64 `protobuf:"zigzag64,4,opt,name=last,proto3" json:"last,omitempty"`
-	RecentLow     int64 `protobuf:"zigzag64,5,opt,name=recent_low,json=recentLow,proto3" json:"recent_low,omitempty"`
-	RecentHigh    int64 `protobuf:"zigzag64,6,opt,name=recent_high,json=recentHigh,proto3" json:"recent_high,omitempty"`
-	Since         int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	Last       int64 `protobuf:"zigzag64,4,opt,name=last,proto3" json:"last,omitempty"`
+	RecentLow  int64 `protobuf:"zigzag64,5,opt,name=recent_low,json=recentLow,proto3" json:"recent_low,omitempty"`
+	RecentHigh int64 `protobuf:"zigzag64,6,opt,name=recent_high,json=recentHigh,proto3" json:"recent_high,omitempty"`
+	Since      int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
+	// When the last sample was taken, as a distance from since.
+	LastTaken int64 `protobuf:"zigzag64,8,opt,name=last_taken,json=lastTaken,proto3" json:"last_taken,omitempty"`
+	// A bit for each position above whose value has not been given out, from the lowest bit up in the order of the fields.
+	Uncalled      uint32 `protobuf:"varint,9,opt,name=uncalled,proto3" json:"uncalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +240,20 @@ func (x *SequenceSummary) GetSince() int64 {
 	return 0
 }
 
+func (x *SequenceSummary) GetLastTaken() int64 {
+	if x != nil {
+		return x.LastTaken
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetUncalled() uint32 {
+	if x != nil {
+		return x.Uncalled
+	}
+	return 0
+}
+
 var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
@@ -248,7 +266,7 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"\fTableSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xb1\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xec\x01\n" +
 	"\x0fSequenceSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x12R\x03low\x12\x12\n" +
@@ -258,7 +276,10 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"recent_low\x18\x05 \x01(\x12R\trecentLow\x12\x1f\n" +
 	"\vrecent_high\x18\x06 \x01(\x12R\n" +
 	"recentHigh\x12\x14\n" +
-	"\x05since\x18\a \x01(\x03R\x05sinceB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x05since\x18\a \x01(\x03R\x05since\x12\x1d\n" +
+	"\n" +
+	"last_taken\x18\b \x01(\x12R\tlastTaken\x12\x1a\n" +
+	"\buncalled\x18\t \x01(\rR\buncalledB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_history_proto_rawDescOnce sync.Once

@@ -375,8 +375,8 @@ type CopyPlan struct {
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The length of each table.
-	Pages         map[int64]int64 `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Sequences     map[int64]int64 `protobuf:"bytes,7,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Pages         map[int64]int64             `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences     map[int64]*SequencePosition `protobuf:"bytes,8,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,7 +453,7 @@ func (x *CopyPlan) GetPages() map[int64]int64 {
 	return nil
 }
 
-func (x *CopyPlan) GetSequences() map[int64]int64 {
+func (x *CopyPlan) GetSequences() map[int64]*SequencePosition {
 	if x != nil {
 		return x.Sequences
 	}
@@ -640,7 +640,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\x8d\x03\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb2\x03\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
@@ -648,14 +648,14 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
-	"\tsequences\x18\a \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x1a8\n" +
+	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x1a8\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a<\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x90\x01\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\a\x10\b\"\x90\x01\n" +
 	"\n" +
 	"CopySchema\x12\x14\n" +
 	"\x05roles\x18\x01 \x01(\fR\x05roles\x12\x1d\n" +
@@ -690,18 +690,19 @@ func file_internal_wire_seed_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_seed_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_seed_proto_goTypes = []any{
-	(*SeedOpen)(nil),     // 0: tidemark.v1.SeedOpen
-	(*SeedRead)(nil),     // 1: tidemark.v1.SeedRead
-	(*SeedRelease)(nil),  // 2: tidemark.v1.SeedRelease
-	(*SeedReleased)(nil), // 3: tidemark.v1.SeedReleased
-	(*Parcel)(nil),       // 4: tidemark.v1.Parcel
-	(*CopyPiece)(nil),    // 5: tidemark.v1.CopyPiece
-	(*CopyPlan)(nil),     // 6: tidemark.v1.CopyPlan
-	(*CopySchema)(nil),   // 7: tidemark.v1.CopySchema
-	(*CopyStep)(nil),     // 8: tidemark.v1.CopyStep
-	nil,                  // 9: tidemark.v1.CopyPlan.PagesEntry
-	nil,                  // 10: tidemark.v1.CopyPlan.SequencesEntry
-	(*Twin)(nil),         // 11: tidemark.v1.Twin
+	(*SeedOpen)(nil),         // 0: tidemark.v1.SeedOpen
+	(*SeedRead)(nil),         // 1: tidemark.v1.SeedRead
+	(*SeedRelease)(nil),      // 2: tidemark.v1.SeedRelease
+	(*SeedReleased)(nil),     // 3: tidemark.v1.SeedReleased
+	(*Parcel)(nil),           // 4: tidemark.v1.Parcel
+	(*CopyPiece)(nil),        // 5: tidemark.v1.CopyPiece
+	(*CopyPlan)(nil),         // 6: tidemark.v1.CopyPlan
+	(*CopySchema)(nil),       // 7: tidemark.v1.CopySchema
+	(*CopyStep)(nil),         // 8: tidemark.v1.CopyStep
+	nil,                      // 9: tidemark.v1.CopyPlan.PagesEntry
+	nil,                      // 10: tidemark.v1.CopyPlan.SequencesEntry
+	(*Twin)(nil),             // 11: tidemark.v1.Twin
+	(*SequencePosition)(nil), // 12: tidemark.v1.SequencePosition
 }
 var file_internal_wire_seed_proto_depIdxs = []int32{
 	11, // 0: tidemark.v1.SeedOpen.twin:type_name -> tidemark.v1.Twin
@@ -712,17 +713,18 @@ var file_internal_wire_seed_proto_depIdxs = []int32{
 	9,  // 5: tidemark.v1.CopyPlan.pages:type_name -> tidemark.v1.CopyPlan.PagesEntry
 	10, // 6: tidemark.v1.CopyPlan.sequences:type_name -> tidemark.v1.CopyPlan.SequencesEntry
 	8,  // 7: tidemark.v1.CopySchema.steps:type_name -> tidemark.v1.CopyStep
-	0,  // 8: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
-	1,  // 9: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
-	2,  // 10: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
-	4,  // 11: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
-	4,  // 12: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
-	3,  // 13: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 8: tidemark.v1.CopyPlan.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 9: tidemark.v1.Seed.Open:input_type -> tidemark.v1.SeedOpen
+	1,  // 10: tidemark.v1.Seed.Read:input_type -> tidemark.v1.SeedRead
+	2,  // 11: tidemark.v1.Seed.Release:input_type -> tidemark.v1.SeedRelease
+	4,  // 12: tidemark.v1.Seed.Open:output_type -> tidemark.v1.Parcel
+	4,  // 13: tidemark.v1.Seed.Read:output_type -> tidemark.v1.Parcel
+	3,  // 14: tidemark.v1.Seed.Release:output_type -> tidemark.v1.SeedReleased
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_seed_proto_init() }

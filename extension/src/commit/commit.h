@@ -247,6 +247,7 @@ extern void tm_forget_writes(void);
 
 /* nextval.c */
 extern void tm_nextval_init(void);
+extern void tm_nextval_begin_statement(void);
 extern void tm_nextval_note(bool sets);
 extern void tm_nextval_check(void);
 extern void tm_nextval_forget(void);

@@ -13,6 +13,7 @@
 #include "postgres.h"
 
 #include "catalog/pg_class.h"
+#include "commands/sequence.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "storage/lock.h"
@@ -24,6 +25,24 @@ static ExecutorRun_hook_type next_executor_run;
 
 static bool used;				/* by this transaction, outside tidemark.internal */
 static int64 used_in_reign;
+static int64 cached_in_reign;	/* of this session's last statement */
+
+/*
+ * A session keeps the unused rest of a sequence's CACHE, even if the statement
+ * that drew it failed at the fence.  The other side may have given out those
+ * values since, so none is used in a later reign.
+ */
+void
+tm_nextval_begin_statement(void)
+{
+	int64		reign = tm_get(&tm_shared->reign);
+
+	if (reign == cached_in_reign || reign == 0)
+		return;
+	if (cached_in_reign != 0)
+		ResetSequenceCaches();
+	cached_in_reign = reign;
+}
 
 /* A statement of this transaction is about to call nextval() or setval(). */
 void

@@ -126,6 +126,7 @@ begin_statement(void)
 {
 	bool		fenced = is_fenced();
 
+	tm_nextval_begin_statement();
 	if (fenced && !XactReadOnly)
 		XactReadOnly = forced_read_only = true;
 	else if (tm_internal)

@@ -129,11 +129,12 @@ is_copy_for_repack(Form_pg_class class)
 	return schema != NULL && strcmp(schema, "repack") == 0 && OidIsValid(get_extension_oid("pg_repack", true));
 }
 
+/* An unlogged sequence counts, because it can fill a logged table, and its position is sampled without the log. */
 static bool
 class_in_scope(Form_pg_class class)
 {
-	return (class->relkind == RELKIND_RELATION || class->relkind == RELKIND_SEQUENCE) &&
-		class->relpersistence == RELPERSISTENCE_PERMANENT &&
+	return ((class->relkind == RELKIND_RELATION && class->relpersistence == RELPERSISTENCE_PERMANENT) ||
+			(class->relkind == RELKIND_SEQUENCE && class->relpersistence != RELPERSISTENCE_TEMP)) &&
 		tm_schema_in_scope(class->relnamespace) && !is_copy_for_repack(class);
 }
 
@@ -484,7 +485,7 @@ tm_track(Oid relid)
 		ereport(ERROR,
 				(errcode(ERRCODE_WRONG_OBJECT_TYPE),
 				 errmsg("cannot replicate \"%s\"", RelationGetRelationName(rel)),
-				 errdetail("Only permanent tables and sequences in replicated schemas have an identity.")));
+				 errdetail("Only permanent tables, and sequences, in replicated schemas have an identity.")));
 	if (identity == NULL)
 	{
 		/* No transaction may have changes on both sides of this point. */

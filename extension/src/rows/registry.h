@@ -45,6 +45,9 @@ extern void tm_log_old_rows(Oid relid);
 /* Has the extension been created in this database?  The log may reach back to before that. */
 extern bool tm_has_registry(void);
 
+/* sequence.c */
+extern bool tm_replaced_position(Oid relid, int64 *value, bool *called);
+
 /* historic.c */
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
 

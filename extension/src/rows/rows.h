@@ -11,6 +11,7 @@
  * decode.c		deltas to images, and images to rows
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
+ * former_positions.c	where a sequence stood before a restart or a drop
  * plugin.c		the output plugin
  * decoders.c	what it and other plugins are shown of our messages and commits
  * historic.c	how it reads tidemark.tables
@@ -48,7 +49,7 @@
 extern bool tm_schema_in_scope(Oid namespace);
 extern bool tm_schema_name_in_scope(const char *name);
 
-/* Is this a permanent ordinary table or sequence in a replicated schema? */
+/* Is this a permanent ordinary table, or a sequence that is not temporary, in a replicated schema? */
 extern bool tm_in_scope(Oid relid);
 
 /* A relation's identity, or 0.  It outlives a drop, until tm_forget. */

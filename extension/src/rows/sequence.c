@@ -18,7 +18,6 @@
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "catalog/pg_class.h"
-#include "catalog/pg_sequence.h"
 #include "commands/sequence.h"
 #include "funcapi.h"
 #include "miscadmin.h"
@@ -27,7 +26,6 @@
 #include "utils/fmgroids.h"
 #include "utils/hsearch.h"
 #include "utils/snapmgr.h"
-#include "utils/syscache.h"
 
 #include "rows/registry.h"
 
@@ -40,6 +38,7 @@ typedef struct Sighting
 	ItemPointerData class_row;	/* where its row in pg_class was: only a hint */
 	bool		told;
 	int64		told_value;
+	bool		told_called;
 } Sighting;
 
 static HTAB *sightings;
@@ -51,14 +50,10 @@ file_of(Form_pg_class class)
 		MyDatabaseId, class->relfilenode};
 }
 
-/*
- * The file that the sequence has now, or false if it was dropped.  The catalog
- * cache would not do: a commit is visible a moment before its invalidations arrive.
- */
+/* The file that the sequence has in a snapshot, or false if it does not exist there. */
 static bool
-locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
+locate_in(Snapshot snapshot, Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
 {
-	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	ScanKeyData key;
 	SysScanDesc scan;
 	HeapTuple	tuple;
@@ -73,6 +68,19 @@ locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
 		found = ((Form_pg_class) GETSTRUCT(tuple))->relkind == RELKIND_SEQUENCE;
 	}
 	systable_endscan(scan);
+	return found;
+}
+
+/*
+ * The file that the sequence has now, or false if it was dropped.  The catalog
+ * cache would not do: a commit is visible a moment before its invalidations arrive.
+ */
+static bool
+locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
+{
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	bool		found = locate_in(snapshot, classes, relid, file, class_row);
+
 	UnregisterSnapshot(snapshot);
 	return found;
 }
@@ -160,16 +168,35 @@ read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position, 
 	return false;
 }
 
-/* After setval(..., false) nothing was given out, yet the position matters. */
-static bool
-has_moved(Oid relid, FormData_pg_sequence_data *position)
+/*
+ * If this transaction has dropped the sequence, or has given it a new file as a
+ * restart does, this gives the position in the file that others still see.  That
+ * position cannot move any more, because we hold a lock that stops nextval().
+ */
+bool
+tm_replaced_position(Oid relid, int64 *value, bool *called)
 {
-	HeapTuple	tuple;
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	Snapshot	latest = RegisterSnapshot(GetLatestSnapshot());
+	SnapshotData without_our_changes = *latest;
+	FormData_pg_sequence_data position;
+	RelFileLocator former;
+	RelFileLocator present;
+	ItemPointerData class_row;
+	bool		replaced;
 
-	if (position->is_called)
-		return true;
-	tuple = SearchSysCacheCopy1(SEQRELID, ObjectIdGetDatum(relid));
-	return tuple != NULL && ((Form_pg_sequence) GETSTRUCT(tuple))->seqstart != position->last_value;
+	without_our_changes.curcid = FirstCommandId;
+	replaced = locate_in(&without_our_changes, classes, relid, &former, &class_row) &&
+		(!locate_in(latest, classes, relid, &present, &class_row) || present.relNumber != former.relNumber);
+	UnregisterSnapshot(latest);
+	table_close(classes, AccessShareLock);
+
+	/* A sequence whose file is damaged must still be possible to drop. */
+	if (!replaced || !(read_from_buffers(former, &position) || read_from_file(former, &position)))
+		return false;
+	*value = position.last_value;
+	*called = position.is_called;
+	return true;
 }
 
 static Sighting *
@@ -187,7 +214,7 @@ sighting_of(int64 id)
 	return sighting;
 }
 
-/* With "only_news", it leaves out the values that such a call in this session has already given. */
+/* With "only_news", it leaves out the positions that such a call in this session has already given. */
 Datum
 tidemark_sequence_values(PG_FUNCTION_ARGS)
 {
@@ -212,22 +239,23 @@ tidemark_sequence_values(PG_FUNCTION_ARGS)
 		Sighting   *sighting = sighting_of(sequence->id);
 		FormData_pg_sequence_data position;
 		RelFileLocator file;
+		Datum		values[3];
+		bool		nulls[3] = {0};
 
 		if (!(locate_by_hint(classes, pages, snapshot, sequence->relid, &file, &sighting->class_row) &&
 			  read_from_buffers(file, &position)) &&
 			!read_position(classes, sequence->relid, &position, &sighting->class_row))
 			continue;
-		if (only_news && sighting->told && sighting->told_value == position.last_value)
+		if (only_news && sighting->told &&
+			sighting->told_value == position.last_value && sighting->told_called == position.is_called)
 			continue;
-		if (has_moved(sequence->relid, &position))
-		{
-			Datum		values[] = {Int64GetDatum(sequence->id), Int64GetDatum(position.last_value)};
-			bool		nulls[] = {false, false};
-
-			tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
-			sighting->told = only_news;
-			sighting->told_value = position.last_value;
-		}
+		values[0] = Int64GetDatum(sequence->id);
+		values[1] = Int64GetDatum(position.last_value);
+		values[2] = BoolGetDatum(position.is_called);
+		tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
+		sighting->told = only_news;
+		sighting->told_value = position.last_value;
+		sighting->told_called = position.is_called;
 	}
 	UnregisterSnapshot(snapshot);
 	table_close(classes, AccessShareLock);

@@ -132,10 +132,11 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 		if err := n.loadRows(ctx, scanner); err != nil {
 			return nil, err
 		}
-		statements := n.term.Statements()
 		n.Contents.NarrowSequences(n.Marker.U)
-		n.Contents.QueueSequences(statements, 0)
-		if err := n.moveTo(ctx, statements, StageCheck); err != nil {
+		if err := n.Contents.MoveSequences(ctx, n.conn, n.term, history.Move{}); err != nil {
+			return nil, err
+		}
+		if err := n.moveTo(ctx, n.term.Statements(), StageCheck); err != nil {
 			return nil, err
 		}
 	}

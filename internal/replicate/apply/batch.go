@@ -65,10 +65,7 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 			b.word = cut.Word
 		}
 		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
-		for id, value := range cut.Sequences {
-			b.state.SeeSequence(change.TableID(id), value, fleet.Timestamp(cut.SampledAt), b.end.U)
-			b.sequences = append(b.sequences, change.TableID(id))
-		}
+		b.sequences = append(b.sequences, b.state.SeeSample(cut, b.end.U)...)
 	}
 	return nil
 }

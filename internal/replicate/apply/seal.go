@@ -90,6 +90,7 @@ func (b *batch) summarise() history.Batch {
 	changed := slices.Collect(maps.Keys(b.changed))
 	row := history.Batch{Position: b.end, Digest: b.roller.Digest(changed)}
 	if row.Full = b.inTransaction || b.summaryDebt >= summaryRatio*b.fullSummary; row.Full {
+		b.state.ForgetDroppedSequences(b.end.U)
 		row.Summary = b.state.FullSummary()
 		b.summaryDebt, b.fullSummary = 0, len(row.Summary)+batchRowWeight
 	} else {

@@ -62,9 +62,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		}
 		contents.Definitions[d.ID] = d
 	}
-	for id, value := range plan.Sequences {
-		contents.SeeSequence(change.TableID(id), value, 0, 0)
-	}
+	contents.SeeSample(&wire.Cut{Sequences: plan.Sequences}, 0)
 	schema, err := proto.Marshal(plan.Schema)
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ func TestTheCopyHasTheSchemaRolesAndRows(t *testing.T) {
 	contents, err := history.ContentsAt(t.Context(), w.admin, 0)
 	pgtest.Must(t, err)
 	for id, d := range contents.Definitions {
-		if d.Name == "accounts_id_seq" && contents.Sequences[id].High != 50000 {
+		if d.Name == "accounts_id_seq" && contents.Sequences[id].High.Value != 50000 {
 			t.Errorf("the sequence is at %v", contents.Sequences[id])
 		}
 	}

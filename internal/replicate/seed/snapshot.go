@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -91,7 +92,8 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 	if !shielded {
 		database.Close(s.shield)
 	}
-	if s.plan.Sequences, err = collectPairs(ctx, guard, `SELECT id, value FROM tidemark.sequence_values()`); err != nil {
+	positions, _ := guard.Query(ctx, `SELECT id, value, called FROM tidemark.sequence_values()`)
+	if s.plan.Sequences, err = history.CollectPositions(positions); err != nil {
 		return nil, err
 	}
 	// Not on the holder, which would keep the locks. If a table has gone or shrunk since, its reader finds out.

@@ -7,13 +7,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // sampler reads the node's sequences, which the log does not show.
 type sampler struct {
 	conn *pgx.Conn       // remembers what it has told, so it must live no longer than the stream
-	asOf fleet.Timestamp // every commit at or below this had drawn its values before the last sample
+	asOf fleet.Timestamp // every commit at or below this had drawn its values before the last sample, or before the stream
 }
 
 // attach adds the sequences that have moved to the first of some cuts, unless the last sample covers them all, as it
@@ -22,24 +23,34 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 	if len(cuts) == 0 || cuts[len(cuts)-1].Position.Value().U <= s.asOf {
 		return nil
 	}
-	moved := map[int64]int64{}
+	sample := cuts[0]
 	var statements pgx.Batch
+	covered := s.asOf
 	statements.Queue(`SELECT resolved FROM tidemark.state() WHERE resolved IS NOT NULL`).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&s.asOf}, func() error { return nil })
 		return err
 	})
-	statements.Queue(`SELECT id, value FROM tidemark.sequence_values(only_news => true)`).Query(func(rows pgx.Rows) error {
-		var id, value int64
-		_, err := pgx.ForEachRow(rows, []any{&id, &value}, func() error {
-			moved[id] = value
-			return nil
+	statements.Queue(`SELECT id, value, called FROM tidemark.sequence_values(only_news => true)`).Query(func(rows pgx.Rows) (err error) {
+		sample.Sequences, err = history.CollectPositions(rows)
+		return err
+	})
+	// These are read second, so that a restart or a drop which the sample above has seen cannot be missing from them.
+	statements.Queue(formerPositions, int64(covered)).Query(func(rows pgx.Rows) (err error) {
+		sample.FormerPositions, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (*wire.FormerPosition, error) {
+			former := &wire.FormerPosition{Position: &wire.SequencePosition{}}
+			return former, row.Scan(&former.Id, &former.Position.Value, &former.Position.Called)
 		})
 		return err
 	})
-	statements.Queue(`SELECT clock FROM tidemark.state()`).QueryRow(func(row pgx.Row) error { return row.Scan(&cuts[0].SampledAt) })
+	statements.Queue(`SELECT clock FROM tidemark.state()`).QueryRow(func(row pgx.Row) error { return row.Scan(&sample.SampledAt) })
 	if err := s.conn.SendBatch(ctx, &statements).Close(); err != nil {
 		return fmt.Errorf("could not read the sequences: %w", err)
 	}
-	cuts[0].Sequences = moved
 	return nil
 }
+
+// formerPositions gives the lowest and the highest position at which each sequence was restarted or dropped after a timestamp.
+const formerPositions = `
+	(SELECT DISTINCT ON (id) id, value, called FROM tidemark.former_positions WHERE clock > $1 ORDER BY id, value, called DESC)
+	UNION
+	(SELECT DISTINCT ON (id) id, value, called FROM tidemark.former_positions WHERE clock > $1 ORDER BY id, value DESC, called DESC)`

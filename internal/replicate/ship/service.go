@@ -174,7 +174,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
 	defer overflow.close()
 	intervals := newCutter(role.Grid, from, copied, overflow)
-	sequences := sampler{conn: conn}
+	sequences := sampler{conn: conn, asOf: from.U}
 	var reads reading
 	go func() { stop(s.watchSender(ctx, &reads)) }()
 	for {

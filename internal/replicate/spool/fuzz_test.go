@@ -13,7 +13,7 @@ import (
 // Any frame that a twin can send is summed, indexed and offered without harm.
 func FuzzFrame(f *testing.F) {
 	tagged := frame(1, 5, 15, 10)
-	tagged.Records, tagged.Cuts[0].Tags, tagged.Cuts[0].Sequences = nil, make([]byte, 30), map[int64]int64{1: 2}
+	tagged.Records, tagged.Cuts[0].Tags, tagged.Cuts[0].Sequences = nil, make([]byte, 30), map[int64]*wire.SequencePosition{1: {Value: 2}}
 	for _, seed := range []*wire.Frame{{}, tagged, {Low: -5, High: 1 << 62, Cuts: []*wire.Cut{{}}}} {
 		text, _ := proto.Marshal(seed)
 		f.Add(text)

@@ -22,7 +22,7 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 	defer delete(s.cursors, c)
 	// A cut has samples only of the sequences that have moved since its own stream's last sample. The other spool may have had
 	// the earlier cuts from a different stream, so their samples are sent along with the first cut that it lacks.
-	earlier := &wire.Cut{Sequences: map[int64]int64{}}
+	earlier := &wire.Cut{Sequences: map[int64]*wire.SequencePosition{}}
 	for {
 		e, err := s.step(ctx, c, func() {})
 		if err != nil {
@@ -35,7 +35,9 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 		if err := s.hand(c, e, math.MaxInt64, func(frame *wire.Frame) error {
 			if earlier != nil && e.cut.U > after {
 				takeSamples(earlier, frame.Cuts[0])
-				frame.Cuts[0].Sequences, frame.Cuts[0].SampledAt = earlier.Sequences, earlier.SampledAt
+				frame.Cuts[0].Sequences = earlier.Sequences
+				frame.Cuts[0].FormerPositions = earlier.FormerPositions
+				frame.Cuts[0].SampledAt = earlier.SampledAt
 				earlier = nil
 			} else if earlier != nil {
 				takeSamples(earlier, frame.Cuts...)
@@ -53,6 +55,7 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 func takeSamples(into *wire.Cut, cuts ...*wire.Cut) {
 	for _, cut := range cuts {
 		maps.Copy(into.Sequences, cut.Sequences)
+		into.FormerPositions = append(into.FormerPositions, cut.FormerPositions...)
 		into.SampledAt = max(into.SampledAt, cut.SampledAt)
 	}
 }

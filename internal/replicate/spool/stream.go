@@ -167,7 +167,7 @@ func (s *Spool) add(at location, frame *wire.Frame) {
 	}
 	for _, cut := range frame.Cuts {
 		e.cut = cut.GetPosition().Value()
-		e.samples = e.samples || len(cut.Sequences) > 0
+		e.samples = e.samples || len(cut.Sequences) > 0 || len(cut.FormerPositions) > 0
 	}
 	s.addEntry(e)
 }

@@ -130,22 +130,11 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if _, err := database.EnsureSlot(ctx, conn); err != nil {
 		return err
 	}
+	if err := moveSequences(ctx, env, conn, term, role, contents); err != nil {
+		return err
+	}
 
 	statements := term.Statements()
-	var gap int64
-	if role.Diverged {
-		gap = gapSince(env, role, role.Origin())
-	}
-	contents.NarrowSequences(base.U)
-	contents.QueueSequences(statements, gap)
-	if role.Forked() {
-		// The gap is capped for a short sequence, so it alone might not pass the values in the sync points that are given up.
-		abandoned, err := ContentsBeforeFork(ctx, conn, role.Fork.From.Epoch+1)
-		if err != nil {
-			return err
-		}
-		abandoned.QueueSequences(statements, gapSince(env, role, role.Fork.From))
-	}
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(base.U, base.D)+1))
 	queueViews(statements)
 	statements.Queue(`SELECT tidemark.announce_extension_tables()`)
@@ -159,6 +148,24 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	}
 	env.Log.Info("became the primary", "reign", role.Reign, "point", base.Number, "took", time.Since(started))
 	return nil
+}
+
+// moveSequences sets the sequences of a node that holds these contents, which are those of the reign's base.
+func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role, contents history.Contents) error {
+	if !role.Diverged {
+		return contents.MoveSequences(ctx, conn, term, history.Move{Exact: true})
+	}
+	contents.NarrowSequences(role.Base.U)
+	err := contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1})
+	if err != nil || !role.Forked() {
+		return err
+	}
+	// The gap is capped for a short sequence, so it alone might not pass the values in the sync points that are given up.
+	abandoned, err := ContentsBeforeFork(ctx, conn, role.Fork.From.Epoch+1)
+	if err != nil {
+		return err
+	}
+	return abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1})
 }
 
 // gapSince is the sequenceGap for all the time since a sync point.

@@ -5,13 +5,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // Intact reports whether a node of a former primary still holds just what it committed: it has undone nothing, and has
@@ -43,21 +43,10 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 // base. Its twin reads its log on from where it had come to before the handoff, so the slot is left just as it is: if that is
 // lost, the twin must find a gap, and not a new slot.
 func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role) error {
-	// The nodes that opened in between have given out values from the gap that they left.
-	own := history.NewContents()
-	var id change.TableID
-	var value int64
-	rows, _ := conn.Query(ctx, `
-		SELECT * FROM (SELECT t.id, pg_sequence_last_value(t.relid) AS value FROM tidemark.tables t JOIN pg_sequence s ON s.seqrelid = t.relid) seen
-		WHERE value IS NOT NULL`)
-	if _, err := pgx.ForEachRow(rows, []any{(*int64)(&id), &value}, func() error {
-		own.SeeSequence(id, value, 0, 0)
-		return nil
-	}); err != nil {
+	if err := resumeSequences(ctx, conn, term, role.Reign, gapSince(env, role, role.Origin())); err != nil {
 		return err
 	}
 	statements := term.Statements()
-	own.QueueSequences(statements, 2*gapSince(env, role, role.Origin()))
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(role.Base.U, role.Base.D)+1))
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	statements.Queue(`
@@ -70,4 +59,24 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	}
 	env.Log.Info("became the primary again, with all that it had committed", "reign", role.Reign)
 	return nil
+}
+
+// resumeSequences skips two gaps. A twin that opened in between has skipped the first, and has given out values from the second.
+func resumeSequences(ctx context.Context, conn *pgx.Conn, term history.Term, reign fleet.Epoch, gap int64) error {
+	statements := term.Statements()
+	statements.Queue(`DELETE FROM tidemark.resumed_positions WHERE reign <> $1`, int64(reign))
+	statements.Queue(`
+		INSERT INTO tidemark.resumed_positions
+		SELECT $1, id, value, called FROM tidemark.sequence_values() WHERE NOT EXISTS (SELECT FROM tidemark.resumed_positions)`, int64(reign))
+	var sample wire.Cut
+	statements.Queue(`SELECT id, value, called FROM tidemark.resumed_positions`).Query(func(rows pgx.Rows) (err error) {
+		sample.Sequences, err = history.CollectPositions(rows)
+		return err
+	})
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		return err
+	}
+	own := history.NewContents()
+	own.SeeSample(&sample, 0)
+	return own.MoveSequences(ctx, conn, term, history.Move{Gap: gap, Gaps: 2})
 }

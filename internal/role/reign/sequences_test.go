@@ -1,6 +1,7 @@
 package reign
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -11,46 +12,125 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestSequencesMoveBeyondWhatWasSeenAndNeverBack(t *testing.T) {
+// sequenceNode is a node whose sequences a test sets under a term.
+type sequenceNode struct {
+	*testing.T
+	conn *pgx.Conn
+	term history.Term
+}
+
+func startSequenceNode(t *testing.T, settings ...string) sequenceNode {
 	t.Parallel()
-	server, ctx := pgtest.Start(t), t.Context()
-	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'primary', 1, 'shard_*', '{}')`)
-	conn := server.Connect(pgserver.Superuser)
+	server := pgtest.Start(t, settings...)
+	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
+	n := sequenceNode{T: t, conn: server.Connect(pgserver.Superuser)}
+	n.run(`SET tidemark.internal = on`)
+	var err error
+	n.term, err = history.TakeTerm(t.Context(), n.conn)
+	pgtest.Must(t, err)
+	return n
+}
+
+func (n sequenceNode) run(sql string) {
+	n.Helper()
+	_, err := n.conn.Exec(n.Context(), sql)
+	pgtest.Must(n.T, err)
+}
+
+func (n sequenceNode) ask(sql string) (value int64) {
+	n.Helper()
+	pgtest.Must(n.T, n.conn.QueryRow(n.Context(), sql).Scan(&value))
+	return value
+}
+
+// sawOnly gives contents in which the new sequence s has given out the values from low to high.
+func (n sequenceNode) sawOnly(low, high int64) history.Contents {
+	span := history.Span{Low: history.SequencePosition{Value: low, Called: true}, High: history.SequencePosition{Value: high, Called: true}}
+	return history.Contents{Sequences: map[change.TableID]history.Range{change.TableID(n.ask(`SELECT tidemark.track('s')`)): {Span: span}}}
+}
+
+func (n sequenceNode) dropAll() {
+	n.run(`DELETE FROM tidemark.tables; DROP SCHEMA public CASCADE; CREATE SCHEMA public`)
+}
+
+func TestSequencesMoveBeyondWhatWasSeenAndNeverBack(t *testing.T) {
+	n := startSequenceNode(t)
 	for name, c := range map[string]struct {
 		options, own string
-		seen         *history.Range
+		seen         []int64 // the lowest and the highest value
 		gap, want    int64
 	}{
-		"after a switchover":        {"", "", &history.Range{Low: 1, High: 50}, 0, 51},
+		"in a restore":              {"", "", []int64{1, 50}, 0, 51},
 		"unused":                    {"START 7", "", nil, 0, 7},
-		"after a failover":          {"INCREMENT 10", "", &history.Range{Low: 1, High: 51}, 100, 1061},
+		"after a failover":          {"INCREMENT 10", "", []int64{1, 51}, 100, 1061},
 		"first used by lost writes": {"", "", nil, 100, 102},
-		"descending":                {"INCREMENT -1", "", &history.Range{Low: -50, High: -1}, 100, -151},
-		"ahead from its own reign":  {"", "900", &history.Range{Low: 1, High: 50}, 100, 901},
-		"with little room":          {"MAXVALUE 1650", "", &history.Range{Low: 1, High: 50}, 1 << 40, 151},
-		"at the edge of bigint":     {"MINVALUE -9223372036854775808 START 0", "", &history.Range{Low: -1 << 63, High: -1 << 63}, 5, -1<<63 + 6},
+		"descending":                {"INCREMENT -1", "", []int64{-50, -1}, 100, -151},
+		"ahead from its own reign":  {"", "900", []int64{1, 50}, 100, 901},
+		"with little room":          {"MAXVALUE 1650", "", []int64{1, 50}, 1 << 40, 151},
+		"at the edge of bigint":     {"MINVALUE -9223372036854775808 START 0", "", []int64{-1 << 63, -1 << 63}, 5, -1<<63 + 6},
 	} {
-		tx, err := conn.Begin(ctx)
-		pgtest.Must(t, err)
-		_, err = tx.Exec(ctx, "CREATE SEQUENCE s "+c.options)
-		if err == nil && c.own != "" {
-			_, err = tx.Exec(ctx, "SELECT setval('s', "+c.own+")")
+		n.run("CREATE SEQUENCE s " + c.options + "; SELECT tidemark.track('s')")
+		if c.own != "" {
+			n.run("SELECT setval('s', " + c.own + ")")
 		}
-		pgtest.Must(t, err)
-		var id, next int64
-		pgtest.Must(t, tx.QueryRow(ctx, `SELECT id FROM tidemark.tables WHERE relid = 's'::regclass`).Scan(&id))
-		seen := map[change.TableID]history.Range{}
+		var contents history.Contents
 		if c.seen != nil {
-			seen[change.TableID(id)] = *c.seen
+			contents = n.sawOnly(c.seen[0], c.seen[1])
 		}
-		statements := &pgx.Batch{}
-		history.Contents{Sequences: seen}.QueueSequences(statements, c.gap)
-		history.Contents{Sequences: seen}.QueueSequences(statements, c.gap) // as after a crash
-		pgtest.Must(t, tx.SendBatch(ctx, statements).Close())
-		pgtest.Must(t, tx.QueryRow(ctx, `SELECT nextval('s')`).Scan(&next))
-		if next != c.want {
+		for range 2 { // as after a crash
+			pgtest.Must(t, contents.MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: c.gap, Gaps: 1}))
+		}
+		if next := n.ask(`SELECT nextval('s')`); next != c.want {
 			t.Errorf("%s: the next value is %d, not %d", name, next, c.want)
 		}
-		pgtest.Must(t, tx.Rollback(ctx))
+		n.dropAll()
+	}
+}
+
+func TestTheGapLeavesRoomInTheColumnThatASequenceFills(t *testing.T) {
+	n := startSequenceNode(t)
+	const gap, seen = 1 << 40, 15
+	sixteenthOf := func(largest int64) int64 { return seen + (largest-seen)/16 + 1 }
+	for tables, want := range map[string]int64{
+		`CREATE TABLE t (id int DEFAULT nextval('s'))`:                                           sixteenthOf(1<<31 - 1),
+		`CREATE TABLE t (id smallint); ALTER SEQUENCE s OWNED BY t.id`:                           sixteenthOf(1<<15 - 1),
+		`CREATE TABLE t (id numeric(8, 2) DEFAULT nextval('s'))`:                                 sixteenthOf(999_999),
+		`CREATE DOMAIN d AS numeric(5); CREATE TABLE t (id d DEFAULT nextval('s'))`:              sixteenthOf(99_999),
+		`CREATE TABLE t (a bigint DEFAULT nextval('s'), b smallint DEFAULT nextval('s'))`:        sixteenthOf(1<<15 - 1),
+		`CREATE TABLE t (id int) -- The application calls nextval itself, as Hibernate does.`:    sixteenthOf(1<<31 - 1),
+		`CREATE TABLE t (a bigint DEFAULT nextval('s'), b numeric DEFAULT nextval('s'), c int2)`: seen + gap + 1,
+	} {
+		n.run("CREATE SEQUENCE s; " + tables)
+		pgtest.Must(t, n.sawOnly(1, seen).MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
+		if next := n.ask(`SELECT nextval('s')`); next != want {
+			t.Errorf("%s: the next value is %d, not %d", tables, next, want)
+		}
+		n.dropAll()
+	}
+}
+
+func TestTheWayBackSkipsWhatTheOtherSideGaveOutAndAttemptsDoNotAddUp(t *testing.T) {
+	n := startSequenceNode(t)
+	n.run(`CREATE SEQUENCE s MAXVALUE 1650; SELECT tidemark.track('s'), setval('s', 50)`)
+	// The other side went on at 151, and a sixteenth of what is left is 100 values.
+	for range 3 {
+		pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, 1<<40))
+	}
+	if next := n.ask(`SELECT nextval('s')`); next != 251 {
+		t.Errorf("the next value is %d, not 251", next)
+	}
+}
+
+func TestMoreSequencesThanTheTableOfLocksHoldsAreSet(t *testing.T) {
+	n := startSequenceNode(t, "max_locks_per_transaction = 10", "max_connections = 10", "max_prepared_transactions = 1")
+	const count, atOnce = 6000, 100
+	for first := 0; first < count; first += atOnce {
+		n.run(fmt.Sprintf(`DO $$ BEGIN FOR i IN %d..%d LOOP
+			EXECUTE 'CREATE SEQUENCE s' || i; PERFORM tidemark.track(('s' || i)::regclass); END LOOP; END $$`, first, first+atOnce-1))
+	}
+	pgtest.Must(t, history.NewContents().MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: 9, Gaps: 1}))
+	pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, 5))
+	if moved := n.ask(`SELECT count(*) FROM tidemark.sequence_values() WHERE value = 20`); moved != count {
+		t.Errorf("%d of %d sequences were moved", moved, count)
 	}
 }

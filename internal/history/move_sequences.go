@@ -1,0 +1,108 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+)
+
+// sequencesAtOnce bounds the sequences that one transaction sets. Each takes an entry in PostgreSQL's table of locks, which
+// has room for 64 a connection by default.
+const sequencesAtOnce = 256
+
+// Move says where sequences go on from. The zero Move is that of a restore: just beyond all that each may have given out.
+type Move struct {
+	// Exact puts each sequence at its last sample, even if that moves it back. It is for a switchover, in which the old
+	// primary was sealed before that sample was taken.
+	Exact bool
+	// Gap is a number of further values to skip, which clients may have seen though no sample has. It takes at most a
+	// sixteenth of what a sequence has left, so it cannot use one up.
+	Gap int64
+	// Gaps is how many such gaps to skip.
+	Gaps int
+}
+
+// MoveSequences sets the node's sequences. Unless the move is exact it moves none back, except that a cycle has no back, and
+// goes on from its last sample. It takes many transactions, and can be interrupted and repeated.
+func (c Contents) MoveSequences(ctx context.Context, conn *pgx.Conn, term Term, move Move) error {
+	rows, _ := conn.Query(ctx, `SELECT id FROM tidemark.tables WHERE kind = 'sequence' ORDER BY id`)
+	all, err := pgx.CollectRows(rows, pgx.RowTo[int64])
+	if err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(all, sequencesAtOnce) {
+		var seen []int64
+		var low, high, last positionColumns
+		for _, id := range ids {
+			r, known := c.Sequences[change.TableID(id)]
+			if !known {
+				continue
+			}
+			seen = append(seen, id)
+			low.add(r.Low)
+			high.add(r.High)
+			last.add(r.Last)
+		}
+		statements := term.Statements()
+		statements.Queue(moveSequences, ids, move.Exact, move.Gap, move.Gaps,
+			seen, low.values, low.called, high.values, high.called, last.values, last.called)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type positionColumns struct {
+	values []int64
+	called []bool
+}
+
+func (c *positionColumns) add(p SequencePosition) {
+	c.values = append(c.values, p.Value)
+	c.called = append(c.called, p.Called)
+}
+
+// moveSequences takes the ids of some sequences, a Move's three fields, and the ranges of those that have one.
+//
+// What a sequence has left ends at its own bound, or at the largest value of the narrowest column that it fills. The catalogs
+// show such a column if it owns the sequence or names it in its default. A sequence with no such column, or with one whose
+// type says nothing, is taken to fill an integer for as long as its values fit in one.
+const moveSequences = `
+	WITH known AS (
+		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax,
+		       CASE WHEN $2 OR s.seqcycle AND seen.id IS NOT NULL THEN NULL ELSE pg_sequence_last_value(t.relid)::numeric END AS own,
+		       coalesce(CASE WHEN $2 OR s.seqcycle THEN seen.last WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart) AS value,
+		       CASE WHEN $2 OR s.seqcycle THEN seen.last_called WHEN s.seqincrement > 0 THEN seen.high_called ELSE seen.low_called END AS called
+		FROM tidemark.tables t JOIN pg_sequence s ON s.seqrelid = t.relid
+		LEFT JOIN unnest($5::bigint[], $6::bigint[], $7::boolean[], $8::bigint[], $9::boolean[], $10::bigint[], $11::boolean[])
+		          AS seen (id, low, low_called, high, high_called, last, last_called) USING (id)
+		WHERE t.id = ANY ($1::bigint[]) AND (seen.id IS NOT NULL OR $3::bigint > 0)
+	), bounded AS (
+		SELECT relid, step, own, used, $3 > 0 OR called OR used <> value AS called,
+		       CASE WHEN $3 > 0 THEN least(CASE WHEN step > 0 THEN seqmax - used ELSE used - seqmin END, (
+		           SELECT min(largest - sign(step) * used) FROM (
+		               SELECT CASE WHEN typlen = 2 THEN 32767 WHEN typlen = 8 THEN 9223372036854775807
+		                           WHEN 'numeric'::regtype NOT IN (y.oid, typbasetype) OR y.oid IS NULL THEN 2147483647
+		                           WHEN modifier < 4 THEN 9223372036854775807
+		                           ELSE 10::numeric ^ (((modifier - 4) >> 16) - ((modifier - 4) & 1023)) - 1 END
+		               FROM (SELECT) always
+		               LEFT JOIN (
+		                   SELECT refobjid, refobjsubid FROM pg_depend
+		                   WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
+		                   UNION
+		                   SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid AND classid = 'pg_attrdef'::regclass
+		                   WHERE refclassid = 'pg_class'::regclass AND refobjid = relid
+		               ) filled ON true
+		               LEFT JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+		               LEFT JOIN pg_type y ON y.oid = atttypid,
+		               greatest(atttypmod, typtypmod) modifier
+		           ) columns (largest) WHERE largest >= sign(step) * used)) ELSE 0 END AS room
+		FROM known, LATERAL (SELECT least(seqmax, greatest(seqmin, value))::numeric AS used) within
+	), goals AS (
+		SELECT relid, step, own, called, used + step * $4::int * least($3, div(room, 16 * abs(step))) AS goal FROM bounded
+	)
+	SELECT setval(relid, goal::bigint, called) FROM goals WHERE own IS NULL OR (goal - own) * step > 0`
