@@ -85,7 +85,7 @@ is_at_risk(Relation rel, Oid oid, bool delta_has_label)
 	/* An expression can give a label that is nowhere in the row.  The dummies have its type, and call nothing. */
 	foreach(cell, RelationGetDummyIndexExpressions(index))
 		holds |= holds_changed_type(exprType(lfirst(cell)), new_labels != NIL);
-	index_close(index, NoLock);
+	index_close(index, AccessShareLock);
 	return holds && !is_new;
 }
 
