@@ -26,6 +26,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		status.Publishing, status.Point = c.Publishing(), newest.Load()
 		probe.DescribeTime(clock, status)
 		status.Secured = int64(c.Secured(service.Role().Reign))
+		status.MostSecured = int64(c.MostSecured())
 	})
 	service.Register(server)
 	pages := http.NewServeMux()

@@ -376,8 +376,8 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 		meaning = fmt.Sprintf("%s refuses new writes and finishes the rest", h.From)
 	case fleet.CatchingUp:
 		meaning = fmt.Sprintf("epoch %d gets no more leases; %s applies what it has received", h.Epoch, h.To)
-		if i > 0 && h.Timeline[i-1].Step == fleet.CatchingUp {
-			meaning = entry.By + " accepts the loss of what cannot be applied in time"
+		if entry.Note != "" {
+			meaning = entry.Note
 		}
 	case fleet.Closed:
 		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)

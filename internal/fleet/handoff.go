@@ -62,6 +62,8 @@ type Entry struct {
 	Step Step      `json:"step"`
 	At   time.Time `json:"at"`
 	By   string    `json:"by"`
+	// Note says what changed, if the step is the same as the one before.
+	Note string `json:"note,omitempty"`
 }
 
 // Step is the last one taken.

@@ -56,7 +56,9 @@ type Role struct {
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby
 	// still applies what it has received, and publishes sync points.
 	CatchingUp bool `json:"catching_up,omitempty"`
-	// Nodes are the members, sorted. Every marker covers exactly these.
+	// Aim is set only while CatchingUp, and only if the standby cannot apply all that it has received.
+	Aim Aim `json:"aim,omitzero"`
+	// Nodes are the members, sorted. Every marker covers exactly these, less any that Aim leaves out.
 	Nodes []NodeName `json:"nodes"`
 	// Added are the members that came after the first ones, in that order.
 	Added []NodeName `json:"added,omitempty"`
@@ -76,9 +78,27 @@ type Role struct {
 	// FirstNumber is the lowest number that a new sync point may take. A rebuild sets it above every number that a lost
 	// etcd may have published.
 	FirstNumber uint64 `json:"first_number,omitempty"`
+	// LostWatermark is set by a rebuild, for the rest of the reign. No earlier etcd has shown a secured watermark above it.
+	LostWatermark Timestamp `json:"lost_watermark,omitempty"`
 
 	// Revision is etcd's revision of this value. It is not stored.
 	Revision int64 `json:"-"`
+}
+
+// Aim narrows a failover's catching up to what can be had.
+type Aim struct {
+	// Through is the highest U that may be published.
+	Through Timestamp `json:"through"`
+	// Without are the newest members, if they came after the secured watermark and cannot take part. They may have had a share
+	// in any later transaction, so Through is then never above that watermark.
+	Without []NodeName `json:"without,omitempty"`
+	// FailsAt is the lowest U up to which some node is known to be unable to apply, or 0.
+	FailsAt Timestamp `json:"fails_at,omitempty"`
+}
+
+// Covering lists the members that a sync point covers if it is published under this record.
+func (r Role) Covering() []NodeName {
+	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeName) bool { return slices.Contains(r.Aim.Without, n) })
 }
 
 // Add gives the record that is to replace this one, with further members.

@@ -69,6 +69,8 @@ type Move struct {
 	Forget fleet.Epoch
 	// Appends says that Role.Base is the record of a fork, which this move adds to the ledger.
 	Appends bool
+	// AtHead, if it is set, is the number that the ledger's head must still have.
+	AtHead uint64
 }
 
 // Standing reads the role record, the head, and the record of the handoff that ends an epoch.
@@ -94,6 +96,9 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	case m.Handoff.Course == fleet.Back && m.Handoff.Revision == 0:
 		// The old primary is to go on with all its commits, so none of its nodes may have been allowed to undo them.
 		when = append(when, unchanged(s.rejoinKey(m.Role.Reign), 0))
+	}
+	if m.AtHead != 0 {
+		when = append(when, s.headIs(m.AtHead)...)
 	}
 	if m.Forget != 0 {
 		writes = append(writes, clientv3.OpDelete(s.epochPrefix(0), clientv3.WithRange(s.epochPrefix(m.Forget))))

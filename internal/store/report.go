@@ -39,6 +39,10 @@ type Report struct {
 	Reach    fleet.Timestamp `json:"reach,omitempty"`
 	// Stuck, with Holding, says why the node has been unable to apply for some seconds.
 	Stuck string `json:"stuck,omitempty"`
+	// FailsAt, with Holding, is a grid line up to which the node has tried to apply, and would fail again. If FailsFirstThere is
+	// set, the change that fails lies in the interval which that line ends. Otherwise it may lie in an earlier one.
+	FailsAt         fleet.Timestamp `json:"fails_at,omitempty"`
+	FailsFirstThere bool            `json:"fails_first_there,omitempty"`
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
 	Recopy   string    `json:"recopy,omitempty"`
 	Obstacle *Obstacle `json:"obstacle,omitempty"`

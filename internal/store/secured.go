@@ -15,6 +15,8 @@ type securedRecord struct {
 	Reign    fleet.Epoch     `json:"reign"`
 	Through  fleet.Timestamp `json:"through"`
 	Stranded bool            `json:"stranded,omitempty"`
+	// RaisedUnder is the revision of the role record under which Through last rose.
+	RaisedUnder int64 `json:"raised_under,omitempty"`
 }
 
 // Secured is the secured watermark: every standby node holds all changes up to it durably, in its tables or its spool.
@@ -28,6 +30,9 @@ type Secured struct {
 	Stranded bool
 	// Under is the revision that the role record had when this was read.
 	Under int64
+	// RaisedUnder is the revision of the role record under which it last rose, and so says which nodes it counts. It is 0 unless
+	// the watermark is ahead of the ledger.
+	RaisedUnder int64
 
 	revision int64
 }
@@ -39,8 +44,22 @@ func decodeSecured(reply *clientv3.TxnResponse, i int, role fleet.Role, head fle
 	if record.Reign == role.Reign {
 		secured.Through = max(secured.Through, record.Through)
 		secured.Stranded = record.Stranded && record.Through > head.U
+		if record.Through > head.U {
+			secured.RaisedUnder = record.RaisedUnder
+		}
 	}
 	return secured, err
+}
+
+// Latecomers lists the members that neither the ledger's head nor the watermark counts, because they joined after both. Nothing of
+// theirs is secured.
+func (now Standing) Latecomers() (nodes []fleet.NodeName) {
+	for _, node := range now.Role.Uncovered(now.Head.Marker, now.Head.Under) {
+		if now.Secured.Through <= now.Head.U || now.Role.AddedAfter[node] >= now.Secured.RaisedUnder {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // Secured reads the secured watermark.
@@ -55,7 +74,12 @@ func (s *Store) Secure(ctx context.Context, a Authority, last Secured, through f
 	if a.Role.Phase == fleet.Revoked {
 		return last, lapsed(a)
 	}
+	record := securedRecord{Reign: a.Role.Reign, Through: last.Through, Stranded: stranded, RaisedUnder: last.RaisedUnder}
+	if through > last.Through {
+		record.Through = through
+		record.RaisedUnder = a.Role.Revision
+	}
 	now, err := s.standingAfter(ctx, 0, append(s.holds(a), unchanged(s.securedKey(), last.revision)),
-		[]clientv3.Op{put(s.securedKey(), securedRecord{a.Role.Reign, max(through, last.Through), stranded})})
+		[]clientv3.Op{put(s.securedKey(), record)})
 	return now.Secured, err
 }

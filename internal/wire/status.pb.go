@@ -76,6 +76,10 @@ type ProcessStatus struct {
 	CertificateExpiresUnix int64 `protobuf:"varint,4,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
 	// The newest marker that this process knows of.
 	Point *Marker `protobuf:"bytes,5,opt,name=point,proto3" json:"point,omitempty"`
+	// How long this process has run, and the most that it has passed on as secured in that time: an agent to a coordinator, and a
+	// coordinator to etcd. A rebuild bounds the lost watermark by them.
+	UptimeMs    int64 `protobuf:"varint,90,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	MostSecured int64 `protobuf:"varint,91,opt,name=most_secured,json=mostSecured,proto3" json:"most_secured,omitempty"`
 	// The time that most wall clocks agree on, or 0 if this process has found none.
 	AgreedTime   int64 `protobuf:"varint,71,opt,name=agreed_time,json=agreedTime,proto3" json:"agreed_time,omitempty"`
 	TimeUnagreed bool  `protobuf:"varint,73,opt,name=time_unagreed,json=timeUnagreed,proto3" json:"time_unagreed,omitempty"`
@@ -170,6 +174,20 @@ func (x *ProcessStatus) GetPoint() *Marker {
 		return x.Point
 	}
 	return nil
+}
+
+func (x *ProcessStatus) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *ProcessStatus) GetMostSecured() int64 {
+	if x != nil {
+		return x.MostSecured
+	}
+	return 0
 }
 
 func (x *ProcessStatus) GetAgreedTime() int64 {
@@ -1247,13 +1265,15 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbd\b\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xfd\b\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
 	"\rrole_revision\x18\x03 \x01(\x03R\froleRevision\x128\n" +
 	"\x18certificate_expires_unix\x18\x04 \x01(\x03R\x16certificateExpiresUnix\x12)\n" +
-	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x1f\n" +
+	"\x05point\x18\x05 \x01(\v2\x13.tidemark.v1.MarkerR\x05point\x12\x1b\n" +
+	"\tuptime_ms\x18Z \x01(\x03R\buptimeMs\x12!\n" +
+	"\fmost_secured\x18[ \x01(\x03R\vmostSecured\x12\x1f\n" +
 	"\vagreed_time\x18G \x01(\x03R\n" +
 	"agreedTime\x12#\n" +
 	"\rtime_unagreed\x18I \x01(\bR\ftimeUnagreed\x12U\n" +

@@ -1,13 +1,12 @@
 package check
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -194,20 +193,18 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
 		return err
 	}
-	// If the watermark was ahead of the ledger when the node joined, the standby cannot catch up to it, since sync points wait
-	// for the new node's copy. The failover then rightly asks for consent. It gets it for that reason and for no other.
-	var plan json.RawMessage
-	var consent []string
+	// The failover gives up the new node, and so must ask for consent.
+	var plan struct{ Losses []string }
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		return r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
 	}); err != nil {
 		return err
 	}
-	if bytes.Contains(plan, []byte("cannot catch up to the secured watermark ("+node+" is being copied)")) {
-		r.Logf("the failover needs consent to fall short of the secured watermark")
-		consent = []string{"--accept-loss"}
+	isNewNode := func(loss string) bool { return strings.HasPrefix(loss, node+" is still being added") }
+	if !slices.ContainsFunc(plan.Losses, isNewNode) {
+		return fmt.Errorf("the failover would give up %s without asking; its losses are %q", node, plan.Losses)
 	}
-	failover, err := r.Handoff(ctx, "failover", consent...)
+	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
 	}

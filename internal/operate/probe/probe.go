@@ -37,11 +37,12 @@ type Service struct {
 	role      atomic.Pointer[fleet.Role]
 	recent    recentPoints
 	proposed  recentPoints
+	started   time.Time
 }
 
 // New gives a service that answers with what every process has, and whatever describe adds.
 func New(t *transport.Transport, describe func(context.Context, *wire.ProcessStatus)) *Service {
-	s := &Service{transport: t, describe: describe}
+	s := &Service{transport: t, describe: describe, started: time.Now()}
 	s.role.Store(&fleet.Role{})
 	return s
 }
@@ -75,6 +76,7 @@ func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*w
 	if request.GetWithRecentPoints() {
 		status.RecentPoints, status.ProposedPoints = s.recent.list(), s.proposed.list()
 	}
+	status.UptimeMs = time.Since(s.started).Milliseconds()
 	s.describe(ctx, status)
 	return status, err
 }

@@ -40,6 +40,8 @@ type FailedStatement struct {
 	ID, SQL      string
 	Shard, Table string // empty if the statement concerns no table
 	Cause        error
+	// Committed is the timestamp of the statement's transaction. A row has none, since rows are folded.
+	Committed fleet.Timestamp
 }
 
 func (f *FailedStatement) Error() string {
@@ -89,6 +91,7 @@ func (b *batch) replay(ctx context.Context, committed fleet.Timestamp, s change.
 	}
 
 	failure := b.describeFailure(id, s, err)
+	failure.Committed = committed
 	_, noteErr := b.conn.Exec(ctx, `ROLLBACK`)
 	if noteErr == nil {
 		_, noteErr = b.conn.Exec(ctx, `SELECT tidemark.note_failed_change($1, $2, $3, $4, $5)`,

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -81,6 +82,21 @@ func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spoo
 	sealed, err := applier.Through(ctx, frames, u)
 	if err == nil {
 		s.Monitor.sealed(sealed, frames.Weight()-before)
+	} else if stopsApply(err) {
+		s.Monitor.update(func(m *Progress) { m.failure = locateFailure(err, u, s.role.Grid) })
 	}
 	return sealed, err
+}
+
+// failure says where a batch failed in a way that will repeat.
+type failure struct {
+	line  fleet.Timestamp // no batch can reach it
+	first bool            // the change that fails lies in the interval that it ends
+}
+
+func locateFailure(err error, target fleet.Timestamp, grid fleet.Grid) failure {
+	if statement, ok := errors.AsType[*apply.FailedStatement](err); ok && statement.Committed != 0 {
+		return failure{grid.Ceil(statement.Committed), true}
+	}
+	return failure{line: target}
 }

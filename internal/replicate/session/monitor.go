@@ -52,6 +52,10 @@ type Progress struct {
 	CopyErr error
 	// Gap says why the node is copied again, if a gap in the stream is the reason. It too is cleared by the next seal.
 	Gap string
+	// MostSecured is the highest Secured that this process has told a coordinator.
+	MostSecured fleet.Timestamp
+	// failure is that of the last batch that failed for good, until the next seal.
+	failure failure
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
@@ -120,6 +124,12 @@ func (m *Monitor) obstacle() string {
 	return "its server does not answer, or cannot commit"
 }
 
+func (m *Monitor) lastFailure() failure {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.progress.failure
+}
+
 // heard is called for each frame from the twin.
 func (m *Monitor) heard() {
 	m.mu.Lock()
@@ -158,6 +168,7 @@ func (m *Monitor) enter(stage Stage) {
 func (m *Monitor) sealed(batch apply.Sealed, weight int64) {
 	m.update(func(p *Progress) {
 		p.Applied, p.Err, p.Gap = batch.U, nil, ""
+		p.failure = failure{}
 		p.LastBatch, p.LastBatchTook, p.BatchBegan = batch.Changes, time.Since(p.BatchBegan), time.Time{}
 		if weight >= backlogBytes {
 			rate := float64(weight) / p.LastBatchTook.Seconds()

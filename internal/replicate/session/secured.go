@@ -62,6 +62,7 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 					return nil
 				}
 				sent, sentAt = through, time.Now()
+				r.monitor.update(func(p *Progress) { p.MostSecured = max(p.MostSecured, through) })
 				report := &wire.Secured{Node: string(r.server.Node), Reign: uint64(role.Reign), Earliest: int64(earliest), Through: int64(through)}
 				if stream.Send(report) == nil {
 					return nil
@@ -96,8 +97,12 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		} else if time.Since(applyingAt) > stuckAfter {
 			report.Stuck = obstacle
 		}
+		failed := r.monitor.lastFailure()
+		report.FailsAt = failed.line
+		report.FailsFirstThere = failed.first
 		sameCopy := (report.Earliest == endOfTime) == (told.Earliest == endOfTime)
-		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy {
+		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy &&
+			report.FailsAt == told.FailsAt {
 			return nil
 		}
 		told = report

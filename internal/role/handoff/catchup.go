@@ -18,11 +18,15 @@ import (
 // The watermark trails the spools by about this much at worst.
 const unaskedLoss = 500 * time.Millisecond
 
+// longestStandstill is how long a failover that has narrowed its aim, and is past its deadline, still waits for the next sync
+// point. It is several times what a full batch takes.
+const longestStandstill = 15 * time.Second
+
 // reach is how far the standby could catch up, by the reports of the nodes that have made one.
 func (s situation) reach() fleet.Timestamp {
 	var nodes []fleet.NodeName
 	held := map[fleet.NodeName]barrier.Secured{}
-	for _, node := range s.Role.Nodes {
+	for _, node := range s.Role.Covering() {
 		if report, reported := s.Holding[node]; reported {
 			if s.watermarkLost() {
 				report.Earliest = 0 // an agent that has just started may take its node for one that is still being copied
@@ -30,14 +34,17 @@ func (s situation) reach() fleet.Timestamp {
 			nodes, held[node] = append(nodes, node), barrier.Secured{Earliest: report.Earliest, Through: report.Reach}
 		}
 	}
+	if len(s.Role.Aim.Without) > 0 {
+		return min(barrier.Watermark(nodes, held), s.Secured.Through)
+	}
 	return barrier.Watermark(nodes, held)
 }
 
 // stuck says why a node cannot apply, if one has said so.
 func (s situation) stuck() string {
-	for _, node := range s.Role.Nodes {
-		if why := s.Holding[node].Stuck; why != "" {
-			return fmt.Sprintf("%s to apply its spool: %s", node, why)
+	for _, node := range s.Role.Covering() {
+		if report := s.Holding[node]; report.Stuck != "" && !s.avoids(report.FailsAt) {
+			return fmt.Sprintf("%s to apply its spool: %s", node, report.Stuck)
 		}
 	}
 	return ""
@@ -53,39 +60,57 @@ func (s situation) catchingUpFor() time.Duration {
 	return 0
 }
 
-// watermarkLost reports whether an earlier etcd may have shown a higher watermark than this one does. A rebuild cannot restore
-// it, but it cannot have been above the time of the rebuild.
-func (s situation) watermarkLost() bool {
-	return s.Role.FirstNumber != 0 && s.Secured.Through < s.Role.Identity.At
-}
+// owed is the highest secured watermark that anybody can have been shown, by this etcd or by one before a rebuild.
+func (s situation) owed() fleet.Timestamp { return max(s.Secured.Through, s.Role.LostWatermark) }
+
+// watermarkLost reports whether an earlier etcd may have shown a higher watermark than this one does.
+func (s situation) watermarkLost() bool { return s.Secured.Through < s.Role.LostWatermark }
 
 // keptAll: the head holds all that every node has received, or as much of it as can be had.
 //
 // Without an operator's consent the head is never below the secured watermark. That does not rest on the nodes' reports, which
 // may be stale or missing. They only let the failover save what the watermark had not counted yet, as when there was no coordinator.
-// If the watermark was lost with etcd, the reports are all that there is, so every node must make one.
+// If the watermark was lost with etcd, the rebuild's bound on it takes its place.
 func keptAll(s situation) (bool, string) {
 	if s.Secured.Under < s.Role.Revision {
 		return false, "etcd" // the watermark may have risen between that reading and the first fence
 	}
-	away, reach, stuck := s.Holding.Missing(s.Role.Nodes), s.reach(), s.stuck()
-	secured := s.Head.U >= s.Secured.Through
-	leaseOver := s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease)
+	away, reach, stuck := s.Holding.Missing(s.Role.Covering()), s.reach(), s.stuck()
+	secured := s.Head.U >= s.owed()
+	leaseOver := s.leaseOver()
 	drained := len(away) == 0 && s.Head.U >= reach
 	switch {
 	case secured && drained,
-		secured && !s.watermarkLost() && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
-		s.Handoff.AcceptLoss && leaseOver && (drained || len(away) > 0 || stuck != ""),
-		s.Handoff.AcceptLoss && s.catchingUpFor() >= s.Handoff.Deadline:
+		secured && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
+		s.givesUpAtOnce() && (drained || len(away) > 0 || stuck != "" || s.atLastGoodLine()),
+		s.outOfTime():
 		return true, ""
 	case len(away) > 0:
 		return false, "the agent of " + NameNodes(away) + " in the standby"
 	case stuck != "":
 		return false, stuck
+	case drained && s.watermarkLost():
+		return false, "changes that may have been secured before etcd was rebuilt, and that not every spool has"
 	case drained:
 		return false, "changes below the secured watermark that a spool has lost"
 	}
 	return false, "the standby to apply what it has received"
+}
+
+func (s situation) leaseOver() bool { return s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease) }
+
+func (s situation) pastDeadline() bool { return s.catchingUpFor() >= s.Handoff.Deadline }
+
+// givesUpAtOnce reports whether an obstacle may end the catching up before the deadline.
+func (s situation) givesUpAtOnce() bool { return s.Handoff.AcceptLoss && s.leaseOver() }
+
+// outOfTime reports whether the deadline ends the catching up. A narrowed aim may only have been set at the deadline, so it is
+// given up only once sync points have stopped coming.
+func (s situation) outOfTime() bool {
+	if !s.Handoff.AcceptLoss || !s.pastDeadline() {
+		return false
+	}
+	return s.Role.Aim.Through == 0 || s.atLastGoodLine() || s.now.Sub(s.sawProgress) >= longestStandstill
 }
 
 // consenting: the operator accepts a loss that whoever began the failover did not, or will wait less long for it.
@@ -97,11 +122,13 @@ func consenting(s situation) (bool, string) {
 func accept(s situation, m *store.Move) {
 	m.ChangesRole = false // that would start every node's session again
 	m.Handoff.AcceptLoss = true
+	note(m, s.By+" accepts the loss of what cannot be applied in time")
 	m.Handoff.Deadline = min(s.Handoff.Deadline, s.catchingUpFor()+s.Request.Deadline)
 }
 
 func closeLedger(s situation, m *store.Move) {
 	m.Role.CatchingUp = false
+	m.Role.Aim = fleet.Aim{}
 	m.Handoff.Secured = max(s.Secured.Through, s.Head.U)
 }
 
@@ -113,7 +140,8 @@ func (m *Machine) fallingShort(now time.Time, v View, waitingFor string) error {
 		waited < max(m.Request.Deadline, lease.Outlast(v.Role.Lease)) {
 		return nil
 	}
-	goal := max(v.Secured.Through, situation{v, m, now}.reach())
+	s := situation{v, m, now}
+	goal := max(s.owed(), s.reach())
 	return problem.New(problem.Refused, "cannot promote %q without losing changes that it has received: it still waits for %s", v.Role.Standby, waitingFor).
 		WithDetail("Sync point %d lacks the last %v of them. %s gets no more leases, so no cluster takes writes. The standby goes on "+
 			"catching up, and is promoted as soon as it has.", v.Head.Number, goal.Sub(v.Head.U).Round(time.Millisecond), v.Role.Primary).

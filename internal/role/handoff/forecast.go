@@ -28,6 +28,9 @@ type Forecast struct {
 	Reach fleet.Timestamp `json:"reach"`
 	// TakesMillis is the slowest node's own estimate for that. It goes by bytes, so a schema change can take longer.
 	TakesMillis int64 `json:"takes_ms"`
+	// Latecomers are the nodes that joined after the watermark. Unless their first copy ends in time, the failover retires them,
+	// and stops at the watermark.
+	Latecomers []fleet.NodeName `json:"latecomers,omitempty"`
 	// Delays say which nodes cannot apply at present, for reasons that may pass.
 	Delays []string `json:"delays,omitempty"`
 	// Obstacles say which nodes cannot reach the watermark unless somebody acts.
@@ -43,9 +46,16 @@ func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error
 	if err != nil {
 		return Forecast{}, err
 	}
+	standing, err := p.Store.Standing(ctx, role.Epoch)
+	if err != nil {
+		return Forecast{}, err
+	}
 	statuses := p.askAgents(ctx, p.Config.Cluster(role.Standby))
-	f := Forecast{Applied: now.Head.U, Secured: now.Secured}
+	f := Forecast{Applied: now.Head.U, Secured: now.Secured, Latecomers: standing.Latecomers()}
 	for _, name := range role.Nodes {
+		if slices.Contains(f.Latecomers, name) {
+			continue // the failover does without it if need be
+		}
 		var spooled fleet.Timestamp
 		var takes int64
 		silent := false
@@ -114,25 +124,40 @@ func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
 			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))
 	}
-	if err == nil && f.blindAfterRebuild(plan.Role, plan.Head) {
-		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and cannot be worked out again (%s). "+
-			"%s may have received changes that this failover would leave behind.", slices.Concat(f.Obstacles, f.Delays)[0], plan.Role.Standby))
+	if err == nil && len(f.Latecomers) > 0 {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. It may have had a share in any "+
+			"transaction since it joined, so the other nodes would give up the last %v of what they have received too.",
+			NameNodes(f.Latecomers), max(f.Reach.Sub(f.Secured), 0).Round(time.Millisecond)))
+	}
+	if why := f.shortOfLostWatermark(plan.Role); err == nil && why != "" {
+		plan.Losses = append(plan.Losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above the newest sync point. "+
+			"%s cannot be shown to reach that (%s), so this failover may leave secured changes behind.",
+			plan.Role.LostWatermark.Sub(f.Applied).Round(time.Millisecond), plan.Role.Standby, why))
 	}
 	return err
 }
 
-// blindAfterRebuild reports whether the old etcd may have had a higher secured watermark than a failover would now wait for.
-// A rebuild cannot restore the watermark. It comes back from the spools, which takes a report from every node.
-func (f Forecast) blindAfterRebuild(role fleet.Role, head fleet.Marker) bool {
-	// The first sync point after the gap may be the rebuild's own, so it does not show that the agents have reported.
-	reported := f.Secured > f.Applied || head.Epoch >= role.Identity.Since && head.Skipped == 0
-	return role.Identity.Since > 1 && !reported && len(f.Obstacles)+len(f.Delays) > 0
+// shortOfLostWatermark says why the standby may not reach a watermark that an etcd before the last rebuild may have shown, or is empty.
+func (f Forecast) shortOfLostWatermark(role fleet.Role) string {
+	hindrances := slices.Concat(f.Obstacles, f.Delays)
+	switch {
+	case max(f.Applied, f.Secured) >= role.LostWatermark:
+		return ""
+	case len(hindrances) > 0:
+		return hindrances[0]
+	case f.Reach < role.LostWatermark:
+		return "not every spool goes that far"
+	}
+	return ""
 }
 
 // Describe says what each choice would lose.
 func (f Forecast) Describe(w io.Writer, standby fleet.ClusterName, now time.Time) {
 	age := func(t fleet.Timestamp) time.Duration { return max(now.Sub(t.Time()), 0).Round(time.Millisecond) }
 	goal := max(f.Reach, f.Secured)
+	if len(f.Latecomers) > 0 {
+		goal = f.Secured
+	}
 	if goal > f.Applied {
 		fmt.Fprintf(w, "%s has received %v more, up to %v ago. It applies that first, which should take about %v, and later commits will be lost.\n",
 			standby, goal.Sub(f.Applied).Round(time.Millisecond), age(goal), max(f.Takes(), time.Second).Round(time.Second))

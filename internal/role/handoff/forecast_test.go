@@ -7,23 +7,23 @@ import (
 )
 
 func TestAFailoverAsksWhenARebuildHasLostTheSecuredWatermark(t *testing.T) {
-	rebuilt := fleet.Role{Epoch: 4, Identity: fleet.Identity{Since: 4}}
+	rebuilt := fleet.Role{LostWatermark: 50}
 	silent := []string{"the agent of n1 does not answer"}
 	for name, test := range map[string]struct {
 		role     fleet.Role
-		head     fleet.Marker
 		forecast Forecast
 		want     bool
 	}{
-		"a node is silent":                    {rebuilt, fleet.Marker{Epoch: 3}, Forecast{Delays: silent}, true},
-		"the head is the rebuild's own":       {rebuilt, fleet.Marker{Epoch: 4, Skipped: 900}, Forecast{Delays: silent}, true},
-		"every node answers":                  {rebuilt, fleet.Marker{Epoch: 3}, Forecast{}, false},
-		"the watermark has been set again":    {rebuilt, fleet.Marker{Epoch: 3}, Forecast{Applied: 1, Secured: 2, Delays: silent}, false},
-		"sync points have flowed since":       {rebuilt, fleet.Marker{Epoch: 4}, Forecast{Delays: silent}, false},
-		"etcd is the one that init has begun": {fleet.Role{Epoch: 1, Identity: fleet.Identity{Since: 1}}, fleet.Marker{}, Forecast{Delays: silent}, false},
+		"a node is silent":                    {rebuilt, Forecast{Applied: 10, Reach: 60, Delays: silent}, true},
+		"a spool has been lost":               {rebuilt, Forecast{Applied: 10, Reach: 10}, true},
+		"the new watermark is still lower":    {rebuilt, Forecast{Applied: 10, Secured: 40, Reach: 40}, true},
+		"every spool goes far enough":         {rebuilt, Forecast{Applied: 10, Reach: 50}, false},
+		"the watermark has been set again":    {rebuilt, Forecast{Applied: 10, Secured: 50, Delays: silent}, false},
+		"sync points have flowed since":       {rebuilt, Forecast{Applied: 60, Delays: silent}, false},
+		"etcd is the one that init has begun": {fleet.Role{}, Forecast{Delays: silent}, false},
 	} {
-		if got := test.forecast.blindAfterRebuild(test.role, test.head); got != test.want {
-			t.Errorf("%s: got %v", name, got)
+		if why := test.forecast.shortOfLostWatermark(test.role); (why != "") != test.want {
+			t.Errorf("%s: got %q", name, why)
 		}
 	}
 }

@@ -16,6 +16,7 @@ func chosen(s situation) (bool, string) {
 func choose(s situation, m *store.Move) {
 	begin(s, m, fleet.Revoked)
 	m.Role.CatchingUp = false
+	m.Role.Aim = fleet.Aim{}
 	h := &m.Handoff
 	h.Damaged, h.AcceptLoss, h.Course, h.Target = s.Request.Damaged, s.Request.AcceptLoss, s.Request.Course, s.Request.Target
 	if h.Course == fleet.Again {

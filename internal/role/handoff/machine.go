@@ -53,6 +53,9 @@ type Machine struct {
 	quietSince time.Time
 	// When this process first saw that the handoff had begun, and that the leases had been revoked.
 	sawBegun, sawRevoked time.Time
+	// progress is the newer of the revisions of the ledger's head and the role record, and sawProgress is when that last changed.
+	progress    int64
+	sawProgress time.Time
 }
 
 // situation is what guards and effects look at.
@@ -79,6 +82,8 @@ type steps = []fleet.Step
 var moves = []move{
 	{"choose", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing, fleet.CatchingUp}, fleet.Closed, chosen, choose},
 	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.CatchingUp, requested(fleet.Failover), revoke},
+	{"leave out", steps{fleet.CatchingUp}, fleet.CatchingUp, heldByLatecomers, leaveOut},
+	{"narrow", steps{fleet.CatchingUp}, fleet.CatchingUp, canGetNearer, narrow},
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, keptAll, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
@@ -105,6 +110,10 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 	}
 	if (step == fleet.CatchingUp || step == fleet.Closed) && m.sawRevoked.IsZero() {
 		m.sawRevoked = now
+	}
+	if revision := max(v.Head.Revision, v.Role.Revision); revision > m.progress {
+		m.progress = revision
+		m.sawProgress = now
 	}
 	s := situation{v, m, now}
 	if !s.consistent() {
@@ -241,6 +250,7 @@ func swap(s situation, m *store.Move) {
 		r.Standby = s.Role.Standby
 	}
 	r.Base, r.Diverged = s.Head.Marker, s.Handoff.Kind == fleet.Failover
+	r.LostWatermark = 0
 	setOrigin(s, m)
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
 	for _, node := range s.Role.Uncovered(s.Head.Marker, s.Head.Under) {

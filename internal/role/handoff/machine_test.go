@@ -20,16 +20,17 @@ import (
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
 //	sealed node=A clock=N, opened node=A
 //	secured u=N                       the watermark
-//	rebuilt u=N                       etcd was rebuilt at that time
-//	holding node=A u=N [stuck] [copying]
+//	rebuilt u=N                       etcd was rebuilt, with a lost watermark of at most this
+//	add node=A                        a new member
+//	holding node=A u=N [stuck] [copying] [fails=N [first]]
 //	                                  a standby node's report to a failover
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		now, revision := time.Unix(0, 0), int64(2)
 		etcd := View{Sealed: store.Reports{}, Opened: store.Reports{}, Holding: store.Reports{}, Standing: store.Standing{
-			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Lease: 6 * time.Second, Revision: 1},
-			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100}, Revision: 2},
+			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Grid: fleet.Grid(time.Second), Lease: 6 * time.Second, Revision: 1},
+			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100, Nodes: 2}, Revision: 2},
 		}}
 		machines, views := map[string]*Machine{}, map[string]View{}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
@@ -51,6 +52,8 @@ func TestTranscripts(t *testing.T) {
 					now = now.Add(span)
 				case "publish":
 					etcd.Head = store.Tip{Marker: fleet.Marker{Number: etcd.Head.Number + 1, Epoch: 1, U: fleet.Timestamp(number)}, Revision: revision}
+					etcd.Head.Nodes = len(etcd.Role.Covering())
+					etcd.Head.Under = etcd.Role.Revision
 					var late time.Duration
 					event.MaybeScanArgs(t, "late", &late)
 					etcd.Head.D = fleet.Timestamp(number + late.Microseconds())
@@ -58,13 +61,19 @@ func TestTranscripts(t *testing.T) {
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
 				case "secured":
 					etcd.Secured.Through = fleet.Timestamp(number)
+					etcd.Secured.RaisedUnder = etcd.Role.Revision
+				case "add":
+					etcd.Role = etcd.Role.Add(fleet.NodeName(node))
+					etcd.Role.Revision = revision
 				case "rebuilt":
-					etcd.Role.FirstNumber, etcd.Role.Identity.At = 1000, fleet.Timestamp(number)
+					etcd.Role.LostWatermark = fleet.Timestamp(number)
 				case "holding":
 					report := store.Report{Reach: fleet.Timestamp(number)}
 					if event.HasArg("copying") {
 						report.Earliest = math.MaxInt64
 					}
+					event.MaybeScanArgs(t, "fails", (*int64)(&report.FailsAt))
+					report.FailsFirstThere = event.HasArg("first")
 					if event.HasArg("stuck") {
 						report.Stuck = "a statement fails"
 					}
@@ -105,7 +114,7 @@ func advance(etcd *store.Standing, d Decision, revision int64) string {
 		return "nothing to do"
 	case d.Name == "":
 		return "waits for " + d.WaitingFor
-	case m.Role.Revision != etcd.Role.Revision || m.Handoff.Revision != etcd.Handoff.Revision ||
+	case m.Role.Revision != etcd.Role.Revision || m.Handoff.Revision != etcd.Handoff.Revision || m.AtHead != 0 && m.AtHead != etcd.Head.Number ||
 		m.ChangesRole && m.Role.Reign > m.Handoff.Epoch && m.Role.Base.Number != etcd.Head.Number:
 		return d.Name + " is refused by etcd"
 	}
@@ -114,6 +123,12 @@ func advance(etcd *store.Standing, d Decision, revision int64) string {
 	if r := m.Role; m.ChangesRole {
 		etcd.Role, etcd.Role.Revision = r, revision
 		text += fmt.Sprintf("; %s is %s in epoch %d of reign %d, base %d, diverged %t", r.Primary, r.Phase, r.Epoch, r.Reign, r.Base.Number, r.Diverged)
+		if r.Aim.Through != 0 {
+			text += fmt.Sprintf("; aims at %v without %v", r.Aim.Through, r.Aim.Without)
+		}
+		if len(r.Retired) > 0 {
+			text += fmt.Sprintf("; retired %v", r.Retired)
+		}
 	}
 	if d.Name == "abort" {
 		text += "; " + m.Handoff.Reason

@@ -51,6 +51,8 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 func saysTheSame(a, b fleet.Role) bool {
 	a.Epoch, a.Phase, a.CatchingUp, a.Revision = b.Epoch, b.Phase, b.CatchingUp, b.Revision
 	a.Identity, a.FirstNumber, a.AddedAfter = b.Identity, b.FirstNumber, b.AddedAfter
+	a.Aim = b.Aim
+	a.LostWatermark = b.LostWatermark
 	return reflect.DeepEqual(a, b)
 }
 

@@ -78,6 +78,7 @@ func (e evidence) plan(without []string) (Plan, error) {
 	p.Role = newest
 	role := &p.Role
 	role.Epoch, role.Phase, role.CatchingUp, role.Revision = highest+1, fleet.Open, false, 0
+	role.Aim = fleet.Aim{}
 	role.Identity = fleet.NewIdentity(role.Epoch, e.now)
 	role.Identity.Forced = p.NoQuorum || newest.Identity.Forced && e.etcd.Role.Identity.Forced
 	role.FirstNumber = e.firstNumber(newest, p.Head)
@@ -298,6 +299,7 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	if len(c.Markers) > 0 {
 		head = c.Markers[len(c.Markers)-1]
 	}
+	c.Role.LostWatermark = e.securedAtMost(role, head)
 	c.Role.FirstNumber = max(role.FirstNumber, head.Number+spareNumbers)
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts []checksum.Part

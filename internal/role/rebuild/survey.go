@@ -43,6 +43,8 @@ type evidence struct {
 	now          time.Time
 	// believed names the servers whose word the operator accepts, though no other node confirms it.
 	believed []string
+	// agents has what the agents remember. One may answer although its server does not.
+	agents map[fleet.ServerName]securing
 }
 
 // recollection is what one coordinator's process remembers. It is empty if that did not answer.
@@ -50,6 +52,7 @@ type recollection struct {
 	cluster fleet.ClusterName
 	// overheard it saw in etcd, in this order. proposed it sent there, and may or may not have been published.
 	overheard, proposed []fleet.Marker
+	securing            securing
 }
 
 // record is what one server says.
@@ -83,6 +86,7 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
 	}
 	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
+	all.Go(func() { e.agents = b.askAgents(ctx) })
 	all.Wait()
 	for _, r := range e.servers {
 		if problem.Has(r.err, problem.WrongPeer) {
@@ -117,6 +121,7 @@ func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
 				return
 			}
 			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{WithRecentPoints: true})
+			answer.securing = securingOf(status)
 			for _, m := range status.GetRecentPoints() {
 				answer.overheard = append(answer.overheard, m.Value())
 			}

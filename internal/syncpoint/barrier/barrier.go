@@ -98,6 +98,7 @@ type Barrier struct {
 	byName   map[fleet.NodeName]int
 	depth    int
 	head     fleet.Timestamp
+	limit    fleet.Timestamp // the highest target, or 0
 	gathered bool
 	targets  []target          // rising, all above head
 	proposed []fleet.Timestamp // on their way to the ledger, oldest first
@@ -126,6 +127,9 @@ func New(nodes []fleet.NodeName, head fleet.Timestamp, depth int) *Barrier {
 	}
 	return b
 }
+
+// Limit keeps all targets at or below a grid line. It must come before the first Step. 0 is no limit.
+func (b *Barrier) Limit(u fleet.Timestamp) { b.limit = u }
 
 // Standing gives the orders that are in force.
 func (b *Barrier) Standing() Orders {
@@ -230,7 +234,10 @@ func (b *Barrier) nextTarget() (fleet.Timestamp, bool) {
 		}
 		offer, earliest = min(offer, m.Offer), max(earliest, m.Earliest)
 	}
-	return max(offer, earliest), true
+	if b.limit == 0 {
+		return max(offer, earliest), true
+	}
+	return min(max(offer, earliest), b.limit), b.limit > last && b.limit >= earliest
 }
 
 // propose picks the newest complete target. Older ones are never published: they would only delay it.

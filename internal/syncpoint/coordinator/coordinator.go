@@ -41,6 +41,8 @@ type Coordinator struct {
 	log   *slog.Logger
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
+
+	mostSecured highest // see MostSecured
 }
 
 // New gives a coordinator that does nothing until Run.
@@ -60,6 +62,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 				if role.Standby != c.self.Cluster || !role.Publishes() {
 					return nil
 				}
+				role.Nodes = role.Covering()
 				return c.publish(ctx, store.Authority{Role: role, Term: term})
 			})
 		})
@@ -79,6 +82,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		r := newRound(ctx, c.store, c.log, authority, head)
 		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
 		r.now = c.Now
+		r.mostSecured = &c.mostSecured
 		c.round.Store(r)
 		c.last.Store(r)
 		defer c.round.Store(nil)

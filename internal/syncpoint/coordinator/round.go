@@ -46,6 +46,8 @@ type round struct {
 	holdings  holdings
 	proposed  atomic.Int64 // the U of tail
 	secured   atomic.Int64 // the watermark in etcd
+	// mostSecured is the coordinator's, and outlives the round.
+	mostSecured *highest
 
 	barrier   *barrier.Barrier
 	head      fleet.Marker
@@ -72,6 +74,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
+	r.barrier.Limit(authority.Role.Aim.Through)
 	r.proposed.Store(int64(head.U))
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	return r
@@ -156,6 +159,7 @@ func (r *round) step(event barrier.Event) {
 		role := r.authority.Role
 		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(role.FirstNumber)
 		r.proposed.Store(int64(p.U))
+		r.mostSecured.raise(p.U)
 		r.proposals <- r.tail // it has room for every target
 	}
 }

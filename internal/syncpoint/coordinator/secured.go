@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -62,6 +63,20 @@ func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 	}
 }
 
+// highest is a timestamp that only rises. It is safe for concurrent use.
+type highest struct{ value atomic.Int64 }
+
+func (h *highest) get() fleet.Timestamp { return fleet.Timestamp(h.value.Load()) }
+
+func (h *highest) raise(to fleet.Timestamp) {
+	for was := h.get(); was < to && !h.value.CompareAndSwap(int64(was), int64(to)); {
+		was = h.get()
+	}
+}
+
+// MostSecured is the highest watermark or sync point that this process has sent to etcd, whatever became of it.
+func (c *Coordinator) MostSecured() fleet.Timestamp { return c.mostSecured.get() }
+
 // Secured is the watermark that this coordinator last saw in etcd in a reign, or 0.
 func (c *Coordinator) Secured(reign fleet.Epoch) fleet.Timestamp {
 	r := c.last.Load()
@@ -84,6 +99,7 @@ func (r *round) keepSecured(ctx context.Context) error {
 			through, stranded := r.holdings.judge(r.authority.Role.Nodes, stored.Through)
 			proposed := fleet.Timestamp(r.proposed.Load())
 			if through > max(stored.Through, proposed) || stranded && !stored.Stranded && stored.Through > proposed {
+				r.mostSecured.raise(through)
 				stored, err = r.store.Secure(ctx, r.authority, stored, through, stranded)
 			}
 			return err

@@ -1,0 +1,122 @@
+package handoff_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func shortLease(c *config.Config) { c.Lease = 3 * time.Second }
+
+// lock has a session on the first node of a cluster hold a lock, until the test or a handoff ends it.
+func (o operator) lock(cluster, table, mode string) *pgx.Conn {
+	conn, err := pgx.Connect(o.t.Context(), o.Leaders(cluster)[0].AdminConninfo)
+	pgtest.Must(o.t, err)
+	o.t.Cleanup(func() { conn.Close(context.Background()) })
+	_, err = conn.Exec(o.t.Context(), fmt.Sprintf("SET tidemark.internal = on; BEGIN; LOCK %s IN %s MODE", table, mode))
+	pgtest.Must(o.t, err)
+	return conn
+}
+
+// secure commits on the first node of a cluster, and waits until that is secured. What follows lies in a later interval.
+func (o operator) secure(cluster string, statements ...string) {
+	pgtest.Must(o.t, trial.Exec(o.t.Context(), o.Leaders(cluster)[0].Conninfo, statements...))
+	clock := o.ask(cluster, 0, "SELECT tidemark.clock()")
+	pgtest.Eventually(o.t, "the statements are secured", func() bool {
+		secured, _ := o.store.Secured(o.t.Context())
+		return int64(secured.Through) > clock
+	})
+}
+
+func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	ctx := t.Context()
+	point := pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
+	o.lock("west", "public.notes", "SHARE")
+	o.secure("east", "INSERT INTO public.notes VALUES (1)")
+
+	pgtest.Must(t, o.Partition(ctx, "west-n1"))
+	adding, giveUp := context.WithCancel(ctx)
+	added := make(chan error, 1)
+	go func() {
+		_, err := o.AddNode(adding)
+		added <- err
+	}()
+	pgtest.Eventually(t, "the new node is a member", func() bool { return slices.Contains(o.role().Nodes, "n1") })
+	if giveUp(); <-added == nil {
+		t.Fatal("a sync point covers the new node")
+	}
+	// The new node could have had a share in this one, so it must not be promoted without that node.
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "INSERT INTO public.notes VALUES (2)"))
+
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.expectError("n1 is still being added", "failover --yes --to west")
+	o.expect("west", 2, "failover --yes --to west --accept-loss")
+	pgtest.Must(t, o.Start(ctx, "east"))
+	if sum := o.ask("west", 0, "SELECT coalesce(sum(id), 0) FROM public.notes"); sum != 1 {
+		t.Errorf("the ids add up to %d, and only the first was secured", sum)
+	}
+	if r := o.role(); !slices.Equal(r.Retired, []fleet.NodeName{"n1"}) {
+		t.Errorf("the members are %v, and %v are retired", r.Nodes, r.Retired)
+	}
+	for _, command := range [][]string{{"rejoin", "--yes"}, {"verify", "--deep"}, {"archive", "check"}} {
+		_, err := o.Output(ctx, command...)
+		pgtest.Must(t, err)
+	}
+	if got := o.role().Base.Number; got <= uint64(point) {
+		t.Errorf("the failover promoted sync point %d", got)
+	}
+}
+
+func TestAFailoverThatFallsShortKeepsAllBeforeTheChangeThatFails(t *testing.T) {
+	for name, c := range map[string]struct{ onStandby, fails string }{
+		"statement": {"CREATE SCHEMA in_the_way", "CREATE SCHEMA in_the_way"},
+		"row":       {"INSERT INTO public.notes VALUES (100)", "INSERT INTO public.notes VALUES (100)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease})
+			pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
+			pgtest.Must(t, trial.Exec(t.Context(), o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", c.onStandby))
+			// Apply waits at the first row, so the failover finds all of these in one batch.
+			o.lock("west", "public.notes", "SHARE")
+			o.secure("east", "INSERT INTO public.notes VALUES (1)")
+			o.secure("east", "INSERT INTO public.notes VALUES (2)")
+			o.secure("east", c.fails)
+			o.secure("east", "INSERT INTO public.notes VALUES (4)")
+			pgtest.Must(t, o.Kill(t.Context(), "east"))
+
+			o.expect("west", 2, "failover --yes --accept-loss --accept-damage")
+			if sum := o.ask("west", 0, "SELECT coalesce(sum(id), 0) FROM public.notes WHERE id < 100"); sum != 3 {
+				t.Errorf("the ids add up to %d, and 1 and 2 came before the failure", sum)
+			}
+		})
+	}
+}
+
+// The rebuild that begins a forced failover cannot read the watermark, and the node's new spool does not know what the old one held.
+func TestAForcedFailoverAsksWhenASpoolIsLostToo(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease})
+	ctx := t.Context()
+	pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
+	o.lock("west", "public.notes", "SHARE")
+	o.secure("east", "INSERT INTO public.notes VALUES (1)")
+	pgtest.Must(t, o.Kill(ctx, "east", "witness"))
+	pgtest.Must(t, o.EmptyDisk(ctx, "agent:west-n0"))
+
+	o.expectError("--accept-loss", "failover --to west --force --yes")
+	_, err := o.Output(ctx, "failover", "--to", "west", "--yes", "--accept-loss")
+	pgtest.Must(t, err)
+	if !takesWrites(t, o.Lab, "west") {
+		t.Error("west takes no writes")
+	}
+}

@@ -1,0 +1,86 @@
+package rebuild
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// The secured watermark is lost with etcd. The spools cannot stand in for it, since one of them may have been lost too, and a spool
+// does not know what it once held. So a rebuild records a time that the watermark cannot have passed, and a failover that falls
+// short of that time needs consent.
+
+// clockSlack is how far a primary's clock may have been ahead of the agreed time, beyond the lead that the head shows.
+const clockSlack = time.Second
+
+// securing is what one process of the standby remembers of its part in the watermark. It is zero if the process did not answer.
+type securing struct {
+	// through is the most that it has passed on as secured since it started, uptime ago.
+	through fleet.Timestamp
+	uptime  time.Duration
+}
+
+func securingOf(status *wire.ProcessStatus) securing {
+	return securing{fleet.Timestamp(status.GetMostSecured()), time.Duration(status.GetUptimeMs()) * time.Millisecond}
+}
+
+// askAgents gives what the agents remember that answer as soon as a coordinator must.
+func (b Rebuilder) askAgents(ctx context.Context) map[fleet.ServerName]securing {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	answers := map[fleet.ServerName]securing{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, server := range slices.Concat(b.Config.Clusters[0].Servers(), b.Config.Clusters[1].Servers()) {
+		all.Go(func() {
+			conn, err := b.Transport.Shared(server.Address)
+			if err != nil {
+				return
+			}
+			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+			mu.Lock()
+			defer mu.Unlock()
+			answers[server.Name] = securingOf(status)
+		})
+	}
+	all.Wait()
+	return answers
+}
+
+// securedAtMost bounds every watermark that an earlier etcd has shown.
+//
+// A watermark was written by one of the standby's coordinators, and one agent of every node had reported at least as much. So the
+// coordinators together give a bound, and so do the agents of any one node. What a process did before its last start is unknown,
+// but cannot have been later than that start.
+func (e evidence) securedAtMost(role fleet.Role, head fleet.Marker) fleet.Timestamp {
+	lead := clockSlack
+	if head.Number != 0 {
+		lead += max(head.U.Time().Sub(head.Time), 0)
+	}
+	bound := func(s securing) fleet.Timestamp { return max(s.through, fleet.TimestampAt(e.now.Add(lead-s.uptime))) }
+	lowest := bound(securing{})
+	if e.etcd.Role.Epoch != 0 {
+		return lowest // this etcd still works, so its watermark may rise until its records are replaced
+	}
+	const coordinators = fleet.NodeName("")
+	groups := map[fleet.NodeName]fleet.Timestamp{}
+	for _, c := range e.coordinators {
+		if c.cluster == role.Standby {
+			groups[coordinators] = max(groups[coordinators], bound(c.securing))
+		}
+	}
+	// A node that was added lately has had no part in the watermarks before that.
+	for _, r := range e.servers {
+		if r.Cluster == role.Standby && slices.Contains(role.Nodes, r.Node) && (head.Nodes == len(role.Nodes) || !slices.Contains(role.Added, r.Node)) {
+			groups[r.Node] = max(groups[r.Node], bound(e.agents[r.Name]))
+		}
+	}
+	for _, highest := range groups {
+		lowest = min(lowest, highest)
+	}
+	return lowest
+}

@@ -1,0 +1,44 @@
+package rebuild
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+func TestARebuildBoundsTheLostWatermark(t *testing.T) {
+	now := time.Unix(10_000, 0)
+	ago := func(d time.Duration) fleet.Timestamp { return fleet.TimestampAt(now.Add(-d)) }
+	old := func(through time.Duration) securing { return securing{ago(through), time.Hour} }
+	restarted, silent := securing{uptime: 5 * time.Second}, securing{}
+	role := fleet.Role{Standby: "west", Nodes: []fleet.NodeName{"a", "b"}}
+	for name, c := range map[string]struct {
+		coordinator, a, replicaOfA, b securing
+		etcdWorks                     bool
+		want                          fleet.Timestamp
+	}{
+		"the coordinator knows it exactly":  {old(50 * time.Second), restarted, restarted, restarted, false, ago(50 * time.Second)},
+		"another node remembers":            {restarted, restarted, restarted, old(40 * time.Second), false, ago(40 * time.Second)},
+		"a silent replica may have led":     {silent, old(50 * time.Second), silent, old(40 * time.Second), false, ago(40 * time.Second)},
+		"every process has restarted":       {restarted, restarted, restarted, restarted, false, ago(5*time.Second - clockSlack)},
+		"nobody answers":                    {silent, silent, silent, silent, false, ago(-clockSlack)},
+		"the old etcd could still raise it": {old(time.Minute), old(time.Minute), old(time.Minute), old(time.Minute), true, ago(-clockSlack)},
+	} {
+		server := func(node fleet.NodeName, name fleet.ServerName) record {
+			return record{Server: config.Server{Cluster: "west", Node: node, Name: name}}
+		}
+		e := evidence{
+			now: now, servers: []record{server("a", "a1"), server("a", "a2"), server("b", "b1")},
+			agents:       map[fleet.ServerName]securing{"a1": c.a, "a2": c.replicaOfA, "b1": c.b},
+			coordinators: []recollection{{cluster: "west", securing: c.coordinator}, {cluster: "east", securing: old(time.Hour)}},
+		}
+		if c.etcdWorks {
+			e.etcd.Role.Epoch = 1
+		}
+		if got := e.securedAtMost(role, fleet.Marker{}); got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
