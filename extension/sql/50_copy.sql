@@ -10,6 +10,7 @@ CREATE TABLE tidemark.copy (
     schema      bytea,  -- its roles and statements, for the archive's first base snapshot
     ready_at    bigint, -- once it is done: no sync point below this U can be read here
     first_point bigint, -- the first marker that the node stored after it
+    forked_at   bigint  NOT NULL DEFAULT 0, -- the newest cut that the twin's log was found to lack
     wanted_in   bigint  -- the reign in which an operator has asked for another
 );
 

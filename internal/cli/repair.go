@@ -110,6 +110,8 @@ The command returns once the node's agent has the order. "tidemark status" shows
 			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
 				"It also drops the roles that the primary lacks, apart from those in tidemark.local_roles.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
+			fmt.Fprintf(o.commentary(), "It empties the node's spools, so commits that are secured and not yet in a sync point are then only on %s.\n"+
+				"If the stream has stopped because the primary's log has forked, the commits that the primary lacks are given up.\n", role.Primary)
 			if !consent.dryRun {
 				if err := consent.ask(cmd); err != nil {
 					return err

@@ -133,6 +133,9 @@ type Report struct {
 	Term int64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// In the first report: a secret by which the coordinator finds the agent's session in the node's server.
 	Presence []byte `protobuf:"bytes,30,opt,name=presence,proto3" json:"presence,omitempty"`
+	// In the first report: the node is about to give up its spool. It is welcomed only once the secured watermark can no longer
+	// rise on the strength of what it has reported so far.
+	Withdraws bool `protobuf:"varint,31,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	// The rest are the fields of barrier.Report.
 	Copied   bool    `protobuf:"varint,3,opt,name=copied,proto3" json:"copied,omitempty"`
 	Earliest int64   `protobuf:"varint,4,opt,name=earliest,proto3" json:"earliest,omitempty"`
@@ -194,6 +197,13 @@ func (x *Report) GetPresence() []byte {
 		return x.Presence
 	}
 	return nil
+}
+
+func (x *Report) GetWithdraws() bool {
+	if x != nil {
+		return x.Withdraws
+	}
+	return false
 }
 
 func (x *Report) GetCopied() bool {
@@ -488,11 +498,12 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
-	"\vSecureReply\"\x80\x02\n" +
+	"\vSecureReply\"\x9e\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
-	"\bpresence\x18\x1e \x01(\fR\bpresence\x12\x16\n" +
+	"\bpresence\x18\x1e \x01(\fR\bpresence\x12\x1c\n" +
+	"\twithdraws\x18\x1f \x01(\bR\twithdraws\x12\x16\n" +
 	"\x06copied\x18\x03 \x01(\bR\x06copied\x12\x1a\n" +
 	"\bearliest\x18\x04 \x01(\x03R\bearliest\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x03R\breceived\x12\x14\n" +

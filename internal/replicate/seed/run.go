@@ -30,6 +30,9 @@ type Env struct {
 	Term   history.Term
 	Twin   *grpc.ClientConn
 	TwinID *wire.Twin
+	// MayReplace, if set, asks for a new copy that no operator has requested. It is called once the twin has answered with a
+	// snapshot, and the node keeps all that it has unless it gives nil.
+	MayReplace func(context.Context) error
 	// Progress, if set, is called often, by one goroutine at a time. It must not block.
 	Progress func(Progress)
 	Log      *slog.Logger
@@ -134,6 +137,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	state.wanted = state.wanted || c.MayReplace != nil
 	if err := c.mayCopy(ctx, state); err != nil {
 		return err
 	}
@@ -147,6 +151,13 @@ func (c *copier) copyTables(ctx context.Context) error {
 	plan, err := c.open(ctx, state.handle)
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
+	}
+	if c.MayReplace != nil {
+		if err := c.MayReplace(ctx); err != nil {
+			_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+			return err
+		}
+		c.MayReplace = nil // a later snapshot continues this copy
 	}
 	err = c.copyUnder(ctx, state, plan)
 	// A snapshot holds back vacuum on the primary, so it is kept only for an attempt that was interrupted. What this server has

@@ -109,6 +109,20 @@ func Requested(ctx context.Context, q database.Querier) (bool, error) {
 	return s.wanted, err
 }
 
+// NoteFork records that the twin's log was found to lack the cut at u. The next copy forgets that.
+func NoteFork(ctx context.Context, q database.Querier, u fleet.Timestamp) error {
+	_, err := q.Exec(ctx, `
+		INSERT INTO tidemark.copy AS c (stage, forked_at) VALUES ($1, $2)
+		ON CONFLICT (singleton) DO UPDATE SET forked_at = excluded.forked_at WHERE c.forked_at < excluded.forked_at`, stageDone, int64(u))
+	return err
+}
+
+// ForkedAt gives the highest U that NoteFork has recorded, or 0. The fork is over once the twin has sent a later cut.
+func ForkedAt(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(max(forked_at), 0) FROM tidemark.copy`).Scan(&u)
+	return u, err
+}
+
 // NoteFirstPoint records where the node's markers begin, unless that is known. An audit can then tell a marker that was
 // removed from one that the node never had.
 func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) error {

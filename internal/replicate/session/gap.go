@@ -7,23 +7,68 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// NeedsRecopy is the code for a node whose stream has a gap, and whose tables are the only copy of its last sync point.
+// A node whose stream has a gap can follow again only after a new copy, which replaces its tables and empties its spools. That is
+// the one place where a standby's agent gives up data that no operator has told it to. So the decision is never stored: it is
+// made by requireExpendable, and made again when the twin has answered with a snapshot, just before the first table goes.
+
+// NeedsRecopy is the code for a node whose stream has a gap, and that holds something which a new copy would destroy.
 const NeedsRecopy problem.Code = "needs_recopy"
 
-// afterGap orders a new copy of a node whose twin's log no longer leads on from it. A copy replaces the node's tables, and for as
-// long as it takes, a failover needs the node's last sync point from somewhere else. So unless the archive has that point, it
-// leaves the decision to an operator. Either way the tables stay until the twin has answered with a snapshot.
-//
-// It uses a new connection, because the session's may have died in the middle of a batch. It gives the error that ends the session.
-func (s *session) afterGap(ctx context.Context, gap error) (err error) {
-	database.Close(s.conn)
-	if s.conn, err = database.Connect(ctx, s.Server, "seal"); err != nil {
+// awaitGap returns the twin's word that its log does not continue from the spool. It first waits until what the spool has secured
+// is published, however long another node holds that up, unless it can never be.
+func (s *session) awaitGap(ctx context.Context, refusals <-chan error) error {
+	var gap error
+	for gap == nil || s.role.CatchingUp {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case refusal := <-refusals:
+			if !problem.Has(refusal, ship.Forked) {
+				gap = refusal
+			} else if err := s.noteFork(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	for {
+		if err := supervise.Pause(ctx, drainEvery); err != nil {
+			return err
+		}
+		now, err := s.Store.Standing(ctx, s.role.Epoch)
+		if err != nil {
+			return err
+		}
+		if !s.Receiver.holdsUnpublished(now) || now.Secured.Stranded {
+			return gap
+		}
+	}
+}
+
+// noteFork stores that the twin's log lacks the spool's newest cut. Once the twin's slot has overflowed, the twin may no longer
+// be able to tell that from an ordinary gap.
+func (s *session) noteFork(ctx context.Context) error {
+	conn, err := database.Connect(ctx, s.Server, "fork")
+	if err != nil {
 		return err
 	}
-	defer database.Close(s.conn)
+	defer database.Close(conn)
+	return seed.NoteFork(ctx, conn, s.Receiver.spool.Holding().Received)
+}
+
+// copyAfterGap copies the node again if that destroys nothing. It uses a new connection, because the session's may have died in
+// the middle of a batch.
+func (s *session) copyAfterGap(ctx context.Context, gap error) error {
+	conn, err := database.Connect(ctx, s.Server, "seal")
+	if err != nil {
+		return err
+	}
+	database.Close(s.conn)
+	s.conn = conn
 	// Only if no one has taken a term since ours: what we learned may be out of date otherwise.
 	previous := s.term
 	if err := s.takeTerm(ctx); err != nil {
@@ -31,34 +76,77 @@ func (s *session) afterGap(ctx context.Context, gap error) (err error) {
 	} else if s.term != previous+1 {
 		return gap
 	}
-	// After this no sync point can be published on the strength of this node's batches, so the head stays where it is read.
-	if err := s.withdraw(ctx); err != nil {
+	if err := s.requireExpendable(ctx, gap); err != nil {
 		return err
-	}
-	elected, err := s.Store.Coordinator(ctx, s.role.Standby)
-	if err != nil {
-		return err
-	}
-	head, err := s.Store.HeadUnder(ctx, store.Authority{Role: s.role, Term: elected.Term})
-	if err != nil {
-		return err
-	}
-	reach, err := history.ReachOf(ctx, s.conn, head.U)
-	if err != nil {
-		return err
-	}
-	if head.Number != 0 && reach.U != 0 {
-		s.Archive.Flush(ctx)
-		if lacking := s.Archive.Holds(ctx, reach.U); lacking != nil {
-			return problem.New(NeedsRecopy, "cannot follow the twin without a new copy, which would destroy the only one that a failover could use (%v): %v", lacking, gap).
-				WithHint(`The node keeps its last sync point, and is copied by itself as soon as the archive has that too. To copy it now, `+
-					`and have nothing to fail over to until that is done, run "tidemark recopy --node %s".`, s.Server.Node)
-		}
 	}
 	s.Log.Error("the stream has a gap, so this node will be copied again", "error", gap)
-	s.Monitor.update(func(p *Progress) { p.Gap = gap.Error() })
-	if err := seed.Request(ctx, s.conn, s.role.Reign); err != nil {
+	s.Monitor.update(func(p *Progress) {
+		p.Gap = gap.Error()
+		if problem.Has(p.Err, NeedsRecopy) {
+			p.Err = gap
+		}
+	})
+	return s.copy(ctx, func(ctx context.Context) error { return s.requireExpendable(ctx, gap) })
+}
+
+// requireExpendable fails unless all that was promised on the strength of this node's tables and spools exists elsewhere:
+//
+//  1. The twin has every commit that this node has, as far as anything shows.
+//  2. Nothing in the spools is secured and not yet published, unless a failover could not reach it anyway.
+//  3. The archive has the node's last sync point, which a failover needs for as long as the copy takes.
+//
+// The node withdraws before it looks, so no further promise rests on it until a session follows the twin again.
+func (s *session) requireExpendable(ctx context.Context, gap error) error {
+	const toCopy = `To copy it now, and have nothing to fail over to until that is done, run "tidemark recopy --node %s".`
+	forkedAt, err := seed.ForkedAt(ctx, s.conn)
+	if err != nil {
 		return err
 	}
-	return gap
+	if forkedAt != 0 && s.Receiver.spool.Holding().Received <= forkedAt {
+		return problem.New(NeedsRecopy, "cannot follow the twin, whose log had forked from the one that this node followed: %v", gap).
+			WithDetail("This node may hold the only copy of some commits, so it is left alone.").
+			WithHint(`To keep them, run "tidemark failover". `+toCopy, s.Server.Node)
+	}
+
+	s.Receiver.pause()
+	authority, err := s.withdraw(ctx)
+	if err != nil {
+		return err
+	}
+	head, err := s.Store.HeadUnder(ctx, authority)
+	if err != nil {
+		return err
+	}
+	now, err := s.Store.Standing(ctx, s.role.Epoch)
+	if err != nil {
+		return err
+	}
+	switch {
+	case !s.Receiver.holdsUnpublished(now):
+	case !now.Secured.Stranded:
+		return gap // the watermark has risen since awaitGap looked, and the next session applies the spool
+	case len(now.Latecomers()) > 0:
+		// No sync point can be had at the watermark, but a failover would reach it by leaving those nodes out.
+		return problem.New(NeedsRecopy, "cannot follow the twin without a new copy, which would destroy secured commits: %v", gap).
+			WithDetail("They cannot be published, because node %s was added after them.", now.Latecomers()[0]).
+			WithHint("A failover would still keep them. "+toCopy, s.Server.Node)
+	}
+
+	reach, err := history.ReachOf(ctx, s.conn, head.U)
+	if err != nil || head.Number == 0 || reach.U == 0 {
+		return err
+	}
+	s.Archive.Flush(ctx)
+	if lacking := s.Archive.Holds(ctx, reach.U); lacking != nil {
+		return problem.New(NeedsRecopy, "cannot follow the twin without a new copy, which would destroy the only one that a failover could use (%v): %v", lacking, gap).
+			WithHint("The node keeps its last sync point, and is copied by itself as soon as the archive has that too. "+toCopy, s.Server.Node)
+	}
+	return nil
+}
+
+// holdsUnpublished reports whether a spool of this node has commits that are secured, and in no sync point yet.
+func (r *Receiver) holdsUnpublished(now store.Standing) bool {
+	own := r.spool.Holding()
+	_, elsewhere := r.peerAhead(own)
+	return now.Head.U < min(now.Secured.Through, max(own.Received, elsewhere))
 }

@@ -84,7 +84,7 @@ func (m *Monitor) Progress() Progress {
 	var held spool.Holding
 	var secured fleet.Timestamp
 	if m.receiver != nil {
-		held = m.receiver.spool.Holding()
+		held = m.receiver.usable()
 		secured = m.receiver.secured(held)
 	}
 	m.mu.Lock()
@@ -159,7 +159,8 @@ func (m *Monitor) update(change func(*Progress)) {
 func (m *Monitor) enter(stage Stage) {
 	m.update(func(p *Progress) {
 		p.Stage = stage
-		if stage == FindingCoordinator { // only a node with a complete copy comes this far
+		// Only a node with a complete copy comes this far, but after a gap that may still be the old one.
+		if stage == FindingCoordinator && p.Gap == "" {
 			p.CopyErr = nil
 		}
 	})

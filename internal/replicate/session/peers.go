@@ -114,6 +114,8 @@ func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
 	switch {
 	case r.leader != r.server.Name || own.Reign != r.reign:
 		return 0
+	case r.paused:
+		return own.Final
 	case len(r.peers) == 0:
 		return own.Durable
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -41,16 +42,17 @@ type Receiver struct {
 	monitor   *Monitor
 	spool     *spool.Spool
 
-	mu      sync.Mutex
-	reign   fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
-	leader  fleet.ServerName // of this node
-	peers   map[fleet.ServerName]spool.Holding
-	checked bool          // a session has set the spool's lineage since this server became the leader
-	overlap *wire.Overlap // of that lineage's copy
-	confirm fleet.LSN     // the twin may forget the commits before this
-	gaps    chan error    // to the session that is following, if one is
-	paused  bool          // a copy is using the twin's slot
-	hangUp  func()        // ends the present stream from the twin
+	mu       sync.Mutex
+	reign    fleet.Epoch      // the newest that has been heard of; sessions of earlier ones are ignored
+	leader   fleet.ServerName // of this node
+	peers    map[fleet.ServerName]spool.Holding
+	checked  bool          // a session has set the spool's lineage since this server became the leader
+	overlap  *wire.Overlap // of that lineage's copy
+	confirm  fleet.LSN     // the twin may forget the commits before this
+	refusals chan error    // to the session that is following, if one is
+	paused   bool          // a copy is using the twin's slot, and will replace the spool
+	disowned bool          // the server has no tables for the frames to lead on from
+	hangUp   func()        // ends the present stream from the twin
 }
 
 // NewReceiver opens the server's spool. It does nothing more until Sync and Serve.
@@ -96,7 +98,11 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 		}
 		r.mu.Lock()
 		r.leader, r.peers = leader, map[fleet.ServerName]spool.Holding{}
-		r.checked = r.checked && leader == r.server.Name
+		if leader != r.server.Name { // what a session had found out may not hold when this server leads again
+			r.checked = false
+			r.disowned = false
+			r.paused = false
+		}
 		r.mu.Unlock()
 		if leader == r.server.Name {
 			return r.lead(ctx, cfg, role)
@@ -129,6 +135,9 @@ func (r *Receiver) leaderChanges(ctx context.Context) <-chan fleet.ServerName {
 func (r *Receiver) enterReign(role fleet.Role) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if role.Reign != r.reign {
+		r.disowned = false
+	}
 	r.reign, r.leader = role.Reign, ""
 	held := r.spool.Holding().Reign
 	retired := slices.Contains(role.Retired, r.server.Node)
@@ -183,7 +192,9 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 			}
 		}
 		r.mu.Lock()
-		into, overlap, gaps := r.spool.Begin(), r.overlap, r.gaps
+		into := r.spool.Begin()
+		overlap := r.overlap
+		refusals := r.refusals
 		if into.From.U >= into.Lineage.Copy {
 			overlap = nil
 		}
@@ -195,9 +206,9 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 			err := r.receiveFromTwin(ctx, cfg, role, into, overlap)
 			// After a loss of power the spool can end before the slot does. So a gap counts only if the stream started from
 			// where a session had put it.
-			if problem.Has(err, problem.StreamGap) {
+			if problem.Has(err, problem.StreamGap) || problem.Has(err, ship.Forked) {
 				select {
-				case gaps <- err:
+				case refusals <- err:
 				default:
 				}
 			}
@@ -217,8 +228,8 @@ type attachment struct {
 	*spool.Reader
 	receiver *Receiver
 	lineage  spool.Lineage
-	// gaps yields the twin's word that its log does not continue from the spool.
-	gaps <-chan error
+	// refusals yields the twin's word that its log does not continue from the spool: it has a gap, or has forked.
+	refusals <-chan error
 }
 
 // attach is for a session whose node has been rolled back to a position that is final.
@@ -238,8 +249,13 @@ func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Posit
 	if after := r.spool.Holding(); after.Lineage != before.Lineage || after.Received < before.Received {
 		r.hangUp() // it would notice only at its next frame
 	}
-	r.checked, r.overlap, r.confirm, r.paused, r.gaps = true, overlap, 0, false, make(chan error, 1)
-	a.gaps = r.gaps
+	r.checked = true
+	r.overlap = overlap
+	r.confirm = 0
+	r.paused = false
+	r.disowned = false
+	r.refusals = make(chan error, 1)
+	a.refusals = r.refusals
 	return a, nil
 }
 
@@ -264,7 +280,7 @@ func (r *Receiver) confirmable() fleet.LSN {
 	return r.confirm
 }
 
-// pause leaves the twin's slot to a copy, until the next attach.
+// pause leaves the twin's slot to a copy, until the next attach. The spool does not count as secured meanwhile.
 func (r *Receiver) pause() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -272,20 +288,33 @@ func (r *Receiver) pause() {
 	r.hangUp()
 }
 
-// discard is for a node that has given up its tables, without which the frames lead nowhere.
+// disown is for a server that has no tables. Its frames lead nowhere, but they are kept until a copy begins: if the primary is
+// lost first, they are the only trace of their commits, and the server's disk may yet come back.
+func (r *Receiver) disown() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.disowned = true
+}
+
+// discard empties the spools of a node whose tables a copy is replacing.
 func (r *Receiver) discard() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.checked, r.confirm = true, 0
+	r.checked = true
+	r.disowned = true
+	r.confirm = 0
 	if r.spool.Holding().Reign != 0 {
 		r.spool.Release(spool.Lineage{}, fleet.Position{})
 		r.hangUp()
 	}
 }
 
-// discarded reports whether the node has had no tables since discard.
-func (r *Receiver) discarded() bool {
+// usable is what the spool holds for the server's tables.
+func (r *Receiver) usable() spool.Holding {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.checked && r.spool.Holding().Reign == 0
+	if r.disowned {
+		return spool.Holding{}
+	}
+	return r.spool.Holding()
 }

@@ -42,8 +42,8 @@ type seat struct {
 	report   *wire.Report    // the next one
 }
 
-// attend greets the coordinator and waits for its welcome.
-func (s *session) attend(ctx context.Context, elected store.Elected) (*seat, error) {
+// attend greets the coordinator and waits for its welcome. withdraws is for a node that is about to give up its spool.
+func (s *session) attend(ctx context.Context, elected store.Elected, withdraws bool) (*seat, error) {
 	coordinator, err := s.Config.Coordinator(elected.Name)
 	if err != nil {
 		return nil, err
@@ -60,7 +60,8 @@ func (s *session) attend(ctx context.Context, elected store.Elected) (*seat, err
 		return nil, err
 	}
 	if t.stream, err = wire.NewBarrierClient(t.conn).Attend(ctx); err == nil {
-		_ = t.stream.Send(&wire.Report{Node: string(s.Server.Node), Term: elected.Term, Presence: presence}) // Recv gives the reason for a failure
+		hello := &wire.Report{Node: string(s.Server.Node), Term: elected.Term, Presence: presence, Withdraws: withdraws}
+		_ = t.stream.Send(hello) // Recv gives the reason for a failure
 		t.welcome, err = t.stream.Recv()
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -30,6 +31,23 @@ func earliestTarget(own spool.Holding) fleet.Timestamp {
 	return own.Final + 1
 }
 
+// claim gives what the coordinator is to count for this node. An earliest target at the end of time strands the watermark, which
+// lets other nodes give up their spools. So it is not claimed on the word of a spool that has only just been opened.
+func (r *Receiver) claim() (through, earliest fleet.Timestamp) {
+	own := r.spool.Holding()
+	through = r.secured(own)
+	earliest = earliestTarget(own)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.disowned:
+		return 0, endOfTime
+	case earliest == endOfTime && !r.checked:
+		return 0, 0
+	}
+	return through, earliest
+}
+
 // reportSecured keeps the elected coordinator told how far the node holds its changes durably.
 func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role fleet.Role) error {
 	return supervise.Follow(ctx, r.store.WatchCoordinator(ctx, role.Standby), func(ctx context.Context, elected store.Elected) error {
@@ -53,11 +71,7 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 			// It is repeated now and then even if nothing has changed, because only a send shows that the stream has ended.
 			sent, sentAt := fleet.Timestamp(0), time.Time{}
 			return supervise.Every(ctx, securedEvery, func(context.Context) error {
-				own := r.spool.Holding()
-				through, earliest := r.secured(own), earliestTarget(own)
-				if r.discarded() {
-					earliest = endOfTime
-				}
+				through, earliest := r.claim()
 				if through == sent && time.Since(sentAt) < holdingEvery {
 					return nil
 				}
@@ -67,8 +81,10 @@ func (r *Receiver) reportSecured(ctx context.Context, cfg *config.Config, role f
 				if stream.Send(report) == nil {
 					return nil
 				}
-				_, err := stream.CloseAndRecv()
-				return wire.FromStatus(err)
+				if _, err := stream.CloseAndRecv(); err != nil {
+					return wire.FromStatus(err)
+				}
+				return errors.New("the node has withdrawn since this stream began")
 			})
 		})
 	})
@@ -82,7 +98,7 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 	var told store.Report
 	applyingAt := time.Now()
 	return supervise.Every(ctx, holdingEvery, func(ctx context.Context) error {
-		own := r.spool.Holding()
+		own := r.usable()
 		_, elsewhere := r.peerAhead(own)
 		report := store.Report{Server: r.server.Name}
 		if own.Reign == role.Reign {

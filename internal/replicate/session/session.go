@@ -24,7 +24,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/store"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -87,18 +86,22 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 	if s.conn, err = database.Connect(ctx, env.Server, "seal"); err != nil {
 		return err
 	}
-	defer database.Close(s.conn)
+	defer func() { database.Close(s.conn) }()
 	if err := s.takeTerm(ctx); err != nil {
 		return err
 	}
 	if err := s.copyIfEmpty(ctx); err != nil {
 		return err
 	}
-	err = s.follow(ctx)
-	if problem.Has(err, problem.StreamGap) {
-		err = s.afterGap(ctx, err)
+	for {
+		ended := s.follow(ctx)
+		if !problem.Has(ended, problem.StreamGap) {
+			return ended
+		}
+		if err := s.copyAfterGap(ctx, ended); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // takeTerm also makes sure that the node is still a standby, in case this agent has slept through its promotion.
@@ -134,6 +137,7 @@ func pin[T comparable](ctx context.Context, end context.CancelCauseFunc, values 
 	return value, nil
 }
 
+// copyIfEmpty copies a node that has no complete copy, or whose operator has asked for a new one.
 func (s *session) copyIfEmpty(ctx context.Context) error {
 	requested, err := seed.Requested(ctx, s.conn)
 	if err != nil {
@@ -146,8 +150,19 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	}
 	s.Receiver.pause()
 	if !found {
-		s.Receiver.discard()
+		s.Receiver.disown()
 	}
+	if requested {
+		if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
+		}
+		s.Archive.Flush(ctx)
+	}
+	return s.copy(ctx, nil)
+}
+
+// copy runs one attempt at a copy. mayReplace is seed.Env's. The spools stay as they are until the old tables have gone.
+func (s *session) copy(ctx context.Context, mayReplace func(context.Context) error) error {
 	s.Monitor.enter(FindingTwin)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -157,14 +172,9 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	}
 	defer twin.Close()
 	s.Monitor.enter(Copying)
-	if requested {
-		if err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
-		}
-		s.Archive.Flush(ctx)
-	}
-	return seed.Run(ctx, seed.Env{
+	err = seed.Run(ctx, seed.Env{
 		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: twin, TwinID: twinID(s.Config, s.Server, s.role), Log: s.Log,
+		MayReplace: mayReplace,
 		Progress: func(p seed.Progress) {
 			if p.Stage != "snapshot" {
 				s.Receiver.discard() // the twin has answered, so the old tables are being replaced
@@ -172,11 +182,15 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 			s.Monitor.update(func(m *Progress) { m.Copy = p })
 		},
 	})
+	if err == nil {
+		s.Monitor.update(func(m *Progress) { m.CopyErr = nil })
+	}
+	return err
 }
 
-// withdraw has the coordinator forget this node's seals. Until then a sync point may still be published on the strength
-// of one, after the archive has had its last look at the history.
-func (s *session) withdraw(ctx context.Context) error {
+// withdraw has the coordinator forget this node's seals, and what its spool holds. Until then a sync point may still be published,
+// or the secured watermark raised, on the strength of those. The Receiver must be paused, or it would report the spool again.
+func (s *session) withdraw(ctx context.Context) (store.Authority, error) {
 	ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
 	defer cancel()
 	var elected store.Elected
@@ -184,14 +198,14 @@ func (s *session) withdraw(ctx context.Context) error {
 		select {
 		case elected = <-holders:
 		case <-ctx.Done():
-			return fmt.Errorf("could not find the coordinator: %w", context.Cause(ctx))
+			return store.Authority{}, fmt.Errorf("could not find the coordinator: %w", context.Cause(ctx))
 		}
 	}
-	seat, err := s.attend(ctx, elected)
+	seat, err := s.attend(ctx, elected, true)
 	if err == nil {
 		seat.close()
 	}
-	return err
+	return store.Authority{Role: s.role, Term: elected.Term}, err
 }
 
 // follow joins the barrier, settles, and applies until something fails.
@@ -204,7 +218,7 @@ func (s *session) follow(ctx context.Context) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	seat, err := s.attend(ctx, elected)
+	seat, err := s.attend(ctx, elected, false)
 	if err != nil {
 		return err
 	}
@@ -233,39 +247,13 @@ func (s *session) follow(ctx context.Context) error {
 	seat.start(frames.Reader, state.U)
 	books := newBooks(s, seat, frames)
 	group.Go(func() error { return frames.Watch(ctx) })
-	group.Go(func() error { return s.awaitGap(ctx, frames.gaps) })
+	group.Go(func() error { return s.awaitGap(ctx, frames.refusals) })
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
 	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books) })
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.tidy(ctx) })
 	return group.Wait()
-}
-
-// awaitGap returns the twin's word that its log does not continue from the spool. A new copy follows, which would lose what is
-// secured. So it first waits until that is published, however long another node holds it up, unless that can never be.
-func (s *session) awaitGap(ctx context.Context, gaps <-chan error) error {
-	var gap error
-	for gap == nil || s.role.CatchingUp {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case gap = <-gaps:
-		}
-	}
-	for {
-		if err := supervise.Pause(ctx, drainEvery); err != nil {
-			return err
-		}
-		now, err := s.Store.Standing(ctx, s.role.Epoch)
-		if err != nil {
-			return err
-		}
-		held, secured := s.Receiver.spool.Holding(), now.Secured
-		if now.Head.U >= secured.Through || secured.Stranded || held.Received < secured.Through {
-			return gap
-		}
-	}
 }
 
 // settle returns the node to the last state that counts. The order matters: the term is ours and the coordinator has

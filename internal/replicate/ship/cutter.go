@@ -166,5 +166,6 @@ func (c *cutter) mark(m fleet.Mark, p *parcel) error {
 func forked(anchor fleet.Mark) error {
 	return problem.New(Forked, "cannot continue the stream: the primary's log is not the one that the standby followed").
 		WithDetail("The log should hold the mark for %v at %v, and does not. The server may have come back with an old disk.", anchor.Resolved, anchor.LSN).
-		WithHint(`The standby may hold the only good copy, so it is left alone. Restore the primary's disk, or run "tidemark failover".`)
+		WithHint(`The standby may hold the only good copy, so it is left alone. Restore the primary's disk, or run "tidemark failover". ` +
+			`To give up what only the standby has, run "tidemark recopy" for this node.`)
 }

@@ -184,6 +184,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		reads.messages.Add(1)
 		if problem.Has(err, problem.StreamGap) {
 			log.Close()
+			if err := requireUnforked(ctx, conn, from.Anchor); err != nil {
+				return err
+			}
 			if err := dropUnreadableSlot(ctx, conn, from.Resume); err != nil {
 				return fmt.Errorf("could not drop a slot that skips commits: %w", err)
 			}
@@ -227,12 +230,34 @@ func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.
 		return err
 	}
 	if slot == 0 {
+		if err := requireUnforked(ctx, q, from.Anchor); err != nil {
+			return err
+		}
 		return s.lostSlot(ctx, q)
 	}
 	if _, err := q.Exec(ctx, `SELECT tidemark.wake_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1`, database.SlotName); err != nil {
 		return err
 	}
 	return database.FreeSlot(ctx, q)
+}
+
+// requireUnforked stands in for reading the twin's last mark from the log, when the log cannot be read. It must come before any
+// word of a gap, on which the twin gives up its tables. It goes by where the log ended at each of the node's starts.
+func requireUnforked(ctx context.Context, q database.Querier, anchor fleet.Mark) error {
+	var noted, lost bool
+	if err := q.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.starts WHERE incarnation = tidemark.incarnation()),
+		       EXISTS (SELECT FROM tidemark.starts WHERE log_end < pg_lsn($1::bigint) AND began > $2)`,
+		int64(anchor.LSN), int64(anchor.Resolved)).Scan(&noted, &lost); err != nil {
+		return err
+	}
+	switch {
+	case lost:
+		return forked(anchor)
+	case !noted:
+		return errors.New("the server has not yet recorded its start")
+	}
+	return nil
 }
 
 // lostSlot says why the slot cannot be read. The copy that follows makes it anew.

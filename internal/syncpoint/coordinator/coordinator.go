@@ -42,7 +42,8 @@ type Coordinator struct {
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
 
-	mostSecured highest // see MostSecured
+	mostSecured    highest       // see MostSecured
+	securedStreams atomic.Uint64 // counts the calls of Secure
 }
 
 // New gives a coordinator that does nothing until Run.
@@ -146,6 +147,11 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	r := c.round.Load()
 	if r == nil || r.authority.Term != hello.Term || !slices.Contains(r.authority.Role.Nodes, fleet.NodeName(hello.Node)) {
 		return c.idle()
+	}
+	if hello.Withdraws {
+		if err := r.withdraw(stream.Context(), fleet.NodeName(hello.Node), c.securedStreams.Load()); err != nil {
+			return err
+		}
 	}
 	ctx, end := context.WithCancelCause(r.ctx)
 	defer end(nil)

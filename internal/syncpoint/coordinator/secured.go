@@ -20,17 +20,54 @@ const securedEvery = 50 * time.Millisecond
 // holdings is what the nodes have said that they hold. It is apart from the barrier, because a node goes on receiving while it
 // has no session.
 type holdings struct {
+	// writing is held from the moment that the holdings are judged until etcd has answered.
+	writing sync.Mutex
+
 	mu     sync.Mutex
 	byNode map[fleet.NodeName]barrier.Secured
+	// withdrawn has, for each node that has withdrawn, the number of the newest stream of reports at that time.
+	withdrawn map[fleet.NodeName]uint64
 }
 
-func (h *holdings) set(node fleet.NodeName, held barrier.Secured) {
+// set is false if the node has withdrawn since the stream began, so that the report may be older than the withdrawal.
+func (h *holdings) set(node fleet.NodeName, stream uint64, held barrier.Secured) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if stream <= h.withdrawn[node] {
+		return false
+	}
 	if h.byNode == nil {
 		h.byNode = map[fleet.NodeName]barrier.Secured{}
 	}
 	h.byNode[node] = held
+	return true
+}
+
+// forget makes a node hold nothing, whatever the streams up to a number still bring.
+func (h *holdings) forget(node fleet.NodeName, newestStream uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.withdrawn == nil {
+		h.withdrawn = map[fleet.NodeName]uint64{}
+	}
+	h.withdrawn[node] = newestStream
+	delete(h.byNode, node)
+}
+
+// withdraw returns once the watermark in etcd can no longer rise on the strength of what a node has reported so far.
+func (r *round) withdraw(ctx context.Context, node fleet.NodeName, newestStream uint64) error {
+	r.holdings.forget(node, newestStream)
+	if r.authority.Role.CatchingUp {
+		return nil // the watermark is frozen
+	}
+	r.holdings.writing.Lock()
+	defer r.holdings.writing.Unlock()
+	// A write that timed out may still be on its way. Writing the same values again makes etcd refuse it.
+	stored, err := r.store.Secured(ctx)
+	if err == nil {
+		_, err = r.store.Secure(ctx, r.authority, stored, stored.Through, stored.Stranded)
+	}
+	return err
 }
 
 // judge gives the watermark that the nodes' reports come to, and whether some node can no longer apply up to the stored one.
@@ -43,6 +80,7 @@ func (h *holdings) judge(nodes []fleet.NodeName, stored fleet.Timestamp) (waterm
 
 // Secure implements wire.BarrierServer.
 func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
+	number := c.securedStreams.Add(1)
 	var allowed fleet.NodeName
 	for {
 		report, err := stream.Recv()
@@ -57,8 +95,12 @@ func (c *Coordinator) Secure(stream wire.Barrier_SecureServer) error {
 		}
 		// The agent repeats itself, so a report that comes between two rounds can be dropped.
 		r := c.round.Load()
-		if r != nil && r.authority.Role.Reign == fleet.Epoch(report.Reign) && slices.Contains(r.authority.Role.Nodes, allowed) {
-			r.holdings.set(allowed, barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: fleet.Timestamp(report.Through)})
+		if r == nil || r.authority.Role.Reign != fleet.Epoch(report.Reign) || !slices.Contains(r.authority.Role.Nodes, allowed) {
+			continue
+		}
+		held := barrier.Secured{Earliest: fleet.Timestamp(report.Earliest), Through: fleet.Timestamp(report.Through)}
+		if !r.holdings.set(allowed, number, held) {
+			return stream.SendAndClose(&wire.SecureReply{}) // the agent opens another
 		}
 	}
 }
@@ -95,10 +137,12 @@ func (r *round) keepSecured(ctx context.Context) error {
 			return err
 		}
 		return supervise.Every(ctx, securedEvery, func(ctx context.Context) (err error) {
+			r.holdings.writing.Lock()
+			defer r.holdings.writing.Unlock()
 			r.secured.Store(int64(stored.Through))
 			through, stranded := r.holdings.judge(r.authority.Role.Nodes, stored.Through)
 			proposed := fleet.Timestamp(r.proposed.Load())
-			if through > max(stored.Through, proposed) || stranded && !stored.Stranded && stored.Through > proposed {
+			if through > max(stored.Through, proposed) || stranded != stored.Stranded && stored.Through > proposed {
 				r.mostSecured.raise(through)
 				stored, err = r.store.Secure(ctx, r.authority, stored, through, stranded)
 			}
