@@ -1,9 +1,7 @@
 package spool
 
 import (
-	"bufio"
 	"errors"
-	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -36,7 +34,7 @@ func Open(dir string, limit int64) (*Spool, error) {
 		// The process before may have died with its writes in the kernel's cache, so they do not count until they are synced.
 		found := &segment{number: number, file: file, full: true, dirty: true}
 		header := &wire.SegmentHeader{}
-		found.end = int64(scanRecord(bufio.NewReader(file), header))
+		found.end = int64(scanRecord(found.readFrom(0, math.MaxInt64), header))
 		if found.end == 0 {
 			header = nil
 		} else if lineage := LineageOf(header.Lineage); lineage != s.lineage {
@@ -92,7 +90,7 @@ func (s *Spool) load(headers []*wire.SegmentHeader) {
 
 // loadFrames indexes the good frames among the first size bytes of a file.
 func (s *Spool) loadFrames(segment *segment, size int64) {
-	in := bufio.NewReaderSize(io.NewSectionReader(segment.file, segment.end, size-segment.end), 1<<20)
+	in := segment.readFrom(segment.end, size)
 	for {
 		frame := &wire.Frame{}
 		length := scanRecord(in, frame)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,17 +28,21 @@ const (
 	recordPrefix = 8
 	// maxRecord is the most that the transport lets through in one frame.
 	maxRecord = 64 << 20
+	// A read that the disk fails is tried readAttempts times, readPause apart.
+	readAttempts = 5
+	readPause    = 200 * time.Millisecond
 )
 
 // segment is one file of a spool: a wire.SegmentHeader, then frames. It is only ever appended to, and only by the process
 // that created it, so a write that a loss of power has torn cannot lie before a good one.
 type segment struct {
-	number uint64
-	file   *os.File
-	end    int64
-	live   int  // how many of its frames are in the index
-	full   bool // it takes no more frames
-	dirty  bool // it has been written since it was last synced
+	number   uint64
+	file     *os.File
+	end      int64
+	live     int  // how many of its frames are in the index
+	full     bool // it takes no more frames
+	dirty    bool // it has been written since it was last synced
+	doubtful bool // its last sync failed
 }
 
 type location struct {
@@ -78,6 +83,38 @@ func (s *segment) write(message proto.Message, buffer *[]byte) (location, error)
 	return at, nil
 }
 
+// rewrite writes the file's good records over themselves, and gives the offset at which they end.
+func (s *segment) rewrite() (good int64, err error) {
+	for in := s.readFrom(0, s.end); ; {
+		record := nextRecord(in)
+		if record == nil {
+			return good, nil
+		}
+		if _, err := s.file.WriteAt(record, good); err != nil {
+			return good, err
+		}
+		good += int64(len(record))
+	}
+}
+
+// readFrom reads the part of the file between two offsets.
+func (s *segment) readFrom(start, end int64) *bufio.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(retryingReader{s.file}, start, end-start), 64<<10)
+}
+
+// retryingReader repeats a read that the disk fails. What cannot be read counts as damage, and takes all later frames with it.
+type retryingReader struct{ io.ReaderAt }
+
+func (r retryingReader) ReadAt(b []byte, offset int64) (int, error) {
+	for attempt := 1; ; attempt++ {
+		n, err := r.ReaderAt.ReadAt(b, offset)
+		if !errors.Is(err, syscall.EIO) || attempt == readAttempts {
+			return n, err
+		}
+		time.Sleep(readPause)
+	}
+}
+
 func (s *segment) remove() {
 	s.file.Close()
 	os.Remove(s.file.Name())
@@ -94,7 +131,7 @@ func (s *segment) empty() {
 func (at location) read() (*wire.Frame, error) {
 	b := make([]byte, at.size)
 	frame := &wire.Frame{}
-	if _, err := at.segment.file.ReadAt(b, at.offset); err != nil || !parseRecord(b, frame) {
+	if _, err := (retryingReader{at.segment.file}).ReadAt(b, at.offset); err != nil || !parseRecord(b, frame) {
 		return nil, at.damaged()
 	}
 	return frame, nil
@@ -105,18 +142,31 @@ func (at location) damaged() error {
 		WithHint("It is fetched again, from another server of the node or from the primary. Check the health of that disk.")
 }
 
-func parseRecord(record []byte, message proto.Message) bool {
-	return binary.BigEndian.Uint32(record) == crc32.ChecksumIEEE(record[4:]) && proto.Unmarshal(record[recordPrefix:], message) == nil
+func isIntact(record []byte) bool {
+	return binary.BigEndian.Uint32(record) == crc32.ChecksumIEEE(record[4:])
 }
 
-// scanRecord reads the next record of a file and gives its size, or 0 at the end of the file's good records.
-func scanRecord(in *bufio.Reader, message proto.Message) int {
+func parseRecord(record []byte, message proto.Message) bool {
+	return isIntact(record) && proto.Unmarshal(record[recordPrefix:], message) == nil
+}
+
+// nextRecord gives the next record of a file, or nil at the end of the file's good records.
+func nextRecord(in *bufio.Reader) []byte {
 	prefix, err := in.Peek(recordPrefix)
 	if err != nil || binary.BigEndian.Uint32(prefix[4:]) > maxRecord {
-		return 0
+		return nil
 	}
 	record := make([]byte, recordPrefix+binary.BigEndian.Uint32(prefix[4:]))
-	if _, err := io.ReadFull(in, record); err != nil || !parseRecord(record, message) {
+	if _, err := io.ReadFull(in, record); err != nil || !isIntact(record) {
+		return nil
+	}
+	return record
+}
+
+// scanRecord parses the next record of a file and gives its size, or 0 at the end of the file's good records.
+func scanRecord(in *bufio.Reader, message proto.Message) int {
+	record := nextRecord(in)
+	if record == nil || proto.Unmarshal(record[recordPrefix:], message) != nil {
 		return 0
 	}
 	return len(record)

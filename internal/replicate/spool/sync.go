@@ -10,6 +10,10 @@ import (
 )
 
 // Sync waits for a cut that is not durable yet, and makes it so. Frames are appended and read meanwhile.
+//
+// After a failure, a second sync could succeed although the kernel has dropped the pages. The frames may still be the only copy of
+// secured commits, as when an earlier process had synced them. So the next call reads them back and writes them again, and gives up
+// only those that do not pass their checksum.
 func (s *Spool) Sync(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -20,35 +24,58 @@ func (s *Spool) Sync(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	var files []*os.File
-	for _, segment := range s.segments {
-		if segment.dirty {
-			files, segment.dirty = append(files, segment.file), false
+	rewinds := s.rewinds
+	for _, segment := range slices.Clone(s.segments) {
+		if err := s.syncSegment(segment); err != nil {
+			return diskTrouble(s.dir, err)
 		}
 	}
-	folder, rewinds := s.folderDirty, s.rewinds
-	s.folderDirty, s.syncingFolder = false, folder
-
-	s.mu.Unlock()
-	err := syncFiles(files)
-	if err == nil && folder {
-		err = syncFolder(s.dir)
-	}
-	s.mu.Lock()
-	s.syncingFolder = false
-
-	if err != nil {
-		// A second sync could succeed although the kernel has dropped the pages, so they are fetched again.
-		s.folderDirty = true
-		if i := slices.IndexFunc(s.index, func(e entry) bool { return e.cut.U > s.durable || e.low > s.durable }); i >= 0 {
-			s.cutBack(i)
+	if s.folderDirty {
+		s.folderDirty = false
+		s.syncingFolder = true
+		s.mu.Unlock()
+		err := syncFolder(s.dir)
+		s.mu.Lock()
+		s.syncingFolder = false
+		if err != nil {
+			s.folderDirty = true
+			return diskTrouble(s.dir, err)
 		}
-		return diskTrouble(s.dir, err)
 	}
 	if rewinds == s.rewinds {
 		s.durable = through
 	}
 	return nil
+}
+
+// syncSegment is called with the lock held, and lets go of it while it waits for the disk.
+//
+// A file whose last sync failed is first written over itself, so that this sync covers every page. The bytes are the same, so a
+// write that is torn harms nothing. That happens under the lock, since the file must not be shortened between a read and its write.
+func (s *Spool) syncSegment(segment *segment) error {
+	if !segment.dirty {
+		return nil
+	}
+	if segment.doubtful {
+		good, err := segment.rewrite()
+		if err != nil {
+			return err
+		}
+		isLost := func(e entry) bool { return e.segment == segment && !e.missing && e.offset+int64(e.size) > good }
+		if i := slices.IndexFunc(s.index, isLost); i >= 0 {
+			s.cutBack(i)
+		}
+	}
+	segment.dirty = false
+	s.mu.Unlock()
+	err := segment.file.Sync()
+	s.mu.Lock()
+	segment.doubtful = err != nil && !errors.Is(err, os.ErrClosed) // a closed one has been freed
+	if !segment.doubtful {
+		return nil
+	}
+	segment.dirty = true
+	return err
 }
 
 // Changed gives a channel that is closed at the spool's next change.
@@ -69,13 +96,4 @@ func (s *Spool) syncable() fleet.Timestamp {
 		through = max(through, e.cut.U)
 	}
 	return through
-}
-
-func syncFiles(files []*os.File) error {
-	for _, file := range files {
-		if err := file.Sync(); err != nil && !errors.Is(err, os.ErrClosed) { // a closed one has been freed
-			return err
-		}
-	}
-	return nil
 }
