@@ -33,7 +33,6 @@ func (r *Receiver) compareWithPeers(ctx context.Context, group *errgroup.Group, 
 		tried.Add(1)
 		done := sync.OnceFunc(tried.Done)
 		time.AfterFunc(firstCompareTimeout, done)
-		r.forgetPeer(peer.Name)
 		group.Go(func() error {
 			return supervise.Retry(ctx, r.log, fmt.Sprintf("comparing spools with %s", peer.Name), func(ctx context.Context) error {
 				conn, err := r.transport.Dial(peer.Address)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ import (
 // syncGap is the pause between two syncs of the spool. It adds to the age of the secured watermark, and keeps the spool from
 // competing for the disk with the server's own commits.
 const syncGap = 40 * time.Millisecond
+
+// serversEvery is how soon an agent notices that the configuration lists other servers for its node.
+const serversEvery = time.Second
 
 // Receiver fills one server's spool for as long as its agent runs. It needs neither the server nor a coordinator.
 //
@@ -92,23 +96,59 @@ func (r *Receiver) Serve(ctx context.Context, role fleet.Role) error {
 		return nil
 	}
 	return supervise.Follow(ctx, r.leaderChanges(ctx), func(ctx context.Context, leader fleet.ServerName) error {
-		cfg, err := r.config.Reload()
-		if err != nil {
-			cfg = r.config // the duty has warned of it
-		}
-		r.mu.Lock()
-		r.leader, r.peers = leader, map[fleet.ServerName]spool.Holding{}
-		if leader != r.server.Name { // what a session had found out may not hold when this server leads again
-			r.checked = false
-			r.disowned = false
-			r.paused = false
-		}
-		r.mu.Unlock()
-		if leader == r.server.Name {
-			return r.lead(ctx, cfg, role)
-		}
-		return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, leader) })
+		return supervise.Follow(ctx, r.serverChanges(ctx), func(ctx context.Context, cfg *config.Config) error {
+			return r.serveUnder(ctx, cfg, role, leader)
+		})
 	})
+}
+
+// serveUnder receives for as long as the node has the same leader and the same servers.
+func (r *Receiver) serveUnder(ctx context.Context, cfg *config.Config, role fleet.Role, leader fleet.ServerName) error {
+	r.mu.Lock()
+	r.leader = leader
+	r.peers = map[fleet.ServerName]spool.Holding{}
+	for _, server := range cfg.Cluster(r.server.Cluster).Node(r.server.Node).Servers {
+		if leader == r.server.Name && server.Name != leader {
+			r.peers[server.Name] = spool.Holding{}
+		}
+	}
+	if leader != r.server.Name { // what a session had found out may not hold when this server leads again
+		r.checked = false
+		r.disowned = false
+		r.paused = false
+	}
+	r.mu.Unlock()
+	if leader == r.server.Name {
+		return r.lead(ctx, cfg, role)
+	}
+	return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, leader) })
+}
+
+// serverChanges yields the configuration at once, and again whenever the file lists other servers for this node. A replica that
+// has been added must get a spool, and the watermark must not wait for one that has been taken out.
+func (r *Receiver) serverChanges(ctx context.Context) <-chan *config.Config {
+	addresses := func(cfg *config.Config) map[fleet.ServerName]string {
+		byName := map[fleet.ServerName]string{}
+		for _, server := range cfg.Cluster(r.server.Cluster).Node(r.server.Node).Servers {
+			byName[server.Name] = server.Address
+		}
+		return byName
+	}
+	changes := make(chan *config.Config)
+	cfg := r.config
+	var last map[fleet.ServerName]string
+	go supervise.Every(ctx, serversEvery, func(ctx context.Context) error {
+		// A file that is being written may be cut short. The duty warns of one that stays unreadable.
+		if fresh, err := cfg.Reload(); err == nil && addresses(fresh)[r.server.Name] != "" {
+			cfg = fresh
+		}
+		if last != nil && maps.Equal(addresses(cfg), last) {
+			return nil
+		}
+		last = addresses(cfg)
+		return offer(ctx, changes, cfg)
+	})
+	return changes
 }
 
 // leaderChanges yields the name of the node's leader, but not again when the same server restarts.
