@@ -80,3 +80,12 @@ func MarkerAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (fleet
 	}
 	return markers[0], nil
 }
+
+// WholeFrom gives the U of the first batch after the node's copy that is a true cut by timestamp. It is 0 if there is none yet, or
+// if the node has had no copy in this reign. Until a sync point covers the copy, no sync point can be at or below this.
+func WholeFrom(ctx context.Context, q database.Querier) (u fleet.Timestamp, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce(min(u), 0) FROM tidemark.batches
+		WHERE u >= (SELECT ready_at FROM tidemark.copy JOIN tidemark.node USING (reign))`).Scan(&u)
+	return u, err
+}

@@ -271,12 +271,9 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt())
 	keep := s.head.U
 	if s.head.U < s.readyAt {
-		// No marker includes this copy yet, so there is no need to go back further than our own last seal.
-		newest, _, err := history.Newest(ctx, s.conn, endOfTime)
-		if err != nil {
+		if keep, err = s.lastBatchAlone(ctx); err != nil {
 			return state, err
 		}
-		keep = newest.U
 	}
 	batch, found, err := history.Settle(ctx, s.conn, s.term, keep)
 	if err != nil {
@@ -288,4 +285,17 @@ func (s *session) settle(ctx context.Context, authority store.Authority) (state 
 	}
 	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
 	return history.Load(ctx, s.conn, batch)
+}
+
+// lastBatchAlone is where a copy that no sync point includes yet settles: at the end of what it applied in advanceAlone. Later
+// batches were at the coordinator's targets. They are undone, because the newest may be at the last cut that there will ever be.
+func (s *session) lastBatchAlone(ctx context.Context) (fleet.Timestamp, error) {
+	// Once the ledger has a sync point, a copy advances alone only until it is whole.
+	if s.head.Number != 0 {
+		if whole, err := history.WholeFrom(ctx, s.conn); err != nil || whole != 0 {
+			return whole, err
+		}
+	}
+	newest, _, err := history.Newest(ctx, s.conn, endOfTime)
+	return newest.U, err
 }

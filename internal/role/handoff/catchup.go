@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -82,7 +83,8 @@ func keptAll(s situation) (bool, string) {
 	switch {
 	case secured && drained,
 		secured && leaseOver && (len(away) > 0 || reach.Sub(s.Head.U) <= unaskedLoss),
-		s.givesUpAtOnce() && (drained || len(away) > 0 || stuck != "" || s.atLastGoodLine()),
+		s.givesUpAtOnce() && (drained || s.atLastGoodLine()),
+		s.givesUpAtOnce() && (len(away) > 0 || stuck != "") && !s.copiedSinceHead(),
 		s.outOfTime():
 		return true, ""
 	case len(away) > 0:
@@ -103,6 +105,15 @@ func (s situation) pastDeadline() bool { return s.catchingUpFor() >= s.Handoff.D
 
 // givesUpAtOnce reports whether an obstacle may end the catching up before the deadline.
 func (s situation) givesUpAtOnce() bool { return s.Handoff.AcceptLoss && s.leaseOver() }
+
+// copiedSinceHead reports whether a node has a new copy that can be part of a later sync point, but not of the head. Promoting
+// the head would leave that node to the archive, if there is one, so an obstacle gets the whole deadline to pass.
+func (s situation) copiedSinceHead() bool {
+	return slices.ContainsFunc(s.Role.Covering(), func(node fleet.NodeName) bool {
+		earliest := s.Holding[node].Earliest
+		return earliest > s.Head.U+1 && earliest <= s.Secured.Through
+	})
+}
 
 // outOfTime reports whether the deadline ends the catching up. A narrowed aim may only have been set at the deadline, so it is
 // given up only once sync points have stopped coming.

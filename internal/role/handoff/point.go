@@ -41,6 +41,11 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		}
 		ways = s.ways(ctx, wanted)
 	}
+	if !wish.namesPoint() && plan.Course == fleet.Across {
+		if ways, err = s.bySpools(ctx, ways); err != nil {
+			return err
+		}
+	}
 
 	point := wanted
 	if len(ways.With(Nowhere)) > 0 {

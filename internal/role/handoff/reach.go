@@ -38,6 +38,8 @@ type Source string
 const (
 	FromTables  Source = "tables"
 	FromArchive Source = "archive"
+	// FromSpool: the node has been copied since that point. It reaches a later one, when the failover catches up.
+	FromSpool Source = "spool"
 	// Nowhere: the node answered, and cannot reach the point.
 	Nowhere Source = "nowhere"
 	// Unheard: its server does not answer, and the archive could not stand in for it.
@@ -244,6 +246,29 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 		w.nearest = max(w.nearest, m.U-1)
 	}
 	w.Why += "; of the archive: " + err.Error()
+}
+
+// bySpools lets the nodes that have been copied since the ledger's head do without it, if the failover can catch up past it. That
+// takes a secured watermark which counts their new copies, and no other node that has to be refilled.
+func (s *scout) bySpools(ctx context.Context, ways Ways) (Ways, error) {
+	secured, err := s.Store.Secured(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	caughtUp := slices.Clone(ways)
+	for i, w := range ways {
+		if w.Source == FromTables || w.silent {
+			continue
+		}
+		whole, err := history.WholeFrom(ctx, s.nodes[i].conn)
+		if err != nil || whole <= s.head.U || whole >= secured.Through {
+			return ways, nil // an error is that of an empty server, or of one that has just gone
+		}
+		caughtUp[i] = Way{Node: w.Node, Source: FromSpool}
+	}
+	return caughtUp, nil
 }
 
 // newestCommon gives the newest sync point, from m back, that no node is known to lack. It is zero if there is none. The points
