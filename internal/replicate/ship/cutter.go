@@ -147,12 +147,13 @@ func (c *cutter) mark(m fleet.Mark, p *parcel) error {
 	for ; n < len(c.open) && c.open[n].line <= line; n++ {
 		in := c.open[n]
 		c.resident -= len(in.sums)
-		if err := c.spill.restore(in); err != nil {
+		tags, err := c.spill.tags(in)
+		if err != nil {
 			return err
 		}
 		cut := cutAt(in.line, n+1)
-		for table, sum := range in.sums {
-			cut.AddTag(table, sum.Tag())
+		for table, tag := range tags {
+			cut.AddTag(table, tag)
 		}
 		in.sums = nil
 	}

@@ -145,3 +145,19 @@ func TestWhatACopySawIsLeftOut(t *testing.T) {
 		t.Fatalf("a schema change between the snapshots gave %v", err)
 	}
 }
+
+// No mark comes, as behind a transaction in doubt, and every row is alone in its table and its interval.
+func TestOpenIntervalsTakeLessRoomThanTheirLog(t *testing.T) {
+	const rows, smallestRowInLog = 1000, 50
+	s := &spill{dir: t.TempDir(), after: 10}
+	defer s.close()
+	c := newCutter(grid, fleet.Position{}, &overlap{}, s)
+	for i := range rows {
+		if _, err := c.feed(logged{fleet.LSN(i + 1), fleet.Timestamp(10 * (i + 1)), 7}.message()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.end == 0 || s.end > rows*smallestRowInLog {
+		t.Fatalf("%d rows take %d bytes on disk", rows, s.end)
+	}
+}

@@ -10,10 +10,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// spill holds the Sums of open intervals on disk.
+// spill holds the tags of open intervals on disk.
 //
-// One or two intervals are open as a rule. While a prepared transaction holds the mark back they pile up, at 2 KiB for
-// each table in each, and we cannot stop reading, because the mark that frees them comes later in the log.
+// One or two intervals are open as a rule. While a prepared transaction holds the mark back they pile up, with a Sum of 2 KiB
+// for each table in each, and we cannot stop reading, because the mark that frees them comes later in the log. A cut needs only
+// the tags. One of those takes less room than the smallest row does in the log, so the file stays smaller than the WAL that waits.
 type spill struct {
 	dir   string
 	after int // how many Sums may stay in memory
@@ -29,7 +30,7 @@ type extent struct {
 	crc    uint32
 }
 
-const spilledSumSize = 8 + checksum.SumSize
+const spilledTagSize = 8 + len(checksum.Tag{})
 
 func (s *spill) evict(open []*interval) (err error) {
 	if s.file == nil {
@@ -48,7 +49,8 @@ func (s *spill) evict(open []*interval) (err error) {
 		}
 		b = b[:0]
 		for table, sum := range in.sums {
-			b = sum.AppendTo(binary.BigEndian.AppendUint64(b, uint64(table)))
+			tag := sum.Tag()
+			b = append(binary.BigEndian.AppendUint64(b, uint64(table)), tag[:]...)
 		}
 		if _, err := s.file.WriteAt(b, s.end); err != nil {
 			return s.explain(err)
@@ -61,28 +63,31 @@ func (s *spill) evict(open []*interval) (err error) {
 	return nil
 }
 
-func (s *spill) restore(in *interval) error {
+// tags gives those of an interval that is being closed, from memory and from the file.
+func (s *spill) tags(in *interval) (map[change.TableID]checksum.Tag, error) {
+	tags := make(map[change.TableID]checksum.Tag, len(in.sums))
+	for table, sum := range in.sums {
+		tags[table] = sum.Tag()
+	}
 	for _, e := range in.spilled {
 		b := make([]byte, e.size)
 		if _, err := s.file.ReadAt(b, e.offset); err != nil {
-			return s.explain(err)
+			return nil, s.explain(err)
 		}
 		if crc32.ChecksumIEEE(b) != e.crc {
-			return s.explain(os.ErrInvalid)
+			return nil, s.explain(os.ErrInvalid)
 		}
-		for ; len(b) > 0; b = b[spilledSumSize:] {
-			sum, err := checksum.ParseSum(b[8:spilledSumSize])
-			if err != nil {
-				return err
-			}
-			in.sums.Of(change.TableID(binary.BigEndian.Uint64(b))).Add(sum)
+		for ; len(b) > 0; b = b[spilledTagSize:] {
+			table := change.TableID(binary.BigEndian.Uint64(b))
+			tags[table] = tags[table].Plus(checksum.Tag(b[8:]))
 		}
-		if s.live--; s.live == 0 {
+		s.live--
+		if s.live == 0 {
 			s.end = 0
-			return s.file.Truncate(0)
+			return tags, s.file.Truncate(0)
 		}
 	}
-	return nil
+	return tags, nil
 }
 
 func (s *spill) close() {
