@@ -98,7 +98,8 @@ func (s *Spool) Follow(lineage Lineage, at fleet.Position, grid fleet.Grid, offe
 	s.closeHoles()
 	s.reader = &Reader{spool: s, grid: grid, offered: offered, read: at.U}
 	s.cursors[&s.reader.cursor] = true
-	if s.full() {
+	// A stream that waits for room would take a reader with nothing to offer for one that will never make any.
+	if s.full() || s.diskFull {
 		s.reader.offerAhead()
 	}
 	return s.reader
@@ -190,6 +191,9 @@ func (r *Reader) Offer(u fleet.Timestamp, budget int64) (offer, received fleet.T
 	s := r.spool
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.shed > 0 {
+		return min(u, r.through), s.last.U // the next batch has a hole, which is closed when this one is published
+	}
 	if s.last.U <= u {
 		return max(s.last.U, r.ahead), s.last.U
 	}

@@ -8,9 +8,9 @@
 // next stream starts from that cut and sends those commits again. So each frame counts only for a window of timestamps, which
 // readers find in its Low and High, and the start of a stream narrows the windows of the frames before it.
 //
-// Holes come from damage, and from a transaction that is larger than the spool. The frames of such a transaction are dropped as
-// they are applied. If the session ends before their sync point is published, the spool is cut back to the hole and they are
-// fetched again.
+// Holes come from damage, and from a batch that is larger than the spool. The frames of such a batch are dropped as they are
+// applied. If the session ends before their sync point is published, the spool is cut back to the hole and they are fetched
+// again. So are the frames of later batches that had to be shed, because they came before this batch's cut.
 package spool
 
 import (
@@ -68,10 +68,15 @@ type Spool struct {
 	last    fleet.Position // the newest cut
 	durable fleet.Timestamp
 	highest fleet.Timestamp // of any commit
+	// lastWithin is the newest cut from before the spool went beyond its limit, if overflowing is set. No later one is made
+	// durable meanwhile, so their frames may be dropped.
+	lastWithin  fleet.Timestamp
+	overflowing bool
 
 	index         []entry
 	dropped       int // how many entries have left the front of index
 	holes         int // how many entries are missing
+	shed          int // how many of those had commits that the reader has not had
 	bytes, weight int64
 
 	segments      []*segment
@@ -95,6 +100,7 @@ type entry struct {
 	cut       fleet.Position  // its last, or zero
 	samples   bool            // its cuts have samples of sequences
 	missing   bool            // it is a hole: the frame is not on disk
+	shed      bool            // it was dropped although a later batch needs it
 }
 
 // spent reports whether the frame has nothing for any batch above u.
@@ -136,6 +142,10 @@ func (s *Spool) release(lineage Lineage, at fleet.Position) {
 		s.last = s.final
 	}
 	s.freeSpent()
+	if s.shed > 0 && s.reader != nil && s.reader.through <= s.final.U {
+		s.cutBack(s.firstHole())
+	}
+	s.overflowing = s.overflowing && (s.full() || s.holes > 0)
 }
 
 func (s *Spool) freeSpent() {
@@ -155,6 +165,9 @@ func (s *Spool) forget(e entry) {
 	s.weight -= e.weight
 	if e.missing {
 		s.holes--
+	}
+	if e.shed {
+		s.shed--
 	}
 }
 
@@ -196,6 +209,7 @@ func (s *Spool) cutBack(i int) {
 		s.note(e)
 	}
 	s.durable = min(s.durable, s.last.U)
+	s.overflowing = false
 	s.stream = nil
 	s.rewinds++
 	for c := range s.cursors {

@@ -12,6 +12,10 @@ import (
 // table, at every attempt.
 const schemaChangeBytes = 256 << 10
 
+// A spool may grow to twice its limit, or by leastOverflow if that is more, before it sheds frames that have not been applied.
+// Those cost the primary a second reading of its log.
+const leastOverflow = 64 << 20
+
 // Stream appends the frames of one connection to the twin, or to another server of the node.
 type Stream struct {
 	Lineage Lineage
@@ -35,8 +39,8 @@ func (s *Spool) Begin() *Stream {
 
 // Append adds a frame, and may change it.
 //
-// It waits while the spool or its disk is full, unless the reader cannot move without more. The limit therefore gives way if a
-// batch's own cut lies behind a large transaction of a later batch. Holding that back would stop the barrier for good.
+// It waits while the spool or its disk is full, unless the reader cannot move without more. Holding the frame back would then
+// stop the barrier for good, so dropFrames makes room.
 func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	s := t.spool
 	s.mu.Lock()
@@ -53,8 +57,12 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() }); err != nil {
 		return err
 	}
-	if s.full() {
-		s.dropApplied()
+	if s.stream == t && s.full() {
+		if !s.overflowing {
+			s.overflowing = true
+			s.lastWithin = s.last.U
+		}
+		s.dropFrames(s.bytes >= s.limit+max(s.limit, leastOverflow))
 	}
 	defer func() { s.diskFull = false }()
 	for s.stream == t {
@@ -73,7 +81,10 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 		if err := s.waitUntil(ctx, func() bool { return s.stream != t || s.freed > before || len(s.index) == 0 || s.reader.isStarved() }); err != nil {
 			return err
 		}
-		s.dropApplied()
+		s.dropFrames(false)
+		if s.freed == before {
+			s.dropFrames(true)
+		}
 		if s.freed == before {
 			return diskTrouble(s.dir, err)
 		}
@@ -180,29 +191,45 @@ func (s *Spool) addEntry(e entry) {
 	s.note(e)
 }
 
-// dropApplied makes room while a transaction that is larger than the spool passes through it. It empties the files that lie
-// wholly after the newest cut and that the reader has finished with. Nothing in them has been called durable.
-func (s *Spool) dropApplied() {
+// dropFrames makes room while a batch that is larger than the spool passes through it. That is one with a large transaction, or
+// the first after another node's copy, which spans the whole backlog. It empties the files that the reader has finished with, if
+// they lie wholly after every cut that may have been called durable.
+//
+// With shed, it also empties those that a later batch needs, as when a second large transaction comes before this batch's cut.
+func (s *Spool) dropFrames(shed bool) {
 	if s.reader == nil || !s.reader.starved {
 		return
 	}
-	for end := len(s.index); end > 0 && !s.index[end-1].missing; {
+	kept := s.last.U
+	if s.overflowing {
+		kept = s.lastWithin
+	}
+	for end := len(s.index); end > 0; {
 		segment := s.index[end-1].segment
 		entries := s.index[end-segment.live : end]
 		end -= len(entries)
-		applied := segment.full
+		applied := true
 		for _, e := range entries {
-			if e.cut.U != 0 {
+			if e.cut.U != 0 && e.cut.U <= kept {
 				return
 			}
 			applied = applied && e.spent(s.reader.through)
 		}
-		if !applied {
+		if entries[0].missing && !shed {
+			return
+		}
+		if entries[0].missing || !segment.full || !applied && !shed {
 			continue
 		}
 		for i := range entries {
-			s.bytes -= int64(entries[i].size)
-			entries[i].size, entries[i].missing = 0, true
+			e := &entries[i]
+			s.bytes -= int64(e.size)
+			e.size = 0
+			e.missing = true
+			e.shed = !e.spent(s.reader.through)
+			if e.shed {
+				s.shed++
+			}
 		}
 		segment.empty()
 		s.holes += len(entries)

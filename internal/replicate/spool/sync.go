@@ -85,8 +85,15 @@ func (s *Spool) Changed() <-chan struct{} {
 	return s.changed
 }
 
-// syncable is the newest cut that no hole precedes.
+// syncable is the newest cut that no hole precedes, and whose frames will not be dropped.
 func (s *Spool) syncable() fleet.Timestamp {
+	if s.overflowing {
+		return min(s.unbroken(), s.lastWithin)
+	}
+	return s.unbroken()
+}
+
+func (s *Spool) unbroken() fleet.Timestamp {
 	hole := s.firstHole()
 	if hole == len(s.index) {
 		return s.last.U

@@ -1,0 +1,80 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// syncNow makes durable what can be, and does not wait for more.
+func syncNow(s fixture) {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	_ = s.Sync(ended)
+}
+
+// After another node's copy, the first target lies beyond the whole backlog.
+func TestABatchOfManyCutsPassesThroughASmallSpool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := create(t, 4000)
+		var backlog []*wire.Frame
+		for i := range int64(100) {
+			backlog = append(backlog, frame(uint64(i), 10*i+5, 10*i+5, 10*i+10))
+		}
+		appended := appendAll(t, s, backlog...)
+		var largest int64
+		err := s.Read(t.Context(), 1000, func(*wire.Frame) error {
+			synctest.Wait()
+			syncNow(s)
+			largest = max(largest, s.Size())
+			return nil
+		})
+		<-appended
+		if err != nil || largest > 8000 {
+			t.Fatalf("the spool held up to %d bytes: %v", largest, err)
+		}
+		durable := s.Holding().Durable
+		s.Follow(lineage, fleet.Position{}, grid, func() {})
+		if left := s.Holding().Received; durable == 0 || left < durable {
+			t.Fatalf("%v was durable, and the next session finds %v", durable, left)
+		}
+	})
+}
+
+func TestASecondLargeTransactionBeforeTheCutIsFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, frameSize, frames = 4 << 20, 1 << 20, 100
+		large := func(at int64) []*wire.Frame {
+			return slices.Repeat([]*wire.Frame{{Records: make([]byte, frameSize), RecordsSize: frameSize, Low: at, High: at}}, frames)
+		}
+		s := create(t, limit)
+		appended := appendAll(t, s, slices.Concat(large(5)[:10], large(15), []*wire.Frame{frame(1, 0, 0, 10)})...)
+		err := s.Read(t.Context(), 10, func(*wire.Frame) error { return nil })
+		<-appended
+		if err != nil || s.Size() > 70<<20 {
+			t.Fatalf("the spool holds %d MiB: %v", s.Size()>>20, err)
+		}
+		if offer, _ := s.Offer(10, 1<<20); offer > 10 {
+			t.Fatalf("it offers %v, which has a hole", offer)
+		}
+		s.Release(lineage, position(10))
+		if err := s.Watch(t.Context()); !errors.Is(err, ErrRewound) || s.Begin().From != position(10) {
+			t.Fatalf("the next stream starts from %+v, after %v", s.Begin().From, err)
+		}
+	})
+}
+
+// The stream waits for room on the disk, which only a reader that applies the transaction can make.
+func TestANewSessionOffersWhatFillsTheDisk(t *testing.T) {
+	s := create(t, 1<<20, frame(1, 15, 15, 0))
+	s.diskFull = true
+	reader := s.Follow(lineage, fleet.Position{}, grid, func() {})
+	if offer, _ := reader.Offer(0, 1<<20); offer != 20 || reader.isStarved() {
+		t.Fatalf("it offers %v, so the stream gives up", offer)
+	}
+}
