@@ -33,6 +33,7 @@ type world struct {
 	t               *rapid.T
 	now             context.Context // has ended, so that nothing waits
 	limit           int64
+	maxEntries      int // small, at times, so that entries are joined
 	log             []logged
 	leader, replica *server
 	reader          *Reader
@@ -128,6 +129,7 @@ func (w *world) losePower(s *server) {
 	}
 	reopened, err := Open(s.dir, w.limit)
 	w.must(err)
+	reopened.maxEntries = w.maxEntries
 	s.Spool, s.stream = reopened, nil
 	w.sync(s)
 	if claimed := s.Holding().Durable; claimed > w.head {
@@ -162,6 +164,7 @@ func TestNoFaultRepeatsOrLosesACommit(t *testing.T) {
 	root := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{t: t, now: now, limit: rapid.SampledFrom([]int64{150, 400, 1 << 20}).Draw(t, "limit")}
+		w.maxEntries = rapid.SampledFrom([]int{maxEntries, 8}).Draw(t, "entries")
 		var resolved fleet.Timestamp
 		for i := range 200 {
 			l := logged{uint64(i + 1), resolved + fleet.Timestamp(rapid.IntRange(1, 35).Draw(t, "ahead"))}
@@ -177,6 +180,7 @@ func TestNoFaultRepeatsOrLosesACommit(t *testing.T) {
 			defer os.RemoveAll(dir)
 			opened, err := Open(dir, w.limit)
 			w.must(err)
+			opened.maxEntries = w.maxEntries
 			*s = &server{Spool: opened, synced: map[string]int64{}}
 			defer func() { (*s).Close() }()
 		}

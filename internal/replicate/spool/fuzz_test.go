@@ -54,7 +54,7 @@ func FuzzDamagedFile(f *testing.F) {
 		if _, err := s.segments[0].file.WriteAt(damage, int64(offset)); err != nil {
 			t.Fatal(err)
 		}
-		if read, err := s.index[0].read(); !problem.Has(err, problem.Corrupt) && !proto.Equal(read, written) {
+		if read, err := s.index[0].read(); !problem.Has(err, problem.Corrupt) && (len(read) != 1 || !proto.Equal(read[0], written)) {
 			t.Fatalf("read %v, %v", read, err)
 		}
 		again, err := Open(s.dir, 1<<20)

@@ -78,3 +78,29 @@ func TestANewSessionOffersWhatFillsTheDisk(t *testing.T) {
 		t.Fatalf("it offers %v, so the stream gives up", offer)
 	}
 }
+
+func TestASpoolIsNotFullWhileItHasRoom(t *testing.T) {
+	const frames = 300_000 // 100 minutes of an idle node
+	s := create(t, 4<<30)
+	for u := range int64(frames) {
+		if s.Holding().Full {
+			t.Fatalf("it is full after %d frames, with %d MiB", u, s.Size()>>20)
+		}
+		if err := s.Append(t.Context(), &wire.Frame{Cuts: []*wire.Cut{{Position: &wire.Position{U: u + 1}}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var next int64 = 1
+	for _, through := range []fleet.Timestamp{1001, frames} {
+		err := s.Read(t.Context(), through, func(f *wire.Frame) error {
+			if u := f.Cuts[0].Position.U; u != next {
+				t.Fatalf("read the cut at %d where that at %d was due", u, next)
+			}
+			next++
+			return nil
+		})
+		if err != nil || next != int64(through)+1 {
+			t.Fatalf("reading through %v stopped before %d: %v", through, next, err)
+		}
+	}
+}

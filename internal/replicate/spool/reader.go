@@ -40,17 +40,13 @@ func (s *Spool) step(ctx context.Context, c *cursor, starved func()) (entry, err
 
 // hand reads the entry that a cursor has just passed, and calls visit without the lock. Commits above through will be ignored.
 // If the frame is damaged, the spool is cut back to it, so that it is received again.
-func (s *Spool) hand(c *cursor, e entry, through fleet.Timestamp, visit func(*wire.Frame) error) error {
+func (s *Spool) hand(c *cursor, e entry, through fleet.Timestamp, visit func(entry, *wire.Frame) error) error {
 	c.reach, c.cut = max(c.reach, min(e.high, through)), max(c.cut, e.cut.U)
 	if e.missing {
 		return ErrRewound
 	}
 	s.mu.Unlock()
-	frame, err := e.read()
-	if err == nil {
-		setWindow(frame, max(e.low, 1), e.high)
-		err = visit(frame)
-	}
+	err := e.each(visit)
 	s.mu.Lock()
 	switch i := c.next - 1 - s.dropped; {
 	case c.err != nil:
@@ -162,14 +158,21 @@ func (r *Reader) Read(ctx context.Context, through fleet.Timestamp, visit func(*
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.through, c.next, c.cut = through, s.dropped, r.read
+	concerns := func(e entry) bool { return e.holds(r.read, through) || e.cut.U > r.read }
 	for done := false; !done; {
 		e, err := s.step(ctx, c, func() {
 			r.starved = true
 			s.announce()
 		})
-		if err == nil && (e.holds(r.read, through) || e.cut.U > r.read) {
-			r.weight += e.weight
-			err = s.hand(c, e, through, visit)
+		if err == nil && concerns(e) {
+			err = s.hand(c, e, through, func(own entry, frame *wire.Frame) error {
+				if done || !concerns(own) {
+					return nil
+				}
+				done = own.cut.U >= through
+				r.weight += own.weight
+				return visit(frame)
+			})
 		}
 		if err != nil {
 			r.starved = false

@@ -23,17 +23,17 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 	// A cut has samples only of the sequences that have moved since its own stream's last sample. The other spool may have had
 	// the earlier cuts from a different stream, so their samples are sent along with the first cut that it lacks.
 	earlier := &wire.Cut{Sequences: map[int64]*wire.SequencePosition{}}
+	wanted := func(e entry) bool { return e.holds(after, math.MaxInt64) || e.cut.U > after }
 	for {
 		e, err := s.step(ctx, c, func() {})
 		if err != nil {
 			return err
 		}
-		wanted := e.holds(after, math.MaxInt64) || e.cut.U > after
-		if !wanted && (!e.samples || earlier == nil) {
+		if !wanted(e) && (!e.samples || earlier == nil) {
 			continue
 		}
-		if err := s.hand(c, e, math.MaxInt64, func(frame *wire.Frame) error {
-			if earlier != nil && e.cut.U > after {
+		if err := s.hand(c, e, math.MaxInt64, func(own entry, frame *wire.Frame) error {
+			if earlier != nil && own.cut.U > after {
 				takeSamples(earlier, frame.Cuts[0])
 				frame.Cuts[0].Sequences = earlier.Sequences
 				frame.Cuts[0].FormerPositions = earlier.FormerPositions
@@ -42,7 +42,7 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 			} else if earlier != nil {
 				takeSamples(earlier, frame.Cuts...)
 			}
-			if !wanted {
+			if !wanted(own) {
 				return nil
 			}
 			return visit(frame)
@@ -70,12 +70,13 @@ func (s *Spool) Remains(u fleet.Timestamp, visit func(*wire.Frame) error) error 
 		if e.missing {
 			return nil // what follows may be the rest of a message whose start is missing
 		}
-		frame, err := e.read()
-		if err != nil {
-			return err
-		}
-		setWindow(frame, max(e.low, u+1), e.high)
-		if err := visit(frame); err != nil {
+		if err := e.each(func(own entry, frame *wire.Frame) error {
+			if !own.holds(u, math.MaxInt64) {
+				return nil
+			}
+			setWindow(frame, max(own.low, u+1), own.high)
+			return visit(frame)
+		}); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,7 @@ import (
 const DiskTrouble problem.Code = "spool_disk"
 
 const (
-	maxSegmentBytes = 16 << 20
+	usualSegmentBytes = 16 << 20
 	// A record is a CRC-32 of all that follows it, the length of a protobuf message, and the message. Both numbers are 4
 	// bytes and big-endian.
 	recordPrefix = 8
@@ -127,14 +127,25 @@ func (s *segment) empty() {
 	s.file.Close()
 }
 
-// read needs no lock.
-func (at location) read() (*wire.Frame, error) {
+// read gives the frames at a location. It needs no lock.
+func (at location) read() (frames []*wire.Frame, err error) {
 	b := make([]byte, at.size)
-	frame := &wire.Frame{}
-	if _, err := (retryingReader{at.segment.file}).ReadAt(b, at.offset); err != nil || !parseRecord(b, frame) {
+	if _, err := (retryingReader{at.segment.file}).ReadAt(b, at.offset); err != nil {
 		return nil, at.damaged()
 	}
-	return frame, nil
+	for len(b) > 0 {
+		if len(b) < recordPrefix {
+			return nil, at.damaged()
+		}
+		size := recordPrefix + int64(binary.BigEndian.Uint32(b[4:]))
+		frame := &wire.Frame{}
+		if size > int64(len(b)) || !parseRecord(b[:size], frame) {
+			return nil, at.damaged()
+		}
+		frames = append(frames, frame)
+		b = b[size:]
+	}
+	return frames, nil
 }
 
 func (at location) damaged() error {

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// maxFrames bounds the index, which is in memory, to about 22 MiB. That is over an hour of an idle node.
-	maxFrames = 250_000
+	// maxEntries bounds the index, which is in memory, to about 22 MiB. See joinRuns.
+	maxEntries = 250_000
 	// maxOpenFiles matters only on a link that keeps breaking, because each stream starts a file.
 	maxOpenFiles = 2048
 )
@@ -58,8 +58,9 @@ type Holding struct {
 
 // Spool is safe for concurrent use, by one Stream, one Reader and any number of relays.
 type Spool struct {
-	dir   string
-	limit int64
+	dir        string
+	limit      int64
+	maxEntries int
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced on every change
@@ -119,7 +120,7 @@ func (s *Spool) Holding() Holding {
 }
 
 func (s *Spool) full() bool {
-	return s.bytes >= s.limit || len(s.index) >= maxFrames || len(s.segments) >= maxOpenFiles
+	return s.bytes >= s.limit || len(s.index) >= s.maxEntries || len(s.segments) >= maxOpenFiles
 }
 
 // Release says that the node's tables hold a lineage up to a position for good, and frees the frames that only led there.

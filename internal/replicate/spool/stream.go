@@ -132,11 +132,17 @@ func (t *Stream) write(frame *wire.Frame) (err error) {
 	if err != nil {
 		return err
 	}
-	at.segment.full = at.segment.end >= min(s.limit/4, maxSegmentBytes)
+	at.segment.full = at.segment.end >= s.segmentBytes()
 	s.add(at, frame)
 	s.reader.hear(frame)
 	s.announce()
 	return nil
+}
+
+// segmentBytes is the size at which a file is full. Small files are freed sooner, but the spool must reach its limit with half of
+// the files that it may have open.
+func (s *Spool) segmentBytes() int64 {
+	return max(min(s.limit/4, usualSegmentBytes), 2*s.limit/maxOpenFiles)
 }
 
 // startSegment writes a frame to a new file.
@@ -172,6 +178,13 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 }
 
 func (s *Spool) add(at location, frame *wire.Frame) {
+	s.addEntry(entryOf(at, frame))
+	if len(s.index) >= s.maxEntries {
+		s.joinRuns()
+	}
+}
+
+func entryOf(at location, frame *wire.Frame) entry {
 	e := entry{
 		location: at, weight: int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes,
 		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High),
@@ -180,7 +193,7 @@ func (s *Spool) add(at location, frame *wire.Frame) {
 		e.cut = cut.GetPosition().Value()
 		e.samples = e.samples || len(cut.Sequences) > 0 || len(cut.FormerPositions) > 0
 	}
-	s.addEntry(e)
+	return e
 }
 
 func (s *Spool) addEntry(e entry) {
