@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"math"
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -8,6 +9,8 @@ import (
 
 // maxUnreleased bounds the interval ends that are remembered while no sync point covers them.
 const maxUnreleased = 4096
+
+const endOfTime = fleet.Timestamp(math.MaxInt64)
 
 // release decides how far one stream may move the slot.
 //
@@ -19,6 +22,21 @@ type release struct {
 	sent      []fleet.Position // not yet covered, by rising U
 	covered   fleet.LSN        // where the log resumes after the newest interval end that is
 	confirmed fleet.LSN        // by the twin
+	skipped   fleet.Timestamp  // no commit between the slot and the stream's start lies above this
+}
+
+// noteSkipped sets the bound on the commits that the stream has skipped.
+func (r *release) noteSkipped(bound fleet.Timestamp) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.skipped = bound
+}
+
+// isFree reports whether a head covers every commit that the stream has skipped.
+func (r *release) isFree(head fleet.Marker) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return head.Number == 0 || head.U >= r.skipped
 }
 
 // noteSent records an interval end.
@@ -47,6 +65,9 @@ func (r *release) noteConfirmed(lsn fleet.LSN) {
 // While the ledger is empty, all that was sent counts as covered. No sync point can be harmed yet, and the primary need
 // not keep its log until the slowest node has its copy.
 func (r *release) position(head fleet.Marker) fleet.LSN {
+	if !r.isFree(head) {
+		return 0
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for len(r.sent) > 0 && (head.Number == 0 || r.sent[0].U <= head.U) {

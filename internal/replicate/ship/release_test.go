@@ -29,3 +29,16 @@ func TestTheSlotMovesOnlyToWhatIsSentPublishedAndConfirmed(t *testing.T) {
 	expect(last-10, 10*(last-10))
 	expect(last+10, 10*last)
 }
+
+// The twin has asked for a stream that starts behind a commit at 25, and so the stream ends the interval up to 20 without it.
+func TestTheSlotStaysUntilWhatAStreamSkippedIsPublished(t *testing.T) {
+	r := release{skipped: 25}
+	r.noteSent(fleet.Position{U: 20, Resume: 500})
+	r.noteConfirmed(math.MaxUint64)
+	if got := r.position(fleet.Marker{Number: 1, U: 20}); got != 0 {
+		t.Fatalf("the slot may move to %d, past a commit that is not published", got)
+	}
+	if got := r.position(fleet.Marker{Number: 2, U: 30}); got != 500 {
+		t.Fatalf("the slot may move to %d", got)
+	}
+}

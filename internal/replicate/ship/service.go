@@ -162,12 +162,17 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	if err := s.claimSlot(ctx, conn, from); err != nil {
 		return err
 	}
+	skipped, err := boundSkipped(ctx, conn, from.Resume)
+	if err != nil {
+		return err
+	}
 	log, err := decode.Open(ctx, s.server, from.Resume)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	var releasable release
+	releasable := release{skipped: skipped}
+	go s.recountSkipped(ctx, from.Resume, &releasable)
 	go func() { stop(hearConfirms(stream, &releasable)) }()
 	go func() { stop(s.moveSlot(ctx, log, &releasable)) }()
 
