@@ -200,12 +200,26 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		for _, loss := range plan.Losses {
 			fmt.Fprintf(o.commentary(), "Accepted: %s\n", loss)
 		}
+		past := plan.Epoch < plan.Role.Epoch
 		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse}
 		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
 		defer hold.Close()
 		if !plan.Begun || plan.Target.Number != 0 {
 			asked := time.Now()
 			if err := c.ask(cmd); err != nil {
+				return err
+			}
+			switch {
+			case c.yes:
+			case kind == fleet.Failover:
+				plan, err = planner.ConfirmFailover(cmd.Context(), plan, wish)
+			default:
+				plan, err = planner.ConfirmSwitchover(cmd.Context(), plan, *deadline/6, holdFor > 0)
+				if err == nil && !plan.Begun && !acceptDifferences {
+					err = requireSameSchemas(cmd.Context(), d, plan.Role)
+				}
+			}
+			if err != nil {
 				return err
 			}
 			if len(plan.Replaying) > 0 {
@@ -220,10 +234,14 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 					return err
 				}
 			}
-			if err := planner.RequireStillLost(cmd.Context(), plan, wish); err != nil {
-				return err
+			if !wish.AcceptLoss {
+				if err := planner.RequireStillLost(cmd.Context(), plan); err != nil {
+					return err
+				}
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
+			machine.Request.At = wish.Time()
+			machine.Request.Basis = plan.Basis(wish)
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
 		}
@@ -231,7 +249,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
 		}
-		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, wish, plan.Epoch < plan.Role.Epoch, timeout)
+		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, wish, past, timeout)
 	}
 	return cmd
 }
@@ -314,11 +332,11 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	})
 	h := v.Handoff
 	switch {
+	case problem.Has(err, problem.Refused):
+		return err
 	case err != nil && h.Step() == fleet.Unbegun:
 		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).
 			WithHint(`It may have begun all the same. "tidemark handoffs" will say, once etcd answers.`)
-	case problem.Has(err, problem.Refused):
-		return err
 	case err != nil && h.Step() == fleet.Swapped:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
 			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
@@ -333,6 +351,10 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	case h.Step() == fleet.Aborted:
 		return problem.New(aborted, "could not switch over within the deadline: %s", h.Reason).
 			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
+	case v.Role.Reign > h.Epoch+1 || v.Role.Phase == fleet.Revoked:
+		return problem.New(problem.Superseded, "could not leave %q as the primary: a later handoff has ended its epoch", h.To).
+			WithDetail("The %s that ended epoch %d is over. The deployment is in epoch %d now.", h.Kind, h.Epoch, v.Role.Epoch).
+			WithHint(`Look at "tidemark status" before you run this again.`)
 	case !wish.Met(h) || wish.To != "" && wish.To != h.To:
 		return problem.New(problem.Superseded, "could not fail over as asked: another handoff ended epoch %d first", h.Epoch).
 			WithDetail("%s is the primary, from sync point %d.", h.To, h.Point.Number).WithHint(`Look at "tidemark handoffs" before you run this again.`)

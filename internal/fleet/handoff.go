@@ -43,6 +43,8 @@ type Handoff struct {
 	// Course and Target are what the operator of a failover chose. Without a Target it promotes the last sync point.
 	Course Course `json:"course,omitempty"`
 	Target Marker `json:"target,omitzero"`
+	// At is the time that the operator named, if Target was chosen by one.
+	At Timestamp `json:"at,omitempty"`
 	// Point is the sync point from whose rows the new reign started.
 	Point Marker `json:"point,omitzero"`
 	// Fork is the number of the record that the failover appended to the ledger, if it went back.

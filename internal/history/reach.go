@@ -67,6 +67,20 @@ func ReachOf(ctx context.Context, q database.Querier, u fleet.Timestamp) (Reach,
 	return r, nil
 }
 
+// FloorAbove gives the lowest U to which Settle could take the tables, if something that history cannot undo lies above u.
+// Otherwise it gives 0. It looks for the same obstacles as ReachOf.
+func FloorAbove(ctx context.Context, q database.Querier, u fleet.Timestamp) (floor fleet.Timestamp, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce(max(u), 0) FROM (
+			SELECT min(u) FROM tidemark.batches
+			UNION ALL SELECT ready_at FROM tidemark.copy
+			UNION ALL SELECT u FROM tidemark.batches WHERE u > $1 AND opens
+			UNION ALL SELECT u FROM tidemark.history WHERE u > $1 AND table_id = 0
+			UNION ALL SELECT below_u FROM tidemark.quarantine JOIN tidemark.node USING (reign) WHERE damaged = 'history') obstacles (u)
+		WHERE u > $1`, int64(u)).Scan(&floor)
+	return floor, err
+}
+
 // MarkerAt gives the newest of the node's markers whose U is at or below u, or zero.
 func MarkerAt(ctx context.Context, q database.Querier, u fleet.Timestamp) (fleet.Marker, error) {
 	var number uint64

@@ -71,6 +71,8 @@ type Move struct {
 	Appends bool
 	// AtHead, if it is set, is the number that the ledger's head must still have.
 	AtHead uint64
+	// Rejoin, in a move that begins a way out of a handoff, is the revision that the consent to a rejoin must still have.
+	Rejoin int64
 }
 
 // Standing reads the role record, the head, and the record of the handoff that ends an epoch.
@@ -93,9 +95,9 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 		writes = append(writes, put(s.headKey(), Tip{Marker: base, Under: m.Role.Revision}), put(s.markerKey(base.Number), base))
 	case m.ChangesRole && m.Role.Reign > m.Handoff.Epoch:
 		when = append(when, s.headIs(base.Number)...)
-	case m.Handoff.Course == fleet.Back && m.Handoff.Revision == 0:
-		// The old primary is to go on with all its commits, so none of its nodes may have been allowed to undo them.
-		when = append(when, unchanged(s.rejoinKey(m.Role.Reign), 0))
+	case m.Handoff.Course != fleet.Across && m.Handoff.Revision == 0:
+		// The plan counted on the old primary as it was, so its nodes must not have been told since to undo their commits.
+		when = append(when, unchanged(s.rejoinKey(m.Role.Reign), m.Rejoin))
 	}
 	if m.AtHead != 0 {
 		when = append(when, s.headIs(m.AtHead)...)
@@ -159,6 +161,11 @@ func (s *Store) RequestRejoin(ctx context.Context, role fleet.Role, r Rejoin) (i
 			WithHint(`Look at "tidemark status", and run this again.`)
 	}
 	return reply.Header.Revision, nil
+}
+
+// RejoinRevision gives the revision of the newest consent, or 0 if there is none.
+func (s *Store) RejoinRevision(ctx context.Context, reign fleet.Epoch) (int64, error) {
+	return s.get(ctx, s.rejoinKey(reign), new(Rejoin))
 }
 
 // WatchRejoin yields the consent. It is zero until it is given.

@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -225,9 +226,40 @@ func TestFailoverLosesExactlyTheUnpublishedMigrations(t *testing.T) {
 func TestFailoverDuringMigrations(t *testing.T) {
 	f := start(t)
 	f.migrating(600, func() { f.handOff("failover") })
+	f.expectNoPointChosen()
 	f.migrating(200, func() { f.tidemark("rejoin", "--yes") })
-	f.migrating(200, func() {})
+	f.migrating(200, func() {
+		for range 3 {
+			f.expectPlanFromTables()
+		}
+	})
 	f.compare()
+}
+
+// expectNoPointChosen shows that the last failover caught up and promoted the last sync point. One that goes back in time
+// leaves two equal sides too, so a comparison cannot tell.
+func (f *fleet) expectNoPointChosen() {
+	f.t.Helper()
+	out, err := f.Output(f.t.Context(), "handoffs", "--last", "1", "--json")
+	pgtest.Must(f.t, err)
+	var record struct{ Target struct{ Number uint64 } }
+	pgtest.Must(f.t, json.Unmarshal(out, &record))
+	if record.Target.Number != 0 {
+		f.t.Fatalf("the standby was whole, and the failover did not promote its last sync point: %s", out)
+	}
+}
+
+// expectPlanFromTables plans a failover from the primary's site. The standby is a round trip away from there, so it publishes
+// more schema changes while it is being asked.
+func (f *fleet) expectPlanFromTables() {
+	f.t.Helper()
+	out, err := f.Output(f.t.Context(), "-c", f.SiteConfigPath(f.primary), "failover", "--to", f.standby, "--dry-run", "--json")
+	pgtest.Must(f.t, err)
+	var plan struct{ Forecast *struct{} }
+	pgtest.Must(f.t, json.Unmarshal(out, &plan))
+	if plan.Forecast == nil {
+		f.t.Fatalf("the standby is whole, and a failover would not catch up: %s", out)
+	}
 }
 
 func TestCopyDuringMigrations(t *testing.T) {

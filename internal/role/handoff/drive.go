@@ -37,8 +37,14 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 		if v.Handoff.Over() {
 			return v, nil
 		}
+		if d.Outdated {
+			return v, outdated("a sync point has been published, or the members have changed")
+		}
 		if d.Name != "" {
 			now, err := s.Advance(ctx, d.Move)
+			if err == nil && d.Name == "choose" && now.Role.Revision == v.Role.Revision && now.Handoff.Revision == v.Handoff.Revision {
+				return v, outdated("a sync point has been published, or a rejoin has begun") // nobody else moved, and yet etcd refused
+			}
 			if err == nil {
 				v.hear(now)
 				continue

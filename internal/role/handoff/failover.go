@@ -30,16 +30,31 @@ type Wish struct {
 
 func (w Wish) namesPoint() bool { return w.Point != 0 || !w.At.IsZero() }
 
-// Met reports whether a handoff that promoted a point did what this wish asks for. A time is taken to be met by any choice
-// at or before it, since a repeated command cannot mean to go back further.
+// Met reports whether a handoff that promoted a point did what this wish asks for.
 func (w Wish) Met(h fleet.Handoff) bool {
 	switch {
+	case !w.namesPoint():
+		return true
+	case h.Course == fleet.Back:
+		return false
 	case w.Point != 0:
 		return h.Point.Number == w.Point
-	case !w.At.IsZero():
-		return h.Target.Number != 0 && h.Target.U <= fleet.TimestampAt(w.At)
 	}
-	return true
+	return h.At == w.Time()
+}
+
+// Time is At as a handoff's record has it, or 0.
+func (w Wish) Time() fleet.Timestamp {
+	if w.At.IsZero() {
+		return 0
+	}
+	return fleet.TimestampAt(w.At)
+}
+
+// repeats reports whether this is the very command that chose a handoff's point. Any other that names a point or a time asks to
+// undo what has been committed since, even if no later sync point has been published.
+func (w Wish) repeats(h fleet.Handoff) bool {
+	return w.namesPoint() && h.Target.Number != 0 && w.Met(h)
 }
 
 // Failover plans one, or refuses. It needs nothing from the primary's region.
@@ -65,7 +80,10 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	if err != nil {
 		return plan, err
 	}
-	repeated := role.Diverged && wish.namesPoint() && wish.Met(began.Handoff)
+	if plan.rejoin, err = p.Store.RejoinRevision(ctx, role.Reign); err != nil {
+		return plan, err
+	}
+	repeated := role.Diverged && wish.repeats(began.Handoff)
 	switch stuck := len(unopened) > 0; {
 	case stuck && wish.To == role.Standby:
 		err = p.planBack(ctx, &plan, wish)
@@ -77,7 +95,7 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 		plan.Epoch, plan.Begun = role.Reign-1, true
 		err = p.adviseAgain(ctx, &plan)
 		return plan, err
-	case repeated && wish.To != role.Standby && (wish.Point != 0 || wish.To != "" || plan.Head.Epoch < role.Reign || !wish.At.After(role.Base.Time)):
+	case repeated && wish.To != role.Standby:
 		plan.Epoch, plan.Begun = role.Reign-1, true
 		return plan, nil
 	case wish.To == role.Primary && wish.namesPoint():
@@ -162,7 +180,9 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 	role := plan.Role
 	// A living primary renews each lease three times in half of one. To wait for more would only leave less time for the question.
 	enough := func(p lease.Pulse) bool { return p.Alive() || p.Watched >= role.Lease/2 }
-	if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
+	if !p.silence.QuietSince.IsZero() && !p.silence.Alive() {
+		plan.Pulse = p.silence
+	} else if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
 		return err
 	}
 	if plan.Head, err = p.Store.Head(ctx); err != nil || !plan.Pulse.Alive() {
@@ -173,25 +193,14 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
 	return nil
 }
 
-// RequireStillLost refuses a plan whose primary has come back since it was made, as it may while a person reads the plan.
-func (p Planner) RequireStillLost(ctx context.Context, plan Plan, wish Wish) error {
-	if wish.AcceptLoss || plan.Pulse.QuietSince.IsZero() {
-		return nil
-	}
-	renewals, err := p.Store.Renewals(ctx, plan.Role, false)
-	if err != nil || renewals.Newest().Revision <= plan.Pulse.Last.Revision {
-		return err
-	}
-	return problem.New(problem.Refused, "cannot fail over without --accept-loss: %q has come back, and is alive", plan.Role.Primary).
-		WithDetail("It has renewed a lease since this command looked. Nothing was changed.").WithHint(`Look at "tidemark status" again.`)
-}
-
 // refuseRepeat keeps a command that is run again, after the old primary has rejoined, from undoing its own work.
 func refuseRepeat(plan Plan, wish Wish) error {
 	role := plan.Role
 	// A fresh sync point also shows that the primary is well, while a replica that was just promoted waits for its first lease.
-	well := time.Since(plan.Head.TrueU()) < maxAge || plan.Head.Epoch < role.Reign && plan.Pulse.Alive()
-	if wish.To != "" || wish.namesPoint() || !role.Diverged || !well {
+	well := plan.Pulse.Alive() || time.Since(plan.Head.TrueU()) < maxAge
+	// No earlier failover can have been asked for a point of this reign.
+	inReign := wish.Point > role.Base.Number || wish.At.After(role.Base.Time)
+	if wish.To != "" || inReign || !role.Diverged || !well {
 		return nil
 	}
 	return problem.New(problem.Refused, "cannot fail over again without --to: %q became the primary by a failover, and is well", role.Primary).

@@ -19,6 +19,9 @@ func choose(s situation, m *store.Move) {
 	m.Role.Aim = fleet.Aim{}
 	h := &m.Handoff
 	h.Damaged, h.AcceptLoss, h.Course, h.Target = s.Request.Damaged, s.Request.AcceptLoss, s.Request.Course, s.Request.Target
+	h.At = s.Request.At
+	m.AtHead = s.Request.Basis.Head
+	m.Rejoin = s.Request.Basis.Rejoin
 	if h.Course == fleet.Again {
 		h.To = s.Role.Primary
 	}

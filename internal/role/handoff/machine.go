@@ -36,6 +36,10 @@ type Request struct {
 	// Course and Target are set if a failover is to lead elsewhere than to the standby's last sync point.
 	Course fleet.Course
 	Target fleet.Marker
+	// At is the time by which the operator chose Target, if they named one.
+	At fleet.Timestamp
+	// Basis is what Course and Target were chosen on.
+	Basis Basis
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
 	AcceptLoss bool
 }
@@ -100,6 +104,8 @@ type Decision struct {
 	Name       string
 	Move       store.Move
 	WaitingFor string
+	// Outdated says that the request can no longer be made, because its Basis does not hold.
+	Outdated bool
 }
 
 // Step decides what to do now. Call it whenever the view changes, and as time passes.
@@ -127,6 +133,9 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 		if !ok {
 			d.WaitingFor += waitingFor
 			continue
+		}
+		if row.name == "choose" && !m.Request.holds(v) {
+			return Decision{Outdated: true}
 		}
 		next := store.Move{Handoff: v.Handoff, Role: v.Role}
 		next.Handoff.Epoch = m.Epoch

@@ -38,6 +38,9 @@ type Planner struct {
 	Config    *config.Config
 	Store     *store.Store
 	Transport *transport.Transport
+
+	// silence is what an earlier plan saw of a primary that has renewed no lease since. It spares a second watch.
+	silence lease.Pulse
 }
 
 // Plan is the handoff to drive.
@@ -71,6 +74,8 @@ type Plan struct {
 	Advice string
 	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
 	Losses []string
+
+	rejoin int64 // see Basis.Rejoin
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to may be empty.

@@ -24,7 +24,6 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		return err
 	}
 	defer s.close()
-	plan.Head = s.head
 	wanted, err := s.wanted(ctx, wish)
 	if err != nil {
 		return err
@@ -34,13 +33,24 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		return problem.New(problem.Refused, "cannot start again from sync point %d: the failover that is stuck has gone back to %d", wanted.Number, origin.Number).
 			WithHint("Choose that point, or an earlier one.")
 	}
-	ways := s.ways(ctx, wanted)
-	for giveUp := time.Now().Add(wish.Patience); len(ways.With(Unheard)) > 0 && !wish.AcceptLoss && time.Now().Before(giveUp); {
+	var ways Ways
+	for giveUp := time.Now().Add(wish.Patience); ; {
+		if wish.namesPoint() {
+			ways = s.ways(ctx, wanted)
+		} else {
+			if ways, err = s.waysToHead(ctx); err != nil {
+				return err
+			}
+			wanted = s.head
+		}
+		if len(ways.With(Unheard)) == 0 || wish.AcceptLoss || time.Now().After(giveUp) {
+			break
+		}
 		if err := supervise.Pause(ctx, 5*lookEvery); err != nil {
 			return err
 		}
-		ways = s.ways(ctx, wanted)
 	}
+	plan.Head = s.head
 	if !wish.namesPoint() && plan.Course == fleet.Across {
 		if ways, err = s.bySpools(ctx, ways); err != nil {
 			return err
@@ -61,6 +71,11 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		case wish.namesPoint():
 			return refusal.WithDetail("%s The newest before it that all can reach is %s. Nothing was changed.", lacking, Describe(point)).
 				WithHint("Pass --point %d for that one.", point.Number)
+		case plan.Pulse.Alive():
+			// To leave a living primary needs --accept-loss in any case, so the flag does not show that the operator knows of this.
+			return refusal.WithDetail("%s The newest that all can reach is %s, and %s is alive. Nothing was changed.", lacking, Describe(point), plan.Role.Primary).
+				WithHint(`Nothing is lost if that node is left to catch up. To give up the later sync points, run "tidemark failover --to %s --point %d --accept-loss".`,
+					cluster, point.Number)
 		}
 		plan.Losses = append(plan.Losses, fmt.Sprintf("%s The newest that every node can reach is sync point %d. "+
 			"Nothing would be lost if the old primary came back, or that node's disk, or a replica of it.", lacking, point.Number))

@@ -29,6 +29,8 @@ const (
 	mostCandidates = 500
 	// recentMarkers is how many of etcd's are looked through. The nodes' tables have the others.
 	recentMarkers = 2000
+	// mostHeads bounds how often the nodes are asked again because a sync point was published while they answered.
+	mostHeads = 10
 )
 
 // Source says from where a node would get a sync point.
@@ -55,6 +57,7 @@ type Way struct {
 
 	silent  bool            // its server did not answer
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
+	floor   fleet.Timestamp // the lowest U that its tables can reach, if they have moved on beyond the head
 	digest  fleet.Digest
 }
 
@@ -93,6 +96,7 @@ func (ws Ways) addUpTo(m fleet.Marker) bool {
 // scout finds out which sync points the nodes of one cluster can reach. It changes nothing.
 type scout struct {
 	Planner
+	epoch fleet.Epoch
 	head  fleet.Marker
 	nodes []*scouted
 	// view lists the archive, once, and only if some node's tables fall short.
@@ -115,7 +119,7 @@ func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.Cl
 	if err != nil {
 		return nil, err
 	}
-	s := &scout{Planner: p, head: now.Head.Marker}
+	s := &scout{Planner: p, epoch: role.Epoch, head: now.Head.Marker}
 	uncovered := role.Uncovered(s.head, now.Head.Under)
 	for _, name := range role.Nodes {
 		if !slices.Contains(uncovered, name) {
@@ -170,18 +174,60 @@ func (s *scout) connect(ctx context.Context, n *scouted) (err error) {
 	return err
 }
 
-// ways asks every node at once.
+// ways asks every node how it would reach a sync point.
 func (s *scout) ways(ctx context.Context, m fleet.Marker) Ways {
+	return s.addArchive(ctx, s.askTables(ctx, m), m)
+}
+
+// waysToHead is ways for the ledger's head, which it brings up to date.
+//
+// The standby goes on publishing while it is asked. Once a later sync point holds a schema change, no node can go back to the
+// head that it was asked about, and none needs to. So a node counts as lacking the head only if the head has not moved since.
+func (s *scout) waysToHead(ctx context.Context) (Ways, error) {
+	for range mostHeads {
+		asked := s.head
+		ways := s.askTables(ctx, asked)
+		if len(ways.With(Nowhere)) == 0 {
+			return s.addArchive(ctx, ways, asked), nil
+		}
+		now, err := s.Store.Standing(ctx, s.epoch)
+		if err != nil {
+			return nil, err
+		}
+		if now.Head.Nodes != asked.Nodes {
+			return nil, outdated("the nodes that the sync points cover have changed")
+		}
+		s.head = now.Head.Marker
+		for i, w := range ways {
+			if w.floor != 0 && w.floor <= s.head.U {
+				ways[i] = Way{Node: w.Node, Source: FromTables, nearest: s.head.U}
+			}
+		}
+		if s.head.Number == asked.Number || len(ways.With(Nowhere)) == 0 {
+			return s.addArchive(ctx, ways, asked), nil
+		}
+	}
+	return nil, outdated("sync points are being published, although a node says that it holds none of them")
+}
+
+// askTables asks every node at once.
+func (s *scout) askTables(ctx context.Context, m fleet.Marker) Ways {
 	ways := make(Ways, len(s.nodes))
 	var asking sync.WaitGroup
 	for i, n := range s.nodes {
-		asking.Go(func() {
-			w := s.byTables(ctx, n, m)
-			if w.Source != FromTables {
-				s.byArchive(ctx, &w, m)
-			}
-			ways[i] = w
-		})
+		asking.Go(func() { ways[i] = s.byTables(ctx, n, m) })
+	}
+	asking.Wait()
+	return ways
+}
+
+// addArchive looks in the archive for each node whose tables fall short.
+func (s *scout) addArchive(ctx context.Context, ways Ways, m fleet.Marker) Ways {
+	var asking sync.WaitGroup
+	for i := range ways {
+		if ways[i].Source != FromTables {
+			asking.Go(func() { s.byArchive(ctx, &ways[i], m) })
+		}
 	}
 	asking.Wait()
 	return ways
@@ -200,12 +246,16 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	reach, err := history.ReachOf(ctx, n.conn, m.U)
+	var floor fleet.Timestamp
+	if err == nil && reach.U != m.U && m.Number == s.head.Number {
+		floor, err = history.FloorAbove(ctx, n.conn, m.U)
+	}
 	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
 		reach.Why = "its server is empty"
 	} else if err != nil {
 		return w
 	}
-	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U}
+	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U, floor: floor}
 	if reach.U == m.U {
 		w.Source, w.digest = FromTables, reach.Digest
 	}

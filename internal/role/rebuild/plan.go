@@ -345,6 +345,9 @@ func beginning(role fleet.Role, by string, now time.Time) fleet.Handoff {
 	if role.Diverged {
 		h.Kind = fleet.Failover
 	}
+	if role.Forked() && role.Course != fleet.Back {
+		h.Target = role.Origin()
+	}
 	h.Timeline = []fleet.Entry{{Step: fleet.Done, At: now.Round(0).UTC(), By: "a rebuild by " + by}}
 	return h
 }
