@@ -52,6 +52,44 @@ REVOKE ALL ON FUNCTION tidemark.incarnation, tidemark.vouch FROM PUBLIC;
 CREATE TRIGGER vouch BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.vouch();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
 
+-- The lives of a primary's server that have written to this disk, each with the last mark that the log held at its end.
+-- The newest is not here but in the ceiling's row, where "marked" is the last mark before the position "marked_by".
+-- See src/commit/lives.c.
+CREATE TABLE tidemark.lives (incarnation bigint PRIMARY KEY, last_mark bigint NOT NULL);
+ALTER TABLE tidemark.clock_ceiling ADD life bigint, ADD marked bigint NOT NULL DEFAULT 0, ADD marked_by pg_lsn;
+
+CREATE FUNCTION tidemark.newest_mark() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_newest_mark';
+CREATE FUNCTION tidemark.last_mark_since(start pg_lsn, ceiling bigint) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_last_mark_since';
+
+-- The last mark of the life that wrote this row. If its log is gone, the ceiling has to do, which no mark is above.
+CREATE FUNCTION tidemark.last_mark(c tidemark.clock_ceiling) RETURNS bigint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN greatest(c.marked, coalesce(tidemark.last_mark_since(c.marked_by, c.ceiling), c.ceiling));
+EXCEPTION WHEN undefined_file OR data_corrupted OR internal_error THEN
+    RETURN c.ceiling;
+END $$;
+
+CREATE FUNCTION tidemark.note_life() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF OLD.life <> tidemark.incarnation() THEN
+        NEW.marked := tidemark.last_mark(OLD);
+        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked) ON CONFLICT DO NOTHING;
+    END IF;
+    NEW.life := tidemark.incarnation();
+    -- In this order, so that no mark is missed by both.
+    NEW.marked_by := pg_current_wal_insert_lsn();
+    NEW.marked := greatest(NEW.marked, tidemark.newest_mark());
+    RETURN NEW;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
+
+CREATE TRIGGER note_life BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.note_life();
+ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER note_life;
+
 -- The reigns that this node entered by a handoff.
 CREATE TABLE tidemark.reigns (
     reign  bigint PRIMARY KEY,

@@ -51,6 +51,14 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         'knows_time', tidemark.agreed_time() IS NOT NULL);
 $$;
 
+-- The last mark that the log held when a life ended, or holds now. It is NULL if that life never wrote to this disk.
+CREATE FUNCTION tidemark.lease_life(incarnation text) RETURNS bigint
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT coalesce((SELECT l.last_mark FROM tidemark.lives l WHERE l.incarnation::text = $1),
+                    (SELECT tidemark.last_mark(c) FROM tidemark.clock_ceiling c WHERE c.life::text = $1));
+$$;
+
 CREATE FUNCTION tidemark.lease_begin() RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');

@@ -72,6 +72,7 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 		return err
 	}
 	a.admitted = leader
+	a.feed.NoteLife(leader.Incarnation)
 	if _, err := conn.Exec(ctx, `SELECT tidemark.hide_own_tables()`); err != nil {
 		return err
 	}
@@ -176,8 +177,7 @@ func (d duty) admit(ctx context.Context, conn *pgx.Conn) (store.Leader, error) {
 	err := database.CheckIdentity(ctx, conn, d.config.Deployment, d.server)
 	// A standby that has lost its disk can be filled again. A primary that has must not be given an empty life.
 	if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Standby && d.role.Phase == fleet.Open {
-		d.log.Warn("the server is not enrolled, so it will be, and then copied from its twin")
-		err = enrol.Server(ctx, conn, d.config, d.server, d.role)
+		err = d.enrolEmpty(ctx, conn, d.role)
 	} else if problem.Has(err, database.NotEnrolled) && d.server.Cluster == d.role.Primary && d.role.Base.Number > 0 {
 		err = d.enrolForRefill(ctx, conn, err)
 	}
@@ -206,7 +206,16 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	}
 	before := d.role
 	before.Primary, before.Standby, before.Reign = d.role.Standby, d.role.Primary, d.role.Reign-1
-	return enrol.Server(ctx, conn, d.config, d.server, before)
+	return d.enrolEmpty(ctx, conn, before)
+}
+
+// enrolEmpty takes in a server that has lost its disk, unless the node's data may still be on another.
+func (d duty) enrolEmpty(ctx context.Context, conn *pgx.Conn, role fleet.Role) error {
+	if err := lease.MayStartEmpty(ctx, d.leaseEnv()); err != nil {
+		return err
+	}
+	d.log.Warn("the server is not enrolled, so it will be, and then filled anew")
+	return enrol.Server(ctx, conn, d.config, d.server, role)
 }
 
 func (d duty) leaseEnv() lease.Env {

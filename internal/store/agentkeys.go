@@ -32,6 +32,7 @@ func agentKeys() []agentKey {
 		{pattern: "leaders/{cluster}/{node}", valid: namesOwnServer},
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
+		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}", side: fleet.Primary, valid: parses[Report]},

@@ -44,17 +44,26 @@ type Incumbent struct {
 	Leader
 	// Ceiling is the highest clock ceiling that the node showed at a renewal in this reign, or 0.
 	Ceiling fleet.Timestamp
+	// Leased is the last life of a server that was allowed the node's lease in this reign. It is zero if none is known.
+	Leased Leader
 
 	ceilingRevision int64
 }
 
-// Incumbent reads a node's leader and its ceiling in one step.
+// Incumbent reads a node's leader and what it showed at its last renewal, in one step.
 func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName) (in Incumbent, err error) {
-	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, node)), clientv3.OpGet(s.ceilingKey(role.Reign, cluster, node))})
+	reply, err := s.txn(ctx, nil, []clientv3.Op{
+		clientv3.OpGet(s.leaderKey(cluster, node)),
+		clientv3.OpGet(s.ceilingKey(role.Reign, cluster, node)),
+		clientv3.OpGet(s.leasedKey(role.Reign, cluster, node)),
+	})
 	if err != nil {
 		return in, err
 	}
 	if in.Term, err = decodeReply(reply, 0, &in.Leader); err != nil {
+		return in, err
+	}
+	if _, err = decodeReply(reply, 2, &in.Leased); err != nil {
 		return in, err
 	}
 	in.ceilingRevision, err = decodeReply(reply, 1, &in.Ceiling)

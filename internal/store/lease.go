@@ -23,6 +23,10 @@ func (s *Store) ceilingKey(reign fleet.Epoch, cluster fleet.ClusterName, node fl
 	return s.epochPrefix(reign) + "ceilings/" + string(cluster) + "/" + string(node)
 }
 
+func (s *Store) leasedKey(reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) string {
+	return s.epochPrefix(reign) + "leased/" + string(cluster) + "/" + string(node)
+}
+
 func (s *Store) holderKey(reign fleet.Epoch, node fleet.NodeName) string {
 	return s.epochPrefix(reign) + "holders/" + string(node)
 }
@@ -52,6 +56,8 @@ type Renewal struct {
 	Ceiling fleet.Timestamp
 	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
 	Sealed bool
+	// Repeated says that this life of the server has been allowed a lease under this very role record, so etcd knows of it.
+	Repeated bool
 }
 
 // Verdict answers a Renewal, with the records as they stand after it.
@@ -75,6 +81,9 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 		when = append(when, unchanged(s.sealKey(r.Role.Epoch, r.Node), 0))
 	}
 	writes := []clientv3.Op{put(s.ceilingKey(r.Role.Reign, cluster, r.Node), r.Ceiling)}
+	if !r.Repeated {
+		writes = append(writes, put(s.leasedKey(r.Role.Reign, cluster, r.Node), r.Leader))
+	}
 	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
 	}

@@ -17,6 +17,7 @@
  * message.c	our own entries in the WAL
  * logins.c		connections for the roles of Tidemark's other machines
  * marker.c		the worker that logs resolved marks
+ * lives.c		how far the log of the last incarnation reaches
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
  * own_tables.c	keeps applications and publications away from our tables
@@ -112,6 +113,7 @@ typedef struct TmShared
 										 * bind */
 	pg_atomic_uint64 grid;
 	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
+	pg_atomic_uint64 marking;	/* the same, but set before it is logged */
 
 	pg_atomic_uint32 mode;
 	pg_atomic_uint32 enrolment_required;	/* the setting, as the keeper has it */

@@ -40,6 +40,7 @@ log_mark(int64 resolved)
 	if (!tm_is_enrolled())
 		return;
 	memcpy(message + 1, &big_endian, sizeof(big_endian));
+	pg_atomic_exchange_u64(&tm_shared->marking, resolved);
 	XLogFlush(tm_write_message(message, sizeof(message), false));
 	pg_atomic_write_u64(&tm_shared->resolved, resolved);
 }

@@ -72,6 +72,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->unbounded_until, 0);
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
 	pg_atomic_init_u64(&s->resolved, 0);
+	pg_atomic_init_u64(&s->marking, 0);
 	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
 	pg_atomic_init_u32(&s->enrolment_required, tm_require_enrolment);
 	pg_atomic_init_u64(&s->reign, 0);

@@ -36,6 +36,7 @@ type Service struct {
 	// hangs counts the WAL senders that were given up on since anything was last shipped.
 	hangs atomic.Int32
 	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
+	life  atomic.Pointer[string]       // the incarnation that was last admitted; nil until then
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -66,6 +67,22 @@ func (s *Service) Register(server *grpc.Server) { wire.RegisterFeedServer(server
 
 // NoteHead tells the service of a head that the ledger has had. The slot moves no further than the last one.
 func (s *Service) NoteHead(head fleet.Marker) { s.head.Store(&head) }
+
+// NoteLife tells the service which life of the server has been admitted. No other is shipped from: the next one is judged by
+// how far this one's log reaches, and a duty takes a moment to notice a restart.
+func (s *Service) NoteLife(incarnation string) { s.life.Store(&incarnation) }
+
+func (s *Service) requireAdmittedLife(ctx context.Context, q database.Querier) error {
+	var life string
+	if err := q.QueryRow(ctx, `SELECT tidemark.incarnation()::text`).Scan(&life); err != nil {
+		return err
+	}
+	if admitted := s.life.Load(); admitted != nil && *admitted != life {
+		return problem.New(problem.Unreachable, "could not stream from %q: it has restarted, and has not been admitted again", s.server.Name).
+			WithHint("This passes by itself. If not, look at that agent's log.")
+	}
+	return nil
+}
 
 // Progress is safe to call at any time.
 func (s *Service) Progress() Progress {
@@ -171,6 +188,10 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 		return err
 	}
 	defer log.Close()
+	// conn is the older connection, so if it is alive, the log is of the same life.
+	if err := s.requireAdmittedLife(ctx, conn); err != nil {
+		return err
+	}
 	releasable := release{skipped: skipped}
 	go s.recountSkipped(ctx, from.Resume, &releasable)
 	go func() { stop(hearConfirms(stream, &releasable)) }()

@@ -59,6 +59,8 @@ type Way struct {
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
 	floor   fleet.Timestamp // the lowest U that its tables can reach, if they have moved on beyond the head
 	digest  fleet.Digest
+	// unadmitted says that its only server out of recovery may not lead it. The archive cannot help with that.
+	unadmitted bool
 }
 
 // Ways has a Way for each node.
@@ -105,6 +107,7 @@ type scout struct {
 
 type scouted struct {
 	node   config.Node
+	role   fleet.Role
 	leader fleet.ServerName
 	conn   *pgx.Conn
 }
@@ -125,7 +128,7 @@ func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.Cl
 		if !slices.Contains(uncovered, name) {
 			node := p.Config.Cluster(cluster).Node(name)
 			node.Name = name // the configuration may not list it
-			s.nodes = append(s.nodes, &scouted{node: node, leader: admitted.Leader(cluster, name)})
+			s.nodes = append(s.nodes, &scouted{node: node, role: role, leader: admitted.Leader(cluster, name)})
 		}
 	}
 	s.view = sync.OnceValues(func() (*archive.View, error) {
@@ -151,16 +154,13 @@ func (s *scout) close() {
 	}
 }
 
-// connect prefers the admitted leader, since a deposed one may still be up. A replica that has been promoted since will do too.
+// connect prefers the admitted leader, since a deposed one may still be up. A replica that has been promoted since will do too,
+// if it would be admitted.
 func (s *scout) connect(ctx context.Context, n *scouted) (err error) {
 	if n.conn != nil && !n.conn.IsClosed() {
 		return nil
 	}
-	try := func(node config.Node) {
-		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-		defer cancel()
-		n.conn, _, err = database.ConnectLeader(ctx, node, "failover")
-	}
+	try := func(node config.Node) { n.conn, err = s.connectAdmissible(ctx, n.role, node) }
 	if len(n.node.Servers) == 0 {
 		return fmt.Errorf("the configuration does not list it")
 	}
@@ -236,7 +236,11 @@ func (s *scout) addArchive(ctx context.Context, ways Ways, m fleet.Marker) Ways 
 func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	// A silent node is taken to hold the point, so that its silence never makes a search go further back.
 	w := Way{Node: n.node.Name, Source: Unheard, Why: "its server does not answer", silent: true, nearest: m.U}
-	if s.connect(ctx, n) != nil {
+	if err := s.connect(ctx, n); notAdmitted(err) {
+		w.Why = err.Error() + ". " + problem.From(err).Hint
+		w.unadmitted = true
+		return w
+	} else if err != nil {
 		return w
 	}
 	limit := checkTimeout
@@ -263,6 +267,9 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 }
 
 func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
+	if w.unadmitted {
+		return
+	}
 	view, err := s.view()
 	if err != nil {
 		w.Why += "; of the archive: " + err.Error()

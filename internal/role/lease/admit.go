@@ -72,8 +72,7 @@ func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store
 		if incumbent.Is(candidate.Leader) {
 			return incumbent.Leader, nil
 		}
-		_, unlisted := env.Config.Server(incumbent.Server)
-		if err := judge(candidate, incumbent, unlisted == nil); err != nil {
+		if err := mayReplace(ctx, env, conn, role, candidate, incumbent); err != nil {
 			return store.Leader{}, err
 		}
 		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
@@ -107,26 +106,81 @@ func pinRole(ctx context.Context, q database.Querier, o Observation, role fleet.
 
 // The reasons for which a server may not lead.
 const (
-	// Deposed: another server of the node was promoted after this one.
+	// Deposed: another server of the node was promoted after this one, or has the node's data while this one has not.
 	Deposed problem.Code = "deposed"
 	// OldDisk: a primary's server lacks commits that it acknowledged.
 	OldDisk problem.Code = "old_disk"
 )
 
-// judge says whether a candidate may replace a different incumbent. listed is whether the configuration still has the
-// incumbent's server.
-func judge(candidate Observation, incumbent store.Incumbent, listed bool) error {
+// MayLead says why a server that is out of recovery would not be admitted, or gives nil. It changes nothing.
+func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) error {
+	err := database.CheckIdentity(ctx, q, env.Config.Deployment, env.Server)
+	if problem.Has(err, database.NotEnrolled) {
+		return MayStartEmpty(ctx, env)
+	}
+	if err != nil {
+		return err
+	}
+	incumbent, err := env.Store.Incumbent(ctx, role, env.Server.Cluster, env.Server.Node)
+	if err != nil {
+		return err
+	}
+	candidate, err := Observe(ctx, q, env.Server.Name)
+	if err != nil || incumbent.Is(candidate.Leader) {
+		return err
+	}
+	return mayReplace(ctx, env, q, role, candidate, incumbent)
+}
+
+// mayReplace holds every rule on whether a candidate may replace a different incumbent.
+func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) error {
 	me := candidate.Leader
-	if listed && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline >= me.Timeline {
+	_, unlisted := env.Config.Server(incumbent.Server)
+	standing := unlisted == nil
+	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline == me.Timeline {
+		evidence, err := askSuccession(ctx, env, q, role, incumbent)
+		if err != nil {
+			return err
+		}
+		standing = !evidence.settled(role.SideOf(env.Server.Cluster))
+	}
+	if err := judge(candidate, incumbent, standing); err != nil {
+		return err
+	}
+	if incumbent.System != "" && incumbent.System != me.System {
+		return requireNoneHolds(me.Server, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
+	}
+	if incumbent.Ceiling == 0 {
+		return nil
+	}
+	lack, err := Lacks(ctx, q, candidate, incumbent)
+	if err == nil && lack == "" {
+		lack, err = lacksShipped(ctx, env, q, role, incumbent)
+	}
+	if err != nil || lack == "" {
+		return err
+	}
+	return oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
+}
+
+func oldDisk(server fleet.ServerName) *problem.Error {
+	return problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", server).
+		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+}
+
+// judge holds the rules that need only etcd's records. standing is false if the incumbent's server is known to lead no more.
+func judge(candidate Observation, incumbent store.Incumbent, standing bool) error {
+	me := candidate.Leader
+	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline >= me.Timeline {
 		return problem.New(Deposed, "cannot admit server %q: %q leads its node", me.Server, incumbent.Server).
 			WithDetail("This server is on timeline %d, and the leader is on timeline %d.", me.Timeline, incumbent.Timeline).
-			WithHint("Make it a replica of the leader, with pg_rewind or a new base backup.")
+			WithHint("Make it a replica of the leader, with pg_rewind or a new base backup. " +
+				"If that leader is lost for good, give this server a synchronous replica, or take the lost one out of the configuration.")
 	}
 	if incumbent.Ceiling == 0 {
 		return nil // the node has acknowledged nothing in this reign
 	}
-	refusal := problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", me.Server).
-		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+	refusal := oldDisk(me.Server)
 	switch {
 	case incumbent.System != "" && incumbent.System != me.System: // a rebuild that could not ask the node knows none
 		return refusal.WithDetail("Its system identifier is %s, and the node's is %s.", me.System, incumbent.System)

@@ -99,3 +99,21 @@ func TestAfterARebuildThatCouldNotAskANodeItsDiskIsJudgedByItsAge(t *testing.T) 
 		}
 	}
 }
+
+func TestWhoTakesOverOnATimelineOfTheSameNumber(t *testing.T) {
+	leads, follows, silent := other{answers: true}, other{answers: true, replica: true}, other{}
+	for name, c := range map[string]struct {
+		succession
+		primary, standby bool
+	}{
+		"the incumbent still leads":        {succession{leads, true, true}, false, false},
+		"it is silent":                     {succession{silent, true, true}, true, true},
+		"the candidate has no replica":     {succession{silent, false, true}, false, false},
+		"the candidate is not sound":       {succession{silent, true, false}, false, false},
+		"the incumbent was made a replica": {succession{follows, true, false}, false, true},
+	} {
+		if c.settled(fleet.Primary) != c.primary || c.settled(fleet.Standby) != c.standby {
+			t.Errorf("%s: the primary gives %v, and the standby %v", name, c.settled(fleet.Primary), c.settled(fleet.Standby))
+		}
+	}
+}

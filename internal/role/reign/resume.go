@@ -33,10 +33,11 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 		return false, "", err
 	}
 	// etcd keeps the ceilings of the reign that the handoff ended, and none that are older.
-	if incumbent.Ceiling > o.Vouched || incumbent.Ceiling == 0 {
+	if incumbent.Ceiling == 0 {
 		return false, "its disk is older than the one that it last showed", nil
 	}
-	return true, "", nil
+	why, err = lease.Lacks(ctx, q, o, incumbent)
+	return err == nil && why == "", why, err
 }
 
 // resume makes an intact node the primary again, in a reign whose course is Back. It keeps every commit, also those above the

@@ -2,7 +2,6 @@ package rejoin
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 
@@ -70,8 +69,12 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (string, er
 	if err != nil {
 		return "", err
 	}
-	if incumbent.Ceiling > o.Vouched && !f.consent.Discard {
-		return "", f.unreported(fmt.Sprintf("its disk is %v older than the one that it last showed", incumbent.Ceiling.Sub(o.Vouched)))
+	lack, err := lease.Lacks(ctx, f.conn, o, incumbent)
+	if err != nil {
+		return "", err
+	}
+	if lack != "" && !f.consent.Discard {
+		return "", f.unreported(lack)
 	}
 	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
 		return f.Store.Leader(ctx, f.Server.Cluster, node)

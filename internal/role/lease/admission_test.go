@@ -1,0 +1,189 @@
+package lease_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// oneNode is a lab of one node, in which the test plays the failover tool.
+type oneNode struct {
+	*rig.Lab
+	t    *testing.T
+	etcd *store.Store
+}
+
+func startOneNode(t *testing.T, replicas int) oneNode {
+	t.Parallel()
+	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: replicas})
+	cfg, err := config.Load(lab.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	etcd, err := store.Open(cfg, "", network)
+	pgtest.Must(t, err)
+	t.Cleanup(etcd.Close)
+	return oneNode{lab, t, etcd}
+}
+
+func (n oneNode) conninfo(server string) string {
+	for _, s := range n.Servers() {
+		if s.Name == server {
+			return s.AdminConninfo
+		}
+	}
+	n.t.Fatalf("there is no server %s", server)
+	return ""
+}
+
+func (n oneNode) exec(server string, statements ...string) {
+	n.t.Helper()
+	pgtest.Must(n.t, trial.Exec(n.t.Context(), n.conninfo(server), statements...))
+}
+
+func (n oneNode) is(server, condition string, args ...any) bool {
+	holds, _ := trial.Ask[bool](n.t.Context(), n.conninfo(server), "SELECT "+condition, args...)
+	return holds
+}
+
+func (n oneNode) says(server, words string) bool {
+	return strings.Contains(n.LogTail("agent-"+server, 1<<20), words)
+}
+
+func (n oneNode) awaitWritable(server string) {
+	n.t.Helper()
+	pgtest.Eventually(n.t, server+" takes writes", func() bool { return n.is(server, "writable FROM tidemark.state()") })
+}
+
+func (n oneNode) awaitLeader(server string) {
+	n.t.Helper()
+	cluster, _, _ := strings.Cut(server, "-")
+	pgtest.Eventually(n.t, server+" is admitted", func() bool {
+		leader, _ := n.etcd.Leader(n.t.Context(), fleet.ClusterName(cluster), "n0")
+		return string(leader.Server) == server
+	})
+}
+
+// awaitPoint waits for a sync point beyond all that a server of the primary has committed.
+func (n oneNode) awaitPoint(server string) {
+	n.t.Helper()
+	clock, err := trial.Ask[int64](n.t.Context(), n.conninfo(server), "SELECT tidemark.clock()")
+	pgtest.Must(n.t, err)
+	pgtest.Eventually(n.t, "a sync point is published", func() bool {
+		head, _ := n.etcd.Head(n.t.Context())
+		return int64(head.U) > clock
+	})
+}
+
+// doWithoutReplicas stands in for giving a leader a synchronous replica.
+func (n oneNode) doWithoutReplicas(server string) {
+	n.exec(server, "SET tidemark.internal = on", "ALTER SYSTEM SET synchronous_standby_names = ''", "SELECT pg_reload_conf()")
+}
+
+// expectRefusalOfSnapshot brings the primary back with its snapshot, whose age is made to pass for the newest.
+func (n oneNode) expectRefusalOfSnapshot() {
+	n.t.Helper()
+	ctx := n.t.Context()
+	pgtest.Must(n.t, n.Kill(ctx, "agent:east", "coordinator:all"))
+	pgtest.Must(n.t, n.RollBackDisk(ctx, "server:east"))
+	n.exec("east-n0-a", "SET tidemark.internal = on", "UPDATE tidemark.clock_ceiling SET vouched = vouched + 3600e6")
+	// A second start has marks of its own in the log, which are later than any that were lost.
+	pgtest.Eventually(n.t, "it has logged a mark", func() bool { return n.is("east-n0-a", "resolved > boot_ceiling FROM tidemark.state()") })
+	pgtest.Must(n.t, n.Restart(ctx, "server:east"))
+	pgtest.Must(n.t, n.Mend(ctx))
+	pgtest.Eventually(n.t, "the disk is refused", func() bool {
+		if n.is("east-n0-a", "writable FROM tidemark.state()") {
+			n.t.Fatal("the old disk takes writes")
+		}
+		return n.says("east-n0-a", "old_disk")
+	})
+}
+
+// A leader that was replaced while it slept goes on raising the age of its disk when it wakes.
+func TestADiskThatLacksTheLastLeasedLifeGetsNoLeaseWhateverItsAge(t *testing.T) {
+	n := startOneNode(t, 0)
+	pgtest.Must(t, n.SnapshotDisk(t.Context(), "server:east"))
+	pgtest.Must(t, n.Restart(t.Context(), "server:east"))
+	n.awaitWritable("east-n0-a")
+	n.expectRefusalOfSnapshot()
+}
+
+// A disk that has lost only its last moment is as new as the last renewal says.
+func TestADiskThatLacksAPublishedPointGetsNoLeaseWhateverItsAge(t *testing.T) {
+	n := startOneNode(t, 0)
+	pgtest.Must(t, n.SnapshotDisk(t.Context(), "server:east"))
+	n.awaitPoint("east-n0-a")
+	n.expectRefusalOfSnapshot()
+}
+
+func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {
+	n := startOneNode(t, 1)
+	ctx := t.Context()
+	n.awaitPoint("east-n0-a")
+	expectRefusal := func(words string) {
+		pgtest.Eventually(t, "the agent says that its replica "+words, func() bool {
+			if n.is("west-n0-a", "EXISTS (SELECT FROM tidemark.node)") {
+				t.Fatal("the empty server was enrolled")
+			}
+			return n.says("west-n0-a", words)
+		})
+	}
+	// Detached, so that it does not stop at the sight of a leader that is behind it.
+	n.exec("west-n0-b", "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+	pgtest.Must(t, n.EmptyDisk(ctx, "server:west-n0-a"))
+	n.doWithoutReplicas("west-n0-a")
+	expectRefusal("has the node's data")
+	pgtest.Must(t, n.Kill(ctx, "server:west-n0-b"))
+	expectRefusal("may have the node's data")
+
+	// The operator gives the data up, by making the other server a replica of the empty one.
+	n.exec("west-n0-a", "SET tidemark.internal = on", "ALTER SYSTEM RESET synchronous_standby_names", "SELECT pg_reload_conf()")
+	pgtest.Must(t, n.EmptyDisk(ctx, "server:west-n0-b"))
+	n.awaitPoint("east-n0-a")
+}
+
+func TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber(t *testing.T) {
+	n := startOneNode(t, 2)
+	ctx := t.Context()
+	promoteTwo := func(node string) {
+		first, second, third := node+"-a", node+"-b", node+"-c"
+		// Both replicas must have all that counts, so nothing is published or renewed while they catch up.
+		pgtest.Must(t, n.Kill(ctx, "coordinator:all", "agent:"+first))
+		pgtest.Must(t, n.Pause(ctx, "agent:"+second, "agent:"+third))
+		end, err := trial.Ask[string](ctx, n.conninfo(first), "SELECT pg_current_wal_flush_lsn()::text")
+		pgtest.Must(t, err)
+		for _, replica := range []string{second, third} {
+			pgtest.Eventually(t, replica+" has caught up", func() bool { return n.is(replica, "pg_last_wal_replay_lsn() >= $1::text::pg_lsn", end) })
+		}
+		pgtest.Must(t, n.Kill(ctx, first))
+		pgtest.Must(t, n.Resume(ctx, "agent:"+second, "agent:"+third))
+		n.exec(second, "SELECT pg_promote(true, 120)")
+		n.awaitLeader(second)
+		pgtest.Must(t, n.Kill(ctx, second))
+		n.exec(third, "SELECT pg_promote(true, 120)")
+		pgtest.Eventually(t, "it is refused while it has no replica", func() bool { return n.says(third, "deposed") })
+	}
+	n.awaitPoint("east-n0-a")
+
+	promoteTwo("west-n0")
+	out, err := n.Tidemark(ctx, "failover", "--to", "west", "--dry-run", "--accept-loss").CombinedOutput()
+	if !strings.Contains(string(out), "cannot admit") {
+		t.Errorf("a failover counts on a server that is not admitted: %v\n%s", err, out)
+	}
+	n.doWithoutReplicas("west-n0-c")
+	n.awaitLeader("west-n0-c")
+	pgtest.Must(t, n.Start(ctx, "coordinator:all"))
+	n.awaitPoint("east-n0-a")
+
+	promoteTwo("east-n0")
+	n.doWithoutReplicas("east-n0-c")
+	n.awaitWritable("east-n0-c")
+}

@@ -1,0 +1,129 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// otherTimeout bounds a question to another server of the same node.
+const otherTimeout = 3 * time.Second
+
+// other is what another server of a candidate's node says of itself.
+type other struct {
+	name    fleet.ServerName
+	answers bool
+	system  string
+	replica bool
+	// enrolled is asked only with the superuser's login.
+	enrolled bool
+}
+
+// askOthers asks every server of the node but env.Server, all at once.
+func askOthers(ctx context.Context, env Env) []other {
+	ctx, cancel := context.WithTimeout(ctx, otherTimeout)
+	defer cancel()
+	servers := WardsOfAgent(env.Config, env.Server)
+	others := make([]other, len(servers))
+	var all sync.WaitGroup
+	for i, server := range servers {
+		all.Go(func() { others[i] = askOther(ctx, server.As(env.Server.Login)) })
+	}
+	all.Wait()
+	return others
+}
+
+func askOther(ctx context.Context, server config.Server) other {
+	o := other{name: server.Name}
+	conn, err := database.Connect(ctx, server, "admission")
+	if err != nil {
+		return o
+	}
+	defer database.Close(conn)
+	var hasExtension bool
+	err = conn.QueryRow(ctx, `
+		SELECT system_identifier::text, pg_is_in_recovery(), EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark')
+		FROM pg_control_system()`).Scan(&o.system, &o.replica, &hasExtension)
+	if err == nil && hasExtension && server.Login == "" {
+		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node)`).Scan(&o.enrolled)
+	}
+	o.answers = err == nil
+	return o
+}
+
+// MayStartEmpty says whether a server that is not enrolled may be taken in as its node's leader, and filled anew. That
+// empties the spools of all the node's servers. But a machine that has a new disk often comes up with a fresh PostgreSQL
+// before it is made a replica, so every other server must first show that it has nothing to lose.
+func MayStartEmpty(ctx context.Context, env Env) error {
+	return requireNoneHolds(env.Server.Name, askOthers(ctx, env), func(o other) bool { return o.enrolled })
+}
+
+// requireNoneHolds refuses a server that shares no past with its node, while another server holds the node's data or may.
+func requireNoneHolds(candidate fleet.ServerName, others []other, holds func(other) bool) error {
+	const refusal = "cannot admit server %q: it is not a copy of its node, and server %q %s"
+	if i := slices.IndexFunc(others, func(o other) bool { return o.answers && holds(o) }); i >= 0 {
+		return problem.New(Deposed, refusal, candidate, others[i].name, "has the node's data").
+			WithHint("Make this server a replica of the node's leader, with a base backup. If the node has no leader, promote a replica first. " +
+				"To give that data up instead, make the other servers replicas of this one.")
+	}
+	if i := slices.IndexFunc(others, func(o other) bool { return !o.answers }); i >= 0 {
+		return problem.New(Deposed, refusal, candidate, others[i].name, "may have the node's data, but does not answer").
+			WithHint("Start that server. If its disk is lost for good, make it a replica of this one, or take it out of the configuration.")
+	}
+	return nil
+}
+
+// succession is the evidence on a candidate whose timeline has the same number as the incumbent's. PostgreSQL gives a number
+// twice when a promoted replica dies before the others have followed it, and another is then promoted. Neither is the later
+// by its number, so the candidate takes over only once the node's failover tool has plainly settled on it.
+type succession struct {
+	incumbent other
+	// commits says that the candidate has the synchronous replica that it needs.
+	commits bool
+	// sound says, of a primary's server, that it is not the leader whom the incumbent replaced. Its disk is judged as any
+	// other is. Of a standby's, it says that it holds the ledger's head.
+	sound bool
+}
+
+func (s succession) settled(side fleet.Side) bool {
+	stepsAside := s.incumbent.answers && s.incumbent.replica
+	if !s.commits || s.incumbent.answers && !stepsAside {
+		return false
+	}
+	// A standby's incumbent that has been made a replica has nothing left that the candidate could lack.
+	return s.sound || stepsAside && side == fleet.Standby
+}
+
+func askSuccession(ctx context.Context, env Env, q database.Querier, role fleet.Role, incumbent store.Incumbent) (s succession, err error) {
+	for _, o := range askOthers(ctx, env) {
+		if o.name == incumbent.Server {
+			s.incumbent = o
+		}
+	}
+	// A narrow login is not shown the state of replicas, and so leaves this to the server's own agent.
+	err = q.QueryRow(ctx, `
+		SELECT current_setting('synchronous_standby_names') = ''
+		    OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')`).Scan(&s.commits)
+	if err != nil {
+		return s, err
+	}
+	if env.Server.Cluster == role.Primary {
+		s.sound = incumbent.Leased.Server != env.Server.Name
+		return s, nil
+	}
+	head, err := env.Store.Head(ctx)
+	if err != nil {
+		return s, err
+	}
+	reach, err := history.ReachOf(ctx, q, head.U)
+	s.sound = reach.U == head.U
+	return s, err
+}

@@ -1,0 +1,26 @@
+# F16: a disk that had lost its last moment went on taking writes
+
+2027-01-05
+
+**How it showed.** A primary's server came back without the end of its log, as on a disk that lies about `fsync`. It got a lease, although a published
+sync point held a commit that it lacked.
+
+**The cause.** The disk was compared only with the node's last renewal, which is up to a second old. The ceiling cannot do better, because it is written
+a second ahead.
+
+**The fix.** No sync point and no secured watermark lies beyond a node's last mark. So admission compares the watermark, which is never below the head,
+with the last mark that the incumbent's life left on this disk (`internal/role/lease/disk.go`). Each update of the ceiling stores the newest mark and a position,
+and the next life reads the quarter of a second of WAL after it (`extension/src/commit/lives.c`). The answer is kept for each life, because a refused
+server logs later marks, and would otherwise pass at its second start. For the same reason only the admitted life is shipped from.
+
+**The tests.** `TestADiskThatLacksAPublishedPointGetsNoLeaseWhateverItsAge`. `TestTheLastMarkOfALifeIsKnownAfterACrashAndAfterAPromotion` shows that a
+sound disk is not refused.
+
+**What it cost.** One more read of etcd when a primary's server is admitted, and a short read of WAL at its start.
+
+## K5 cannot be mended here
+
+In K5 the link is cut, a commit is acknowledged, and the disk goes back to just before it. Compare the run in which the server crashed at that earlier
+moment and the client never wrote. The disk, etcd, the standby and every agent are the same in both, byte for byte, because the commit left the machine only
+towards its client. Whatever refuses the first run refuses the second, which is an ordinary crash. So the only cures are an operator's consent after
+every crash, or a second machine that hears of each commit before the client does. The second is a synchronous replica, which Tidemark already supports: promote it.
