@@ -85,11 +85,32 @@ func TestTheGuideLeadsToASwitchoverAndOutAgain(t *testing.T) {
 		t.Error("the password is in a log, a command line or a command's output")
 	}
 
+	aNewDiskIsFenced(f, "east")
+
 	follow("../../docs/runbooks/remove.md")
 	balanced("west")
 	f.expect("west", `SELECT (SELECT count(*) FROM pg_replication_slots), count(*) FROM pg_settings WHERE name LIKE 'tidemark.%'`, 0, 0)
 	f.expect("east", `SELECT count(*) FROM pg_replication_slots`, 0)
 	f.refused("east")
+}
+
+// aNewDiskIsFenced starts a second server with a site's configuration and an empty data directory.
+func aNewDiskIsFenced(f *fleet, site string) {
+	f.t.Helper()
+	got := f.run(site, `
+		config=$(psql -XAtc 'SHOW config_file')
+		export PGHOST=$PGHOST/new-disk
+		PGDATA=$PGHOST/data
+		sudo -u postgres mkdir "$PGHOST"
+		sudo -u postgres initdb -N -A trust -U postgres -D "$PGDATA" >&2
+		sudo -u postgres pg_ctl start -s -t 120 -D "$PGDATA" -l "$PGHOST/log" \
+			-o "-c config_file=$config -c data_directory=$PGDATA -c ssl=off -c listen_addresses= -k $PGHOST" >&2
+		trap 'sudo -u postgres pg_ctl stop -s -m immediate -D "$PGDATA"' EXIT
+		createdb payments
+		psql -X -v VERBOSITY=verbose -d payments -c 'CREATE TABLE t ()' 2>&1 || true`)
+	if !strings.Contains(got, "25006") {
+		f.t.Errorf("a server of %s with a new disk did not refuse a write: %s", site, got)
+	}
 }
 
 // doctorNamesWhatIsMissing runs before there are certificates or an etcd, and with one setting spoiled.

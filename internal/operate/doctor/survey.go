@@ -78,6 +78,7 @@ type serverFacts struct {
 	unloadable string
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
 	writeStall, markStall string
+	loading               []fileSetting
 	// The server's clock is ahead of ours by skew, give or take doubt.
 	skew, doubt time.Duration
 }
@@ -190,6 +191,9 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	}
 	if f.Superuser {
 		if err := f.gatherLibrary(ctx, conn); err != nil {
+			return err
+		}
+		if err := conn.QueryRow(ctx, loadingSQL).Scan(&f.loading); err != nil {
 			return err
 		}
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)
