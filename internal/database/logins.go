@@ -17,7 +17,7 @@ const (
 	LeaseLogin = "tidemark_lease"
 )
 
-// connectNarrowly logs in with server.Login. If the server turns that role away, it tries the conninfo's own user: an
+// connectNarrowly logs in with server.Login. If the server turns that role away, it may try the conninfo's own user: an
 // operator's desk has only that password, and a deployment need not have the narrow roles.
 func connectNarrowly(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
 	narrow := server
@@ -36,11 +36,31 @@ func connectNarrowly(ctx context.Context, server config.Server, purpose string) 
 	}
 	const invalidAuthorization, noPrivilege = "28", "42501"
 	if code := ServerError(err).Code; strings.HasPrefix(code, invalidAuthorization) || code == noPrivilege {
-		if conn, ownErr := Connect(ctx, server.As(""), purpose); ownErr == nil {
+		if conn := connectInstead(ctx, server, purpose, settings.Password); conn != nil {
 			return conn, nil
 		}
 	}
 	return nil, Unreachable(server, err)
+}
+
+// connectInstead logs in as the conninfo's own user after a narrow role was turned away, or gives nil.
+//
+// Whoever answers at that address may have turned the role away on purpose, to be offered the superuser's password. And a
+// password file that matches every host offers that of this machine's own node. So a machine that has been given a password for
+// the narrow role never offers another. One that has not been given any never sends the superuser's in clear.
+func connectInstead(ctx context.Context, server config.Server, purpose, narrowPassword string) *pgx.Conn {
+	settings, err := Settings(server, purpose)
+	if err != nil || narrowPassword != "" && settings.Password != narrowPassword {
+		return nil
+	}
+	if settings.RequireAuth == "" && settings.Password != narrowPassword {
+		settings.RequireAuth = "!password"
+	}
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err != nil {
+		return nil
+	}
+	return conn
 }
 
 // withUser changes the conninfo's text, because the password file is searched while that is parsed.
