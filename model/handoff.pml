@@ -59,6 +59,15 @@ byte wait;				/* what is left of the driver's wait */
 bit stale_write;		/* acknowledged, though not durable before the other side took over */
 bit lost_write;			/* acknowledged, and beyond a switchover's point */
 bit lost_secured;		/* secured, and beyond a failover's point without consent */
+#ifdef REMOVAL
+/* A forced failover, of which this etcd never hears, and "tidemark remove" at the primary's site. */
+bit forcing, forced, freed;
+byte force_wait;		/* what is left of the forced failover's wait */
+byte proof;				/* what is left of the time in which the removal may act on its proof */
+#define LAPSED	forcing
+#else
+#define LAPSED	false
+#endif
 bit point_undone;		/* published, and missing from a node that opens */
 
 #define MIN(a, b)	((a) < (b) -> (a) : (b))
@@ -119,7 +128,7 @@ end:
 	do
 	/* The three steps of a renewal. The last may come arbitrarily late. */
 	:: d_step { me.leads && me.token == 0 && me.allowed == 0 && me.reign_ == reign -> me.token = LEASE }
-	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && !REVOKED -> me.allowed = epoch }
+	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && !REVOKED && !LAPSED -> me.allowed = epoch }
 	:: d_step { me.allowed > 0 ->
 #ifdef WITHOUT_TOKEN
 		me.token = LEASE;
@@ -258,6 +267,28 @@ end:
 	od
 }
 
+#ifdef REMOVAL
+#define DOWN(n)		(OF(primary, n).lease == 0 && OF(primary, n).token == 0)
+proctype remover() {
+end:
+	do
+	/* The operator's word is true: the primary's region is down. It gets no lease afterwards, as rebuild.pml shows. */
+	:: d_step { !forcing && !freed && ALL(DOWN) -> forcing = 1; force_wait = LEASE }
+	:: d_step { forcing && force_wait == 0 && !freed -> forced = 1 }
+	/* enrol.proveReign: a live lease, or a standby that knows of no later record */
+	:: d_step { OF(primary, 0).lease > 0 || !forcing -> proof = LEASE }
+#ifdef WITHOUT_PROOF_OF_REIGN
+	:: d_step { freed = 1 }
+#else
+	:: d_step { proof > 0 -> freed = 1 }
+#endif
+	od
+}
+#define freed_deposed	(forced && freed)
+#else
+#define freed_deposed	false
+#endif
+
 proctype time() {
 end:
 	do
@@ -266,6 +297,10 @@ end:
 			server[i].lease = (server[i].lease > 0 -> server[i].lease - 1 : 0);
 			server[i].token = (server[i].token > 0 -> server[i].token - 1 : 0)
 		}
+#ifdef REMOVAL
+		force_wait = (force_wait > 0 -> force_wait - 1 : 0);
+		proof = (proof > 0 -> proof - 1 : 0);
+#endif
 		wait = (wait > 0 -> wait - 1 : 0) }
 	od
 }
@@ -275,7 +310,7 @@ end:
 
 /* ONLY names the one failure to look for. */
 #ifndef ONLY
-#define ONLY	(two_primaries || stale_write || lost_write || point_undone || lost_secured || out_of_reach)
+#define ONLY	(two_primaries || freed_deposed || stale_write || lost_write || point_undone || lost_secured || out_of_reach)
 #endif
 
 proctype promises() {
@@ -287,6 +322,9 @@ init {
 	atomic {
 		byte s;
 		for (s : 0 .. 2 * NODES - 1) { server[s].leads = CLUSTER(s) == 0; server[s].reign_ = 1; run node(s) }
+#ifdef REMOVAL
+		run remover();
+#endif
 		run coordinator(); run driver(); run time(); run promises()
 	}
 }

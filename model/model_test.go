@@ -47,6 +47,7 @@ func TestThePromisesHoldInEveryState(t *testing.T) {
 		"two nodes, one handoff":             {"-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1"},
 		"one node, three handoffs":           {"-DNODES=1", "-DEPOCHS=4", "-DLEASE=2"},
 		"a spool that loses power and moves": {"-DNODES=1", "-DEPOCHS=2", "-DSPOOL"},
+		"a removal and a forced failover":    {"-DNODES=1", "-DEPOCHS=1", "-DLEASE=2", "-DREMOVAL"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -76,12 +77,16 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"SYNC":                   "out_of_reach",
 		"SECOND_SERVER":          "out_of_reach",
 		"KEPT_SPOOL":             "out_of_reach",
+		"PROOF_OF_REIGN":         "freed_deposed",
 	} {
 		t.Run(without, func(t *testing.T) {
 			t.Parallel()
 			switches := []string{"-DWITHOUT_" + without, "-DNODES=1", "-DONLY=" + failure}
 			if failure == "out_of_reach" {
 				switches = append(switches, "-DSPOOL", "-DEPOCHS=2")
+			}
+			if failure == "freed_deposed" {
+				switches = append(switches, "-DREMOVAL", "-DEPOCHS=1")
 			}
 			report := verify(t, switches...)
 			if !strings.Contains(report, "assertion violated") {

@@ -2,6 +2,7 @@ package operating
 
 import (
 	"encoding/json"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -78,4 +79,21 @@ func TestInitAfterRemovalGoesOnWithTheLedger(t *testing.T) {
 	d.tidemark("switchover", "--yes")
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), `UPDATE shard_0000.meanwhile SET a = 2`)
 	d.awaitPoint()
+}
+
+// The site may have been down during a forced failover, of which its etcd knows nothing.
+func TestRemovalDoesNotFreeAPrimaryThatMayHaveBeenDeposed(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	const update = "UPDATE shard_0000.accounts SET balance = balance + 1 WHERE id = 0"
+	d.awaitPoint()
+	must(t, d.Kill(ctx, "agent:all", "coordinator:all", "server:west-n1"))
+	must(t, d.Restart(ctx, "server:east")) // which ends its leases
+	if _, err := d.Output(ctx, "remove", "--yes"); err == nil || !strings.Contains(err.Error(), "lease_lapsed") {
+		t.Fatalf("with no lease, and a node of the standby silent, remove gave %v", err)
+	}
+	d.refuses(d.Leaders("east")[0].Conninfo, []string{fenced}, update)
+
+	must(t, d.Start(ctx, "server:west-n1"))
+	d.tidemark("remove", "--yes")
+	d.exec(d.connect(d.Leaders("east")[0].Conninfo), update)
 }

@@ -26,6 +26,8 @@ import (
 //  3. The standby's nodes settle at the last sync point, and stay fenced.
 //  4. The deployment is erased from etcd.
 //
+// etcd's word that this cluster is the primary is not enough for step 2. See proveReign.
+//
 // If it stops half way, it can be run again.
 type Removal struct {
 	Role fleet.Role
@@ -57,6 +59,10 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 		r.primaries[i], err = r.connectPrimary(ctx, node)
 		return err
 	}); err != nil {
+		r.Close()
+		return nil, err
+	}
+	if _, err := r.proveReign(ctx); err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -100,6 +106,10 @@ func (r *Removal) Close() {
 
 // Run carries the removal out. A standby that is gone does not stop it: leftovers says what could not be done there.
 func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
+	// The operator may have been long in answering.
+	if _, err := r.proveReign(ctx); err != nil {
+		return head, nil, err
+	}
 	// Before anything that starts the leases running out.
 	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return waiveEnrolment(ctx, conn) }); err != nil {
 		return head, nil, err
@@ -115,7 +125,11 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 		return head, nil, problem.New(problem.Superseded, "could not remove Tidemark: the role record changed meanwhile").
 			WithHint(`Look at "tidemark status", and run this again.`)
 	}
-	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return release(ctx, conn) }); err != nil {
+	proofs, err := r.proveReign(ctx)
+	if err != nil {
+		return head, nil, err
+	}
+	if err := each(r.primaries, func(i int, conn *pgx.Conn) error { return releaseOnProof(ctx, conn, proofs[i]) }); err != nil {
 		return head, nil, problem.New(problem.Unreachable, "could not release every node of %s: %w", r.Role.Primary, err).
 			WithHint("Run this again at once: those nodes refuse writes until then.")
 	}
