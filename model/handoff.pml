@@ -29,6 +29,9 @@ byte epoch = 1, reign = 1, head, base, secured;
 bit primary, failover, consent, diverged, published;
 mtype step = unbegun;
 byte seal[NODES];		/* a node's clock when it sealed, plus one; 0 for none */
+#ifdef THIEF
+byte drained[NODES];	/* the same, as the node's server says it. A stolen key can write only "seal". */
+#endif
 
 typedef Server {
 	bit leads;			/* its side is "primary" */
@@ -104,7 +107,11 @@ bit point_undone;		/* published, and missing from a node that opens */
 #define PUBLISHES		(step != closed)
 #endif
 #define IS_FOLLOWING(n)	FOLLOWS(OF(1 - primary, n))
+#if defined(THIEF) && !defined(WITHOUT_THE_SERVERS_WORD)
+#define CAUGHT_UP(n)	(seal[n] > 0 && drained[n] > 0 && head + 1 >= MAX(seal[n], drained[n]))
+#else
 #define CAUGHT_UP(n)	(seal[n] > 0 && head + 1 >= seal[n])
+#endif
 #define SEALED(n)		(seal[n] > 0)
 #define EAST_FENCED(n)	!WRITABLE(OF(0, n))
 #define WEST_FENCED(n)	!WRITABLE(OF(1, n))
@@ -118,6 +125,9 @@ inline change_role() {
 inline next_epoch() {
 	epoch++; step = unbegun; failover = 0; consent = 0; goal = 0; change_role();
 	for (i : 0 .. NODES - 1) { seal[i] = 0 };
+#ifdef THIEF
+	for (i : 0 .. NODES - 1) { drained[i] = 0 };
+#endif
 	i = 0
 }
 
@@ -157,6 +167,11 @@ end:
 	/* reign.Acknowledge */
 	:: d_step { step == sealing && CLUSTER(s) == primary && me.reign_ == reign && me.sealed < epoch -> me.sealed = epoch; me.token = 0; me.allowed = 0 }
 	:: d_step { CLUSTER(s) == primary && me.sealed == epoch && me.commit == idle && seal[s % NODES] == 0 -> seal[s % NODES] = clock + 1 }
+#ifdef THIEF
+	:: d_step { CLUSTER(s) == primary && me.sealed == epoch && me.commit == idle && drained[s % NODES] == 0 -> drained[s % NODES] = clock + 1 }
+	/* A stolen key reports a seal at any time, and with the lowest clock. */
+	:: d_step { CLUSTER(s) == primary && seal[s % NODES] != 1 -> seal[s % NODES] = 1 }
+#endif
 
 	/*
 	 * The receiver fills the spool, syncs it, and relays it to a replica. SPOOL takes these one by one, and adds the ways

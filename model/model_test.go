@@ -47,6 +47,7 @@ func TestThePromisesHoldInEveryState(t *testing.T) {
 		"two nodes, one handoff":             {"-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1"},
 		"one node, three handoffs":           {"-DNODES=1", "-DEPOCHS=4", "-DLEASE=2"},
 		"a spool that loses power and moves": {"-DNODES=1", "-DEPOCHS=2", "-DSPOOL"},
+		"a thief who forges seals":           {"-DNODES=1", "-DEPOCHS=3", "-DCOMMITS=1", "-DTHIEF"},
 		"a removal and a forced failover":    {"-DNODES=1", "-DEPOCHS=1", "-DLEASE=2", "-DREMOVAL"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,6 +78,7 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"SYNC":                   "out_of_reach",
 		"SECOND_SERVER":          "out_of_reach",
 		"KEPT_SPOOL":             "out_of_reach",
+		"THE_SERVERS_WORD":       "two_primaries",
 		"PROOF_OF_REIGN":         "freed_deposed",
 	} {
 		t.Run(without, func(t *testing.T) {
@@ -84,6 +86,9 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 			switches := []string{"-DWITHOUT_" + without, "-DNODES=1", "-DONLY=" + failure}
 			if failure == "out_of_reach" {
 				switches = append(switches, "-DSPOOL", "-DEPOCHS=2")
+			}
+			if without == "THE_SERVERS_WORD" {
+				switches = append(switches, "-DTHIEF", "-DEPOCHS=2")
 			}
 			if failure == "freed_deposed" {
 				switches = append(switches, "-DREMOVAL", "-DEPOCHS=1")

@@ -15,5 +15,8 @@ CREATE TABLE tidemark.node (
     armed            boolean NOT NULL,
     epoch            bigint  NOT NULL DEFAULT 0,
     sealed_epoch     bigint  NOT NULL DEFAULT 0,
+    -- The last epoch that was drained to its end, and a timestamp at or above all of its commits.
+    drained_epoch    bigint  NOT NULL DEFAULT 0,
+    drained_at       bigint  NOT NULL DEFAULT 0,
     apply_term       bigint  NOT NULL DEFAULT 0
 );

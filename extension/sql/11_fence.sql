@@ -136,6 +136,7 @@ CREATE FUNCTION tidemark.drain(epoch bigint) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
 DECLARE
     n tidemark.node := tidemark.enrolled_node();
+    clock bigint;
 BEGIN
     IF epoch < greatest(n.epoch, n.reign, 1) THEN
         RAISE object_not_in_prerequisite_state USING
@@ -153,7 +154,10 @@ BEGIN
     IF EXISTS (SELECT FROM pg_prepared_xacts WHERE database = current_database()) THEN
         RETURN NULL;
     END IF;
-    RETURN tidemark.advance_clock(0);
+    clock := tidemark.advance_clock(0);
+    -- A switchover closes on this record, and not on what an agent says of it.
+    UPDATE tidemark.node SET drained_epoch = drain.epoch, drained_at = clock;
+    RETURN clock;
 END $$;
 
 REVOKE ALL ON FUNCTION

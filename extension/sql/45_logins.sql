@@ -106,6 +106,26 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.set_time($1, $2) WHERE session_user <> 'tidemark_lease' OR tidemark.agreed_time() IS NULL;
 $$;
 
+-- The server's own word for a switchover. drained_at is NULL unless drain() has finished this epoch. The caller asks ahead of
+-- time and this waits, so that the answer adds no round trip to the gap in writes. A replica answers with no row.
+CREATE FUNCTION tidemark.lease_await_drain(epoch bigint, wait_ms integer)
+RETURNS TABLE (drained_at bigint, leased boolean, timeline bigint)
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tidemark.require_login('tidemark_lease');
+    IF pg_is_in_recovery() THEN
+        RETURN;
+    END IF;
+    FOR step IN 0 .. wait_ms / 4 LOOP
+        SELECT n.drained_at INTO drained_at FROM tidemark.node n WHERE n.drained_epoch = lease_await_drain.epoch;
+        EXIT WHEN FOUND;
+        PERFORM pg_sleep(0.004);
+    END LOOP;
+    leased := (tidemark.state()).lease_ms > 0;
+    timeline := ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint;
+    RETURN NEXT;
+END $$;
+
 -- An agent that attends the barrier shows that it is at work in this server, and has not just got hold of a TLS key. It picks
 -- a secret, and holds a lock that is named by the secret's hash. The coordinator, which is told the secret, looks for the lock.
 CREATE FUNCTION tidemark.presence_lock(secret bytea) RETURNS bigint

@@ -323,7 +323,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	shown, waiting := 0, waitNotice{w: o.commentary()}
-	v, err := handoff.Drive(ctx, d.store, m, func(v handoff.View, waitingFor string) {
+	v, err := handoff.Drive(ctx, d.store, handoff.AskServers(d.config), m, func(v handoff.View, waitingFor string) {
 		hold.Follow(v.Handoff.Step())
 		for ; shown < len(v.Handoff.Timeline); shown++ {
 			printStep(o.commentary(), v.Handoff, shown)

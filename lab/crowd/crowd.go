@@ -209,6 +209,31 @@ func (r *run) replaceCoordinator(ctx context.Context) error {
 	return err
 }
 
+// watchDrains answers for the stand-ins, which have no servers. Each is drained when it reports its seal.
+func (r *run) watchDrains(ctx context.Context, role fleet.Role) <-chan handoff.Drains {
+	news := make(chan handoff.Drains)
+	go func() {
+		var reports store.Reports
+		for sealed := r.store.WatchReports(ctx, role.Epoch, store.Sealed); ; {
+			drains := handoff.Drains{}
+			for _, node := range role.Nodes {
+				drains[node] = handoff.Drain{Answers: true, Clock: reports[node].Clock}
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case news <- drains:
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case reports = <-sealed:
+			}
+		}
+	}()
+	return news
+}
+
 func (r *run) switchOver(ctx context.Context) error {
 	r.say("switching over")
 	role, err := r.store.Role(ctx)
@@ -219,7 +244,7 @@ func (r *run) switchOver(ctx context.Context) error {
 	driving, stop := context.WithTimeout(ctx, trial.Patience)
 	defer stop()
 	began, before := time.Now(), readCPU(r.lab)
-	view, err := handoff.Drive(driving, r.store, machine, func(handoff.View, string) {})
+	view, err := handoff.Drive(driving, r.store, r.watchDrains, machine, func(handoff.View, string) {})
 	if err != nil {
 		return err
 	}

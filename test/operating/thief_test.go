@@ -18,7 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// thief has the key of the agent of standby node n0, and has stopped that agent.
+// thief has the key of an agent.
 type thief struct {
 	*deployment
 	config    *config.Config
@@ -26,14 +26,20 @@ type thief struct {
 	store     *store.Store
 }
 
+// steal takes the key of the agent of standby node n0, and stops that agent.
 func (d *deployment) steal() *thief {
 	must(d.t, d.Kill(d.t.Context(), "agent:west-n0"))
+	return d.stealKey("west-n0-a", "west")
+}
+
+// stealKey leaves the key's rightful holder running.
+func (d *deployment) stealKey(server string, site fleet.ClusterName) *thief {
 	cfg, err := config.Load(d.ConfigPath())
 	must(d.t, err)
-	network, err := transport.New(cfg, "west-n0-a")
+	network, err := transport.New(cfg, server)
 	must(d.t, err)
 	d.t.Cleanup(network.Close)
-	etcd, err := store.Open(cfg, "west", network)
+	etcd, err := store.Open(cfg, site, network)
 	must(d.t, err)
 	d.t.Cleanup(etcd.Close)
 	return &thief{d, cfg, network, etcd}

@@ -16,7 +16,7 @@ const tick = 20 * time.Millisecond
 // Drive makes a machine's moves until its handoff is over or ctx ends, and gives the last view. progress is called with
 // each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun. It ends
 // with problem.Refused if the machine's own request is a failover that has not caught up by its deadline, and has no consent to fall short.
-func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
+func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	roles, handoffs, heads := s.WatchRole(ctx), s.WatchHandoff(ctx, m.Epoch), s.WatchTip(ctx)
@@ -25,7 +25,16 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 	if v.Standing, err = s.Standing(ctx, m.Epoch); err != nil {
 		return v, err
 	}
+	var drains <-chan Drains
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	for ticks := time.Tick(tick); ; {
+		draining := v.Role.Epoch == m.Epoch && v.Role.Phase == fleet.Draining
+		if draining && drains == nil {
+			drains = watchDrains(asking, v.Role)
+		} else if !draining && drains != nil {
+			stopAsking()
+		}
 		m.confirmSilence(ctx, s, v.Role)
 		if v.Role.CatchingUp && v.Secured.Under < v.Role.Revision {
 			if now, err := s.Standing(ctx, m.Epoch); err == nil {
@@ -66,6 +75,7 @@ func Drive(ctx context.Context, s *store.Store, m *Machine, progress func(v View
 		case head := <-heads:
 			v.hear(store.Standing{Head: head})
 		case v.Sealed = <-sealed:
+		case v.Drains = <-drains:
 		case v.Opened = <-opened:
 		case v.Holding = <-holding:
 		case <-ticks:
@@ -104,9 +114,9 @@ func (v *View) hear(news store.Standing) {
 
 // Assist drives every handoff that anyone begins, until ctx ends. Every coordinator runs it, elected or not, so that a
 // handoff neither depends on its command staying alive nor waits on that command's distance from etcd.
-func Assist(ctx context.Context, s *store.Store, name string, log *slog.Logger) error {
+func Assist(ctx context.Context, s *store.Store, watchDrains DrainWatcher, name string, log *slog.Logger) error {
 	for {
-		err := assistNext(ctx, s, name, log)
+		err := assistNext(ctx, s, watchDrains, name, log)
 		if err == nil {
 			continue
 		}
@@ -119,7 +129,7 @@ func Assist(ctx context.Context, s *store.Store, name string, log *slog.Logger) 
 }
 
 // assistNext drives the newest handoff if it is not over, and else waits for the next.
-func assistNext(ctx context.Context, s *store.Store, name string, log *slog.Logger) error {
+func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, name string, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	role, err := s.Role(ctx)
@@ -144,7 +154,7 @@ func assistNext(ctx context.Context, s *store.Store, name string, log *slog.Logg
 		}
 	}()
 	var logged fleet.Step
-	_, err = Drive(ctx, s, &Machine{Epoch: epoch, By: name}, func(v View, _ string) {
+	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name}, func(v View, _ string) {
 		if step := v.Handoff.Step(); step != logged {
 			logged = step
 			log.Info("handoff", "kind", v.Handoff.Kind, "epoch", epoch, "step", step)

@@ -1,8 +1,8 @@
 // Package handoff moves the primary role from one cluster to the other.
 //
 // A handoff is a record in etcd and a table of moves. Each move is one compare-and-swap, so any number of processes may
-// drive the same handoff at once, and any of them may die at any point. No move touches a database: agents watch
-// the records, do their node's part (package reign), and report it.
+// drive the same handoff at once, and any of them may die at any point. No move changes a database: agents watch
+// the records, do their node's part (package reign), and report it. A report that a node has sealed is checked with its servers.
 //
 // The invariant: a reign starts only when the one before it can commit nothing more, either because every node has
 // sealed, or because every lease has run out. model/handoff.pml checks the same moves under the same names.
@@ -24,6 +24,7 @@ import (
 type View struct {
 	store.Standing
 	Sealed  store.Reports // in the epoch that ends
+	Drains  Drains        // of that epoch, as the servers themselves tell it
 	Opened  store.Reports // in the next
 	Holding store.Reports // of the standby's nodes, after a failover's first fence
 }
@@ -180,17 +181,25 @@ func flowing(s situation) (bool, string) {
 	if s.Head.Revision <= s.Role.Revision {
 		return false, "a new sync point"
 	}
+	// A driver that could not confirm the seals would stop the writes for nothing.
+	if silent := s.Drains.lacking(s.Role.Nodes, func(d Drain) bool { return d.Answers }); len(silent) > 0 {
+		return false, "the leader of " + NameNodes(silent) + " to answer" + s.Drains[silent[0]].because()
+	}
 	return s.Head.D.Sub(s.Head.U) <= freshWithin || s.elapsed() >= min(s.Handoff.Deadline/10, longestCatchUp), "the standby to catch up"
 }
 
-// caughtUp: no node will commit again, and the head holds all that they did commit.
+// caughtUp: no node will commit again, and the head holds all that they did commit. It takes both words. The report in etcd
+// keeps a server that lacks the seal from ever getting a lease, and the server's word keeps a stolen key from forging it.
 func caughtUp(s situation) (bool, string) {
 	if missing := s.Sealed.Missing(s.Role.Nodes); len(missing) > 0 {
 		return false, NameNodes(missing) + " to finish the commits in flight"
 	}
+	if unconfirmed := s.Drains.lacking(s.Role.Nodes, func(d Drain) bool { return d.Clock != 0 }); len(unconfirmed) > 0 {
+		return false, "the leader of " + NameNodes(unconfirmed) + " to confirm the seal that was reported for it" + s.Drains[unconfirmed[0]].because()
+	}
 	var last fleet.Timestamp
-	for _, report := range s.Sealed {
-		last = max(last, report.Clock)
+	for _, node := range s.Role.Nodes {
+		last = max(last, s.Sealed[node].Clock, s.Drains[node].Clock)
 	}
 	return s.Head.U >= last, "the standby to reach the last commit"
 }

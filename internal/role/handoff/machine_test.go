@@ -18,7 +18,9 @@ import (
 //	step by=NAME [ask=KIND] [accept-loss] [stale]
 //	                                  a process looks, and makes at most one move; "stale" keeps its last view
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
-//	sealed node=A clock=N, opened node=A
+//	sealed node=A clock=N [forged]    a report, which the node's server confirms unless it is forged
+//	server node=A [clock=N] [silent]  what the node's server says
+//	opened node=A
 //	secured u=N                       the watermark
 //	rebuilt u=N                       etcd was rebuilt, with a lost watermark of at most this
 //	add node=A                        a new member
@@ -32,6 +34,7 @@ func TestTranscripts(t *testing.T) {
 			Role: fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"a", "b"}, Grid: fleet.Grid(time.Second), Lease: 6 * time.Second, Revision: 1},
 			Head: store.Tip{Marker: fleet.Marker{Number: 1, Epoch: 1, U: 100, Nodes: 2}, Revision: 2},
 		}}
+		etcd.Drains = Drains{"a": {Answers: true}, "b": {Answers: true}}
 		machines, views := map[string]*Machine{}, map[string]View{}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var out strings.Builder
@@ -59,6 +62,11 @@ func TestTranscripts(t *testing.T) {
 					etcd.Head.D = fleet.Timestamp(number + late.Microseconds())
 				case "sealed":
 					etcd.Sealed[fleet.NodeName(node)] = store.Report{Clock: fleet.Timestamp(number)}
+					if !event.HasArg("forged") {
+						etcd.Drains[fleet.NodeName(node)] = Drain{Answers: true, Clock: fleet.Timestamp(number)}
+					}
+				case "server":
+					etcd.Drains[fleet.NodeName(node)] = Drain{Answers: !event.HasArg("silent"), Clock: fleet.Timestamp(number)}
 				case "secured":
 					etcd.Secured.Through = fleet.Timestamp(number)
 					etcd.Secured.RaisedUnder = etcd.Role.Revision
