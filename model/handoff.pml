@@ -59,6 +59,7 @@ byte claim;				/* the watermark that a coordinator has sent; 0 for none */
 bit claim_deposed;		/* the role record has changed since */
 byte goal;				/* the watermark as the driver last read it, plus one; 0 if it has not */
 byte wait;				/* what is left of the driver's wait */
+byte reopen_wait;		/* what is left of the wait for the leases of an aborted epoch */
 bit stale_write;		/* acknowledged, though not durable before the other side took over */
 bit lost_write;			/* acknowledged, and beyond a switchover's point */
 bit lost_secured;		/* secured, and beyond a failover's point without consent */
@@ -113,6 +114,12 @@ bit point_undone;		/* published, and missing from a node that opens */
 #define CAUGHT_UP(n)	(seal[n] > 0 && head + 1 >= seal[n])
 #endif
 #define SEALED(n)		(seal[n] > 0)
+#define LEFT_OLD(n)		(OF(primary, n).sealed + 1 >= epoch)
+#ifdef WITHOUT_ENDING_THE_OLD_EPOCH
+#define MAY_OPEN		true
+#else
+#define MAY_OPEN		(epoch == reign || reopen_wait == 0 || ALL(LEFT_OLD))
+#endif
 #define EAST_FENCED(n)	!WRITABLE(OF(0, n))
 #define WEST_FENCED(n)	!WRITABLE(OF(1, n))
 
@@ -138,7 +145,7 @@ end:
 	do
 	/* The three steps of a renewal. The last may come arbitrarily late. */
 	:: d_step { me.leads && me.token == 0 && me.allowed == 0 && me.reign_ == reign -> me.token = LEASE }
-	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && !REVOKED && !LAPSED -> me.allowed = epoch }
+	:: d_step { me.token > 0 && me.allowed == 0 && CLUSTER(s) == primary && me.reign_ == reign && !REVOKED && !LAPSED && MAY_OPEN -> me.allowed = epoch }
 	:: d_step { me.allowed > 0 ->
 #ifdef WITHOUT_TOKEN
 		me.token = LEASE;
@@ -148,6 +155,9 @@ end:
 		:: else
 		fi;
 		me.token = 0; me.allowed = 0 }
+
+	/* lease.awaitOldEpoch. With one node it would only add states. */
+	:: d_step { NODES > 1 && CLUSTER(s) == primary && me.reign_ == reign && epoch > reign && me.sealed + 1 < epoch -> me.sealed = epoch - 1; me.token = 0; me.allowed = 0 }
 
 	/* A commit: the fence, the flush, and the fence again. */
 	:: d_step { me.commit == idle && WRITABLE(me) && clock < COMMITS -> me.commit = checked }
@@ -250,7 +260,7 @@ end:
 	:: d_step { step == sealing && ALL(CAUGHT_UP) && (published || ALL(IS_FOLLOWING)) -> step = closed; change_role() }
 #endif
 	/* abort */
-	:: d_step { step == announced || step == sealing -> next_epoch() }
+	:: d_step { step == announced || step == sealing -> next_epoch(); reopen_wait = (NODES > 1 -> LEASE : 0) }
 	/* revoke: the first fence */
 	:: d_step { step != catching_up && step != closed && epoch < EPOCHS && (published || ALL(IS_FOLLOWING)) ->
 		step = catching_up; failover = 1; change_role();
@@ -316,16 +326,19 @@ end:
 		force_wait = (force_wait > 0 -> force_wait - 1 : 0);
 		proof = (proof > 0 -> proof - 1 : 0);
 #endif
+		reopen_wait = (reopen_wait > 0 -> reopen_wait - 1 : 0);
 		wait = (wait > 0 -> wait - 1 : 0) }
 	od
 }
 
 #define two_primaries	(!ALL(EAST_FENCED) && !ALL(WEST_FENCED))
+#define LAST			OF(primary, NODES - 1)
+#define two_epochs		(WRITABLE(OF(primary, 0)) && WRITABLE(LAST) && OF(primary, 0).epoch_ != LAST.epoch_)
 #define out_of_reach	(secured > head && !ALL(CAN_REACH))
 
 /* ONLY names the one failure to look for. */
 #ifndef ONLY
-#define ONLY	(two_primaries || freed_deposed || stale_write || lost_write || point_undone || lost_secured || out_of_reach)
+#define ONLY	(two_primaries || two_epochs || freed_deposed || stale_write || lost_write || point_undone || lost_secured || out_of_reach)
 #endif
 
 proctype promises() {

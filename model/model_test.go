@@ -70,6 +70,7 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 		"CATCHING_UP":  "lost_write",
 		"ROLE_COMPARE": "point_undone",
 
+		"ENDING_THE_OLD_EPOCH":   "two_epochs",
 		"FIRST_FENCE":            "two_primaries",
 		"SECOND_FENCE":           "point_undone",
 		"REACHING_THE_WATERMARK": "lost_secured",
@@ -89,6 +90,9 @@ func TestEverySafeguardIsNeeded(t *testing.T) {
 			}
 			if without == "THE_SERVERS_WORD" {
 				switches = append(switches, "-DTHIEF", "-DEPOCHS=2")
+			}
+			if failure == "two_epochs" {
+				switches = append(switches[:1], "-DONLY="+failure, "-DNODES=2", "-DEPOCHS=2", "-DCOMMITS=1")
 			}
 			if failure == "freed_deposed" {
 				switches = append(switches, "-DREMOVAL", "-DEPOCHS=1")

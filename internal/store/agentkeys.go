@@ -35,6 +35,7 @@ func agentKeys() []agentKey {
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},
 		{pattern: "epochs/{epoch}/holders/{node}", side: fleet.Primary, valid: parses[Holder]},
 		{pattern: "epochs/{epoch}/sealed/{node}", side: fleet.Primary, valid: parses[Report]},
+		{pattern: "epochs/{epoch}/fenced/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}", side: fleet.Primary, valid: parses[Report]},
 		{pattern: "epochs/{epoch}/opened/{node}/obstacle", side: fleet.Primary, valid: isObstacle},
 		{pattern: "epochs/{epoch}/following/{node}", side: fleet.Standby, valid: parses[Report]},

@@ -21,6 +21,8 @@ type Milestone string
 const (
 	// Sealed: the primary's node will never commit again in this epoch.
 	Sealed Milestone = "sealed"
+	// Fenced: this epoch began with an abort, and the primary's node refuses writes in all earlier ones.
+	Fenced Milestone = "fenced"
 	// Opened: the primary's node takes writes in this epoch.
 	Opened Milestone = "opened"
 	// Following: the old primary's node has become the standby of the reign that began with this epoch.

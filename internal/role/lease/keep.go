@@ -25,6 +25,7 @@ type keeper struct {
 	roles    chan fleet.Role // the newest record that the renewer has not been given
 	conn     *pgx.Conn
 	lastNews string
+	sighted  sighting
 }
 
 func newKeeper(env Env, role fleet.Role) *keeper {
@@ -119,6 +120,9 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	}
 	renewal, err := k.ask(time.Now(), o)
 	if err != nil {
+		return refused, err
+	}
+	if err := k.awaitOldEpoch(ctx, o); err != nil {
 		return refused, err
 	}
 	// A reign's first leases rest on the handoff that began it, and a failover cannot wait to ask the old primary.
