@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -170,9 +171,19 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 	return found, conn.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&found.through)
 }
 
+// noDefault finds the DEFAULT NULL that pg_dump makes up for a column that has no default while its parent's has one. Whether
+// it does so for the columns of a grandchild too depends on the order of the tables' OIDs, which a copy does not keep. A default
+// that is stored is never printed as a bare NULL.
+var noDefault = regexp.MustCompile(`(?m)^(    \S.*) DEFAULT NULL((?: NOT NULL)?(?: COLLATE .*)?,?)$`)
+
 // comparableTexts gives the parts of a step that must be the same on both twins, in any order.
 func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
-	if step.Kind != "ACL" && step.Kind != "DEFAULT ACL" {
+	switch {
+	case step.Kind == "DEFAULT" && strings.HasSuffix(strings.TrimSpace(step.Sql), " SET DEFAULT NULL;"):
+		return nil
+	case step.Kind == "TABLE" || step.Kind == "FOREIGN TABLE":
+		return []string{seed.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
+	case step.Kind != "ACL" && step.Kind != "DEFAULT ACL":
 		return []string{seed.Canonical(step.Sql)}
 	}
 	// Privileges are listed in the order in which they were granted, which a copy does not keep.
