@@ -21,9 +21,9 @@ These are all the places where a standby's agent gives up tables or frames:
 | A copy into a server with no tables | Its spools are now kept until the twin has answered with a snapshot. They were emptied at once. |
 | A new reign | After a failover the spool is kept for `unapplied`. After a switchover all of it is published. |
 | A frame that is damaged, or a failed sync | Only what does not read back, and what follows it ([S5](S5-a-failed-sync-of-the-spool.md)). |
-| A server whose disk is older than its spool | The frames do not lead on from its tables, and are received again. |
+| A server whose disk is older than its spool | The frames do not lead on from its tables. If some are secured, they are kept until the twin answers. |
 
-**The test.** `TestTheWatermarkDoesNotCountASpoolThatACopyIsAboutToEmpty`.
+**The tests.** `TestTheWatermarkDoesNotCountASpoolThatACopyIsAboutToEmpty`, `TestASpoolOutlivesAWrongDiskWhileThePrimaryIsLost`.
 
 **The cost.** One write to etcd for each withdrawal, and a new field in an agent's greeting. A lost slot while a node is being added may need
 `tidemark recopy`.

@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // A node whose stream has a gap can follow again only after a new copy, which replaces its tables and empties its spools. That is
@@ -142,6 +144,37 @@ func (s *session) requireExpendable(ctx context.Context, gap error) error {
 			WithHint("The node keeps its last sync point, and is copied by itself as soon as the archive has that too. "+toCopy, s.Server.Node)
 	}
 	return nil
+}
+
+// requireSpoolUsable guards a spool that does not lead on from the node's tables at u, because the server has come back with an
+// older disk. Following would empty it. If it holds secured commits, it is kept for as long as the twin is away: they may exist
+// nowhere else, and the right disk may yet be found.
+func (s *session) requireSpoolUsable(ctx context.Context, u fleet.Timestamp) error {
+	held := s.Receiver.spool.Holding()
+	if held.Reign != s.role.Reign || held.Copy == s.readyAt && held.Final <= u {
+		return nil
+	}
+	now, err := s.Store.Standing(ctx, s.role.Epoch)
+	if err != nil || !s.Receiver.holdsUnpublished(now) || s.twinAnswers(ctx) {
+		return err
+	}
+	s.Receiver.disown()
+	return problem.New(problem.Unreachable, "could not reach the twin, and the disk of server %q is older than its spool", s.Server.Name).
+		WithDetail("The spool holds secured commits, and is kept until the twin answers.").
+		WithHint("If the primary is lost, give this server its newest disk back, or promote a replica, before you fail over.")
+}
+
+// twinAnswers reports whether the twin's leader is at work.
+func (s *session) twinAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	twin, err := dialTwin(ctx, func(error) { cancel() }, s.Config, s.Transport, s.Store.WatchLeader(ctx, s.role.Primary, s.Server.Node))
+	if err != nil {
+		return false
+	}
+	defer twin.Close()
+	status, err := wire.NewStatusClient(twin).Describe(ctx, &wire.StatusRequest{})
+	return err == nil && status.GetDutyFailure() == nil && status.GetDatabase().GetFailure() == nil
 }
 
 // holdsUnpublished reports whether a spool of this node has commits that are secured, and in no sync point yet.

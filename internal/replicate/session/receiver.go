@@ -328,8 +328,8 @@ func (r *Receiver) pause() {
 	r.hangUp()
 }
 
-// disown is for a server that has no tables. Its frames lead nowhere, but they are kept until a copy begins: if the primary is
-// lost first, they are the only trace of their commits, and the server's disk may yet come back.
+// disown is for a server that has no tables, or too old ones. Its frames lead nowhere, but they are kept for now: if the primary is
+// lost, they are the only trace of their commits, and the server's disk may yet come back.
 func (r *Receiver) disown() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -229,6 +229,9 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.requireSpoolUsable(ctx, state.U); err != nil {
+		return err
+	}
 	limits := s.Config.Agent
 	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, seat.wake)
 	if err != nil {

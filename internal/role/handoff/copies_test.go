@@ -2,6 +2,7 @@ package handoff_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -151,4 +152,27 @@ func TestAReplicaThatIsAddedLaterGetsASpool(t *testing.T) {
 	pgtest.Must(t, o.Start(ctx, "agent:west-n0-b"))
 	clock := fleet.Timestamp(o.ask("east", 0, "SELECT tidemark.clock()"))
 	pgtest.Eventually(t, "the replica's spool is up to date", func() bool { return o.spooled("west-n0-b") > clock })
+}
+
+func TestASpoolOutlivesAWrongDiskWhileThePrimaryIsLost(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:west-n0"))
+	pointAfter(t, o.Lab, "INSERT INTO public.notes VALUES (1)")
+	o.lock("west", "public.notes", "SHARE")
+	o.secure("east", "INSERT INTO public.notes VALUES (2)")
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	isEmptied := func() bool {
+		files, _ := filepath.Glob(filepath.Join(filepath.Dir(o.ConfigPath()), "state", "west-n0-a", "spool", "*.spool"))
+		return len(files) == 0
+	}
+
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:west-n0"))
+	pgtest.Eventually(t, "the agent has seen the old disk", func() bool {
+		return isEmptied() || o.timesLogged("agent:west-n0-a", "is older than its spool") > 0
+	})
+	if isEmptied() {
+		t.Fatal("the only copy of a secured row is gone")
+	}
 }
