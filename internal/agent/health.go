@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 const healthTimeout = time.Second
@@ -51,8 +52,19 @@ func (h *health) read(ctx context.Context) (state database.State, stall string, 
 		}
 	}
 	state, err = database.ReadState(ctx, h.conn)
-	if err == nil && !state.Writable {
+	if err != nil {
+		return state, "", err
+	}
+	if !state.Writable {
 		err = h.conn.QueryRow(ctx, `SELECT coalesce(tidemark.write_stall(), '')`).Scan(&stall)
+	} else if state.Side == fleet.Primary {
+		err = h.conn.QueryRow(ctx, replicaStall, state.Ceiling).Scan(&stall)
 	}
 	return state, stall, err
 }
+
+// replicaStall finds a server whose fence is open, but on which no commit can return. The clock's ceiling is committed four times
+// a second. If it is overdue and the fence has not closed for that, then its commit is waiting for a synchronous replica.
+const replicaStall = `
+SELECT CASE WHEN tidemark.next_ceiling() - $1 > 1000 * setting::bigint THEN 'commits are waiting for a synchronous replica' ELSE '' END
+FROM pg_settings WHERE name = 'tidemark.stall_timeout'`
