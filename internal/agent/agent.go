@@ -106,7 +106,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, a.server.HTTP) })
 	group.Go(func() error {
-		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, lease.WardsOfAgent(a.config, a.server))
+		wards := func(cfg *config.Config) []config.Server { return lease.WardsOfAgent(cfg, a.server) }
+		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, wards)
 	})
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })

@@ -120,7 +120,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, handoff.AskServers(cfg), name, o.log) })
 		group.Go(func() error {
-			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}, lease.WardsOfCoordinator(cfg))
+			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}, lease.WardsOfCoordinator)
 		})
 		return group.Wait()
 	})

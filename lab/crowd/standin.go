@@ -58,7 +58,8 @@ func (a *standIn) run(ctx context.Context) {
 	group.Go(func() error { return probe.New(a.transport, nil).Run(ctx, a.store) })
 	// Backups ask nothing of etcd but the role record while their wards are well.
 	group.Go(func() error {
-		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Log: a.log, Memory: new(lease.Memory)}, nil)
+		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Log: a.log, Memory: new(lease.Memory)},
+			func(*config.Config) []config.Server { return nil })
 	})
 	group.Go(func() error {
 		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {

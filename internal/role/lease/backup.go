@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 // A server cannot tell whether etcd has allowed the lease that it is given. So whoever may renew a lease can also keep a
@@ -27,9 +28,37 @@ func WardsOfCoordinator(cfg *config.Config) (wards []config.Server) {
 	return wards
 }
 
+// rereadEvery is how soon a backup learns of a server that was added to the configuration.
+const rereadEvery = time.Second
+
 // BackUp renews the lease of any ward whose own agent has missed a renewal, until ctx ends. While the agents are well it
-// asks nothing of etcd.
-func BackUp(ctx context.Context, env Env, wards []config.Server) error {
+// asks nothing of etcd. wardsOf is asked again whenever the configuration's file changes.
+func BackUp(ctx context.Context, env Env, wardsOf func(*config.Config) []config.Server) error {
+	configs := make(chan *config.Config, 1)
+	configs <- env.Config
+	go watchConfig(ctx, env.Config, configs)
+	return supervise.Follow(ctx, configs, func(ctx context.Context, cfg *config.Config) error {
+		env.Config = cfg
+		return backUp(ctx, env, wardsOf(cfg))
+	})
+}
+
+// watchConfig sends each new configuration until ctx ends. It passes over a file that cannot be read.
+func watchConfig(ctx context.Context, last *config.Config, configs chan<- *config.Config) {
+	for supervise.Pause(ctx, rereadEvery) == nil {
+		fresh, err := last.Reload()
+		if err != nil || fresh == last {
+			continue
+		}
+		last = fresh
+		select {
+		case configs <- fresh:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func backUp(ctx context.Context, env Env, wards []config.Server) error {
 	tenures := make([]Tenure, len(wards))
 	defer func() {
 		for i := range tenures {

@@ -72,3 +72,17 @@ func TestARestartedServerOfAOneNodeClusterGetsItsLeaseWithNoAgent(t *testing.T) 
 	pgtest.Must(t, lab.Restart(t.Context(), "server:east"))
 	pgtest.Eventually(t, "it takes writes", func() bool { return writable(t, lab) })
 }
+
+func TestANodeThatWasAddedKeepsItsLeaseWithNoAgent(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1})
+	ctx := t.Context()
+	_, err := lab.AddNode(ctx)
+	pgtest.Must(t, err)
+	pgtest.Must(t, lab.Kill(ctx, "agent:east-n1"))
+	pgtest.Must(t, lab.Restart(ctx, "server:east-n1")) // which ends the lease that its agent gave it
+	pgtest.Eventually(t, "it takes writes", func() bool {
+		ok, _ := trial.Ask[bool](ctx, lab.Leaders("east")[1].AdminConninfo, "SELECT writable FROM tidemark.state()")
+		return ok
+	})
+}
