@@ -186,3 +186,24 @@ func (k *Keyring) ClientTLS(role Role, name string) *tls.Config {
 		},
 	}
 }
+
+// Watch gives a check for an open connection, whose peer's chain has passed Verify. The check fails once that peer is revoked,
+// or its authority is retired. Like Recheck it ignores expiry. It belongs to one goroutine.
+func (k *Keyring) Watch(chain []*x509.Certificate) func() error {
+	var verifiedBy *x509.CertPool
+	return func() error {
+		if _, err := k.Recheck(chain); err != nil {
+			return err
+		}
+		trusted := k.current().trusted
+		if trusted.Equal(verifiedBy) {
+			return nil
+		}
+		verifiedBy = trusted
+		_, err := chain[0].Verify(x509.VerifyOptions{Roots: trusted, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+		if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+			return err
+		}
+		return nil
+	}
+}

@@ -158,7 +158,7 @@ func (t *Transport) serverCredentials() credentials.TransportCredentials {
 	if t.keyring == nil {
 		return insecure.NewCredentials()
 	}
-	return credentials.NewTLS(t.keyring.ServerTLS())
+	return t.watchedTLS(t.keyring.ServerTLS())
 }
 
 // EtcdTLS is the client configuration for a member of etcd, or nil for plain text.

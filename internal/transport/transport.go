@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
@@ -101,7 +100,7 @@ func (t *Transport) Dial(address string) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if t.keyring != nil {
 		peer := t.expected(address)
-		security = credentials.NewTLS(t.keyring.ClientTLS(peer.Role, peer.Name))
+		security = t.watchedTLS(t.keyring.ClientTLS(peer.Role, peer.Name))
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(security),

@@ -167,7 +167,11 @@ func TestRevocationReachesAnOpenConnection(t *testing.T) {
 	pgtest.Must(t, err)
 	pgtest.Must(t, s.invoke(conn, "Status"))
 	pgtest.Must(t, s.authority().Revoke("operator"))
-	pgtest.Eventually(t, "it is refused", func() bool { return problem.Has(s.invoke(conn, "Status"), problem.Forbidden) })
+	pgtest.Eventually(t, "it is refused", func() bool { return s.invoke(conn, "Status") != nil })
+	s.awaitReread()
+	if s.invoke(conn, "Status") == nil {
+		t.Error("it was let in again")
+	}
 	pgtest.Must(t, s.call(s.as(s.cfg, "viewer"), "Status"))
 }
 
