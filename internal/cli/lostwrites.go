@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
@@ -54,9 +53,9 @@ follow.`,
 				}
 				since--
 			}
-			var nodes []config.Node
-			for _, name := range role.Nodes {
-				nodes = append(nodes, d.config.Cluster(role.Primary).Node(name))
+			nodes, err := admittedNodes(ctx, d, role, role.Primary)
+			if err != nil {
+				return err
 			}
 			lines, err := saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)

@@ -106,7 +106,11 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 	if err != nil {
 		return s, err
 	}
-	nodes, err := proof.ReadNodes(ctx, d.config.Cluster(role.Standby), role, point)
+	standby, err := d.store.Admitted(ctx, d.config.Cluster(role.Standby))
+	if err != nil {
+		return s, err
+	}
+	nodes, err := proof.ReadNodes(ctx, standby, role, point)
 	if err != nil {
 		return s, err
 	}

@@ -133,9 +133,9 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	}
 	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)
 
-	var nodes []config.Node
-	for _, name := range role.Nodes {
-		nodes = append(nodes, d.config.Cluster(role.Standby).Node(name))
+	nodes, err := admittedNodes(ctx, d, role, role.Standby)
+	if err != nil {
+		return err
 	}
 	result.LostTransactions, err = saveLostWrites(file, func(w io.Writer) (int, error) { return rejoin.WriteReport(ctx, w, nodes, role.Reign) })
 	if err != nil {
@@ -204,4 +204,13 @@ func saveLostWrites(file string, write func(io.Writer) (int, error)) (int, error
 		return 0, err
 	}
 	return count, os.Rename(partial.Name(), file)
+}
+
+// admittedNodes gives the members of one cluster, each with only its admitted leader.
+func admittedNodes(ctx context.Context, d *deployment, role fleet.Role, name fleet.ClusterName) (nodes []config.Node, err error) {
+	cluster, err := d.store.Admitted(ctx, d.config.Cluster(name))
+	for _, node := range role.Nodes {
+		nodes = append(nodes, cluster.Node(node))
+	}
+	return nodes, err
 }

@@ -180,7 +180,11 @@ func (d *deployment) connectStandbyNode(ctx context.Context, node fleet.NodeName
 	if !slices.Contains(role.Nodes, node) {
 		return nil, config.Server{}, role, problem.New(problem.BadConfig, "cannot find node %q", node).WithHint("Give --node one of %v.", role.Nodes)
 	}
-	conn, server, err := database.ConnectLeader(ctx, d.config.Cluster(role.Standby).Node(node), "operator")
+	standby, err := d.store.Admitted(ctx, d.config.Cluster(role.Standby))
+	if err != nil {
+		return nil, config.Server{}, role, err
+	}
+	conn, server, err := database.ConnectLeader(ctx, standby.Node(node), "operator")
 	if err != nil {
 		return nil, server, role, err
 	}

@@ -104,7 +104,7 @@ func Close(conn *pgx.Conn) {
 }
 
 // ConnectLeader asks all of a node's servers at once, and connects to the first that is not a replica. During a leader
-// move that may be a deposed one, so the caller must not rest a promise on the choice.
+// move that may be a deposed one, so a caller who rests a promise on the choice passes a node from store.Admitted.
 func ConnectLeader(ctx context.Context, node config.Node, purpose string) (*pgx.Conn, config.Server, error) {
 	type attempt struct {
 		conn   *pgx.Conn

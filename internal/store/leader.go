@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -26,6 +28,25 @@ func (s *Store) leaderKey(cluster fleet.ClusterName, node fleet.NodeName) string
 func (s *Store) Leader(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName) (l Leader, err error) {
 	l.Term, err = s.get(ctx, s.leaderKey(cluster, node), &l)
 	return l, err
+}
+
+// Admitted gives a cluster in which each node has only the server that was admitted as its leader. Whoever reads or changes a
+// node's records from outside must go there: a leader that was replaced is out of recovery too, and answers with what it had then.
+// A node keeps all its servers if none that the configuration lists has been admitted.
+func (s *Store) Admitted(ctx context.Context, cluster config.Cluster) (config.Cluster, error) {
+	overview, err := s.Overview(ctx)
+	if err != nil {
+		return config.Cluster{}, err
+	}
+	cluster.Nodes = slices.Clone(cluster.Nodes)
+	for i, node := range cluster.Nodes {
+		for _, server := range node.Servers {
+			if server.Name == overview.Leader(cluster.Name, node.Name) {
+				cluster.Nodes[i].Servers = []config.Server{server}
+			}
+		}
+	}
+	return cluster, nil
 }
 
 // WatchLeader yields a node's leader as it changes.

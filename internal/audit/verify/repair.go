@@ -95,8 +95,12 @@ func (f Fleet) mendMarkers(ctx context.Context, role fleet.Role, m Mismatch) (me
 	type source func(from uint64, limit int) ([]fleet.Marker, error)
 	var own *pgx.Conn
 	sources := []source{func(from uint64, limit int) ([]fleet.Marker, error) { return f.Store.Markers(ctx, from, limit) }}
+	standby, err := f.Store.Admitted(ctx, f.Config.Cluster(role.Standby))
+	if err != nil {
+		return false, err
+	}
 	for _, node := range role.Nodes {
-		conn, _, err := database.ConnectLeader(ctx, f.Config.Cluster(role.Standby).Node(node), "repair")
+		conn, _, err := database.ConnectLeader(ctx, standby.Node(node), "repair")
 		if err != nil && node == m.Node {
 			return false, err
 		} else if err != nil {

@@ -67,12 +67,16 @@ func (r *Removal) askStandby(ctx context.Context) error {
 	if err := requireCurrentEtcd(ctx, r.config, r.store); err != nil {
 		return err
 	}
+	standby, err := r.store.Admitted(ctx, r.config.Cluster(r.Role.Standby))
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(r.config.Cluster(r.Role.Standby).Nodes), func(n config.Node) bool {
+	nodes := slices.DeleteFunc(standby.Nodes, func(n config.Node) bool {
 		return slices.Contains(r.Role.Retired, n.Name) || len(r.Role.Nodes) > 0 && !slices.Contains(r.Role.Nodes, n.Name)
 	})
-	err := each(nodes, func(_ int, node config.Node) error {
+	err = each(nodes, func(_ int, node config.Node) error {
 		conn, server, err := database.ConnectLeader(ctx, node, "remove")
 		if err != nil {
 			return err

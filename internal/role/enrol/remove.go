@@ -136,7 +136,11 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	if head, err = r.store.Head(ctx); err != nil {
 		return head, nil, err
 	}
-	leftovers = each(r.config.Cluster(r.Role.Standby).Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
+	standby, err := r.store.Admitted(ctx, r.config.Cluster(r.Role.Standby))
+	if err != nil {
+		return head, nil, err
+	}
+	leftovers = each(standby.Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
 	return head, leftovers, r.store.Erase(ctx, now, head)
 }
 
