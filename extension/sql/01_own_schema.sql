@@ -9,4 +9,14 @@ BEGIN
             MESSAGE = 'cannot create the extension: the schema "tidemark" exists, and its owner is not a superuser',
             HINT = 'Drop or rename that schema.';
     END IF;
+    IF EXISTS (SELECT FROM pg_catalog.pg_depend d, pg_catalog.pg_shdepend o, pg_catalog.pg_roles r
+                WHERE d.refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid
+                  AND d.refobjid OPERATOR(pg_catalog.=) 'tidemark'::pg_catalog.regnamespace::pg_catalog.oid
+                  AND o.dbid OPERATOR(pg_catalog.=) (SELECT oid FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) pg_catalog.current_database())
+                  AND o.classid OPERATOR(pg_catalog.=) d.classid AND o.objid OPERATOR(pg_catalog.=) d.objid
+                  AND o.deptype OPERATOR(pg_catalog.=) 'o' AND r.oid OPERATOR(pg_catalog.=) o.refobjid AND NOT r.rolsuper) THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = 'cannot create the extension: the schema "tidemark" holds an object whose owner is not a superuser',
+            HINT = 'Drop or rename that schema.';
+    END IF;
 END $$;

@@ -7,7 +7,7 @@ REVOKE ALL ON FUNCTION tidemark.keep_slot_snapshot FROM PUBLIC;
 -- The segments that the slot needs and pg_wal lacks, oldest first, each as its file's name without the timeline.
 -- wal_status cannot tell: it takes a copied slot's word for what the server has kept.
 CREATE FUNCTION tidemark.missing_wal() RETURNS text[]
-    LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     size    CONSTANT bigint := pg_size_bytes(current_setting('wal_segment_size'));
     per_id  CONSTANT bigint := (1::bigint << 32) / size;

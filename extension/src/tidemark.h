@@ -49,6 +49,9 @@ extern void tm_source_init(void);
 extern void tm_copy_init(void);
 extern void tm_restored_init(void);
 
+/* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
+extern Oid	tm_own_schema(void);
+
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);
 

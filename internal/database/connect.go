@@ -39,7 +39,7 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"application_name":                    "tidemark " + purpose,
 		"tidemark.internal":                   "on",
 		"client_encoding":                     "UTF8",
-		"search_path":                         "pg_catalog",
+		"search_path":                         "pg_catalog, pg_temp",
 		"synchronous_commit":                  "on",
 		"default_transaction_isolation":       "read committed",
 		"default_transaction_read_only":       "off",
@@ -60,7 +60,24 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		// Our bookkeeping is hundreds of statements a second, and would bury what an auditor is looking for.
 		"pgaudit.log": "none",
 	})
+	settings.AfterConnect = refuseImpostor
 	return settings, nil
+}
+
+// refuseImpostor keeps us from running, as a superuser, what an application has put into a schema of the name "tidemark".
+// Where the library is loaded, it does that itself at each statement.
+func refuseImpostor(ctx context.Context, conn *pgconn.PgConn) error {
+	if conn.ParameterStatus("tidemark.receipt_format") != "" {
+		return nil
+	}
+	results, err := conn.Exec(ctx, `
+		SELECT 1 FROM pg_namespace n, pg_roles r
+		WHERE nspname = 'tidemark' AND NOT rolsuper AND has_schema_privilege(r.oid, n.oid, 'CREATE')
+		  AND NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark' AND extnamespace = n.oid) LIMIT 1`).ReadAll()
+	if err == nil && len(results[0].Rows) > 0 {
+		return errors.New(`the schema "tidemark" is not the extension's, and a role that is no superuser can create objects in it: drop or rename it`)
+	}
+	return err
 }
 
 // Connect opens a connection with Settings.

@@ -156,9 +156,7 @@ tm_node_is_named(const char *name, int length)
 Oid
 tm_own_table(const char *name)
 {
-	if (!OidIsValid(get_extension_oid("tidemark", true)))
-		return InvalidOid;
-	return get_relname_relid(name, get_namespace_oid("tidemark", false));
+	return get_relname_relid(name, tm_own_schema());
 }
 
 /* The latest row of a table that has at most one, whatever our privileges; or NULL. */

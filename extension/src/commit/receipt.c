@@ -105,12 +105,15 @@ tm_receipt_give(bool succeeded, int64 ts, int64 floor)
 	pq_putmessage_noblock('N', notice, length + 1);
 }
 
-/* A server without this file would ignore the parameters, so a client must first see the setting. */
+/*
+ * A server without this file would ignore the parameters, so a client must first see the setting.  It is reported at
+ * login, which also tells an agent that the library is loaded.
+ */
 void
 tm_receipt_init(void)
 {
 	DefineCustomIntVariable("tidemark.receipt_format",
 							"The form of a commit's parameters and of its receipt.",
 							NULL, &receipt_format, RECEIPT_FORMAT, RECEIPT_FORMAT, RECEIPT_FORMAT,
-							PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
+							PGC_INTERNAL, GUC_REPORT | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
 }

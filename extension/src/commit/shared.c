@@ -156,7 +156,7 @@ tm_worker_start(TmWorkerKind kind)
 {
 	static const char *const settings[][2] = {
 		{"tidemark.internal", "on"},
-		{"search_path", "pg_catalog"},
+		{"search_path", "pg_catalog, pg_temp"},
 		{"synchronous_commit", "on"},
 		{"default_transaction_read_only", "off"},
 		{"default_transaction_isolation", "read committed"},

@@ -8,19 +8,18 @@
  * query runs: hooking it would keep PostgreSQL from inlining it, and the standby
  * would then accept and match other index expressions than the primary did.
  *
- * PostgreSQL calls an immutable function whenever it first loads an index
+ * PostgreSQL calls or inlines a function whenever it first loads an index
  * expression or a partition key, as whoever happens to ask.  Nobody can list the
- * places where that happens.  So in a session that has Tidemark's rights, such a
- * call enters the gate by itself.
+ * places where that happens, and the function's owner can replace it with one of
+ * any kind.  So in a session that has Tidemark's rights, every function that no
+ * superuser owns enters the gate by itself, and none of them is inlined.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
-#include "access/parallel.h"
 #include "access/xact.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
-#include "catalog/pg_type.h"
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -114,13 +113,10 @@ end_call(bool failed)
 static Oid
 role_in_net(Form_pg_proc function)
 {
-	/* A worker of a parallel index build has our settings, and has not been through the gate. */
-	if (IsParallelWorker() && InSecurityRestrictedOperation() && !superuser())
+	/* PostgreSQL has already taken the role of a table's owner, as for an index build, or a parallel worker has the gate's. */
+	if (tm_is_confined_outside_gate() && !superuser())
 		return GetUserId();
-	if (superuser_arg(function->proowner) ||
-		(function->provolatile != PROVOLATILE_IMMUTABLE && function->prorettype != EVENT_TRIGGEROID && !IsParallelWorker()))
-		return InvalidOid;
-	return function->proowner;
+	return superuser_arg(function->proowner) ? InvalidOid : function->proowner;
 }
 
 static Form_pg_proc

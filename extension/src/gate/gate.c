@@ -63,6 +63,20 @@ tm_has_our_rights(void)
 	return depth > 0 ? innermost()->suspended : internal_setting;
 }
 
+/*
+ * Is an application's code running in a session of ours, although this process
+ * has not entered the gate?  PostgreSQL marks an operation as restricted where
+ * it evaluates the expressions of a table's owner, as in REINDEX and ANALYZE.
+ * A parallel worker that was started inside the gate inherits that mark and our
+ * settings, but no frame.  Such code need not call any function of the
+ * application's, which the net would catch: a domain's check can call ours.
+ */
+bool
+tm_is_confined_outside_gate(void)
+{
+	return depth == 0 && internal_setting && InSecurityRestrictedOperation();
+}
+
 static void
 set_depth(int new_depth)
 {
@@ -187,7 +201,7 @@ tm_gate_tighten(void)
 Node *
 tm_gate_permitted(void)
 {
-	return innermost()->permitted;
+	return depth > 0 ? innermost()->permitted : NULL;
 }
 
 /* An extension's script is the operator's code, and must do here all that it did on the primary. */
@@ -230,7 +244,7 @@ assign_internal(bool value, void *extra)
 static const char *
 show_internal(void)
 {
-	return tm_internal ? "on" : "off";
+	return tm_internal && !tm_is_confined_outside_gate() ? "on" : "off";
 }
 
 void
@@ -245,4 +259,5 @@ tm_gate_init(void)
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
 	tm_gate_rules_init();
 	tm_gate_calls_init();
+	tm_own_schema_init();
 }

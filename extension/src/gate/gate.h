@@ -11,6 +11,7 @@
  * gate.c		entering and leaving
  * rules.c		what is refused inside
  * calls.c		the time limit, and the net under calls that missed the gate
+ * own_schema.c	tells our schema from one that an application has given its name
  * settings.c	the settings that an owner's code expects
  */
 #ifndef TIDEMARK_GATE_H
@@ -60,6 +61,8 @@ extern void tm_gate_take_settings(List *settings);
 extern void tm_gate_init(void);
 extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);
+extern void tm_own_schema_init(void);
+extern bool tm_is_confined_outside_gate(void);
 extern Node *tm_gate_permitted(void);
 extern bool tm_gate_is_open_to_script(void);
 extern bool tm_gate_runs_for_statement(struct QueryDesc *query);

@@ -37,7 +37,7 @@ static const char *const telling_functions[] = {"clock", "current_epoch", "last_
 static bool
 rules_apply(void)
 {
-	return tm_in_gate() && !tm_gate_is_open_to_script();
+	return tm_in_gate() ? !tm_gate_is_open_to_script() : tm_is_confined_outside_gate();
 }
 
 static void
@@ -65,7 +65,7 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 	/* A subcommand can only come from a statement that has passed here. */
 	if (tm_in_gate() && (!rules_apply() || tree == tm_gate_permitted() || context == PROCESS_UTILITY_SUBCOMMAND))
 		XactReadOnly = false;
-	else if (tm_in_gate() && !tm_gate_allows_statement(tree))
+	else if (rules_apply() && context != PROCESS_UTILITY_SUBCOMMAND && !tm_gate_allows_statement(tree))
 		refuse(CreateCommandName(tree));
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
@@ -148,7 +148,8 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 {
 	if (access == OAT_FUNCTION_EXECUTE && rules_apply())
 	{
-		tm_gate_tighten();
+		if (tm_in_gate())
+			tm_gate_tighten();
 		if (is_forbidden(object))
 			refuse(psprintf("%s()", get_func_name(object)));
 	}

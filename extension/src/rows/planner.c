@@ -55,7 +55,7 @@ is_at(Oid function)
 	if (tuple == NULL)
 		return false;
 	is_ours = namestrcmp(&((Form_pg_proc) GETSTRUCT(tuple))->proname, "at") == 0 &&
-		((Form_pg_proc) GETSTRUCT(tuple))->pronamespace == GetSysCacheOid1(NAMESPACENAME, Anum_pg_namespace_oid, CStringGetDatum("tidemark"));
+		((Form_pg_proc) GETSTRUCT(tuple))->pronamespace == tm_own_schema();
 	ReleaseSysCache(tuple);
 	return is_ours;
 }

@@ -46,7 +46,7 @@ enum
 Oid
 tm_own_relid(const char *name)
 {
-	Oid			relid = get_relname_relid(name, get_namespace_oid("tidemark", false));
+	Oid			relid = get_relname_relid(name, tm_own_schema());
 
 	if (!OidIsValid(relid))
 		ereport(ERROR,
@@ -58,7 +58,7 @@ tm_own_relid(const char *name)
 bool
 tm_has_registry(void)
 {
-	return OidIsValid(get_relname_relid("tables", get_namespace_oid("tidemark", true)));
+	return OidIsValid(get_relname_relid("tables", tm_own_schema()));
 }
 
 /* A column of one of our tables that has at most one row.  False if NULL. */

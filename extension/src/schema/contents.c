@@ -21,7 +21,8 @@ PG_FUNCTION_INFO_V1(tidemark_discard_contents);
 PG_FUNCTION_INFO_V1(tidemark_refresh_view);
 
 /*
- * Takes one step, and runs none of an application's code.  The files are cut
+ * Takes one step.  Building an empty index can load its expressions, and the net
+ * in gate/calls.c catches the functions that this calls.  The files are cut
  * short for good, whether or not the transaction commits.  So a view is first
  * marked as not populated, and is emptied only by a later call.
  */

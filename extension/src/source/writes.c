@@ -132,7 +132,7 @@ admit_function(void)
 	const Oid	types[] = {OIDOID, TIDOID};
 
 	return GetSysCacheOid3(PROCNAMEARGSNSP, Anum_pg_proc_oid, CStringGetDatum("admit"), PointerGetDatum(buildoidvector(types, lengthof(types))),
-						   ObjectIdGetDatum(get_namespace_oid("tidemark", true)));
+						   ObjectIdGetDatum(tm_own_schema()));
 }
 
 static void

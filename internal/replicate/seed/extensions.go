@@ -49,7 +49,7 @@ func (c *copier) createExtension(ctx context.Context, worker *pgx.Conn, s step) 
 		return err
 	}
 	defer database.Close(conn)
-	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog`); err != nil {
+	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog, pg_temp`); err != nil {
 		return err
 	}
 	err = c.runScript(ctx, conn, s)

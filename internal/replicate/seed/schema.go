@@ -32,7 +32,7 @@ type step struct {
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
 // they are durable.
 func ConnectWorker(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
-	return connectWithPath(ctx, server, purpose, "pg_catalog")
+	return connectWithPath(ctx, server, purpose, "pg_catalog, pg_temp")
 }
 
 func connectWithPath(ctx context.Context, server config.Server, purpose, searchPath string) (*pgx.Conn, error) {
