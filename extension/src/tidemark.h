@@ -17,6 +17,7 @@
 
 #include "access/xlogdefs.h"
 #include "datatype/timestamp.h"
+#include "storage/lockdefs.h"
 
 #include "compat.h"
 
@@ -51,6 +52,9 @@ extern void tm_restored_init(void);
 
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
 extern Oid	tm_own_schema(void);
+
+/* Locks one of our tables or indexes.  An application's write on the primary waits no longer than tidemark.stall_timeout. */
+extern void tm_lock_own_relation(Oid relid, LOCKMODE mode);
 
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
+	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
@@ -109,6 +110,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		wards := func(cfg *config.Config) []config.Server { return lease.WardsOfAgent(cfg, a.server) }
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, wards)
 	})
+	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.backUpResolvers) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })
 	group.Go(func() error {
@@ -127,6 +129,19 @@ func (a *Agent) Run(ctx context.Context) error {
 			})
 		})
 	})
+	return group.Wait()
+}
+
+// backUpResolvers stands in for the agents of the node's other servers, under one role record.
+func (a *Agent) backUpResolvers(ctx context.Context, role fleet.Role) error {
+	if role.Primary != a.server.Cluster {
+		return nil
+	}
+	var group errgroup.Group
+	for _, ward := range lease.WardsOfAgent(a.config, a.server) {
+		env := resolver.Env{Server: ward, Cluster: a.config.Cluster(ward.Cluster), Members: role.Nodes, Log: a.log}
+		group.Go(func() error { return resolver.BackUp(ctx, env) })
+	}
 	return group.Wait()
 }
 

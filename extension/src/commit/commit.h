@@ -20,6 +20,7 @@
  * lives.c		how far the log of the last incarnation reaches
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
+ * lock_waits.c	bounds the waits for our tables, and for abandoned transactions
  * own_tables.c	keeps applications and publications away from our tables
  */
 #ifndef TIDEMARK_COMMIT_H
@@ -82,7 +83,7 @@ typedef struct TmWorker
 	char		error[TM_ERROR_SIZE];	/* the last since then, or empty */
 } TmWorker;
 
-/* A backend's commit in flight.  Only that backend writes it. */
+/* A backend's commit in flight.  Only that backend writes it, but for released_pid. */
 typedef union TmFlight
 {
 	struct
@@ -90,6 +91,7 @@ typedef union TmFlight
 		pg_atomic_uint64 floor; /* its timestamp is above this; 0 if idle */
 		TransactionId xid;
 		bool		guarded;	/* subject to the fence */
+		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
 	};
 	char		pad[PG_CACHE_LINE_SIZE];
 } TmFlight;
@@ -285,6 +287,7 @@ extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
 extern int64 tm_prepared_floor(int64 limit);
+extern bool tm_prepared_before(int64 monotonic);
 
 #define TM_GID_PREFIX "tidemark:"
 
@@ -311,6 +314,10 @@ extern void tm_worker_succeeded(void);
 extern void tm_stall_watch(void);
 extern bool tm_is_stalled(void);
 pg_noreturn extern void tm_stall_refuse(void);
+
+/* lock_waits.c */
+extern void tm_lock_waits_init(void);
+extern void tm_release_waiters(void);
 
 /* own_tables.c */
 extern void tm_own_tables_init(void);

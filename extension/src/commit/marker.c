@@ -119,6 +119,7 @@ tm_marker_main(Datum arg)
 			int64		sleep_us = try_to_mark();
 
 			tm_worker_succeeded();
+			tm_release_waiters();
 			/* A latch counts in whole milliseconds. */
 			pgstat_report_wait_start(PG_WAIT_EXTENSION);
 			pg_usleep(sleep_us);

@@ -42,6 +42,7 @@ typedef struct Participant
 	bool		claimed;		/* a backend is finishing it */
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
+	int64		since;			/* on the monotonic clock */
 	int64		too_early;		/* a timestamp that its client was refused, or 0 */
 	char		gid[GIDSIZE];
 } Participant;
@@ -107,7 +108,7 @@ add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool
 	if (entry == participants->entries + capacity())
 		elog(ERROR, "Tidemark's table of prepared transactions is full");
 	participants->used = Max(participants->used, entry - participants->entries + 1);
-	*entry = (Participant) {.xid = xid,.prepared = prepared,.owner = owner,.floor = floor};
+	*entry = (Participant) {.xid = xid,.prepared = prepared,.owner = owner,.floor = floor,.since = tm_monotonic()};
 	strlcpy(entry->gid, gid, GIDSIZE);
 	LWLockRelease(tm_shared->prepared_lock);
 	return entry;
@@ -486,4 +487,22 @@ tm_prepared_floor(int64 limit)
 	}
 	LWLockRelease(tm_shared->prepared_lock);
 	return limit;
+}
+
+/* Is any transaction still prepared that was so at this reading of the monotonic clock? */
+bool
+tm_prepared_before(int64 monotonic)
+{
+	bool		found = false;
+
+	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
+	for (int i = 0; i < participants->used; i++)
+	{
+		Participant *entry = &participants->entries[i];
+
+		if (TransactionIdIsValid(entry->xid) && entry->prepared && !entry->claimed && entry->since < monotonic)
+			found = true;
+	}
+	LWLockRelease(tm_shared->prepared_lock);
+	return found;
 }

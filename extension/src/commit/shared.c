@@ -213,6 +213,7 @@ tm_commit_init(void)
 	tm_logins_init();
 	tm_stall_init();
 	tm_own_tables_init();
+	tm_lock_waits_init();
 	make_room_for_workers();
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");

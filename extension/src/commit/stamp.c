@@ -23,6 +23,9 @@
 
 #include "access/clog.h"
 #include "access/xlog.h"
+#include "access/xloginsert.h"
+#include "catalog/pg_control.h"
+#include "commands/tablecmds.h"
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "postmaster/autovacuum.h"
@@ -144,6 +147,27 @@ reign_was_lost(void)
 }
 
 /*
+ * Waits until the replica has all that is in the WAL now.  PostgreSQL's queue of
+ * waiters relies on no two of them having one position, so we log a record of our own.
+ */
+static void
+await_replica(void)
+{
+	char		nothing = 0;
+	XLogRecPtr	last = XactLastRecEnd;
+	XLogRecPtr	own;
+
+	HOLD_INTERRUPTS();
+	XLogBeginInsert();
+	XLogRegisterData(&nothing, sizeof(nothing));
+	own = XLogInsert(RM_XLOG_ID, XLOG_NOOP);
+	XactLastRecEnd = last;
+	XLogFlush(own);
+	SyncRepWaitForLSN(own, false);
+	RESUME_INTERRUPTS();
+}
+
+/*
  * Step 5, for a flushed record that ends at or before "end".  "may_wait" says
  * that PostgreSQL's own wait may have ended before that for an innocent reason.
  */
@@ -153,7 +177,9 @@ confirm(XLogRecPtr end, bool may_wait)
 	Assert(commit.flight != NULL);
 	if (commit.synchronous && end > tm_replicated_lsn())
 	{
-		if (may_wait || !commit.had_replica)
+		if (may_wait)
+			await_replica();
+		else if (!commit.had_replica)
 		{
 			HOLD_INTERRUPTS();
 			SyncRepWaitForLSN(end, false);
@@ -186,7 +212,7 @@ confirm_prepare(void)
 	XLogRecPtr	replicated = tm_replicated_lsn();
 
 	if (replicated <= ProcLastRecPtr)
-		confirm(GetFlushRecPtr(NULL), false);
+		confirm(GetFlushRecPtr(NULL), !commit.had_replica);
 	else if (replicated % XLOG_BLCKSZ == 0)
 		confirm(GetFlushRecPtr(NULL), true);
 	else
@@ -211,22 +237,44 @@ land(void)
 }
 
 /*
+ * PostgreSQL empties and drops temporary tables after our callback.  That waits
+ * for locks, which any role can hold, and no mark may pass a commit in flight.
+ * So it is done here first.  Without the flag PostgreSQL empties none again.
+ */
+static void
+finish_temporary_tables(void)
+{
+	if ((MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) == 0 || !tm_node_here())
+		return;
+	PreCommit_on_commit_actions();
+	MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
+}
+
+/*
  * A transaction with an xid is fenced unless we know what it was for, because
  * workers and other extensions write without running a statement.
  */
 static void
 before_commit(void)
 {
-	TransactionId xid = GetTopTransactionIdIfAny();
-	bool		has_xid = TransactionIdIsValid(xid);
-	bool		changes_node = tm_node_before_commit();
-	TmWrites	writes = tm_writes();
+	bool		had_xid = TransactionIdIsValid(GetTopTransactionIdIfAny());
+	TransactionId xid;
+	bool		has_xid;
+	bool		changes_node;
+	TmWrites	writes;
 	bool		local;
 	TmNeed		need = need_required;
 	int64		ts;
 
+	/* This can take an xid, which is then no sign of a write. */
+	finish_temporary_tables();
+	xid = GetTopTransactionIdIfAny();
+	has_xid = TransactionIdIsValid(xid);
+	changes_node = tm_node_before_commit();
+	writes = tm_writes();
+
 	tm_nextval_check();
-	if ((!has_xid && !writes.fenced) || !tm_node_here())
+	if ((!had_xid && !writes.fenced) || !tm_node_here())
 		return;
 
 	/* These touch no replicated row.  An exiting backend drops its temporary tables. */
@@ -289,6 +337,11 @@ before_prepare(void)
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot PREPARE a transaction that makes a decision or changes the node"),
 				 errhint("The home of a cross-node transaction uses a plain COMMIT.")));
+	/* PostgreSQL refuses this too, but only after it has waited for the tables' locks. */
+	if ((MyXactFlags & XACT_FLAGS_ACCESSEDTEMPNAMESPACE) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+				 errmsg("cannot PREPARE a transaction that has operated on temporary objects")));
 	commit.floor = take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true);
 	tm_prepared_before_prepare(commit.floor);
 	if (must_be_durable())

@@ -18,8 +18,10 @@
 #include "catalog/pg_extension.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
+#include "libpq/libpq-be.h"
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
+#include "replication/walsender.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
@@ -118,6 +120,37 @@ report_read_only(void)
 	pq_sendstring(&message, READ_ONLY_SETTING);
 	pq_sendstring(&message, show_default_read_only());
 	pq_endmessage(&message);
+}
+
+static struct config_generic *
+find_setting(const char *name)
+{
+	int			count;
+	struct config_generic **settings = tm_settings(&count);
+
+	for (int i = 0; i < count; i++)
+		if (strcmp(settings[i]->name, name) == 0)
+			return settings[i];
+	elog(ERROR, "there is no setting \"%s\"", name);
+}
+
+/*
+ * libpq trusts the two settings that a server reports at login, and a pooler
+ * repeats those of its first connection to every later client.  After a handoff
+ * they would be wrong for good.  But if either is missing, libpq asks for
+ * transaction_read_only, and that question reaches the server.  So an
+ * application's session is not told in_hot_standby.  Drivers have a query in its
+ * place, as older servers lack it; some have none for the other setting.
+ *
+ * The transaction in which a backend starts has applied the role's settings, and
+ * ends before anything is reported.
+ */
+static void
+withhold_hot_standby(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_COMMIT && IsInitProcessingMode() && MyProcPort != NULL && !am_walsender &&
+		announce_fence && !tm_internal && strcmp(MyProcPort->database_name, tm_database) == 0)
+		find_setting("in_hot_standby")->flags &= ~GUC_REPORT;
 }
 
 /* The transaction stays read-only to its end: a serializable one may have relied on it. */
@@ -379,18 +412,6 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int sub_id, voi
 		next_object_access(access, class, object, sub_id, arg);
 }
 
-static struct config_generic *
-find_setting(const char *name)
-{
-	int			count;
-	struct config_generic **settings = tm_settings(&count);
-
-	for (int i = 0; i < count; i++)
-		if (strcmp(settings[i]->name, name) == 0)
-			return settings[i];
-	elog(ERROR, "there is no setting \"%s\"", name);
-}
-
 void
 tm_statement_init(void)
 {
@@ -403,6 +424,7 @@ tm_statement_init(void)
 	DefineCustomBoolVariable("tidemark.announce_fence", "Tells a driver that a fenced server is read-only.",
 							 "Writes are refused either way.", &announce_fence, true, PGC_USERSET, 0, NULL, NULL, NULL);
 
+	RegisterXactCallback(withhold_hot_standby, NULL);
 	next_executor_start = ExecutorStart_hook;
 	ExecutorStart_hook = on_executor_start;
 	next_process_utility = ProcessUtility_hook;

@@ -55,6 +55,15 @@ tm_own_relid(const char *name)
 	return relid;
 }
 
+static Relation
+open_own_table(const char *name, LOCKMODE mode)
+{
+	Oid			relid = tm_own_relid(name);
+
+	tm_lock_own_relation(relid, mode);
+	return table_open(relid, NoLock);
+}
+
 bool
 tm_has_registry(void)
 {
@@ -65,7 +74,7 @@ tm_has_registry(void)
 bool
 tm_only_row_column(const char *table, const char *name, Datum *value)
 {
-	Relation	rel = table_open(tm_own_relid(table), AccessShareLock);
+	Relation	rel = open_own_table(table, AccessShareLock);
 	SysScanDesc scan = systable_beginscan(rel, InvalidOid, false, NULL, 0, NULL);
 	HeapTuple	tuple = systable_getnext(scan);
 	bool		isnull = true;
@@ -186,16 +195,21 @@ read_identity(HeapTuple tuple, TupleDesc desc)
 static List *
 search(const char *index, ScanKey key)
 {
-	Relation	tables = table_open(tm_own_relid("tables"), AccessShareLock);
-	SysScanDesc scan = systable_beginscan(tables, index ? tm_own_relid(index) : InvalidOid,
-										  index != NULL, NULL, key ? 1 : 0, key);
+	Relation	tables = open_own_table("tables", AccessShareLock);
+	Oid			index_oid = index ? tm_own_relid(index) : InvalidOid;
+	SysScanDesc scan;
 	HeapTuple	tuple;
 	List	   *found = NIL;
 
 	Assert(!HistoricSnapshotActive());
+	if (index != NULL)
+		tm_lock_own_relation(index_oid, AccessShareLock);
+	scan = systable_beginscan(tables, index_oid, index != NULL, NULL, key ? 1 : 0, key);
 	while ((tuple = systable_getnext(scan)) != NULL)
 		found = lappend(found, read_identity(tuple, RelationGetDescr(tables)));
 	systable_endscan(scan);
+	if (index != NULL)
+		UnlockRelationOid(index_oid, AccessShareLock);
 	table_close(tables, AccessShareLock);
 	return found;
 }
@@ -203,7 +217,7 @@ search(const char *index, ScanKey key)
 static TmIdentity *
 historic_identity_of(Oid relid)
 {
-	Relation	tables = table_open(tm_own_relid("tables"), AccessShareLock);
+	Relation	tables = open_own_table("tables", AccessShareLock);
 	HeapTuple	row = tm_historic_row(tables, TABLES_RELID + 1, relid);
 	TmIdentity *identity = row ? read_identity(row, RelationGetDescr(tables)) : NULL;
 
@@ -275,7 +289,7 @@ announce(Oid relid)
 void
 tm_identity_store(TmIdentity *identity)
 {
-	Relation	tables = table_open(tm_own_relid("tables"), RowExclusiveLock);
+	Relation	tables = open_own_table("tables", RowExclusiveLock);
 	int			nparents = list_length(identity->parents);
 	Datum	   *words = palloc(sizeof(Datum) * Max(identity->natts, nparents));
 	Datum		values[TABLES_NATTS];
@@ -316,7 +330,7 @@ tm_forget(int64 id, int64 u)
 	if (identity == NULL)
 		return;
 	tm_note_regrouping(identity->parents, u);
-	tables = table_open(tm_own_relid("tables"), RowExclusiveLock);
+	tables = open_own_table("tables", RowExclusiveLock);
 	CatalogTupleDelete(tables, &identity->tid);
 	table_close(tables, RowExclusiveLock);
 	announce(identity->relid);

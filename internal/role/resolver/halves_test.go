@@ -67,8 +67,8 @@ func (p *pair) decide(after string) (timestamp string) {
 		`BEGIN; SET LOCAL ROLE tenant_n1; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT; SELECT tidemark.last_commit_ts()`, gid, after)
 }
 
-// resolve runs the participant's resolver until nothing is prepared.
-func (p *pair) resolve() {
+// resolve runs a resolver for the participant until nothing is prepared.
+func (p *pair) resolve(run func(context.Context, resolver.Env) error) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	done := make(chan error)
 	defer func() {
@@ -77,7 +77,7 @@ func (p *pair) resolve() {
 	}()
 	members := []fleet.NodeName{"n0", "n1"}
 	go func() {
-		done <- resolver.Run(ctx, resolver.Env{Server: p.cluster.Nodes[0].Servers[0], Cluster: p.cluster, Log: slog.Default(), Members: members,
+		done <- run(ctx, resolver.Env{Server: p.cluster.Nodes[0].Servers[0], Cluster: p.cluster, Log: slog.Default(), Members: members,
 			Published: func(context.Context) (fleet.Timestamp, error) { return 0, nil }})
 	}()
 	conn := p.local.Connect("postgres")
@@ -96,7 +96,7 @@ func (p *pair) expectRowsOnBoth(want string) {
 func TestALoginMayTakeAnotherRoleOnEachNode(t *testing.T) {
 	p := startPair(t)
 	p.decide(p.prepare())
-	p.resolve()
+	p.resolve(resolver.Run)
 	p.expectRowsOnBoth("1")
 }
 
@@ -104,7 +104,7 @@ func TestAStrangersDecisionRefusesTheClientForGood(t *testing.T) {
 	p := startPair(t)
 	clock := p.prepare()
 	p.lastValue(p.home.Connect("intruder"), `SELECT tidemark.decide('%s', 0)`, gid)
-	p.resolve()
+	p.resolve(resolver.Run)
 	p.home.Exec(`SELECT tidemark.forget_decisions(tidemark.clock())`)
 	if got := p.decide(clock); got != "40001" {
 		t.Errorf("the client's home answered %s", got)
@@ -118,7 +118,7 @@ func TestAnIdentifierThatIsUsedAgainCommitsNothing(t *testing.T) {
 	if got := p.decide(p.prepare()); got != "40001" {
 		t.Errorf("the second time, the home answered %s", got)
 	}
-	p.resolve()
+	p.resolve(resolver.Run)
 	p.expectRowsOnBoth("1")
 }
 
@@ -131,6 +131,13 @@ func TestAClientThatPassesAnOldClockLosesNoPart(t *testing.T) {
 	if got := p.lastValue(p.local.Connect("app"), `COMMIT PREPARED '%s@%s'`, gid, p.decide(old)); got != "22023" {
 		t.Errorf("the last step answered %q", got)
 	}
-	p.resolve()
+	p.resolve(resolver.Run)
+	p.expectRowsOnBoth("1")
+}
+
+func TestAnotherAgentOfTheNodeFinishesWhatIsLeftPrepared(t *testing.T) {
+	p := startPair(t)
+	p.decide(p.prepare())
+	p.resolve(resolver.BackUp)
 	p.expectRowsOnBoth("1")
 }

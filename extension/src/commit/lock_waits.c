@@ -1,0 +1,321 @@
+/*
+ * lock_waits.c
+ *		Keeps a queue for a lock from stopping writes without bound.
+ *
+ * There are three such queues that Tidemark answers for.
+ *
+ * PostgreSQL locks a table before it checks rights, in CREATE RULE, in a foreign
+ * key and elsewhere.  So any role can queue for a strong lock on one of our
+ * tables, and the keeper and every writer then queue behind it.  There is no hook
+ * for a lock, and no end to the statements.  So while such a role runs a utility
+ * statement, a timer looks at what the backend is waiting for.
+ *
+ * A superuser may lock our tables.  A write that needs one fails after
+ * tidemark.stall_timeout.
+ *
+ * A prepared transaction keeps its locks until an agent ends it, and the agent or
+ * the transaction's home may be down.  The marker then ends the waits for them.
+ */
+#include "postgres.h"
+
+#include <signal.h>
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/stratnum.h"
+#include "access/table.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_index.h"
+#include "catalog/pg_namespace.h"
+#include "miscadmin.h"
+#include "storage/lmgr.h"
+#include "tcop/utility.h"
+#include "utils/array.h"
+#include "utils/fmgroids.h"
+#include "utils/fmgrprotos.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
+
+#include "commit/commit.h"
+
+#define LOOK_EVERY_MS		20
+/* The database's owner may VACUUM FULL or REINDEX all its tables, and then waits briefly for ours. */
+#define MAINTENANCE_WAIT_MS 500
+
+/* An agent ends an abandoned transaction in about a second.  After this many times tidemark.stall_timeout, none is at work. */
+#define ABANDONED_AFTER_TIMEOUTS 6
+#define RELEASE_EVERY_US	200000
+
+static ProcessUtility_hook_type next_process_utility;
+static emit_log_hook_type next_emit_log;
+
+/* Our tables and their indexes, as they were when tidemark.node had the OID "listed_with". */
+static List *own_relations;
+static Oid	listed_with;
+
+static TimeoutId timer = MAX_TIMEOUTS;
+static bool watching;
+static int	allowed_ms;
+static volatile int waited_ms;
+static volatile sig_atomic_t turned_away;
+
+/* The OID in the column "wanted" of each row of a catalog that matches the keys. */
+static List *
+lookup(Oid catalog, Oid index, int nkeys, ScanKey keys, AttrNumber wanted)
+{
+	Relation	rel = table_open(catalog, AccessShareLock);
+	SysScanDesc scan = systable_beginscan(rel, index, true, NULL, nkeys, keys);
+	HeapTuple	row;
+	List	   *found = NIL;
+	bool		isnull;
+
+	while ((row = systable_getnext(scan)) != NULL)
+		found = lappend_oid(found, DatumGetObjectId(heap_getattr(row, wanted, RelationGetDescr(rel), &isnull)));
+	systable_endscan(scan);
+	table_close(rel, AccessShareLock);
+	return found;
+}
+
+/* A signal handler cannot read the catalogs, so the list is made beforehand.  False if the database lacks the extension. */
+static bool
+list_own_relations(void)
+{
+	Oid			node = tm_own_table("node");
+	ScanKeyData keys[2];
+	List	   *relations;
+	List	   *indexes = NIL;
+	ListCell   *cell;
+	MemoryContext caller;
+
+	if (!OidIsValid(node) || node == listed_with)
+		return OidIsValid(node);
+	ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(NamespaceRelationId));
+	ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(tm_own_schema()));
+	relations = lookup(DependRelationId, DependReferenceIndexId, 2, keys, Anum_pg_depend_objid);
+	foreach(cell, relations)
+	{
+		/* The schema's functions and types are among them, and after a wraparound a table elsewhere may have the OID of one. */
+		if (get_rel_namespace(lfirst_oid(cell)) != get_rel_namespace(node))
+		{
+			relations = foreach_delete_current(relations, cell);
+			continue;
+		}
+		ScanKeyInit(&keys[0], Anum_pg_index_indrelid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(lfirst_oid(cell)));
+		indexes = list_concat(indexes, lookup(IndexRelationId, IndexIndrelidIndexId, 1, keys, Anum_pg_index_indexrelid));
+	}
+
+	caller = MemoryContextSwitchTo(TopMemoryContext);
+	list_free(own_relations);
+	own_relations = NIL;
+	own_relations = list_concat_copy(relations, indexes);
+	listed_with = node;
+	MemoryContextSwitchTo(caller);
+	return true;
+}
+
+/* The timer's handler.  The lock is in shared memory, so it can be read even if it has just been granted. */
+static void
+look_at_wait(void)
+{
+	volatile PGPROC *self = MyProc;
+	LOCK	   *lock = self->waitLock;
+
+	if (lock == NULL || self->waitLockMode < ShareLock || lock->tag.locktag_type != LOCKTAG_RELATION ||
+		!list_member_oid(own_relations, lock->tag.locktag_field2))
+	{
+		waited_ms = 0;
+		return;
+	}
+	waited_ms += LOOK_EVERY_MS;
+	if (waited_ms < allowed_ms)
+		return;
+	turned_away = true;
+	QueryCancelPending = true;
+	InterruptPending = true;
+	SetLatch(MyLatch);
+}
+
+/* These take no strong lock, but through statements of their own.  Some can run in a transaction that has failed. */
+static bool
+needs_no_watch(Node *tree)
+{
+	switch (nodeTag(tree))
+	{
+		case T_CallStmt:
+		case T_ClosePortalStmt:
+		case T_CopyStmt:
+		case T_DeallocateStmt:
+		case T_DeclareCursorStmt:
+		case T_DoStmt:
+		case T_ExecuteStmt:
+		case T_ExplainStmt:
+		case T_FetchStmt:
+		case T_NotifyStmt:
+		case T_PrepareStmt:
+		case T_TransactionStmt:
+		case T_VariableSetStmt:
+		case T_VariableShowStmt:
+			return true;
+		default:
+			return false;
+	}
+}
+
+static void
+stop_watching(void)
+{
+	disable_timeout(timer, false);
+	watching = false;
+}
+
+static void
+on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
+				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
+{
+	ProcessUtility_hook_type run = next_process_utility ? next_process_utility : standard_ProcessUtility;
+	Node	   *tree = plan->utilityStmt;
+	MemoryContext caller = CurrentMemoryContext;
+
+	if (watching || needs_no_watch(tree) || superuser() || !list_own_relations())
+	{
+		run(plan, source, read_only_tree, context, params, environment, dest, completion);
+		return;
+	}
+
+	if (timer == MAX_TIMEOUTS)
+		timer = RegisterTimeout(USER_TIMEOUT, look_at_wait);
+	allowed_ms = IsA(tree, VacuumStmt) || IsA(tree, ReindexStmt) || IsA(tree, ClusterStmt) ? MAINTENANCE_WAIT_MS : 0;
+	waited_ms = 0;
+	turned_away = false;
+	watching = true;
+	enable_timeout_every(timer, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), LOOK_EVERY_MS), LOOK_EVERY_MS);
+	PG_TRY();
+	{
+		run(plan, source, read_only_tree, context, params, environment, dest, completion);
+	}
+	PG_CATCH();
+	{
+		stop_watching();
+		if (!turned_away || geterrcode() != ERRCODE_QUERY_CANCELED)
+			PG_RE_THROW();
+		MemoryContextSwitchTo(caller);
+		FlushErrorState();
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("permission denied to wait for a lock on one of Tidemark's tables"),
+				 errdetail("Only a superuser may change or lock Tidemark's tables.")));
+	}
+	PG_END_TRY();
+	stop_watching();
+}
+
+/* Locks one of our tables or indexes.  Our own sessions, the decoder and the standby wait for as long as it takes. */
+void
+tm_lock_own_relation(Oid relid, LOCKMODE mode)
+{
+	MemoryContext caller = CurrentMemoryContext;
+	int			lock_timeout = LockTimeout;
+
+	if (ConditionalLockRelationOid(relid, mode))
+		return;
+	if (tm_internal || HistoricSnapshotActive() || !tm_is_primary() || (lock_timeout > 0 && lock_timeout < tm_stall_timeout_ms))
+	{
+		LockRelationOid(relid, mode);
+		return;
+	}
+	PG_TRY();
+	{
+		LockTimeout = tm_stall_timeout_ms;
+		LockRelationOid(relid, mode);
+		LockTimeout = lock_timeout;
+	}
+	PG_CATCH();
+	{
+		LockTimeout = lock_timeout;
+		if (geterrcode() != ERRCODE_LOCK_NOT_AVAILABLE)
+			PG_RE_THROW();
+		MemoryContextSwitchTo(caller);
+		FlushErrorState();
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot write: another session holds a lock on tidemark.%s", get_rel_name(relid)),
+				 errhint("Nothing was written. Find that session in pg_locks, and end its transaction.")));
+	}
+	PG_END_TRY();
+}
+
+/* pg_blocking_pids() gives 0 for a prepared transaction. */
+static bool
+waits_for_prepared(int pid)
+{
+	ArrayType  *blockers = DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(pid)));
+
+	for (int i = 0; i < ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)); i++)
+		if (((int32 *) ARR_DATA_PTR(blockers))[i] == 0)
+			return true;
+	return false;
+}
+
+/* For the marker, in each round. */
+void
+tm_release_waiters(void)
+{
+	static int64 released_at;
+	int64		now = tm_monotonic();
+	MemoryContext scratch;
+	MemoryContext caller;
+
+	if (now - released_at < RELEASE_EVERY_US)
+		return;
+	released_at = now;
+	if (!tm_prepared_before(now - (int64) tm_stall_timeout_ms * 1000 * ABANDONED_AFTER_TIMEOUTS))
+		return;
+
+	scratch = AllocSetContextCreate(CurrentMemoryContext, "tidemark waiters", ALLOCSET_DEFAULT_SIZES);
+	caller = MemoryContextSwitchTo(scratch);
+	/* The first MaxConnections processes are those of clients. */
+	for (int i = 0; i < MaxConnections; i++)
+	{
+		volatile PGPROC *proc = GetPGProcByNumber(i);
+		int			pid = proc->pid;
+
+		if (pid != 0 && proc->databaseId == MyDatabaseId && proc->waitLock != NULL && waits_for_prepared(pid))
+		{
+			tm_flights[i].released_pid = pid;
+			pg_write_barrier();
+			(void) kill(pid, SIGINT);
+		}
+	}
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(scratch);
+}
+
+/* PostgreSQL would say that the user had cancelled the statement. */
+static void
+explain_release(ErrorData *error)
+{
+	if (error->sqlerrcode == ERRCODE_QUERY_CANCELED && error->elevel == ERROR && MyProcPort != NULL && MyProc != NULL &&
+		tm_flights[MyProcNumber].released_pid == MyProcPid)
+	{
+		tm_flights[MyProcNumber].released_pid = 0;
+		error->sqlerrcode = ERRCODE_READ_ONLY_SQL_TRANSACTION;
+		error->message = pstrdup("cannot write: a prepared transaction holds a lock, and no agent has finished it");
+		error->hint = pstrdup("Nothing was written. Start this server's agent, and the transaction's home; \"tidemark status\" shows which is down.");
+	}
+	if (next_emit_log)
+		next_emit_log(error);
+}
+
+void
+tm_lock_waits_init(void)
+{
+	next_process_utility = ProcessUtility_hook;
+	ProcessUtility_hook = on_process_utility;
+	next_emit_log = emit_log_hook;
+	emit_log_hook = explain_release;
+}
