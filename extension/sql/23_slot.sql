@@ -1,4 +1,12 @@
 
+-- A primary's slot that was made anew does not show the commits before it. All of those have timestamps at or below "through",
+-- which is NULL while the slot is being made.
+CREATE TABLE tidemark.slot_gap (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    through   bigint
+);
+INSERT INTO tidemark.slot_gap (through) VALUES (0);
+
 -- See src/rows/continuity.c.
 CREATE FUNCTION tidemark.keep_slot_snapshot(lsn pg_lsn, content bytea) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_snapshot';

@@ -97,8 +97,10 @@ CREATE TABLE tidemark.reigns (
     -- As the primary: every commit of the reign lies after this position in the log.
     pin    pg_lsn,
     -- As the standby: the next thing to do before it may follow, and the reason if it has to be copied again.
-    todo   text CHECK (todo IN ('save', 'rewind', 'start', 'recopy')),
+    todo   text CHECK (todo IN ('save', 'rewind', 'start', 'compare', 'ask', 'recopy')),
     recopy text,
+    -- As the standby: it may have lost writes that tidemark.lost_writes lacks.
+    incomplete boolean NOT NULL DEFAULT false,
     -- As the primary: it went on with all its commits after a handoff that got stuck. base_u and pin are then those of before.
     resumed boolean NOT NULL DEFAULT false
 );

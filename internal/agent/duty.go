@@ -137,7 +137,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		}
 		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Flush: d.archiver.Flush})
 	}
-	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role); err != nil || d.role.Publishes() {
+	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set); err != nil || d.role.Publishes() {
 		return err
 	}
 	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)

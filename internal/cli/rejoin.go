@@ -27,7 +27,9 @@ type rejoinResult struct {
 	SyncPoint        fleet.Marker              `json:"sync_point"`
 	LostTransactions int                       `json:"lost_transactions"`
 	Recopied         map[fleet.NodeName]string `json:"recopied,omitempty"` // with the reason
-	DryRun           bool                      `json:"dry_run,omitempty"`
+	// Incomplete are the nodes that may have lost more than is counted.
+	Incomplete []fleet.NodeName `json:"incomplete,omitempty"`
+	DryRun     bool             `json:"dry_run,omitempty"`
 }
 
 func rejoinCommand(o *options) *cobra.Command {
@@ -130,6 +132,9 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 			result.Recopied[node] = why
 			step("copying", "%s is copied again: %s", node, why)
 		}
+		if reports[node].Incomplete {
+			result.Incomplete = append(result.Incomplete, node)
+		}
 	}
 	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)
 
@@ -141,7 +146,11 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	if err != nil {
 		return err
 	}
-	step("reported", "%d transactions were lost", result.LostTransactions)
+	if len(result.Incomplete) > 0 {
+		step("reported", "at least %d transactions were lost: the report may be incomplete for %s", result.LostTransactions, handoff.NameNodes(result.Incomplete))
+	} else {
+		step("reported", "%d transactions were lost", result.LostTransactions)
+	}
 
 	for heads, head := d.store.WatchHead(ctx), role.Base; head.Number <= role.Base.Number; {
 		select {
@@ -154,6 +163,9 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	step("following", "sync points are published again")
 	return o.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s is the standby of %s.\n", role.Standby, role.Primary)
+		if len(result.Incomplete) > 0 {
+			fmt.Fprintf(w, "The report may be incomplete for %s.\n", handoff.NameNodes(result.Incomplete))
+		}
 		if file != "" {
 			fmt.Fprintf(w, "The lost transactions are in %s.\n", file)
 		} else if result.LostTransactions > 0 {

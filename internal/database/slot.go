@@ -25,10 +25,27 @@ func SlotPosition(ctx context.Context, q Querier) (lsn fleet.LSN, err error) {
 }
 
 // EnsureSlot makes the slot anew if it is missing or lost, and gives its position. A new slot knows nothing of earlier
-// commits, so on a primary this may be called only on the way to a copy.
+// commits, so on a primary this may be called only on the way to a copy, and it leaves a record for SlotGap.
 func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
-	if lsn, err := SlotPosition(ctx, q); lsn != 0 || err != nil {
+	lsn, err := SlotPosition(ctx, q)
+	if err == nil && lsn == 0 {
+		lsn, err = createSlot(ctx, q)
+	}
+	if err != nil {
+		return 0, err
+	}
+	// This also closes the record of an attempt that was interrupted just after it had made the slot.
+	var unclosed bool
+	if err := q.QueryRow(ctx, `SELECT through IS NULL FROM tidemark.slot_gap`).Scan(&unclosed); err != nil || !unclosed {
 		return lsn, err
+	}
+	_, err = q.Exec(ctx, `UPDATE tidemark.slot_gap SET through = tidemark.clock()`)
+	return lsn, err
+}
+
+func createSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
+	if _, err := q.Exec(ctx, `UPDATE tidemark.slot_gap SET through = NULL FROM tidemark.node WHERE side = 'primary'`); err != nil {
+		return 0, err
 	}
 	if err := DropSlot(ctx, q); err != nil {
 		return 0, err
@@ -37,6 +54,12 @@ func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
 		return 0, err
 	}
 	return SlotPosition(ctx, q)
+}
+
+// SlotGap reports whether EnsureSlot has made the slot anew at a time when the server may have committed above a timestamp.
+func SlotGap(ctx context.Context, q Querier, above fleet.Timestamp) (gap bool, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(through > $1, true) FROM tidemark.slot_gap`, int64(above)).Scan(&gap)
+	return gap, err
 }
 
 // DropSlot drops the slot, if there is one.

@@ -46,8 +46,10 @@ type Report struct {
 	FailsAt         fleet.Timestamp `json:"fails_at,omitempty"`
 	FailsFirstThere bool            `json:"fails_first_there,omitempty"`
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
-	Recopy   string    `json:"recopy,omitempty"`
-	Obstacle *Obstacle `json:"obstacle,omitempty"`
+	Recopy string `json:"recopy,omitempty"`
+	// Incomplete, with Following, says that the node may have lost writes which its report lacks.
+	Incomplete bool      `json:"incomplete,omitempty"`
+	Obstacle   *Obstacle `json:"obstacle,omitempty"`
 
 	Revision int64 `json:"-"`
 }
@@ -85,6 +87,27 @@ func (s *Store) Report(ctx context.Context, epoch fleet.Epoch, m Milestone, node
 	}
 	_, err := s.txn(ctx, nil, []clientv3.Op{put(key, r)})
 	return err
+}
+
+// Success reads the report with which a node last reached a milestone. Its Revision is 0 if there is none, and it has an Obstacle
+// if it was withdrawn.
+func (s *Store) Success(ctx context.Context, epoch fleet.Epoch, m Milestone, node fleet.NodeName) (r Report, err error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.reportPrefix(epoch, m) + string(node))})
+	if err != nil {
+		return r, err
+	}
+	r.Revision, err = decodeReply(reply, 0, &r)
+	return r, err
+}
+
+// WithdrawSuccess replaces a node's success by a report with an Obstacle, and gives the revision of that. It is for a node that
+// has gone back, as with an older disk.
+func (s *Store) WithdrawSuccess(ctx context.Context, epoch fleet.Epoch, m Milestone, node fleet.NodeName, r Report) (int64, error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{put(s.reportPrefix(epoch, m)+string(node), r)})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Header.Revision, nil
 }
 
 const obstacleSuffix = "/obstacle"

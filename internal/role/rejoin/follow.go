@@ -3,10 +3,15 @@
 // After a switchover the node is at the base already. After a failover it holds commits beyond the base, which clients
 // may have been told of, so it waits for an operator's consent and then works through these stages:
 //
-//	save    read the log, and store every commit above the base: as a report, and as history
-//	rewind  undo that history, and prove by a scan that the tables are the twin's at the base
-//	start   open the books at the base, from where the ordinary session takes over
-//	recopy  in place of the last two, if the log cannot take the node back
+//	save     read the log, and store every commit above the base: as a report, and as history
+//	rewind   undo that history, and prove by a scan that the tables are the twin's at the base
+//	start    open the books at the base, from where the ordinary session takes over
+//
+// If the log cannot take the node back, one of the next two follows the save, and then the third:
+//
+//	compare  after a lost schema change, which cannot be undone: prove by a scan that the report explains every row
+//	ask      if the report may lack something: wait until an operator accepts that
+//	recopy   give the tables up, so that the twin's are copied
 //
 // If the failover went back to an earlier sync point, the log no longer has all that must be undone: the slot has moved on with
 // the sync points. The save then starts with the history that the twin saved before it went back.
@@ -35,11 +40,13 @@ import (
 
 // The stages, as tidemark.reigns stores them.
 const (
-	stageSave   = "save"
-	stageRewind = "rewind"
-	stageStart  = "start"
-	stageRecopy = "recopy"
-	stageNone   = ""
+	stageSave    = "save"
+	stageRewind  = "rewind"
+	stageStart   = "start"
+	stageCompare = "compare"
+	stageAsk     = "ask"
+	stageRecopy  = "recopy"
+	stageNone    = ""
 )
 
 // Unreported is the code for a node that may hold lost writes that its log does not show. It waits for consent to
@@ -55,6 +62,10 @@ type follower struct {
 	consent store.Rejoin
 	// consents yields each consent that an operator gives.
 	consents <-chan store.Rejoin
+	// outdated is a revision of etcd. A consent from before it was meant for another disk.
+	outdated int64
+	// waiting is told what the node needs from an operator, and then nil.
+	waiting func(error)
 	// refill takes the place of a new copy on a node that has no twin to copy from. See Retract.
 	refill func(context.Context) error
 
@@ -63,19 +74,22 @@ type follower struct {
 }
 
 // Follow returns once the leader of a node of role's standby cluster is ready to apply role's reign. If it has to wait
-// for an operator, it does.
-func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {
+// for an operator, it does, and tells waiting why.
+func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, waiting func(error)) error {
 	state, err := database.ReadState(ctx, conn)
 	if err != nil {
 		return err
 	}
-	stage, _, err := readStage(ctx, conn, role.Reign)
-	if err != nil || state.Side == fleet.Standby && state.Reign == role.Reign && stage == stageNone {
+	at, err := readProgress(ctx, conn, role.Reign)
+	if err != nil || state.Side == fleet.Standby && state.Reign == role.Reign && at.stage == stageNone {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign)}
+	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign), waiting: waiting}
+	if err := f.reviewEarlierRejoin(ctx); err != nil {
+		return err
+	}
 	for {
 		err := reign.Explain(ctx, env, role.Reign, store.Following, f.run(ctx))
 		if !problem.Has(err, Unreported) {
@@ -83,10 +97,29 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role)
 		}
 		// Another scan would find the same.
 		env.Log.Error("cannot rejoin without an operator", "error", problem.Render(err))
-		if err := f.awaitConsent(ctx); err != nil {
+		if err := f.awaitConsent(ctx, err); err != nil {
 			return err
 		}
 	}
+}
+
+// reviewEarlierRejoin deals with a node that has followed this reign before, and has come back with an older disk. If it listed all
+// its lost writes then, this disk holds nothing that has not been given up already, and nobody is asked again. If it did not, this disk
+// may hold what was missing. The node then takes its acknowledgement back, so that "tidemark rejoin" sees that there is work to do.
+func (f *follower) reviewEarlierRejoin(ctx context.Context) error {
+	earlier, err := f.Store.Success(ctx, f.role.Reign, store.Following, f.Server.Node)
+	switch {
+	case err != nil || earlier.Revision == 0:
+	case earlier.Obstacle != nil:
+		f.outdated = earlier.Revision
+	case earlier.Incomplete:
+		f.outdated, err = f.Store.WithdrawSuccess(ctx, f.role.Reign, store.Following, f.Server.Node, store.Report{
+			Server: f.Server.Name, Obstacle: &store.Obstacle{Code: problem.Refused, Fact: "it has come back with another disk, and has to rejoin again"},
+		})
+	default:
+		f.consent = store.Rejoin{Discard: true, Revision: earlier.Revision}
+	}
+	return err
 }
 
 // Acknowledge reports that Follow has returned.
@@ -99,24 +132,40 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 		return err
 	}
 	defer database.Close(conn)
-	_, recopy, err := readStage(ctx, conn, role.Reign)
+	at, err := readProgress(ctx, conn, role.Reign)
 	if err != nil {
 		return err
 	}
-	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node, store.Report{Server: env.Server.Name, Recopy: recopy})
+	return env.Store.Report(ctx, role.Reign, store.Following, env.Server.Node,
+		store.Report{Server: env.Server.Name, Recopy: at.recopy, Incomplete: at.incomplete && role.Diverged})
 }
 
-func readStage(ctx context.Context, q database.Querier, r fleet.Epoch) (stage, recopy string, err error) {
-	err = q.QueryRow(ctx, `SELECT coalesce(todo, ''), coalesce(recopy, '') FROM tidemark.reigns WHERE reign = $1`, int64(r)).Scan(&stage, &recopy)
+// progress is the node's row of tidemark.reigns.
+type progress struct {
+	stage string
+	// recopy says why the node has to be copied again, if it has.
+	recopy string
+	// incomplete says that the node may have lost writes which its report lacks.
+	incomplete bool
+}
+
+// doubt is the progress of a node whose report may lack something. Only an operator can let it go on.
+func doubt(why string) progress { return progress{stage: stageAsk, recopy: why, incomplete: true} }
+
+func readProgress(ctx context.Context, q database.Querier, r fleet.Epoch) (p progress, err error) {
+	err = q.QueryRow(ctx, `SELECT coalesce(todo, ''), coalesce(recopy, ''), incomplete FROM tidemark.reigns WHERE reign = $1`, int64(r)).
+		Scan(&p.stage, &p.recopy, &p.incomplete)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return stageNone, "it has a new disk, so nothing is known of what it held", nil
+		return progress{recopy: "it has a new disk, so nothing is known of what it held", incomplete: true}, nil
 	}
-	return stage, recopy, err
+	return p, err
 }
 
 // awaitConsent waits for one that is newer than the last.
-func (f *follower) awaitConsent(ctx context.Context) error {
-	for known := f.consent.Revision; f.consent.Revision <= known; {
+func (f *follower) awaitConsent(ctx context.Context, why error) error {
+	f.waiting(why)
+	defer f.waiting(nil)
+	for known := max(f.consent.Revision, f.outdated); f.consent.Revision <= known; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -131,7 +180,12 @@ func (f *follower) needConsent(ctx context.Context) error {
 		return nil
 	}
 	f.Log.Warn(`this node may hold writes that the failover lost; it stays fenced until "tidemark rejoin"`, "point", f.role.Origin().Number)
-	return f.awaitConsent(ctx)
+	if f.role.Diverged && f.outdated == 0 {
+		// "tidemark status" knows of this wait from the role record, and knows too whether it is safe to advise a rejoin yet.
+		return f.awaitConsent(ctx, nil)
+	}
+	return f.awaitConsent(ctx, problem.New(problem.Refused, "cannot follow reign %d yet: server %q may hold writes that the primary lacks", f.role.Reign, f.Server.Name).
+		WithHint(`Run "tidemark rejoin".`))
 }
 
 func (f *follower) run(ctx context.Context) error {
@@ -158,21 +212,27 @@ func (f *follower) runStages(ctx context.Context, base base) (err error) {
 	}
 	for {
 		// Read under the term, so it cannot be a stage that another life of this agent has finished since.
-		stage, _, err := readStage(ctx, f.conn, f.role.Reign)
-		if err != nil || stage == stageNone {
+		at, err := readProgress(ctx, f.conn, f.role.Reign)
+		if err != nil || at.stage == stageNone {
 			return err
 		}
-		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", stage)
+		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", at.stage)
 		switch {
-		case stage == stageSave:
-			err = f.save(ctx, base.State)
-		case stage == stageRecopy:
+		case at.stage == stageSave:
+			err = f.save(ctx, base.State, at)
+		case at.stage == stageAsk:
+			err = f.giveUp(ctx, at.recopy)
+		case at.stage == stageRecopy:
 			err = f.recopy(ctx)
 		case base.unknown:
-			err = f.moveTo(ctx, stageRecopy, "it no longer holds the sync point that its twin went on from")
-		case stage == stageRewind:
+			// There is nothing to compare a scan with. But the node led a reign that had no sync point, and for such a reign the
+			// save has checked the slot's exact position.
+			err = f.moveTo(ctx, progress{stage: stageRecopy, recopy: "it no longer holds the sync point that its twin went on from"})
+		case at.stage == stageRewind:
 			err = f.rewind(ctx, base.State)
-		case stage == stageStart:
+		case at.stage == stageCompare:
+			err = f.compare(ctx, base.State)
+		case at.stage == stageStart:
 			err = f.start(ctx, base.State)
 		}
 		if err != nil {
@@ -188,7 +248,7 @@ func (f *follower) start(ctx context.Context, base history.State) error {
 			return err
 		}
 	}
-	return f.endStage(ctx, func(tx pgx.Tx) (string, string, error) { return stageNone, "", history.Start(ctx, tx, f.term, base) })
+	return f.endStage(ctx, func(tx pgx.Tx) (progress, error) { return progress{}, history.Start(ctx, tx, f.term, base) })
 }
 
 func (f *follower) recopy(ctx context.Context) (err error) {
@@ -200,26 +260,27 @@ func (f *follower) recopy(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return f.moveTo(ctx, stageNone, "")
+	return f.moveTo(ctx, progress{})
 }
 
 // endStage runs work in a transaction that holds the term, and records there the stage that work names as the next.
-func (f *follower) endStage(ctx context.Context, work func(pgx.Tx) (next, recopy string, err error)) error {
+func (f *follower) endStage(ctx context.Context, work func(pgx.Tx) (progress, error)) error {
 	return pgx.BeginFunc(ctx, f.conn, func(tx pgx.Tx) error {
 		if err := tx.SendBatch(ctx, f.term.Statements()).Close(); err != nil {
 			return err
 		}
-		next, recopy, err := work(tx)
+		next, err := work(tx)
 		if err == nil {
-			_, err = tx.Exec(ctx, `UPDATE tidemark.reigns SET todo = nullif($2, ''), recopy = coalesce(nullif($3, ''), recopy) WHERE reign = $1`,
-				int64(f.role.Reign), next, recopy)
+			_, err = tx.Exec(ctx, `
+				UPDATE tidemark.reigns SET todo = nullif($2, ''), recopy = coalesce(nullif($3, ''), recopy), incomplete = incomplete OR $4
+				WHERE reign = $1`, int64(f.role.Reign), next.stage, next.recopy, next.incomplete)
 		}
 		return err
 	})
 }
 
-func (f *follower) moveTo(ctx context.Context, next, recopy string) error {
-	return f.endStage(ctx, func(pgx.Tx) (string, string, error) { return next, recopy, nil })
+func (f *follower) moveTo(ctx context.Context, next progress) error {
+	return f.endStage(ctx, func(pgx.Tx) (progress, error) { return next, nil })
 }
 
 // giveUp goes on to a new copy if the operator allows what that destroys, and else says what is at stake.
@@ -228,7 +289,7 @@ func (f *follower) giveUp(ctx context.Context, why string) error {
 		return err
 	}
 	if f.consent.Discard {
-		return f.moveTo(ctx, stageRecopy, why+", so its report may be incomplete")
+		return f.moveTo(ctx, progress{stage: stageRecopy, recopy: why, incomplete: true})
 	}
 	return f.unreported(why)
 }

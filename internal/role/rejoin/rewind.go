@@ -1,10 +1,12 @@
 package rejoin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -35,32 +37,82 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 		err = f.compareDefinitions(ctx, base)
 	}
 	if err == nil {
-		err = f.compareRows(ctx, base)
+		err = f.compareRows(ctx, base.Definitions, base.Sums)
 	}
-	if m, ok := err.(mismatch); ok {
-		return f.giveUp(ctx, string(m))
-	} else if err != nil {
+	return f.judge(ctx, err, progress{stage: stageStart})
+}
+
+// compare is the scan for a node whose saved history cannot be undone. A schema change logs every row that it adds, removes or
+// alters, so if the log has shown everything, each table's checksum is that of the base plus that of the saved history.
+func (f *follower) compare(ctx context.Context, base history.State) error {
+	floor, err := f.undoFloor(ctx)
+	if err != nil {
 		return err
 	}
-	return f.moveTo(ctx, stageStart, "")
+	expected := checksum.Sums{}
+	for id, sum := range base.Sums {
+		expected.Of(id).Add(sum)
+	}
+	var id change.TableID
+	rows, _ := f.conn.Query(ctx, `SELECT table_id, tidemark.pieces(delta) FROM tidemark.history WHERE u > $1 AND table_id <> 0`, int64(floor))
+	if err := database.EachDelta(rows, []any{(*int64)(&id)}, func(delta change.Flow) error { return expected.Of(id).ApplyFlow(delta) }); err != nil {
+		return err
+	}
+	own, err := f.definitions(ctx)
+	if err != nil {
+		return err
+	}
+	for id, sum := range expected {
+		if _, exists := own[id]; !exists && *sum != (checksum.Sum{}) {
+			return f.giveUp(ctx, "its log does not show what became of the rows of a table that it no longer has")
+		}
+	}
+	return f.judge(ctx, f.compareRows(ctx, own, expected), progress{stage: stageRecopy, recopy: "a lost transaction changed the schema"})
+}
+
+// judge ends a stage by the outcome of its scan.
+func (f *follower) judge(ctx context.Context, outcome error, next progress) error {
+	switch m, differs := outcome.(mismatch); {
+	case differs:
+		return f.giveUp(ctx, string(m))
+	case unreadable(outcome):
+		return f.giveUp(ctx, "its tables cannot be read: "+database.ServerError(outcome).Message)
+	case outcome != nil:
+		return outcome
+	}
+	return f.moveTo(ctx, next)
+}
+
+// unreadable reports whether the server has met damage in its files, which another attempt would meet again. These are PostgreSQL's
+// classes of internal and of system errors. An operator who has mended the cause runs the rejoin again, and need discard nothing.
+func unreadable(err error) bool {
+	code := database.ServerError(err).Code
+	return strings.HasPrefix(code, "XX") || strings.HasPrefix(code, "58")
+}
+
+func (f *follower) definitions(ctx context.Context) (map[change.TableID]change.Definition, error) {
+	own := map[change.TableID]change.Definition{}
+	var text []byte
+	rows, _ := f.conn.Query(ctx, `SELECT tidemark.definitions()`)
+	_, err := pgx.ForEachRow(rows, []any{&text}, func() error {
+		d, err := change.ParseDefinition(bytes.Clone(text))
+		own[d.ID] = d
+		return err
+	})
+	return own, err
 }
 
 func (f *follower) compareDefinitions(ctx context.Context, base history.State) error {
+	definitions, err := f.definitions(ctx)
+	if err != nil {
+		return err
+	}
 	missing := maps.Clone(base.Definitions)
-	var text []byte
-	rows, _ := f.conn.Query(ctx, `SELECT tidemark.definitions()`)
-	if _, err := pgx.ForEachRow(rows, []any{&text}, func() error {
-		own, err := change.ParseDefinition(text)
-		if err != nil {
-			return err
-		}
+	for _, own := range definitions {
 		if theirs := missing[own.ID]; theirs.String() != own.String() || !slices.Equal(theirs.Columns, own.Columns) {
 			return mismatch(fmt.Sprintf("%v is not defined as it was at sync point %d", own, f.role.Origin().Number))
 		}
 		delete(missing, own.ID)
-		return nil
-	}); err != nil {
-		return err
 	}
 	for _, d := range missing {
 		return mismatch(fmt.Sprintf("it lacks %v", d))
@@ -68,9 +120,9 @@ func (f *follower) compareDefinitions(ctx context.Context, base history.State) e
 	return nil
 }
 
-func (f *follower) compareRows(ctx context.Context, base history.State) error {
-	tables := make(chan change.Definition, len(base.Definitions))
-	for _, d := range base.Definitions {
+func (f *follower) compareRows(ctx context.Context, definitions map[change.TableID]change.Definition, expected checksum.Sums) error {
+	tables := make(chan change.Definition, len(definitions))
+	for _, d := range definitions {
 		if d.IsTable() {
 			tables <- d
 		}
@@ -91,7 +143,7 @@ func (f *follower) compareRows(ctx context.Context, base history.State) error {
 				if _, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return sum.Apply(delta) }); err != nil {
 					return fmt.Errorf("could not scan %v: %w", d, err)
 				}
-				if theirs := base.Sums[d.ID]; theirs != nil {
+				if theirs := expected[d.ID]; theirs != nil {
 					want = *theirs
 				}
 				if sum != want {

@@ -29,8 +29,8 @@ const (
 
 var errUnread = errors.New("the log cannot be read to its end")
 
-// save stores the lost commits in one transaction.
-func (f *follower) save(ctx context.Context, base history.State) error {
+// save stores the lost commits in one transaction. known is what stepping down has found out.
+func (f *follower) save(ctx context.Context, base history.State, known progress) error {
 	if err := f.needConsent(ctx); err != nil {
 		return err
 	}
@@ -39,43 +39,54 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 		return err
 	}
 	var unread string
-	err = f.endStage(ctx, func(tx pgx.Tx) (next, recopy string, err error) {
+	err = f.endStage(ctx, func(tx pgx.Tx) (next progress, err error) {
 		s := &saver{tx: tx, reign: f.role.Reign, definitions: maps.Clone(base.Definitions), pairs: map[change.TableID][]change.Pair{}}
-		above, complete := f.role.Base.U, true
+		above := f.role.Base.U
+		twinHadAll := true
 		if f.role.Forked() && f.role.Course != fleet.Back {
-			if above, complete, err = f.saveAbandoned(ctx, s); err != nil {
-				return "", "", err
+			if above, twinHadAll, err = f.saveAbandoned(ctx, s); err != nil {
+				return next, err
 			}
 		}
 		s.u = max(above, floor) + 1
-		found, err := f.readLog(ctx, above, func(r *change.Record) error { return s.add(ctx, r) })
+		var unsaved error
+		found, err := f.readLog(ctx, above, func(r *change.Record) error {
+			unsaved = s.add(ctx, r)
+			return unsaved
+		})
 		switch e := database.ServerError(err); {
-		case e.Code == database.BrokenStream:
+		case unsaved != nil:
+			return next, unsaved
+		case e.Code == database.BrokenStream || unreadable(err):
 			unread = e.Message
 		case err != nil:
-			return "", "", err
+			return next, err
 		case !found:
 			unread = "its replication slot is gone"
 		}
-		if unread == "" {
-			if err := s.addRoleChanges(ctx); err != nil {
-				return "", "", err
-			}
+		if unread != "" {
+			return next, errUnread // what was read so far must not be stored twice
 		}
+		if err := s.addRoleChanges(ctx); err != nil {
+			return next, err
+		}
+		skips, err := slotSkips(ctx, tx, above)
 		switch {
-		case unread != "":
-			return "", "", errUnread // what was read so far must not be stored twice
-		case s.schemaChanged && !complete:
-			// Nothing can be undone, and nothing shows that the report is whole. The scan finds the difference, and asks the operator.
-			if err := s.store(ctx); err != nil {
-				return "", "", err
-			}
-			_, err := tx.Exec(ctx, `DELETE FROM tidemark.history WHERE u > $1`, int64(floor))
-			return stageRewind, "", err
+		case err != nil:
+			return next, err
+		case known.incomplete:
+			next = doubt(known.recopy)
+		case !twinHadAll:
+			// A scan could not settle this, since it does not see a function, a privilege, or a row that came and went.
+			next = doubt(fmt.Sprintf("its twin's history does not lead back to sync point %d", f.role.Origin().Number))
+		case skips:
+			next = doubt(fmt.Sprintf("its replication slot was made anew or moved after sync point %d", f.role.Origin().Number))
 		case s.schemaChanged:
-			return stageRecopy, "a lost transaction changed the schema", s.store(ctx)
+			next = progress{stage: stageCompare}
+		default:
+			next = progress{stage: stageRewind}
 		}
-		return stageRewind, "", s.store(ctx)
+		return next, s.store(ctx)
 	})
 	if err == errUnread {
 		return f.giveUp(ctx, unread)
@@ -83,8 +94,22 @@ func (f *follower) save(ctx context.Context, base history.State) error {
 	return err
 }
 
+// slotSkips reports whether the slot is known to have passed commits that may lie above a timestamp.
+func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp) (bool, error) {
+	if gap, err := database.SlotGap(ctx, q, above); err != nil || gap {
+		return gap, err
+	}
+	led, err := lastLed(ctx, q)
+	if err != nil || above > led.baseU {
+		return false, err
+	}
+	// No sync point covers any commit of the node's reign, so the slot must still lie before all of them.
+	slot, err := database.SlotPosition(ctx, q)
+	return slot > led.pin, err
+}
+
 // saveAbandoned stores the published changes that the twin undid. It gives the timestamp above which the log must supply the
-// rest, and whether the twin had all of them. If not, the log may still have them, and the scan will tell.
+// rest, and whether the twin had all of them.
 func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.Timestamp, complete bool, err error) {
 	led, err := lastLed(ctx, s.tx)
 	if err != nil {

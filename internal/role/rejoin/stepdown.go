@@ -25,61 +25,90 @@ func (f *follower) stepDown(ctx context.Context) error {
 	if o.Reign >= f.role.Reign {
 		return problem.New(problem.Superseded, "cannot follow reign %d: server %q is the %s of reign %d", f.role.Reign, f.Server.Name, o.Side, o.Reign)
 	}
-	stage, recopy := stageRecopy, "its disk is from before the last reign"
+	var first progress
 	if o.Side == fleet.Primary {
-		if stage, err = f.silence(ctx, o); err != nil {
-			return err
-		}
-		recopy = ""
-	} else if f.role.Course != fleet.Across {
-		// The last handoff got stuck, so this node may hold a better copy than its twin has been shown to.
-		if err := f.needConsent(ctx); err != nil {
-			return err
-		}
-		reach, err := history.ReachOf(ctx, f.conn, f.role.Origin().U)
-		if err != nil {
-			return err
-		}
-		recopy = "the handoff before this one got stuck"
-		if f.role.Course == fleet.Back && reach.U == f.role.Origin().U {
-			stage, recopy = stageStart, ""
-		}
+		first, err = f.silence(ctx, o)
+	} else {
+		first, err = f.firstStageOfStandby(ctx, o)
+	}
+	if err != nil {
+		return err
 	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
-	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy) VALUES ($1, $2, $3, nullif($4, ''))`,
-		int64(f.role.Reign), int64(f.role.Base.U), stage, recopy)
+	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete) VALUES ($1, $2, $3, nullif($4, ''), $5)`,
+		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete)
 	return f.conn.SendBatch(ctx, statements).Close()
 }
 
+// firstStageOfStandby is for a server that is still the standby of an earlier reign: it never opened, or its disk is from before it did.
+func (f *follower) firstStageOfStandby(ctx context.Context, o lease.Observation) (progress, error) {
+	older, err := f.olderDisk(ctx, o)
+	if err != nil {
+		return progress{}, err
+	}
+	if older != "" && f.role.Diverged {
+		return doubt(older), nil
+	}
+	if f.role.Course == fleet.Across {
+		// A rebuilt etcd does not know whether the node has had a lease since.
+		return progress{stage: stageRecopy, recopy: "its disk is from before the last reign", incomplete: true}, nil
+	}
+	// The last handoff got stuck, so this node may hold a better copy than its twin has been shown to.
+	if err := f.needConsent(ctx); err != nil {
+		return progress{}, err
+	}
+	reach, err := history.ReachOf(ctx, f.conn, f.role.Origin().U)
+	if f.role.Course == fleet.Back && reach.U == f.role.Origin().U {
+		return progress{stage: stageStart}, err
+	}
+	return progress{stage: stageRecopy, recopy: "the handoff before this one got stuck"}, err
+}
+
+// olderDisk says why the server's disk is not the one with which the node last took writes, or is empty if nothing shows that.
+func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, error) {
+	earlier := f.role
+	for earlier.Reign = f.role.Reign - 1; earlier.Reign >= max(o.Reign, 1); earlier.Reign-- {
+		incumbent, err := f.Store.Incumbent(ctx, earlier, f.Server.Cluster, f.Server.Node)
+		switch {
+		case err != nil:
+			return "", err
+		case incumbent.Ceiling != 0 && earlier.Reign > o.Reign:
+			return "its disk is from before the last reign in which it took writes", nil
+		case earlier.Reign == o.Reign && o.Side == fleet.Primary:
+			return lease.Lacks(ctx, f.conn, o, incumbent)
+		}
+	}
+	return "", nil
+}
+
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
-func (f *follower) silence(ctx context.Context, o lease.Observation) (string, error) {
+func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, error) {
 	ended := f.role.Reign - 1
 	if !f.role.Diverged && o.SealedEpoch == ended {
 		if beyond, err := f.committedBeyondBase(ctx); err != nil || !beyond {
-			return stageStart, err
+			return progress{stage: stageStart}, err
 		}
 	}
 	if err := f.needConsent(ctx); err != nil {
-		return "", err
+		return progress{}, err
 	}
-	last := f.role
-	last.Reign = o.Reign
-	incumbent, err := f.Store.Incumbent(ctx, last, f.Server.Cluster, f.Server.Node)
+	older, err := f.olderDisk(ctx, o)
 	if err != nil {
-		return "", err
+		return progress{}, err
 	}
-	lack, err := lease.Lacks(ctx, f.conn, o, incumbent)
-	if err != nil {
-		return "", err
+	if older != "" && !f.consent.Discard {
+		return progress{}, f.unreported(older)
 	}
-	if lack != "" && !f.consent.Discard {
-		return "", f.unreported(lack)
+	// Every node of the old primary is sealed before a switchover ends. So this disk may lack commits below the base, and a scan
+	// would not notice those that changed no row.
+	if older == "" && !f.role.Diverged && o.SealedEpoch != ended && f.consent.Discard {
+		older = "its disk is from before the switchover"
 	}
 	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
 		return f.Store.Leader(ctx, f.Server.Cluster, node)
 	}
-	return stageSave, reign.Await(ctx, func() (drained bool, err error) {
+	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, reign.Await(ctx, func() (drained bool, err error) {
 		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
 		// been told of success, so the report must have them.
 		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), admitted, f.consent.Discard, f.Log); err != nil {

@@ -1,0 +1,23 @@
+# H2: a rejoin listed 1 of 51 lost payments, and wiped the only copy of the rest
+
+2027-01-05
+
+The old primary's slot had been lost and made anew for a copy, so its log no longer showed 50 acknowledged payments. A later transaction changed
+the schema. `rejoin` listed what the log showed, had the node copied again, and exited with 0.
+
+Only the scan after the undo could notice a short log, and a lost schema change skipped both. The scan has a blind spot too: it sees no function,
+no privilege, and no row that came and went.
+
+A rejoin now gives up a node's tables only after these checks, and otherwise waits for `--discard-unreported`:
+
+- `EnsureSlot` notes in `tidemark.slot_gap` when it makes a primary's slot anew. The log must not have such a gap above the sync point.
+- In a reign that had no sync point, the slot must still lie before the reign's first commit.
+- After a lost schema change the scan still runs. Each table's checksum must be that of the sync point plus that of the saved changes.
+
+The slot is not compared with the position of the sync point itself. The twin may have been refilled from the archive, which has no positions,
+and in this very case it had been. So a slot that somebody else has moved or made anew is noticed only if it skipped a change to a row.
+
+When the node asks, it has already stored what its log does show, so the report keeps that. The command says which nodes' reports may be incomplete.
+`TestARejoinDestroysNothingThatItCouldNotList` shows it.
+
+It costs one scan of the node before a copy, one small table, two stages in `tidemark.reigns`, and the field `incomplete` in the command's JSON.
