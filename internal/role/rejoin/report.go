@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"time"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,9 +23,21 @@ type Change struct {
 	Schema    string `json:"schema,omitempty"`
 	Table     string `json:"table,omitempty"`
 	// Before and After give each column's text by its name, or null.
-	Before map[string]*string `json:"before,omitzero"`
-	After  map[string]*string `json:"after,omitzero"`
-	SQL    string             `json:"sql,omitempty"`
+	Before map[string]*Text `json:"before,omitzero"`
+	After  map[string]*Text `json:"after,omitzero"`
+	SQL    string           `json:"sql,omitempty"`
+}
+
+// Text is a column's value as a row image holds it. That is UTF-8, unless the database has no encoding or the value cannot be converted.
+type Text string
+
+// MarshalJSON gives a text that is not UTF-8 as {"hex": "..."}. In a JSON string each stray byte would become U+FFFD, and the report may
+// be the only record of the value.
+func (t Text) MarshalJSON() ([]byte, error) {
+	if utf8.ValidString(string(t)) {
+		return json.Marshal(string(t))
+	}
+	return fmt.Appendf(nil, `{"hex":"%x"}`, string(t)), nil
 }
 
 // describe loses nothing if the definition is unknown or out of date: ids stand in for the names.
@@ -41,15 +54,15 @@ func describe(id change.TableID, d change.Definition, p change.Pair) Change {
 	return c
 }
 
-func columns(d change.Definition, image change.Image) map[string]*string {
+func columns(d change.Definition, image change.Image) map[string]*Text {
 	if image == nil {
 		return nil
 	}
-	values := map[change.ColumnID]*string{}
+	values := map[change.ColumnID]*Text{}
 	for id, text := range image.Columns() {
-		values[id] = new(string(text))
+		values[id] = new(Text(text))
 	}
-	row := make(map[string]*string, len(d.Columns))
+	row := make(map[string]*Text, len(d.Columns))
 	for _, column := range d.Columns {
 		row[column.Name] = values[column.ID]
 		delete(values, column.ID)

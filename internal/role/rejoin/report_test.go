@@ -25,3 +25,13 @@ func TestALostChangeKeepsEveryValue(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReportKeepsBytesThatAreNotUTF8(t *testing.T) {
+	for value, want := range map[string]string{"M\xfcller": `{"hex":"4dfc6c6c6572"}`, "M\xf6ller": `{"hex":"4df66c6c6572"}`, "Müller": `"Müller"`} {
+		image := append(change.Image{1, byte(len(value))}, value...)
+		got, _ := json.Marshal(describe(8, change.Definition{}, change.Pair{New: image}).After["#1"])
+		if string(got) != want {
+			t.Errorf("the report gives %q as %s, not %s", value, got, want)
+		}
+	}
+}
