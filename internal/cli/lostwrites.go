@@ -57,7 +57,7 @@ follow.`,
 			if err != nil {
 				return err
 			}
-			lines, err := saveLostWrites(args[0], func(w io.Writer) (int, error) {
+			lines, err := o.saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
 				for reign := since; err == nil && reign < role.Reign; reign++ {
 					var more int

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -22,11 +24,13 @@ import (
 
 // rejoinResult is the JSON of rejoin.
 type rejoinResult struct {
-	Standby          fleet.ClusterName         `json:"standby"`
-	Point            uint64                    `json:"point"`
-	SyncPoint        fleet.Marker              `json:"sync_point"`
-	LostTransactions int                       `json:"lost_transactions"`
-	Recopied         map[fleet.NodeName]string `json:"recopied,omitempty"` // with the reason
+	Standby          fleet.ClusterName `json:"standby"`
+	Point            uint64            `json:"point"`
+	SyncPoint        fleet.Marker      `json:"sync_point"`
+	LostTransactions int               `json:"lost_transactions"`
+	// LostIn is the epoch that began with the handoff in which they were lost.
+	LostIn   fleet.Epoch               `json:"lost_in_epoch,omitempty"`
+	Recopied map[fleet.NodeName]string `json:"recopied,omitempty"` // with the reason
 	// Incomplete are the nodes that may have lost more than is counted.
 	Incomplete []fleet.NodeName `json:"incomplete,omitempty"`
 	DryRun     bool             `json:"dry_run,omitempty"`
@@ -138,11 +142,21 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	}
 	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)
 
-	nodes, err := admittedNodes(ctx, d, role, role.Standby)
+	loser, lostIn, err := lastLoss(ctx, d, role)
 	if err != nil {
 		return err
 	}
-	result.LostTransactions, err = saveLostWrites(file, func(w io.Writer) (int, error) { return rejoin.WriteReport(ctx, w, nodes, role.Reign) })
+	if lostIn != role.Reign {
+		step("reporting", "the last handoff was a switchover, so this is what %s lost in the failover that began epoch %d", loser, lostIn)
+	}
+	nodes, err := admittedNodes(ctx, d, role, loser)
+	if err != nil {
+		return err
+	}
+	result.LostIn = lostIn
+	result.LostTransactions, err = o.saveLostWrites(file, func(w io.Writer) (int, error) {
+		return rejoin.WriteReport(ctx, w, nodes, lostIn)
+	})
 	if err != nil {
 		return err
 	}
@@ -174,6 +188,32 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	})
 }
 
+// lastLoss gives the cluster whose report is wanted, and the reign at whose start it was made. A switchover normally loses
+// nothing, and the command then goes on giving the report of the last failover, as it did before the operator switched back.
+func lastLoss(ctx context.Context, d *deployment, role fleet.Role) (fleet.ClusterName, fleet.Epoch, error) {
+	if role.Diverged {
+		return role.Standby, role.Reign, nil
+	}
+	nodes, err := admittedNodes(ctx, d, role, role.Standby)
+	if err != nil {
+		return "", 0, err
+	}
+	if lost, err := rejoin.WriteReport(ctx, io.Discard, nodes, role.Reign); err != nil || lost > 0 {
+		return role.Standby, role.Reign, err
+	}
+	handoffs, err := d.store.Handoffs(ctx, 0)
+	for _, h := range slices.Backward(handoffs) {
+		if h.Kind != fleet.Failover || h.Epoch >= role.Reign {
+			continue
+		}
+		if h.To == role.Primary {
+			return role.Standby, h.Epoch + 1, nil
+		}
+		return role.Primary, h.Epoch + 1, nil
+	}
+	return role.Standby, role.Reign, err
+}
+
 // awaitFollowing waits until every node follows, or has answered the consent given at revision asked by wanting more.
 func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.Role, asked int64) (reports store.Reports, err error) {
 	waiting := waitNotice{w: o.commentary()}
@@ -202,7 +242,7 @@ func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.
 }
 
 // saveLostWrites counts them, and writes them to a file if one is named. The file appears only when it is whole.
-func saveLostWrites(file string, write func(io.Writer) (int, error)) (int, error) {
+func (o *options) saveLostWrites(file string, write func(io.Writer) (int, error)) (int, error) {
 	if file == "" {
 		return write(io.Discard)
 	}
@@ -215,6 +255,13 @@ func saveLostWrites(file string, write func(io.Writer) (int, error)) (int, error
 	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
 		return 0, err
 	}
+	aside, err := setAside(file, partial.Name())
+	if err != nil {
+		return 0, problem.New(problem.BadConfig, "cannot keep what %s holds now: %w", file, err).WithHint("Run this again with another file. The nodes keep the report.")
+	}
+	if aside != "" {
+		fmt.Fprintf(o.commentary(), "%s held another report, which is now %s.\n", file, aside)
+	}
 	return count, os.Rename(partial.Name(), file)
 }
 
@@ -225,4 +272,37 @@ func admittedNodes(ctx context.Context, d *deployment, role fleet.Role, name fle
 		nodes = append(nodes, cluster.Node(node))
 	}
 	return nodes, err
+}
+
+// setAside gives a file a new name, unless it is empty or equal to the one that will replace it. It may be the only copy of an earlier
+// report: that of another failover, or of a node that has lost its disk since.
+func setAside(file, replacement string) (aside string, err error) {
+	info, err := os.Stat(file)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (info.Size() == 0 || !info.Mode().IsRegular()) {
+		return "", nil
+	}
+	held, err := digestOfFile(file)
+	if err != nil {
+		return "", err
+	}
+	if next, err := digestOfFile(replacement); err != nil || next == held {
+		return "", err
+	}
+	for number := 1; ; number++ {
+		aside = fmt.Sprintf("%s.%d", file, number)
+		if _, err := os.Lstat(aside); err != nil {
+			return aside, os.Rename(file, aside)
+		}
+	}
+}
+
+func digestOfFile(name string) (string, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, file)
+	return string(hash.Sum(nil)), err
 }

@@ -174,3 +174,35 @@ func (o operator) awaitArchived(point uint64) {
 		return err == nil
 	})
 }
+
+func TestARepeatedRejoinKeepsItsReport(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	o.run("east", 0, "CREATE TABLE public.payments (note text)")
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "agent:east"))
+	pgtest.Eventually(t, "east takes a write", func() bool {
+		return trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "INSERT INTO public.payments VALUES ('lost payment')") == nil
+	})
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.must("failover --yes --to west --accept-loss --deadline " + trial.Patience.String())
+	pgtest.Must(t, o.Start(ctx, "east"))
+
+	report := filepath.Join(t.TempDir(), "lost.jsonl")
+	expect := func(file, words string) {
+		t.Helper()
+		if text, err := os.ReadFile(file); err != nil || !strings.Contains(string(text), words) {
+			t.Fatalf("%s lacks %q: %q, %v", file, words, text, err)
+		}
+	}
+	pgtest.Must(t, os.WriteFile(report, []byte("the report of an earlier failover"), 0o600))
+	o.must("rejoin --yes --lost-writes " + report)
+	expect(report, "lost payment")
+	o.switchOver("east")
+	o.must("rejoin --yes --lost-writes " + report)
+	expect(report, "lost payment")
+	expect(report+".1", "an earlier failover")
+	if _, err := os.Stat(report + ".2"); err == nil {
+		t.Fatal("the second report differs from the first")
+	}
+}
