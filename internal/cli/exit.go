@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -35,7 +36,7 @@ func exitCode(code problem.Code) int {
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
-	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, rejoin.Unreported:
+	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, rejoin.Unreported, seed.LocalData:
 		return 4
 	case problem.Forbidden:
 		return 5

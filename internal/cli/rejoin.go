@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -223,6 +224,11 @@ func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.
 			r := reports[node]
 			return r.Obstacle != nil && r.Obstacle.Code == rejoin.Unreported && r.Revision > asked
 		})
+		for _, node := range missing {
+			if r := reports[node]; r.Obstacle != nil && r.Obstacle.Code == seed.LocalData && r.Revision > asked {
+				return nil, problem.New(seed.LocalData, "cannot rejoin %s: %s", node, r.Obstacle.Fact).WithDetail("%s", r.Obstacle.Detail).WithHint("%s", r.Obstacle.Hint)
+			}
+		}
 		if len(missing) == 0 {
 			return reports, nil
 		} else if len(working) == 0 {

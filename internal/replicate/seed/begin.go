@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -39,7 +40,7 @@ func (c *copier) mayCopy(ctx context.Context, s state) error {
 			WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
 			WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
 	}
-	return nil
+	return RequireNoLocalData(ctx, c.Conn)
 }
 
 // begin drops the replicated schemas, and stores the plan of a new copy.
@@ -91,18 +92,9 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 // dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, because one
 // transaction can hold only so many locks.
 func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
-	rows, _ := c.Conn.Query(ctx, dropStatements)
-	script, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	script, err := dropScript(ctx, c.Conn, wantPublic)
 	if err != nil {
 		return err
-	}
-	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
-	if wantPublic {
-		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
-			CREATE SCHEMA public AUTHORIZATION pg_database_owner;
-			GRANT USAGE ON SCHEMA public TO PUBLIC;
-			COMMENT ON SCHEMA public IS 'standard public schema';
-		END IF; END $$`)
 	}
 	for _, sql := range script {
 		if err := holding(ctx, c.workers[0], c.Term, func(tx pgx.Tx) error {
@@ -115,6 +107,27 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 	return nil
 }
 
+// dropScript gives the statements of dropSchemas, unless they would destroy local data.
+func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]string, error) {
+	if err := RequireNoLocalData(ctx, q); err != nil {
+		return nil, err
+	}
+	rows, _ := q.Query(ctx, dropStatements)
+	script, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return nil, err
+	}
+	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
+	if wantPublic {
+		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
+			CREATE SCHEMA public AUTHORIZATION pg_database_owner;
+			GRANT USAGE ON SCHEMA public TO PUBLIC;
+			COMMENT ON SCHEMA public IS 'standard public schema';
+		END IF; END $$`)
+	}
+	return script, nil
+}
+
 // dropStatements drop the replicated schemas, and then the replicated objects that are in no schema. One that stayed could be
 // out of date, or be something that the primary has since dropped, such as a user mapping. What initdb made has OIDs below 16384.
 const dropStatements = `
@@ -125,18 +138,21 @@ const dropStatements = `
 		SELECT 2, format('DROP EXTENSION IF EXISTS %I CASCADE', extname) FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace
 		WHERE e.oid >= 16384 AND NOT ` + LocalExtension + `
 		UNION ALL
-		SELECT 3, format('DROP %s IF EXISTS %s CASCADE', word, name) FROM (
-			SELECT tableoid, oid, 'EVENT TRIGGER', quote_ident(evtname) FROM pg_event_trigger
-			UNION ALL SELECT tableoid, oid, 'SERVER', quote_ident(srvname) FROM pg_foreign_server
-			UNION ALL SELECT tableoid, oid, 'FOREIGN DATA WRAPPER', quote_ident(fdwname) FROM pg_foreign_data_wrapper
-			UNION ALL SELECT tableoid, oid, 'LANGUAGE', quote_ident(lanname) FROM pg_language
-			UNION ALL SELECT tableoid, oid, 'ACCESS METHOD', quote_ident(amname) FROM pg_am
-			UNION ALL SELECT tableoid, oid, 'TRANSFORM', format('FOR %s LANGUAGE %I', trftype::regtype, (SELECT lanname FROM pg_language WHERE oid = trflang))
-			          FROM pg_transform
-			UNION ALL SELECT tableoid, oid, 'CAST', format('(%s AS %s)', castsource::regtype, casttarget::regtype) FROM pg_cast
-		) objects (class, object, word, name)
-		WHERE object >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = object AND deptype IN ('e', 'i'))
+		SELECT 3, format('DROP %s IF EXISTS %s CASCADE', word, name) FROM (` + objectsInNoSchema + `) o
 	) statements (rank, statement) ORDER BY rank`
+
+const objectsInNoSchema = `
+	SELECT * FROM (
+		SELECT tableoid, oid, 'EVENT TRIGGER', quote_ident(evtname) FROM pg_event_trigger
+		UNION ALL SELECT tableoid, oid, 'SERVER', quote_ident(srvname) FROM pg_foreign_server
+		UNION ALL SELECT tableoid, oid, 'FOREIGN DATA WRAPPER', quote_ident(fdwname) FROM pg_foreign_data_wrapper
+		UNION ALL SELECT tableoid, oid, 'LANGUAGE', quote_ident(lanname) FROM pg_language
+		UNION ALL SELECT tableoid, oid, 'ACCESS METHOD', quote_ident(amname) FROM pg_am
+		UNION ALL SELECT tableoid, oid, 'TRANSFORM', format('FOR %s LANGUAGE %I', trftype::regtype, (SELECT lanname FROM pg_language WHERE oid = trflang))
+		          FROM pg_transform
+		UNION ALL SELECT tableoid, oid, 'CAST', format('(%s AS %s)', castsource::regtype, casttarget::regtype) FROM pg_cast
+	) objects (class, object, word, name)
+	WHERE object >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = class AND objid = object AND deptype IN ('e', 'i'))`
 
 // resetDefaultPrivileges removes those that hold in every schema. They would be given to each table that the copy
 // creates, even if the primary's is older than they are.

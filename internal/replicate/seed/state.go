@@ -65,6 +65,10 @@ func holding(ctx context.Context, conn *pgx.Conn, term history.Term, work func(p
 // The markers stay, though none of them can be read here any more. etcd keeps only the newest, so the node may have the
 // last copy of the rest.
 func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
+	// Asked here too, so that a node which cannot be copied keeps its books.
+	if err := RequireNoLocalData(ctx, conn); err != nil {
+		return err
+	}
 	// A prepared batch would keep its locks for ever. With no batch below, Settle rolls it back and undoes nothing.
 	if _, _, err := history.Settle(ctx, conn, term, math.MinInt64); err != nil {
 		return err
