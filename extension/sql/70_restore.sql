@@ -19,3 +19,15 @@ CREATE TABLE tidemark.restore_loads (number bigint PRIMARY KEY);
 CREATE FUNCTION tidemark.load_unchecked(term bigint, u bigint, step int, table_ids bigint[], deltas bytea[]) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_load_unchecked';
 REVOKE ALL ON FUNCTION tidemark.load_unchecked FROM PUBLIC;
+
+-- The archive has no secrets. So a refill keeps here those that the node had, from before it drops anything until it has ended.
+CREATE TABLE tidemark.kept_passwords (
+    role     name PRIMARY KEY,
+    password text,
+    current  boolean NOT NULL -- false if the node had fallen behind, and may have missed a change to it
+);
+CREATE TABLE tidemark.kept_mappings (mapping text PRIMARY KEY, options text[]);
+
+-- The roles for which a refill had no password that is known to be current, with the one that it left them. For as long as that
+-- has not been changed, a copy does not let it replace the twin's, which may be the only right one.
+CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text);

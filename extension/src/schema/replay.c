@@ -33,6 +33,9 @@
 
 PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 
+/* Does the change that is being replayed come from the archive?  See restoring.c. */
+static bool restoring = false;
+
 pg_noreturn static void
 malformed(const char *name)
 {
@@ -177,6 +180,22 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	return statement->created;
 }
 
+/* Gives the addresses of what it created. */
+static List *
+run_adapted(JsonbContainer *record, Node *tree, const char *sql)
+{
+	List	   *created = NIL;
+	ListCell   *cell;
+
+	if (restoring)
+		tree = tm_keep_passwords(tree);
+	if (tree == NULL)
+		return NIL;
+	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
+		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	return created;
+}
+
 /* Gives the addresses of what it created.  With "purge", it first drops dead rows. */
 static List *
 run_as_role(JsonbContainer *record, bool purge)
@@ -191,7 +210,6 @@ run_as_role(JsonbContainer *record, bool purge)
 	List	   *parsed;
 	Node	   *tree;
 	int			gate;
-	ListCell   *cell;
 
 	take_session_user(record);
 	gate = tm_gate_enter(role);
@@ -209,8 +227,7 @@ run_as_role(JsonbContainer *record, bool purge)
 	{
 		if (purge)
 			tm_purge_dead_rows(tree);
-		foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
-			created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+		created = run_adapted(record, tree, sql);
 	}
 	PG_FINALLY();
 	{
@@ -399,6 +416,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
 		ereport(ERROR, (errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED), errmsg("only u may be NULL")));
 	tm_hold_term(PG_GETARG_INT64(0));
+	restoring = PG_ARGISNULL(1);
 	bytes = PG_GETARG_BYTEA_PP(3);
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));

@@ -17,6 +17,7 @@
  * record.c		writes a change as JSON, and logs it
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
+ * restoring.c	and in a restore
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
  * retyped.c	lets a batch store values of a type that it has changed
@@ -172,6 +173,9 @@ extern void tm_load_script_rows(int64 id, const char *base64);
 extern char *tm_extension_version(const char *name);
 extern void tm_adopt_extension_version(const char *name, const char *version);
 extern char *tm_swap_default_search_path(const char *path);
+
+/* restoring.c */
+extern Node *tm_keep_passwords(Node *tree);
 
 /* tablespaces.c */
 extern const char *tm_default_tablespace(const char *name);

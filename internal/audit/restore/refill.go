@@ -43,10 +43,15 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		if err := Prove(ctx, a, it); err != nil {
 			return err
 		}
+		statements := n.term.Statements()
+		seed.QueueKeepSecrets(statements, role.Origin().U)
+		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
 		if err := seed.Reset(ctx, conn, n.term); err != nil {
 			return err
 		}
-		statements := n.term.Statements()
+		statements = n.term.Statements()
 		n.queueRecord(statements, "", int64(cfg.Agent.MemoryMiB)<<20/2)
 		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
@@ -69,6 +74,11 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 			return err
 		}
 		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{role.Origin()}); err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		seed.QueueReturnSecrets(statements)
+		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
 		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)

@@ -72,6 +72,9 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 		if err := c.copyRoles(ctx, tx, plan.Schema.Roles); err != nil {
 			return err
 		}
+		if _, err := tx.Exec(ctx, forgetSecrets); err != nil {
+			return err
+		}
 		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {
 			return err
 		}

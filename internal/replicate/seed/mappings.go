@@ -7,8 +7,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// secretOption matches the names of the options that a standby's history leaves out too, in extension/sql/35_foreign.sql.
-var secretOption = regexp.MustCompile(`(?i)pass|pwd|secret|token|credential`)
+// secretNames matches the names of the options that a standby's history leaves out too, in extension/sql/35_foreign.sql.
+const secretNames = `pass|pwd|secret|token|credential`
+
+var secretOption = regexp.MustCompile(`(?i)` + secretNames)
 
 // RemoveMappingSecrets takes passwords and the like out of the steps that create user mappings, for a schema that is
 // kept where auditors can read it.

@@ -16,7 +16,8 @@ import (
 const readRoles = `
 	SELECT jsonb_build_object(
 		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
-		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'))
+		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'),
+		                                            'doubtful', ` + doubtfulPassword + `)
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
@@ -48,14 +49,15 @@ const keptRoles = `
 
 // roleStatements turns the JSON in $1 into statements that first take away all that the roles here have, apart from the
 // kept ones in $2, and then give them what the primary's have. A role that comes with no word on its password, as in the
-// archive, keeps the one that it has.
+// archive, keeps the one that it has. So does one whose password the primary could not get back in a refill.
 //
 // A role that the primary lacks is dropped. If it owns something that is local to this server it cannot be, and is left
 // with no way to log in, no members and no attributes.
 const roleStatements = `
 	WITH wanted AS (
 		SELECT r.*, role ->> 'comment' AS comment, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
-		       CASE WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
+		       CASE WHEN role -> 'doubtful' = 'true' AND role ? 'rolpassword' THEN coalesce(l.rolpassword, r.rolpassword)
+		            WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
 		FROM jsonb_array_elements($1::jsonb -> 'roles') role CROSS JOIN jsonb_populate_record(NULL::pg_authid, role) r
 		LEFT JOIN pg_authid l USING (rolname)
 		WHERE rolname <> ALL ($2::text[])
