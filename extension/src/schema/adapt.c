@@ -254,8 +254,8 @@ drop_roles(DropRoleStmt *drop)
 	return lappend(statements, drop);
 }
 
-static bool
-family_has_rows(Oid relid)
+bool
+tm_family_has_rows(Oid relid)
 {
 	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
 	bool		found = false;
@@ -291,7 +291,7 @@ forget_conversions(AlterTableStmt *alter, Oid relid)
 		AlterTableCmd *command = lfirst(cell);
 		ColumnDef  *column = (ColumnDef *) command->def;
 
-		if (command->subtype == AT_AlterColumnType && column->raw_default != NULL && !family_has_rows(relid))
+		if (command->subtype == AT_AlterColumnType && column->raw_default != NULL && !tm_family_has_rows(relid))
 		{
 			column->raw_default = (Node *) makeNode(A_Const);
 			((A_Const *) column->raw_default)->isnull = true;

@@ -185,14 +185,20 @@ static List *
 run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 {
 	List	   *created = NIL;
+	Node	   *defaults = NULL;
 	ListCell   *cell;
 
 	if (restoring)
+	{
+		defaults = tm_postpone_defaults(tree);
 		tree = tm_keep_passwords(tree);
+	}
 	if (tree == NULL)
 		return NIL;
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	if (defaults != NULL)
+		(void) run_tree(defaults, sql, NULL);
 	return created;
 }
 

@@ -8,6 +8,12 @@
  */
 #include "postgres.h"
 
+#include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
+#include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
+#include "utils/lsyscache.h"
+
 #include "schema/schema.h"
 
 /* History has PASSWORD NULL in place of every password, which would erase the one that the role has here. */
@@ -38,4 +44,130 @@ tm_keep_passwords(Node *tree)
 			return NULL;
 	}
 	return tree;
+}
+
+/* Has the statement a DROP COLUMN, or a SET DEFAULT, for this column? */
+static bool
+has_command(AlterTableStmt *alter, AlterTableType type, const char *column)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype == type && strcmp(command->name, column) == 0 && (type != AT_ColumnDefault || command->def != NULL))
+			return true;
+	}
+	return false;
+}
+
+/* Does the column go to the table and to all that inherit from it?  A child that has one of that name keeps its own default. */
+static bool
+is_new_everywhere(AlterTableStmt *alter, Oid relid, const char *column)
+{
+	bool		replaced = has_command(alter, AT_DropColumn, column);
+	ListCell   *cell;
+
+	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
+		if (get_attnum(lfirst_oid(cell), column) != InvalidAttrNumber && !(replaced && lfirst_oid(cell) == relid))
+			return false;
+	return true;
+}
+
+/* Does an earlier command add a column of this name, so that this one is passed over? */
+static bool
+is_added_twice(AlterTableStmt *alter, ColumnDef *column)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype == AT_AddColumn && strcmp(((ColumnDef *) command->def)->colname, column->colname) == 0)
+			return command->def != (Node *) column;
+	}
+	return false;
+}
+
+/*
+ * Gives the new column DEFAULT NULL, and returns the command that puts its real
+ * default in place.  That is DROP DEFAULT if the default is its domain's.
+ * Returns NULL, and changes nothing, if it has none.
+ */
+static AlterTableCmd *
+take_default(ColumnDef *column)
+{
+	AlterTableCmd *later = makeNode(AlterTableCmd);
+	A_Const    *null = makeNode(A_Const);
+	Constraint *clause = NULL;
+	ListCell   *cell;
+
+	foreach(cell, column->constraints)
+	{
+		Constraint *constraint = lfirst(cell);
+
+		if (constraint->contype == CONSTR_GENERATED || constraint->contype == CONSTR_IDENTITY)
+			return NULL;
+		if (constraint->contype == CONSTR_DEFAULT)
+			clause = constraint;
+	}
+	if (clause == NULL)
+	{
+		Oid			type = LookupTypeNameOid(NULL, column->typeName, true);
+
+		if (!OidIsValid(type) || get_typdefault(type) == NULL)
+			return NULL;
+		clause = makeNode(Constraint);
+		clause->contype = CONSTR_DEFAULT;
+		clause->location = -1;
+		column->constraints = lappend(column->constraints, clause);
+	}
+	later->subtype = AT_ColumnDefault;
+	later->name = column->colname;
+	later->def = clause->raw_expr;
+	null->isnull = true;
+	null->location = -1;
+	clause->raw_expr = (Node *) null;
+	return later;
+}
+
+/*
+ * ADD COLUMN evaluates the default once, for the rows that the table has, even
+ * if it has none.  A default that looks something up would fail on the empty
+ * tables.  SET DEFAULT evaluates nothing.  So this takes the defaults out of the
+ * statement, and gives a second one that sets them, or NULL.
+ */
+Node *
+tm_postpone_defaults(Node *tree)
+{
+	AlterTableStmt *alter = (AlterTableStmt *) tree;
+	AlterTableStmt *second;
+	Oid			relid;
+	ListCell   *cell;
+
+	if (!IsA(tree, AlterTableStmt) || alter->objtype != OBJECT_TABLE || !tm_has_subcommand(tree, AT_AddColumn))
+		return NULL;
+	/* An extension's script may have filled it. */
+	relid = RangeVarGetRelid(alter->relation, NoLock, true);
+	if (!OidIsValid(relid) || tm_family_has_rows(relid))
+		return NULL;
+
+	second = makeNode(AlterTableStmt);
+	second->relation = copyObject(alter->relation);
+	second->objtype = OBJECT_TABLE;
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		ColumnDef  *column = (ColumnDef *) command->def;
+		AlterTableCmd *later;
+
+		if (command->subtype != AT_AddColumn || !is_new_everywhere(alter, relid, column->colname) || is_added_twice(alter, column))
+			continue;
+		later = take_default(column);
+		if (later != NULL && !has_command(alter, AT_ColumnDefault, column->colname))
+			second->cmds = lappend(second->cmds, later);
+	}
+	return second->cmds != NIL ? (Node *) second : NULL;
 }

@@ -176,6 +176,7 @@ extern char *tm_swap_default_search_path(const char *path);
 
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree);
+extern Node *tm_postpone_defaults(Node *tree);
 
 /* tablespaces.c */
 extern const char *tm_default_tablespace(const char *name);
@@ -203,6 +204,7 @@ extern void tm_log_change(TmChange *change);
 extern List *tm_adapt_statement(Node *tree, const char *bound);
 extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_trust_foreign_keys(Node *tree);
+extern bool tm_family_has_rows(Oid relid);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
 

@@ -194,12 +194,8 @@ func (n *node) createSchema(ctx context.Context) error {
 		return err
 	}
 	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
-		statements := &pgx.Batch{}
-		statements.Queue(`SELECT tidemark.apply_schema_change($1, NULL, NULL, $2)`, int64(n.term), n.SchemaChanges[i])
-		statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
-		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-			s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
-			return fmt.Errorf("could not replay %q: %w", s.SQL, err)
+		if err := n.replay(ctx, conn, i); err != nil {
+			return err
 		}
 		n.report(func(p *Progress) { p.Done, p.Total = int64(i+1), int64(len(n.SchemaChanges)) })
 	}
@@ -207,6 +203,18 @@ func (n *node) createSchema(ctx context.Context) error {
 		return nil
 	}
 	return n.dropOtherShards(ctx, conn)
+}
+
+// replay runs one of the itinerary's schema changes, and notes that it has.
+func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
+	statements := &pgx.Batch{}
+	statements.Queue(`SELECT tidemark.apply_schema_change($1, NULL, NULL, $2)`, int64(n.term), n.SchemaChanges[i])
+	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
+	if err := q.SendBatch(ctx, statements).Close(); err != nil {
+		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
+		return fmt.Errorf("could not replay %q: %w", s.SQL, err)
+	}
+	return nil
 }
 
 // dropOtherShards leaves no empty tables that could pass for the truth. They were needed only because a schema change may

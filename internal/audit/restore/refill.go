@@ -2,8 +2,10 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,7 +21,7 @@ import (
 
 // Refill restores the origin of a reign into a node of the new primary that lacks it, and opens the node's books there.
 // The node can then be promoted like the others. It gives up what the node has only once the archive's rows have been
-// found to add up, and it goes on where it stopped after an error.
+// found to add up and its schema has been built here once. It goes on where it stopped after an error.
 func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, role fleet.Role, log *slog.Logger) error {
 	a, it, err := Reach(ctx, cfg, server.Node, role.Origin())
 	if err != nil {
@@ -41,6 +43,13 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	}
 	if n.stage == StageDone || !n.continues(n.record, "") {
 		if err := Prove(ctx, a, it); err != nil {
+			return err
+		}
+		// A prepared batch would keep the rehearsal waiting. It is not the origin's, or the node would need no refill.
+		if _, _, err := history.Settle(ctx, conn, n.term, math.MinInt64); err != nil {
+			return err
+		}
+		if err := Rehearse(ctx, it, server, n.term, log); err != nil {
 			return err
 		}
 		statements := n.term.Statements()
@@ -84,6 +93,22 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)
 		return err
 	})
+}
+
+// Rehearse builds an itinerary's schema on a standby's server, and takes all of it back. The server's tables may be given up on its word.
+func Rehearse(ctx context.Context, it *archive.Itinerary, server config.Server, term history.Term, log *slog.Logger) error {
+	n := &node{Itinerary: it, server: server, term: term}
+	err := seed.Rehearse(ctx, n.seedEnv(), it.Manifest.Schema, func(q database.Querier) (err error) {
+		for i := 0; err == nil && i < len(it.SchemaChanges); i++ {
+			err = n.replay(ctx, q, i)
+		}
+		return err
+	})
+	if errors.Is(err, seed.ErrInconclusive) {
+		log.Warn("could not show beforehand that the archive's schema can be built", "error", err)
+		return nil
+	}
+	return err
 }
 
 // refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.

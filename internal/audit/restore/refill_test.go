@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -59,5 +60,55 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 		if got := ask[string](s, server, secrets); got != want[node] {
 			t.Errorf("after the rejoin %s has\n%s, not\n%s", server.Name, got, want[node])
 		}
+	}
+}
+
+const currencyLookup = `
+	CREATE TABLE public.settings (currency text); INSERT INTO public.settings VALUES ('EUR');
+	CREATE FUNCTION public.currency() RETURNS text STABLE LANGUAGE plpgsql AS $$
+	DECLARE found text; BEGIN SELECT currency INTO STRICT found FROM public.settings; RETURN found; END $$`
+
+func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T) {
+	s := startSite(t, rig.Options{}, currencyLookup)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	s.write(`CREATE TABLE public.payments (id int, old text) PARTITION BY LIST (id)`, `CREATE TABLE public.payments_1 PARTITION OF public.payments DEFAULT`,
+		`CREATE TABLE public.fees (id int, replaced text)`, `INSERT INTO public.payments VALUES (1)`, `INSERT INTO public.fees VALUES (1)`,
+		`CREATE DOMAIN public.code AS text DEFAULT public.currency()`,
+		`ALTER TABLE public.payments ADD a text NOT NULL DEFAULT public.currency(), ADD b public.code, ADD c text DEFAULT public.currency(),
+			ALTER c SET DEFAULT 'USD', ADD IF NOT EXISTS old text DEFAULT public.currency(), ADD d serial`,
+		`ALTER TABLE public.fees DROP replaced, ADD replaced text DEFAULT public.currency() CHECK (replaced <> '')`)
+	const described = `
+		SELECT (SELECT string_agg(concat_ws(' ', table_name, column_name, column_default, is_nullable), ', ' ORDER BY table_name, column_name)
+		        FROM information_schema.columns WHERE table_schema = 'public' AND table_name ~ '^(payments|fees)')
+		       || (SELECT max(p::text) FROM public.payments p) || (SELECT max(f::text) FROM public.fees f)`
+	want := ask[string](s, s.Leaders("east")[0], described)
+	s.restore(s.archived())
+	if got := ask[string](s, s.target(), described); got != want {
+		t.Fatalf("the restore has\n%s, not\n%s", got, want)
+	}
+
+	t.Log("a statement names a collation that the standby has lost since, so the archive cannot refill it")
+	for _, cluster := range []string{"east", "west"} {
+		pgtest.Must(t, trial.Exec(t.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, `CREATE COLLATION pg_catalog.passing FROM "C"`))
+	}
+	s.write(`ALTER TABLE public.fees ADD note text COLLATE passing`, `ALTER TABLE public.fees DROP note`)
+	point := s.archived()
+	s.write(`DROP TABLE public.payments`)
+	s.archived()
+	west := s.Leaders("west")[0]
+	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `DROP COLLATION pg_catalog.passing`))
+	pgtest.Eventually(t, "the failover names the statement", func() bool {
+		_, said := s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
+		return strings.Contains(said, "could not replay")
+	})
+	if ask[int64](s, west, `SELECT count(*) FROM public.fees`) != 1 || ask[int64](s, west, `SELECT count(*) FROM tidemark.batches`) == 0 {
+		t.Fatal("the node has given up its rows or its books")
+	}
+
+	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `CREATE COLLATION pg_catalog.passing FROM "C"`))
+	s.run(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	if got := ask[string](s, west, described); got != want {
+		t.Fatalf("the new primary has\n%s, not\n%s", got, want)
 	}
 }

@@ -1,0 +1,16 @@
+# A2b: a failover emptied a node, and then could not build its schema from the archive
+
+2027-01-05
+
+A failover to an earlier sync point refilled a node from the archive. It proved the archive's rows, dropped the node's tables and history, and then
+failed at a schema change (A2). The node had nothing left, and no side took writes (also D40).
+
+Before it drops anything, a refill now runs the drop, the base's schema and every schema change in one transaction, and rolls that back
+(`seed.Rehearse`). If that fails the node keeps its tables and its books, stays fenced, and names the statement. Both ways out of a stuck failover
+remain. `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild` shows it.
+
+The cost: a refill builds its empty schema twice, and readers of the node wait meanwhile.
+
+The rehearsal loads no rows, so it does not notice a row or an index that cannot be stored. It gives no verdict, and the refill goes ahead with a
+warning, if the schema has more objects than one transaction can lock, or if an extension's script fails outside a session of its own. Refusing then
+would leave large nodes with no way back to an earlier point.
