@@ -7,11 +7,15 @@ import (
 	"context"
 	"io"
 	"net/url"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes.
+//
+// Every call, and every read of an object, returns once its context has ended or the store has stalled for stallTimeout. A Put or a Delete
+// that fails so may still take effect later.
 type Bucket interface {
 	// Put stores an object, unless the key has one already. That is no error.
 	Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error
@@ -30,14 +34,16 @@ type Entry struct {
 }
 
 // Open understands file:///path and s3://bucket/prefix. It does no I/O.
-func Open(address string) (Bucket, error) {
+func Open(address string) (Bucket, error) { return open(address, stallTimeout) }
+
+func open(address string, timeout time.Duration) (Bucket, error) {
 	u, err := url.Parse(address)
 	switch {
 	case err != nil || u.User != nil:
 	case u.Scheme == "file" && u.Host == "" && u.Path != "":
-		return folder(u.Path), nil
+		return folder{u.Path, timeout}, nil
 	case u.Scheme == "s3" && u.Host != "":
-		return openS3(u)
+		return openS3(u, timeout)
 	}
 	return nil, badURL()
 }

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -18,15 +19,54 @@ const (
 	// a writer that died.
 	unfinished     = ".unfinished-"
 	abandonedAfter = time.Hour
+	// maxRead is the most that one call reads, so that a slow file server shows progress.
+	maxRead = 1 << 20
 )
 
 // folder is a bucket in a file system. It never creates its root: if that is missing, so is a mount, and the archive
 // must not grow on the disk beneath.
-type folder string
+//
+// Its methods make their calls to the file system through detach, since the folder may be on a file server.
+type folder struct {
+	root    string
+	timeout time.Duration
+}
 
-func (f folder) path(key string) string { return filepath.Join(string(f), filepath.FromSlash(key)) }
+func (f folder) path(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
-func (f folder) Put(_ context.Context, key string, content io.ReadSeeker, _ int64) error {
+func (f folder) Put(ctx context.Context, key string, content io.ReadSeeker, _ int64) error {
+	dog := watch(ctx, f.timeout)
+	defer dog.stop()
+	lent := &loan{content: content, dog: dog}
+	defer lent.end()
+	_, err := detach(dog.ctx, func() (any, error) { return nil, f.put(key, lent) }, nil)
+	return err
+}
+
+// loan lets a call that may be abandoned read the caller's content, but only until Put returns.
+type loan struct {
+	mu      sync.Mutex
+	content io.Reader
+	dog     *watchdog
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.content == nil {
+		return 0, fs.ErrClosed
+	}
+	l.dog.progress()
+	return l.content.Read(p)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.content = nil
+}
+
+func (f folder) put(key string, content io.Reader) error {
 	dir := path.Dir(key)
 	if err := f.makeFolder(dir); err != nil {
 		return err
@@ -69,20 +109,53 @@ func (f folder) sync(dir string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-func (f folder) Get(_ context.Context, key string) (io.ReadCloser, error) {
-	return os.Open(f.path(key))
+func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	dog := watch(ctx, f.timeout)
+	file, err := detach(dog.ctx, func() (*os.File, error) { return os.Open(f.path(key)) }, func(late *os.File) { late.Close() })
+	return dog.object(&detachedFile{ctx: dog.ctx, file: file}, err)
 }
 
-func (f folder) List(_ context.Context, dir string) ([]Entry, error) {
+// detachedFile reads into a buffer of its own, because a read that was abandoned may fill it at any later time. No read follows
+// such a one, since ctx has ended.
+type detachedFile struct {
+	ctx    context.Context
+	file   *os.File
+	buffer []byte
+}
+
+func (d *detachedFile) Read(p []byte) (int, error) {
+	size := min(len(p), maxRead)
+	if len(d.buffer) < size {
+		d.buffer = make([]byte, size)
+	}
+	buffer := d.buffer[:size]
+	n, err := detach(d.ctx, func() (int, error) { return d.file.Read(buffer) }, nil)
+	return copy(p, buffer[:n]), err
+}
+
+// Close does not wait, since closing too asks the file server.
+func (d *detachedFile) Close() error {
+	go d.file.Close()
+	return nil
+}
+
+func (f folder) List(ctx context.Context, dir string) ([]Entry, error) {
+	dog := watch(ctx, f.timeout)
+	defer dog.stop()
+	return detach(dog.ctx, func() ([]Entry, error) { return f.list(dir, dog.progress) }, nil)
+}
+
+func (f folder) list(dir string, progress func()) ([]Entry, error) {
 	found, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(string(f))
+		_, err = os.Stat(f.root)
 	}
 	if err != nil {
 		return nil, err
 	}
 	entries := make([]Entry, 0, len(found))
 	for _, e := range found {
+		progress()
 		switch info, err := e.Info(); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -98,9 +171,12 @@ func (f folder) List(_ context.Context, dir string) ([]Entry, error) {
 	return entries, nil
 }
 
-func (f folder) Delete(_ context.Context, key string) error {
-	if err := os.Remove(f.path(key)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (f folder) Delete(ctx context.Context, key string) error {
+	dog := watch(ctx, f.timeout)
+	defer dog.stop()
+	_, err := detach(dog.ctx, func() (any, error) { return nil, os.Remove(f.path(key)) }, nil)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }

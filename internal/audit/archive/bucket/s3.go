@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -23,9 +24,10 @@ const s3Attempts = 4
 type s3 struct {
 	client       minio.Core
 	name, prefix string
+	timeout      time.Duration
 }
 
-func openS3(u *url.URL) (Bucket, error) {
+func openS3(u *url.URL, timeout time.Duration) (Bucket, error) {
 	query := u.Query()
 	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
@@ -46,41 +48,49 @@ func openS3(u *url.URL) (Bucket, error) {
 	if err != nil {
 		return nil, badURL().WithDetail("%v", err)
 	}
-	return s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, nil
+	return s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/"), timeout}, nil
 }
 
 func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error {
+	dog := watch(ctx, s.timeout)
+	defer dog.stop()
 	// The objects carry their own checksums, so signing the payload would hash it twice.
-	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true}
+	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true, Progress: dog}
 	options.SetMatchETagExcept("*")
-	_, err := s.client.Client.PutObject(ctx, s.name, path.Join(s.prefix, key), content, size, options)
+	_, err := s.client.Client.PutObject(dog.ctx, s.name, path.Join(s.prefix, key), content, size, options)
 	if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
-	return err
+	return dog.explain(err)
 }
 
 func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	content, _, _, err := s.client.GetObject(ctx, s.name, path.Join(s.prefix, key), minio.GetObjectOptions{})
+	dog := watch(ctx, s.timeout)
+	content, _, _, err := s.client.GetObject(dog.ctx, s.name, path.Join(s.prefix, key), minio.GetObjectOptions{})
 	if err != nil && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+		err = fmt.Errorf("%s: %w", key, fs.ErrNotExist)
 	}
-	return content, err
+	return dog.object(content, err)
 }
 
 func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
+	dog := watch(ctx, s.timeout)
+	defer dog.stop()
 	var entries []Entry
 	prefix := path.Join(s.prefix, dir) + "/"
-	for object := range s.client.ListObjectsIter(ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
+	for object := range s.client.ListObjectsIter(dog.ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, dog.explain(object.Err)
 		}
+		dog.progress()
 		entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"), object.Size})
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries, ctx.Err() // a listing that is cancelled just ends
+	return entries, context.Cause(dog.ctx) // a listing that is cancelled just ends
 }
 
 func (s s3) Delete(ctx context.Context, key string) error {
-	return s.client.RemoveObject(ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{})
+	dog := watch(ctx, s.timeout)
+	defer dog.stop()
+	return dog.explain(s.client.RemoveObject(dog.ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{}))
 }

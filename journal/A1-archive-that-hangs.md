@@ -1,0 +1,15 @@
+# A1: an archive that stopped answering blocked a failover
+
+2027-01-05
+
+With the archive in a folder whose file server hung, a failover never opened a node (A1), and after a switchover sync points stopped (A1b). With an
+object store, one answer that stalled half way hung the archiver or a restore for good (W7).
+
+A call to the file system takes no context, and an agent waits for the archiver of one duty before it begins the next. Nothing bounded the wait for
+the rest of a store's answer.
+
+Package `bucket` now promises that every call and every read returns when its context ends, or after a minute without progress. A call to the file
+system runs on a goroutine of its own, and is abandoned then. At most 256 may be, and further ones fail at once. An abandoned write can only add a
+whole object late, as a paused agent could already. `TestAFolderThatHangsHoldsNobodyUp` and `TestAnAnswerThatStallsHalfWayIsGivenUp` show it.
+
+It costs a goroutine and a copy for each read from a folder. A store that takes over a minute for one step, such as a sync, now counts as away.
