@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -109,34 +110,44 @@ func (a *Archiver) Flush(ctx context.Context) {
 }
 
 // Holds gives nil if the archive can restore the node to the sync point at u or a later one, and else says why not. The node's
-// tables may be given up on this word, so it lists the archive anew, and reads the indexes on the way to that point.
-func (a *Archiver) Holds(ctx context.Context, u fleet.Timestamp) error {
+// tables may be given up on this word, so it lists the archive anew, reads the indexes on the way to that point, and builds the
+// schema of that point once, as a refill would.
+func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error {
 	if !a.Enabled() {
 		return errors.New("there is no archive")
 	}
+	itinerary, err := a.newestItinerary(ctx, u)
+	if err != nil {
+		return err
+	}
+	return restore.Rehearse(ctx, itinerary, a.server, term, a.log)
+}
+
+// newestItinerary fails if the node's newest restorable sync point lies below u.
+func (a *Archiver) newestItinerary(ctx context.Context, u fleet.Timestamp) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
 	defer cancel()
 	store, err := archive.Open(a.config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	catalog, err := store.Catalog(ctx, a.server.Node)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	runs := catalog.Restorable()
 	if len(runs) == 0 {
-		return errors.New("the archive has no base backup of the node yet")
+		return nil, errors.New("the archive has no base backup of the node yet")
 	}
 	newest := runs[len(runs)-1].To
 	if newest.U < u {
-		return fmt.Errorf("the archive ends at sync point %d", newest.Number)
+		return nil, fmt.Errorf("the archive ends at sync point %d", newest.Number)
 	}
 	route, err := catalog.RouteTo(newest.Number)
-	if err == nil {
-		_, err = store.Follow(ctx, route)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return store.Follow(ctx, route)
 }
 
 // Progress is cheap.

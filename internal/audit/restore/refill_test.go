@@ -98,6 +98,13 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 	s.archived()
 	west := s.Leaders("west")[0]
 	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `DROP COLLATION pg_catalog.passing`))
+	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
+	pgtest.Must(t, s.DropSlot(t.Context(), "server:east-n0"))
+	pgtest.Must(t, s.Start(t.Context(), "agent:east-n0"))
+	pgtest.Eventually(t, "the node is not copied again by itself, and status names the statement", func() bool {
+		_, said := s.try(nil, "status")
+		return strings.Contains(said, "needs_recopy") && strings.Contains(said, "could not replay")
+	})
 	pgtest.Eventually(t, "the failover names the statement", func() bool {
 		_, said := s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
 		return strings.Contains(said, "could not replay")

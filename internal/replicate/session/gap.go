@@ -138,8 +138,12 @@ func (s *session) requireExpendable(ctx context.Context, gap error) error {
 	if err != nil || head.Number == 0 || reach.U == 0 {
 		return err
 	}
+	// A prepared batch would keep its locks from the check that follows.
+	if _, _, err := history.Settle(ctx, s.conn, s.term, head.U); err != nil {
+		return err
+	}
 	s.Archive.Flush(ctx)
-	if lacking := s.Archive.Holds(ctx, reach.U); lacking != nil {
+	if lacking := s.Archive.Holds(ctx, s.term, reach.U); lacking != nil {
 		return problem.New(NeedsRecopy, "cannot follow the twin without a new copy, which would destroy the only one that a failover could use (%v): %v", lacking, gap).
 			WithHint("The node keeps its last sync point, and is copied by itself as soon as the archive has that too. "+toCopy, s.Server.Node)
 	}

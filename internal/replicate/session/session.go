@@ -54,8 +54,9 @@ type Archive interface {
 	Retention() history.Retention
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
-	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not.
-	Holds(ctx context.Context, u fleet.Timestamp) error
+	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It tries the
+	// archive's schema on the node's server, under term, in a transaction that it rolls back.
+	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
 }
 
 type session struct {
