@@ -27,6 +27,7 @@ CREATE TABLE tidemark.copy_steps (
     number      int     PRIMARY KEY,
     before_rows boolean NOT NULL,
     kind        text    NOT NULL,
+    schema      text    NOT NULL, -- or empty
     name        text    NOT NULL,
     owner       text    NOT NULL,
     sql         text    NOT NULL,
@@ -117,11 +118,15 @@ $$;
 
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
+CREATE FUNCTION tidemark.rebuild_index(regclass) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rebuild_index';
+CREATE FUNCTION tidemark.owners_path(owner name, schema name) RETURNS text
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_owners_path';
 CREATE FUNCTION tidemark.announce_extension_tables() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_announce_extension_tables';
 CREATE FUNCTION tidemark.hold_schema() RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_hold_schema';
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
-    tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles,
+    tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
     tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

@@ -14,9 +14,12 @@
 #include "access/relation.h"
 #include "access/transam.h"
 #include "access/xact.h"
+#include "catalog/index.h"
+#include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "commands/defrem.h"
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "parser/analyze.h"
@@ -31,11 +34,14 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
+#include "rows/rows.h"
 #include "schema/schema.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_clear_table);
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
+PG_FUNCTION_INFO_V1(tidemark_owners_path);
+PG_FUNCTION_INFO_V1(tidemark_rebuild_index);
 PG_FUNCTION_INFO_V1(tidemark_run_dumped);
 
 static object_access_hook_type next_object_access = NULL;
@@ -57,6 +63,35 @@ tidemark_clear_table(PG_FUNCTION_ARGS)
 		ereport(ERROR, (errcode(ERRCODE_WRONG_OBJECT_TYPE), errmsg("only a table can be cleared")));
 	tm_clear_table(PG_GETARG_OID(0));
 	PG_RETURN_VOID();
+}
+
+/* REINDEX would run the index's functions outside the gate, and with the caller's search path.  This too marks the index valid. */
+Datum
+tidemark_rebuild_index(PG_FUNCTION_ARGS)
+{
+	Oid			index = PG_GETARG_OID(0);
+	Relation	table = relation_open(IndexGetRelation(index, false), ShareLock);
+	ReindexParams options = {0};
+	int			gate = tm_enter_code_of(table);
+
+	tm_reindex_index(index, false, table->rd_rel->relpersistence, &options);
+	tm_gate_leave(gate);
+	relation_close(table, NoLock);
+	PG_RETURN_VOID();
+}
+
+/* The search path that the code in a role's tables of one schema expects.  See tm_settings_of_role. */
+Datum
+tidemark_owners_path(PG_FUNCTION_ARGS)
+{
+	Oid			owner = get_role_oid(NameStr(*PG_GETARG_NAME(0)), false);
+	Oid			schema = get_namespace_oid(NameStr(*PG_GETARG_NAME(1)), false);
+	ListCell   *cell;
+
+	foreach(cell, tm_settings_of_role(owner, schema))
+		if (pg_strcasecmp(lfirst_node(DefElem, cell)->defname, "search_path") == 0)
+			PG_RETURN_TEXT_P(cstring_to_text(defGetString(lfirst(cell))));
+	PG_RETURN_NULL();
 }
 
 static void

@@ -119,3 +119,16 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 		t.Fatalf("the new primary has\n%s, not\n%s", got, want)
 	}
 }
+
+func TestARestoreBuildsAnIndexWithItsOwnersSearchPath(t *testing.T) {
+	s := startSite(t, rig.Options{}, `CREATE FUNCTION public.folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower($1); END'`)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	s.write(`CREATE FUNCTION public.plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT folded($1)'`,
+		`CREATE TABLE public.payees (name text, EXCLUDE (plain(name) WITH =))`, `CREATE UNIQUE INDEX ON public.payees (plain(name))`,
+		`INSERT INTO public.payees VALUES ('Ann')`)
+	s.restore(s.archived())
+	if ask[int64](s, s.target(), `SELECT count(*) FROM pg_index WHERE indrelid = 'public.payees'::regclass AND indisvalid AND indisready`) != 2 {
+		t.Fatal("the restore has left an index invalid")
+	}
+}

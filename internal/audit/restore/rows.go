@@ -147,7 +147,7 @@ func (n *node) indexesOff(ctx context.Context) ([]index, error) {
 // reindex also marks the index valid again.
 func (n *node) reindex(ctx context.Context, conn *pgx.Conn, index string) error {
 	statements := n.term.Statements()
-	statements.Queue(`REINDEX INDEX ` + index)
+	statements.Queue(`SELECT tidemark.rebuild_index($1::text::regclass)`, index)
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		return fmt.Errorf("could not build index %s: %w", index, err)
 	}

@@ -77,7 +77,7 @@ func (c *copier) runScript(ctx context.Context, conn *pgx.Conn, s step) (err err
 	} {
 		statements := c.Term.Statements()
 		statements.Queue(loan.lend)
-		s.queueOnce(statements, &s.Owner)
+		s.queueOnce(statements, way{asOwner: true})
 		statements.Queue(loan.takeBack)
 		err = conn.SendBatch(ctx, statements).Close()
 		if database.ServerError(err).Code != insufficientPrivilege {

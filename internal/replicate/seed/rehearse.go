@@ -21,7 +21,7 @@ var ErrInconclusive = errors.New("the rehearsal could not be completed")
 // Rehearse does what Install and Complete would, and then what follows, in one transaction that it rolls back. So it shows that a
 // schema can be built on this server before anything is dropped for it. Readers of the replicated schemas wait meanwhile.
 func Rehearse(ctx context.Context, env Env, schema *wire.CopySchema, follow func(database.Querier) error) error {
-	conn, err := ConnectWorker(ctx, env.Server, "rehearsal")
+	conn, err := ConnectWorker(ctx, env.Server, "restore") // a promotion ends the readers that keep a session of this name waiting
 	if err != nil {
 		return err
 	}
@@ -81,21 +81,15 @@ func (c *copier) rehearseSteps(ctx context.Context, tx pgx.Tx, beforeRows bool) 
 	if err != nil {
 		return err
 	}
-	attempt := func(s step, owner *string) error {
-		return pgx.BeginFunc(ctx, tx, func(savepoint pgx.Tx) error {
-			statements := &pgx.Batch{}
-			s.queue(statements, owner)
-			return savepoint.SendBatch(ctx, statements).Close()
-		})
-	}
 	for _, s := range steps {
 		if s.Kind == "EXTENSION" {
 			err = c.rehearseExtension(ctx, tx, s)
 		} else {
-			err = attempt(s, nil)
-			if database.ServerError(err).Code == insufficientPrivilege && s.Owner != "" {
-				err = attempt(s, &s.Owner)
-			}
+			err = s.try(func(w way) error {
+				statements := &pgx.Batch{}
+				s.queue(statements, w)
+				return pgx.BeginFunc(ctx, tx, func(savepoint pgx.Tx) error { return savepoint.SendBatch(ctx, statements).Close() })
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("could not create %s %s: %w", s.Kind, s.Name, err)
@@ -119,7 +113,7 @@ func (c *copier) rehearseExtension(ctx context.Context, tx pgx.Tx, s step) error
 	if !superuser {
 		statements.Queue(`ALTER ROLE ` + owner + ` SUPERUSER`)
 	}
-	s.queue(statements, &s.Owner)
+	s.queue(statements, way{asOwner: true})
 	if !superuser {
 		statements.Queue(`ALTER ROLE ` + owner + ` NOSUPERUSER`)
 	}

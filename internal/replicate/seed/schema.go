@@ -22,11 +22,45 @@ const (
 	invalidParameterValue = "22023"
 )
 
+// undefinedName has the codes for a function, a table and any other object that is not found.
+var undefinedName = []string{"42883", "42P01", "42704"}
+
 // step is an entry of pg_dump's script that has yet to run.
 type step struct {
-	Number                 int
-	Kind, Name, Owner, SQL string
-	KeyChoices             string
+	Number                         int
+	Kind, Schema, Name, Owner, SQL string
+	KeyChoices                     string
+}
+
+// way is how a step is run. The zero value runs it as the superuser, with the search path that pg_dump wrote it for.
+type way struct {
+	asOwner bool
+	// ownersPath appends the owner's search path.
+	ownersPath bool
+	// lendSchema lets the owner create in the step's schema, for the one transaction. A dump grants that only after its last table.
+	lendSchema bool
+}
+
+// try runs a step in the first way that works. attempt must change nothing if it fails.
+//
+// A step that would evaluate an application's code is refused to the superuser, and is then run as the object's owner. PostgreSQL
+// also inlines or folds the functions in a generated column, a check, an exclusion constraint or a partition key, and their bodies may
+// name others without a schema. Only a step that fails for that gets the owner's path, since its own names are meant for none.
+func (s step) try(attempt func(way) error) error {
+	var w way
+	for {
+		err := attempt(w)
+		switch code := database.ServerError(err).Code; {
+		case code == insufficientPrivilege && !w.asOwner && s.Owner != "":
+			w.asOwner = true
+		case code == insufficientPrivilege && w.asOwner && !w.lendSchema && s.Kind == "TABLE":
+			w.lendSchema = true
+		case slices.Contains(undefinedName, code) && !w.ownersPath && s.Owner != "" && s.Schema != "":
+			w.ownersPath = true
+		default:
+			return err
+		}
+	}
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
@@ -63,15 +97,15 @@ func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 			last = i
 		}
 	}
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "name", "owner", "sql", "key_choices"},
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "schema", "name", "owner", "sql", "key_choices"},
 		pgx.CopyFromSlice(len(steps), func(i int) ([]any, error) {
-			return []any{i, i <= last, steps[i].Kind, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].KeyChoices}, nil
+			return []any{i, i <= last, steps[i].Kind, steps[i].Schema, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].KeyChoices}, nil
 		}))
 	return err
 }
 
 func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
-	rows, _ := q.Query(ctx, `SELECT number, kind, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
 }
 
@@ -151,8 +185,19 @@ func (c *copier) runInOrder(ctx context.Context, steps []step) error {
 	return nil
 }
 
-// queue runs the step as an owner, or with nil as the superuser.
-func (s step) queue(statements *pgx.Batch, owner *string) {
+func (s step) queue(statements *pgx.Batch, w way) {
+	var owner *string
+	if w.asOwner {
+		owner = &s.Owner
+	}
+	if w.lendSchema {
+		statements.Queue(`GRANT ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` TO ` + pgx.Identifier{s.Owner}.Sanitize())
+		defer statements.Queue(`REVOKE ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` FROM ` + pgx.Identifier{s.Owner}.Sanitize())
+	}
+	if w.ownersPath {
+		statements.Queue(`SELECT set_config('search_path', 'pg_catalog, ' || tidemark.owners_path($1, $2), true)`, s.Owner, s.Schema)
+		defer statements.Queue(`RESET search_path`)
+	}
 	if s.KeyChoices == "" {
 		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
 	} else {
@@ -164,7 +209,7 @@ func (s step) queue(statements *pgx.Batch, owner *string) {
 func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	statements := c.Term.Statements()
 	for _, s := range steps {
-		s.queue(statements, nil)
+		s.queue(statements, way{})
 	}
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number BETWEEN $1 AND $2`, steps[0].Number, steps[len(steps)-1].Number)
 	err := conn.SendBatch(ctx, statements).Close()
@@ -174,16 +219,12 @@ func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) 
 	return err
 }
 
-// runStep runs a step as the superuser if that evaluates nothing of an application's, and else as the object's owner.
 func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 	var err error
 	if s.Kind == "EXTENSION" {
 		err = c.createExtension(ctx, conn, s)
 	} else {
-		err = c.attempt(ctx, conn, s, nil)
-		if database.ServerError(err).Code == insufficientPrivilege && s.Owner != "" {
-			err = c.attempt(ctx, conn, s, &s.Owner)
-		}
+		err = s.try(func(w way) error { return c.attempt(ctx, conn, s, w) })
 	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
 		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
@@ -195,15 +236,15 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 	return err
 }
 
-func (c *copier) attempt(ctx context.Context, conn *pgx.Conn, s step, owner *string) error {
+func (c *copier) attempt(ctx context.Context, conn *pgx.Conn, s step, w way) error {
 	statements := c.Term.Statements()
-	s.queueOnce(statements, owner)
+	s.queueOnce(statements, w)
 	return conn.SendBatch(ctx, statements).Close()
 }
 
 // queueOnce runs the step and strikes it off the list, in one transaction.
-func (s step) queueOnce(statements *pgx.Batch, owner *string) {
-	s.queue(statements, owner)
+func (s step) queueOnce(statements *pgx.Batch, w way) {
+	s.queue(statements, w)
 	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
 }
 

@@ -1,0 +1,32 @@
+package seed_test
+
+import "testing"
+
+func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []string{"app", "postgres"} {
+		t.Run(owner, func(t *testing.T) {
+			w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; CREATE EXTENSION unaccent`, `SET ROLE `+owner+`;
+				CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(unaccent($1))';
+				CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower(unaccent($1)); END';
+				CREATE TABLE generated (name text, key text GENERATED ALWAYS AS (plain(name)) STORED, other text GENERATED ALWAYS AS (name || folded('É')) STORED);
+				CREATE TABLE excluding (name text, EXCLUDE (plain(name) WITH =), EXCLUDE (folded(name) WITH =));
+				CREATE TABLE checked (name text CHECK (plain(name) <> ''));
+				ALTER TABLE checked ADD CHECK (folded(name) <> 'x') NOT VALID;
+				CREATE TABLE parted (name text CHECK (plain(name) <> '')) PARTITION BY LIST (plain(name));
+				CREATE TABLE part PARTITION OF parted FOR VALUES IN ('zoe');
+				CREATE TABLE rest PARTITION OF parted DEFAULT;
+				CREATE INDEX ON parted (plain(name));
+				CREATE DOMAIN payee AS text CHECK (plain(VALUE) <> '');
+				CREATE TABLE typed (name payee DEFAULT 'Zoë');
+				CREATE STATISTICS counted ON (plain(name)) FROM checked;
+				INSERT INTO generated VALUES ('Zoë'); INSERT INTO excluding VALUES ('Zoë'); INSERT INTO checked VALUES ('Zoë');
+				INSERT INTO parted VALUES ('Zoë'), ('Ann'); INSERT INTO typed DEFAULT VALUES`)
+			w.finish()
+			w.ask(`set_config('search_path', 'public', false)`)
+			if got := w.ask(`SELECT (SELECT key || other FROM public.generated) || (SELECT name FROM public.part)`); got != "zoeZoëeZoë" {
+				t.Errorf("the copy has %s", got)
+			}
+		})
+	}
+}
