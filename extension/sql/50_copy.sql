@@ -116,6 +116,25 @@ CREATE FUNCTION tidemark.note_local_roles(side text) RETURNS void LANGUAGE sql S
     INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE oid >= 16384 AND (side = 'standby' OR rolreplication) ON CONFLICT DO NOTHING
 $$;
 
+-- Those of tidemark.local_roles whose names occur in a text, or NULL.
+CREATE FUNCTION tidemark.local_roles_in(words text) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT jsonb_agg(jsonb_build_object('name', rolname, 'superuser', rolsuper))
+            FROM tidemark.local_roles JOIN pg_authid ON oid = role
+            WHERE strpos(lower(words COLLATE "C"), lower(btrim(to_json(rolname)::text, '"') COLLATE "C")) > 0);
+END $$;
+
+-- Makes those that this server lacks, so that a statement can grant to one, or be run as one. Nobody can log in with them.
+CREATE FUNCTION tidemark.supply_local_roles(roles jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    missing record;
+BEGIN
+    FOR missing IN SELECT * FROM jsonb_to_recordset(roles) r (name name, superuser boolean) WHERE name NOT IN (SELECT rolname FROM pg_authid) LOOP
+        EXECUTE format('CREATE ROLE %I NOLOGIN %s', missing.name, CASE WHEN missing.superuser THEN 'SUPERUSER' END);
+        INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE rolname = missing.name ON CONFLICT DO NOTHING;
+    END LOOP;
+END $$;
+
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
 CREATE FUNCTION tidemark.rebuild_index(regclass) RETURNS void
@@ -129,4 +148,5 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
+    tidemark.local_roles_in, tidemark.supply_local_roles,
     tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

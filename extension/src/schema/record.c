@@ -576,6 +576,29 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 	appendStringInfo(json, "],\"dropped\":[%s]}", dropped.data);
 }
 
+/*
+ * Lists the roles of this server's own that the JSON so far may name, since the
+ * standby or a restore's target need not have them.  After a rename the role is
+ * listed under its new name, which must not be taken there beforehand.
+ */
+static void
+put_local_roles(StringInfo json, TmChange *change)
+{
+	Datum		roles;
+	ListCell   *cell;
+
+	foreach(cell, change->statements)
+	{
+		Node	   *tree = ((TmStatement *) lfirst(cell))->tree;
+
+		if (tree != NULL && IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_ROLE)
+			return;
+	}
+	roles = tm_query("SELECT tidemark.local_roles_in($1)::text", true, 1, &(TmArgument) {TEXTOID, CStringGetTextDatum(json->data)});
+	if (roles != 0)
+		appendStringInfo(json, ",\"local_roles\":%s", TextDatumGetCString(roles));
+}
+
 static void
 log_records(TmChange *change, List *records, List **filled)
 {
@@ -588,6 +611,7 @@ log_records(TmChange *change, List *records, List **filled)
 	for_each_from(cell, records, 1)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
+	put_local_roles(&json, change);
 	put_emptied(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);
