@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 )
 
@@ -57,6 +58,11 @@ follow.`,
 			if err != nil {
 				return err
 			}
+			// Asked first, so that a node which saves its history meanwhile is not counted as listed.
+			unlisted, err := rejoin.Unlisted(ctx, nodes, role, since)
+			if err != nil {
+				return err
+			}
 			lines, err := o.saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
 				for reign := since; err == nil && reign < role.Reign; reign++ {
@@ -68,6 +74,11 @@ follow.`,
 			})
 			if err != nil {
 				return err
+			}
+			if len(unlisted) > 0 {
+				return problem.New(rejoin.Unreported, "cannot list all that %q undid: the list is incomplete for %s", role.Primary, handoff.NameNodes(unlisted)).
+					WithDetail("%s has the %d lines that are known. A node can list only the history that it had, and none before it has opened.", args[0], lines).
+					WithHint(`The old primary's tables may hold the rest. Compare them with the new primary's before you run "tidemark rejoin --discard-unreported".`)
 			}
 			result := struct {
 				Point uint64 `json:"point"`

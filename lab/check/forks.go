@@ -62,7 +62,7 @@ func undoMistake(ctx context.Context, r *Run, statement string) error {
 	if err != nil || got[0] != 50 || got[1] <= 500 {
 		return errors.Join(err, fmt.Errorf("the new primary has the rows and the next id %v, and should have 50 and over 500", got))
 	}
-	undone, err := r.undoneByPrimary(ctx)
+	undone, err := r.undoneByPrimary(ctx, "")
 	if err != nil || !strings.Contains(undone, "kept 17") || dropped && !strings.Contains(undone, statement) {
 		return errors.Join(err, errors.New("lost-writes lacks the mistake"))
 	}
@@ -88,10 +88,15 @@ func undoMistake(ctx context.Context, r *Run, statement string) error {
 }
 
 // undoneByPrimary gives the file that "lost-writes" writes.
-func (r *Run) undoneByPrimary(ctx context.Context) (string, error) {
+// If emptied names a node, that one has lost its history, and the command must fail and name it alone.
+func (r *Run) undoneByPrimary(ctx context.Context, emptied string) (string, error) {
 	path := filepath.Join(string(r.Record), "undone.jsonl")
-	if err := r.Tidemark(ctx, r.Primary(), new(any), "lost-writes", path); err != nil {
+	err := r.Tidemark(ctx, r.Primary(), new(any), "lost-writes", path)
+	if emptied == "" && err != nil {
 		return "", err
+	}
+	if emptied != "" && (err == nil || !strings.Contains(err.Error(), "incomplete for "+emptied+" (unreported_writes)")) {
+		return "", fmt.Errorf("lost-writes should have said that it is incomplete for %s alone, and gave: %v", emptied, err)
 	}
 	if _, err := oracle.ReadLostWrites(path); err != nil {
 		return "", err
@@ -277,7 +282,7 @@ func stuckThenAgain(ctx context.Context, r *Run) error {
 	if _, err := r.handoffTo(ctx, stuck.Primary, "failover", "--point", point, "--accept-loss"); err != nil {
 		return err
 	}
-	undone, err := r.undoneByPrimary(ctx)
+	undone, err := r.undoneByPrimary(ctx, victim.Node)
 	if err != nil || !strings.Contains(undone, whileStuck) {
 		return errors.Join(err, errors.New("lost-writes lacks the write of the reign that got stuck"))
 	}

@@ -115,6 +115,7 @@ func TestARejoinAsksIfTheTwinsHistoryDoesNotLeadBackToThePoint(t *testing.T) {
 	o.awaitPoint("west")
 	o.must(fmt.Sprint("failover --yes --to east --accept-loss --deadline ", trial.Patience, " --point ", point.Number))
 
+	o.expectError("incomplete for n0", "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl"))
 	o.expectStopped("does not lead back")
 	o.must("rejoin --yes --discard-unreported")
 	if o.ask("west", 0, "SELECT count(*) FROM pg_proc WHERE proname = 'fee'") != 1 {

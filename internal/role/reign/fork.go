@@ -164,6 +164,9 @@ type Extent struct {
 	Unbroken bool
 }
 
+// Covers reports whether the saved history has all that a fork gave up.
+func (e Extent) Covers(f fleet.Fork) bool { return e.Unbroken && e.Through >= f.From.U }
+
 // ExtentOf gives the extent of the history that EachAbandoned visits.
 func ExtentOf(ctx context.Context, q database.Querier, since fleet.Epoch) (e Extent, err error) {
 	err = q.QueryRow(ctx, `SELECT coalesce(max(through), 0), coalesce(bool_and(unbroken), false) FROM tidemark.forks WHERE reign >= $1`,

@@ -88,3 +88,32 @@ func writeAbandoned(ctx context.Context, out *bufio.Writer, node config.Node, si
 	}
 	return lines, err
 }
+
+// Unlisted names the nodes of the primary whose saved history lacks some of what a fork gave up, or that could not save all that they
+// committed in a reign which got stuck.
+func Unlisted(ctx context.Context, nodes []config.Node, role fleet.Role, since fleet.Epoch) (names []fleet.NodeName, err error) {
+	for _, node := range nodes {
+		whole, err := listsAll(ctx, node, role, since)
+		if err != nil {
+			return nil, err
+		}
+		if !whole {
+			names = append(names, node.Name)
+		}
+	}
+	return names, nil
+}
+
+func listsAll(ctx context.Context, node config.Node, role fleet.Role, since fleet.Epoch) (whole bool, err error) {
+	conn, _, err := database.ConnectLeader(ctx, node, "lost writes")
+	if err != nil {
+		return false, err
+	}
+	defer database.Close(conn)
+	err = conn.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM tidemark.reigns WHERE reign >= $1 AND incomplete)`, int64(since)).Scan(&whole)
+	if err != nil || !whole || !role.Forked() {
+		return whole, err
+	}
+	extent, err := reign.ExtentOf(ctx, conn, since)
+	return extent.Covers(role.Fork), err
+}

@@ -116,7 +116,7 @@ func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.T
 		return 0, false, err
 	}
 	extent, err := reign.FetchAbandoned(ctx, f.Env, f.role, f.twin, led.reign+1, func(a reign.Abandoned) error { return s.addAbandoned(ctx, a) })
-	return max(extent.Through, f.role.Fork.To.U), extent.Unbroken && extent.Through >= f.role.Fork.From.U, err
+	return max(extent.Through, f.role.Fork.To.U), extent.Covers(f.role.Fork), err
 }
 
 // addAbandoned files a step under its own batch. Its rows in the report have no transaction, since history has folded those.
