@@ -49,7 +49,8 @@ type Store struct {
 
 type member struct {
 	config.EtcdMember
-	client *clientv3.Client
+	client    *clientv3.Client
+	connected *connections
 }
 
 type detour struct {
@@ -69,12 +70,13 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			s.Close()
 			return nil, err
 		}
+		connected := new(connections)
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{m.Client}, TLS: security, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 			DialOptions: []grpc.DialOption{
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
-				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept),
+				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept), grpc.WithStatsHandler(connected),
 			},
 		})
 		if err != nil {
@@ -82,7 +84,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			return nil, problem.New(problem.BadConfig, "cannot use etcd member %q: %w", m.Name, err).
 				WithHint("Check its client address in %s.", cfg.Path)
 		}
-		s.members = append(s.members, member{m, client})
+		s.members = append(s.members, member{m, client, connected})
 	}
 	distance := func(m member) int {
 		switch name := fleet.ClusterName(m.Site); {

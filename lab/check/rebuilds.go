@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -15,6 +17,11 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
+const shortLease, defaultLease = 3 * time.Second, 6 * time.Second
+
+// reconnectWithin is how long the primary's processes may take to find a member of etcd that has begun to listen again.
+const reconnectWithin = 2 * time.Second
+
 func rebuildScenarios() []Scenario {
 	probed := func(s *Setup) {
 		fewShards(s)
@@ -23,7 +30,7 @@ func rebuildScenarios() []Scenario {
 	// A rebuild without some nodes waits for four leases.
 	shortLeases := func(s *Setup) {
 		probed(s)
-		s.Lab.Tune = func(c *config.Config) { c.Lease = 3 * time.Second }
+		s.Lab.Tune = func(c *config.Config) { c.Lease = shortLease }
 	}
 	return []Scenario{{
 		Name: "lost-etcd", Summary: "all of etcd is lost after a switchover; init is refused, and a rebuild goes on with no copy",
@@ -286,7 +293,10 @@ func forcedFailover(ctx context.Context, r *Run) error {
 		return err
 	}
 	// The new etcd must survive a restart of its only member.
-	if err := errors.Join(r.Lab.Restart(ctx, "etcd:"+survivor), r.Lab.Partition(ctx, survivor), r.Lab.Start(ctx, old, topology.Witness)); err != nil {
+	if err := r.restartEtcdWithoutStandby(ctx, "etcd:"+survivor, shortLease); err != nil {
+		return err
+	}
+	if err := errors.Join(r.Lab.Partition(ctx, survivor), r.Lab.Start(ctx, old, topology.Witness)); err != nil {
 		return err
 	}
 	if err := r.awaitAdvice(ctx, old, "unfence"); err != nil {
@@ -392,16 +402,79 @@ func lapsedLeases(ctx context.Context, r *Run) error {
 	if err := r.Lab.Kill(ctx, r.Standby()); err != nil {
 		return err
 	}
-	// Neither the restart of a server with its agent, nor that of the witness, needs a person.
-	for _, target := range []string{r.pickLeader(primary).Name, topology.Witness} {
-		if err := errors.Join(r.Lab.Restart(ctx, target), r.awaitWritable(ctx, primary)); err != nil {
-			return err
-		}
+	// Neither the restart of a server with its agent needs a person, nor a pause of the witness that outlasts every lease.
+	if err := errors.Join(r.Lab.Restart(ctx, r.pickLeader(primary).Name), r.awaitWritable(ctx, primary)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.Lab.Pause(ctx, topology.Witness), trial.Sleep(ctx, defaultLease), r.Lab.Resume(ctx, topology.Witness)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.awaitWritable(ctx, primary), r.restartEtcdWithoutStandby(ctx, topology.Witness, defaultLease)); err != nil {
+		return err
 	}
 	if err := errors.Join(r.Lab.Restart(ctx, primary), r.awaitAdvice(ctx, primary, "unfence"), r.expectFenced(ctx, primary, time.Second)); err != nil {
 		return err
 	}
 	return errors.Join(r.Tidemark(ctx, primary, new(any), "unfence", "--yes"), r.awaitWritable(ctx, primary), r.expectCommits(ctx))
+}
+
+// restartEtcdWithoutStandby restarts a member that the quorum depends on, and waits for the primary's next leases. If the member
+// is back only after the last ones have ended, it might have been restored, so the operator may be asked. It must be for this reason.
+// If it is back in time, nobody may be asked.
+func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, lease time.Duration) error {
+	primary := r.Primary()
+	asked := time.Now()
+	left, err := trial.Ask[int64](ctx, r.pickLeader(primary).AdminConninfo, `SELECT lease_ms::bigint FROM tidemark.state()`)
+	if err = errors.Join(err, r.Lab.Restart(ctx, member)); err != nil {
+		return err
+	}
+	restarted := time.Now()
+	if err := r.awaitListening(ctx, member); err != nil {
+		return err
+	}
+	spare := time.Until(asked.Add(time.Duration(left) * time.Millisecond))
+	r.Logf("%s listens again, with %v of a lease left", member, spare.Round(time.Millisecond))
+	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		renewed := fmt.Sprintf(`SELECT writable AND lease_ms > %d FROM tidemark.state()`, (lease - time.Since(restarted)).Milliseconds())
+		if !slices.ContainsFunc(r.Lab.Leaders(primary), func(s rig.Server) bool {
+			fresh, _ := trial.Ask[bool](ctx, s.AdminConninfo, renewed)
+			return !fresh
+		}) {
+			return nil
+		}
+		var seen struct {
+			HoldingBack []struct{ Cause string } `json:"holding_back"`
+		}
+		_ = r.Tidemark(ctx, primary, &seen, "status") // it exits with a failure, since the standby is away
+		if strings.Contains(fmt.Sprint(seen), "etcd may have been restarted") {
+			if spare > reconnectWithin {
+				return fmt.Errorf("%s asks for an operator, although %s was back with %v of a lease left", primary, member, spare)
+			}
+			r.Logf("%s was back only after the leases had ended, so %s is unfenced", member, primary)
+			if err := r.Tidemark(ctx, primary, new(any), "unfence", "--yes"); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("a node of %s has had no lease since %s was restarted", primary, member)
+	})
+}
+
+// awaitListening waits until the members of etcd that a target names take connections.
+func (r *Run) awaitListening(ctx context.Context, target string) error {
+	processes, err := r.Lab.Select(target)
+	for _, p := range processes {
+		if p.Kind != topology.Etcd {
+			continue
+		}
+		err = errors.Join(err, trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		}))
+	}
+	return err
 }
 
 func (r *Run) awaitWritable(ctx context.Context, cluster string) error {

@@ -128,7 +128,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	// A reign's first leases rest on the handoff that began it, and a failover cannot wait to ask the old primary.
 	first := o.Epoch < k.role.Reign && k.env.Memory.mayBegin(k.role)
 	if !first {
-		if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
+		if err := k.env.Memory.mayResume(ctx, k.env, k.role, o.State); err != nil {
 			return refused, err
 		}
 	}
@@ -142,9 +142,9 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		_, err = Admit(ctx, k.env, k.conn, k.role)
 		return askAnew, err
 	case grant:
-		// Once the reign has a sync point, the standby can be promoted. This node is then only late, or was added.
-		if first && verdict.Head.Epoch >= k.role.Reign {
-			if err := k.env.Memory.mayResume(ctx, k.env, k.role); err != nil {
+		// Once the reign has a sync point, the standby can be promoted. A first lease is then only late, or for a node that was added.
+		if !first || verdict.Head.Epoch >= k.role.Reign {
+			if err := k.env.Memory.stillMayResume(ctx, k.env, k.role, o.State, began); err != nil {
 				return refused, err
 			}
 		}

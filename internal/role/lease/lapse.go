@@ -2,33 +2,38 @@ package lease
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // etcd's word is enough to prolong a cluster's leases, because no failover can end while any of them runs. It is not enough
-// to resume them once all have lapsed. Meanwhile the standby may have been promoted without this etcd: through the present
-// etcd, if this one was restored from a snapshot; or by force, while this region and the witness were down together.
+// to resume them once all have lapsed. Meanwhile the standby may have been promoted, in two ways that this etcd would not know of:
+// by force, through another etcd; or through this one, before it was restored from a snapshot or a member was given an old disk.
 //
-// So a lapsed cluster first asks the standby's agents. One that knows a later role record stops it. If none answers, it goes
-// on only after a short lapse, which a forced failover waits out, or on an operator's word.
+// So a lease that follows a lapse needs one of these:
+//
+//   - The leader of every node of the standby says that it has not been promoted. One that is silent may be the only one that has.
+//   - The lapse is short, and a majority of etcd's members have run without a restart since it began. A forced failover waits out
+//     a short lapse, and a member cannot forget anything without a restart.
+//   - Another node of the primary takes writes, so that there is no lapse after all.
+//   - An operator gives their word.
+//
+// model/rebuild.pml checks this rule.
 
 const (
-	// shortLapseLeases is how many leases long a short lapse is. It allows for a restart of the witness, or of a server,
+	// shortLapseLeases is how many leases long a short lapse is. It allows for a slow election in etcd, or a restart of a server,
 	// while the standby's region is down.
 	shortLapseLeases = 3
-	// askTimeout leaves time for a TLS handshake across an ocean.
-	askTimeout = 1500 * time.Millisecond
 	// askEvery paces a process whose questions get no good answer.
 	askEvery = 500 * time.Millisecond
 )
 
-// Lapsed is the code for a primary that has been without leases for long, and cannot learn whether it is still the primary.
+// Lapsed is the code for a primary that has been without leases, and cannot learn whether it is still the primary.
 const Lapsed problem.Code = "lease_lapsed"
 
 // OutlastLapse is how long a primary must get no lease, so that it never gets one again without the standby's consent.
@@ -38,18 +43,26 @@ func OutlastLapse(lease time.Duration) time.Duration { return Outlast((1 + short
 // coordinator covers a server that restarts by the leases of the others.
 // The zero Memory has seen nothing. It is safe for concurrent use.
 type Memory struct {
-	asking sync.Mutex // held while the standby is asked, so that one answer serves all renewers
+	asking sync.Mutex // held while others are asked, so that one answer serves all renewers
 
 	mu sync.Mutex
 	// heldUntil is the latest end of a lease that some server of the cluster was seen to hold, by the identity of the etcd
 	// that gave it. A lease from a new etcd must not keep those from the old one going, which no failover there would end.
 	heldUntil map[string]time.Time
-	// The last verdict on a lapse, the record that it was about, and until when it holds.
-	verdict      error
-	verdictFor   fleet.RoleVersion
-	verdictUntil time.Time
+	// undrainedAt is the last time at which such a server had not drained for a switchover, by identity too.
+	undrainedAt map[string]time.Time
+	// hope is the last verdict on a lapse, and decides whether etcd is asked for a lease. proof is the last that was reached after
+	// etcd had allowed one, and decides whether the server gets it.
+	hope, proof verdict
 	// handoffUntil is how long the handoff that this process has followed can stand in for a lease. See mayBegin.
 	handoffUntil time.Time
+}
+
+// verdict says why a cluster may not resume its leases under a role record, or with a nil err that it may.
+type verdict struct {
+	err   error
+	role  fleet.RoleVersion
+	until time.Time
 }
 
 // sawLease notes what was left of a server's lease, if its epoch shows it to be from the etcd of this role record. asked is a
@@ -62,103 +75,151 @@ func (m *Memory) sawLease(role fleet.Role, asked time.Time, server database.Stat
 	defer m.mu.Unlock()
 	if m.heldUntil == nil {
 		m.heldUntil = map[string]time.Time{}
+		m.undrainedAt = map[string]time.Time{}
+	}
+	if server.SealedEpoch < server.Epoch && asked.After(m.undrainedAt[role.Identity.ID]) {
+		m.undrainedAt[role.Identity.ID] = asked
 	}
 	if end := asked.Add(server.LeaseLeft); end.After(m.heldUntil[role.Identity.ID]) {
 		m.heldUntil[role.Identity.ID] = end
 	}
 }
 
-// testimony sums up what the standby's agents said of a role record.
-type testimony struct {
-	confirmed bool             // by a leader that knows no later one
-	denied    fleet.ServerName // by this server, which does
+// lapse is what a process knows of the time in which its cluster may have been deposed. Each time is zero if it knows of none.
+type lapse struct {
+	// leasesEnded is when the last lease that it has seen ended, or will end.
+	leasesEnded time.Time
+	// began is the earliest time at which a handoff can have ended.
+	began time.Time
 }
 
-// judgeLapse holds the rule. lapse is how long ago the last known lease ended, if any is known.
-func judgeLapse(role fleet.Role, said testimony, lapse time.Duration, known, byOperator bool) error {
-	switch {
-	case said.denied != "":
+// lapseBefore describes the lapse that a lease for a server would end. A switchover does not wait for the leases of servers that
+// have drained, and an etcd that is restored from the middle of one aborts it. So those leases do not cover a server's reopening.
+func (m *Memory) lapseBefore(role fleet.Role, server database.State) lapse {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := lapse{leasesEnded: m.heldUntil[role.Identity.ID], began: m.heldUntil[role.Identity.ID]}
+	if reopens := server.SealedEpoch >= max(role.Reign, server.Epoch) && server.SealedEpoch < role.Epoch; reopens {
+		l.began = m.undrainedAt[role.Identity.ID]
+	}
+	return l
+}
+
+func (l lapse) isShort(role fleet.Role, now time.Time) bool {
+	return !l.leasesEnded.IsZero() && now.Sub(l.leasesEnded) < shortLapseLeases*role.Lease
+}
+
+// grounds are the reasons, other than the standby's word, for which a cluster may resume its leases.
+type grounds struct {
+	// short says that the lapse is, and unbroken that a majority of etcd's members have run without a restart since it began.
+	short, unbroken bool
+	// writing says that another node of the primary takes writes.
+	writing    bool
+	byOperator bool
+}
+
+// judgeLapse holds the rule.
+func judgeLapse(role fleet.Role, said testimony, g grounds) error {
+	if said.denied != "" {
 		return problem.New(database.StaleEtcd, "cannot resume the leases of %q: server %q knows a later role record than that of epoch %d",
 			role.Primary, said.denied, role.Epoch).WithHint(database.RebuildHint)
-	case said.confirmed, byOperator, known && lapse < shortLapseLeases*role.Lease:
+	}
+	silent := slices.IndexFunc(role.Nodes, func(node fleet.NodeName) bool { return !said.confirmed[node] })
+	if silent < 0 || g.short && g.unbroken || g.writing || g.byOperator {
 		return nil
 	}
-	return problem.New(Lapsed, "cannot resume the leases of %q: they have lapsed, and no agent of %q answers", role.Primary, role.Standby).
-		WithDetail("%s may have been promoted by force meanwhile, which this etcd would not know.", role.Standby).
-		WithHint(`Writes resume once an agent of %s answers. If you are certain that nobody has promoted it, run "tidemark unfence".`, role.Standby)
+	why := "they have lapsed"
+	if g.short {
+		why = "etcd may have been restarted since they lapsed"
+	}
+	return problem.New(Lapsed, "cannot resume the leases of %q: %s, and node %q of %q does not answer", role.Primary, why, role.Nodes[silent], role.Standby).
+		WithDetail("%s may have been promoted meanwhile. This etcd would not know, if that was done by force or if it was restored since.", role.Standby).
+		WithHint(`Writes resume once the agent of every node of %s answers. If you are certain that nobody has promoted it, run "tidemark unfence".`, role.Standby)
 }
 
-// mayResume is called after the lease's token was drawn, so a lease that rests on the answer ends a bounded time after it.
-func (m *Memory) mayResume(ctx context.Context, env Env, role fleet.Role) error {
-	if settled, err := m.recall(role); settled {
+// mayResume is called before etcd is asked for a lease. A renewal that gave none would still make the cluster look alive to
+// "tidemark status", and hold up a failover.
+func (m *Memory) mayResume(ctx context.Context, env Env, role fleet.Role, server database.State) error {
+	return m.settle(&m.hope, role, server, time.Now(), func() error { return m.inquire(ctx, env, role, server) })
+}
+
+// stillMayResume is called once etcd has allowed a lease, since a failover and a restore may both have passed while the request
+// waited. asked is a time before etcd was asked. No failover through this etcd ends within a lease of that, so the proof serves
+// the other renewers for so long.
+func (m *Memory) stillMayResume(ctx context.Context, env Env, role fleet.Role, server database.State, asked time.Time) error {
+	return m.settle(&m.proof, role, server, asked, func() error {
+		// This spares a second wait for a standby that is silent.
+		if g := m.etcdGrounds(ctx, env, role, server); g.short && g.unbroken || env.ByOperator {
+			return nil
+		}
+		return m.inquire(ctx, env, role, server)
+	})
+}
+
+// settle calls judge, unless there is no lapse or the verdict in last still holds. A new verdict that allows leases holds for one
+// lease, counted from the time given.
+func (m *Memory) settle(last *verdict, role fleet.Role, server database.State, from time.Time, judge func() error) error {
+	if settled, err := m.recall(last, role, server); settled {
 		return err
 	}
 	m.asking.Lock()
 	defer m.asking.Unlock()
-	if settled, err := m.recall(role); settled {
+	if settled, err := m.recall(last, role, server); settled {
 		return err
 	}
-	asked := time.Now()
-	said := askStandby(ctx, env, role)
-
+	v := verdict{err: judge(), role: role.Version(), until: from.Add(role.Lease)}
+	if time.Now().Before(m.lapseBefore(role, server).began) {
+		return nil // another renewer has seen a lease meanwhile
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now, heldUntil := time.Now(), m.heldUntil[role.Identity.ID]
-	if now.Before(heldUntil) {
-		return nil
+	if v.err != nil {
+		v.until = time.Now().Add(askEvery)
+		m.hope = v
 	}
-	m.verdict, m.verdictFor = judgeLapse(role, said, now.Sub(heldUntil), !heldUntil.IsZero(), env.ByOperator), role.Version()
-	// A lease can take several rounds. No failover that begins after the question ends within a lease of it.
-	switch {
-	case m.verdict != nil:
-		m.verdictUntil = now.Add(askEvery)
-	case said.confirmed || env.ByOperator:
-		m.verdictUntil = asked.Add(role.Lease)
-	default:
-		m.verdictUntil = asked.Add(min(role.Lease, heldUntil.Add(shortLapseLeases*role.Lease).Sub(asked)))
-	}
-	return m.verdict
+	*last = v
+	return v.err
 }
 
-// recall settles the question without asking, if it can.
-func (m *Memory) recall(role fleet.Role) (settled bool, verdict error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := time.Now()
-	if now.Before(m.heldUntil[role.Identity.ID]) {
+func (m *Memory) recall(last *verdict, role fleet.Role, server database.State) (settled bool, err error) {
+	if time.Now().Before(m.lapseBefore(role, server).began) {
 		return true, nil
 	}
-	return m.verdictFor == role.Version() && now.Before(m.verdictUntil), m.verdict
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return last.role == role.Version() && time.Now().Before(last.until), last.err
 }
 
-// askStandby waits for all of the standby's agents, and not only for a majority: the one that answers last may be the only
-// one that has opened a new epoch.
-func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) {
-	ctx, cancel := context.WithTimeout(ctx, min(askTimeout, role.Lease/3))
-	defer cancel()
-	var mu sync.Mutex
+// inquire asks the standby, etcd's members and the primary's other nodes, all at once, and judges their answers.
+func (m *Memory) inquire(ctx context.Context, env Env, role fleet.Role, server database.State) error {
+	var said testimony
+	var g grounds
+	var writing bool
+	others, enough := context.WithCancel(ctx)
+	defer enough()
 	var all sync.WaitGroup
-	for _, server := range env.Config.Cluster(role.Standby).Servers() {
-		all.Go(func() {
-			conn, err := env.Transport.Shared(server.Address)
-			if err != nil {
-				return
-			}
-			status, err := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
-			known := status.GetDatabase().GetPins().Version()
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case err != nil || known.Epoch == 0: // a server with a new disk knows nothing
-			case known.Outdates(role):
-				said.denied = server.Name
-			case !status.Database.Replica:
-				said.confirmed = true
-			}
-		})
+	all.Go(func() { g = m.etcdGrounds(others, env, role, server) })
+	all.Go(func() { writing = anotherNodeWrites(others, env, role) })
+	said = askStandby(ctx, env, role)
+	if err := judgeLapse(role, said, grounds{byOperator: env.ByOperator}); !problem.Has(err, Lapsed) {
+		enough()
 	}
 	all.Wait()
-	return said
+	g.writing = writing
+	g.byOperator = env.ByOperator
+	return judgeLapse(role, said, g)
+}
+
+func (m *Memory) etcdGrounds(ctx context.Context, env Env, role fleet.Role, server database.State) (g grounds) {
+	l := m.lapseBefore(role, server)
+	if env.ByOperator || !l.isShort(role, time.Now()) {
+		return g
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience(role))
+	defer cancel()
+	g.unbroken = env.Store.Unbroken(ctx, role, l.began)
+	g.short = l.isShort(role, time.Now())
+	return g
 }
 
 // Unfence gives a server of the primary one lease, on the word of the operator who calls it that the standby has not been

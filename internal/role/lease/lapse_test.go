@@ -10,23 +10,26 @@ import (
 )
 
 func TestWhoMayResumeLapsedLeases(t *testing.T) {
-	role := fleet.Role{Lease: 6 * time.Second}
+	role := fleet.Role{Nodes: []fleet.NodeName{"a", "b"}}
+	one, both := map[fleet.NodeName]bool{"a": true}, map[fleet.NodeName]bool{"a": true, "b": true}
 	for _, c := range []struct {
-		name              string
-		said              testimony
-		lapse             time.Duration
-		known, byOperator bool
-		want              problem.Code
+		name string
+		said testimony
+		grounds
+		want problem.Code
 	}{
-		{"the standby confirms", testimony{confirmed: true}, 0, false, false, ""},
-		{"one node of the standby knows better", testimony{confirmed: true, denied: "w"}, time.Second, true, false, database.StaleEtcd},
-		{"an operator against the standby", testimony{denied: "w"}, 0, false, true, database.StaleEtcd},
-		{"silence, after a short lapse", testimony{}, 17 * time.Second, true, false, ""},
-		{"silence, after a long one", testimony{}, 18 * time.Second, true, false, Lapsed},
-		{"silence, after a restart of everything", testimony{}, 0, false, false, Lapsed},
-		{"silence, and an operator's word", testimony{}, 0, false, true, ""},
+		{"the standby confirms", testimony{confirmed: both}, grounds{}, ""},
+		{"the node that is silent may have been promoted", testimony{confirmed: one}, grounds{}, Lapsed},
+		{"one server of the standby knows better", testimony{confirmed: both, denied: "w"}, grounds{short: true, unbroken: true}, database.StaleEtcd},
+		{"an operator against the standby", testimony{denied: "w"}, grounds{byOperator: true}, database.StaleEtcd},
+		{"silence, after a short lapse", testimony{}, grounds{short: true, unbroken: true}, ""},
+		{"silence, after a short lapse in which etcd restarted", testimony{}, grounds{short: true}, Lapsed},
+		{"silence, after a long one", testimony{}, grounds{unbroken: true}, Lapsed},
+		{"silence, after a restart of everything", testimony{}, grounds{}, Lapsed},
+		{"silence, while another node takes writes", testimony{}, grounds{writing: true}, ""},
+		{"silence, and an operator's word", testimony{}, grounds{byOperator: true}, ""},
 	} {
-		err := judgeLapse(role, c.said, c.lapse, c.known, c.byOperator)
+		err := judgeLapse(role, c.said, c.grounds)
 		if (err == nil) != (c.want == "") || err != nil && !problem.Has(err, c.want) {
 			t.Errorf("%s: got %v, want %q", c.name, err, c.want)
 		}
@@ -43,8 +46,48 @@ func TestALeaseFromAnotherEtcdCoversNobody(t *testing.T) {
 	}{{old, 2, true}, {old, 12, false}, {rebuilt, 2, false}, {rebuilt, 12, true}} {
 		var m Memory
 		m.sawLease(c.role, time.Now(), database.State{Epoch: c.lease, LeaseLeft: time.Hour})
-		if covered, _ := m.recall(c.role); covered != c.covered {
+		if covered, _ := m.recall(&m.hope, c.role, database.State{}); covered != c.covered {
 			t.Errorf("under the record of epoch %d, a lease of epoch %d covers the cluster: %v", c.role.Epoch, c.lease, covered)
 		}
+	}
+}
+
+func TestALapseIsShortForThreeLeases(t *testing.T) {
+	role, now := fleet.Role{Lease: 6 * time.Second}, time.Now()
+	for ended, short := range map[time.Time]bool{now.Add(-17 * time.Second): true, now.Add(-18 * time.Second): false, {}: false} {
+		if (lapse{leasesEnded: ended}).isShort(role, now) != short {
+			t.Errorf("the leases ended at %v, and at %v the lapse is short: %v", ended, now, !short)
+		}
+	}
+}
+
+// An etcd that is restored from the middle of a switchover aborts it, although it may have ended.
+func TestTheLeaseOfADrainedServerDoesNotCoverItsReopening(t *testing.T) {
+	draining := fleet.Role{Epoch: 1, Reign: 1, Identity: fleet.Identity{ID: "etcd", Since: 1}}
+	aborted := draining
+	aborted.Epoch = 2
+	writing := database.State{Epoch: 1, LeaseLeft: time.Hour}
+	drained := database.State{Epoch: 1, SealedEpoch: 1, LeaseLeft: time.Hour}
+	var m Memory
+	lastWriting := time.Now().Add(-time.Second)
+	m.sawLease(draining, lastWriting, writing)
+	m.sawLease(draining, time.Now(), drained)
+	if settled, _ := m.recall(&m.proof, draining, drained); !settled {
+		t.Error("a lease that allows no writes needs a proof")
+	}
+	if began := m.lapseBefore(aborted, drained).began; !began.Equal(lastWriting) {
+		t.Errorf("the reopening needs a proof since %v, and not %v", began, lastWriting)
+	}
+}
+
+// A failover and a restore can both pass between the question to the standby and etcd's answer.
+func TestAnAnswerFromBeforeEtcdWasAskedProvesNothing(t *testing.T) {
+	role := fleet.Role{Epoch: 1, Lease: time.Hour}
+	var m Memory
+	refusal := problem.New(Lapsed, "the standby is silent")
+	before := m.settle(&m.hope, role, database.State{}, time.Now(), func() error { return nil })
+	after := m.settle(&m.proof, role, database.State{}, time.Now(), func() error { return refusal })
+	if before != nil || after == nil || m.hope.err == nil {
+		t.Errorf("the verdicts were %v and %v, and the next round begins with %v", before, after, m.hope.err)
 	}
 }

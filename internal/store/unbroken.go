@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/stats"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// Nothing that etcd stores can show that it has not been restored, because a snapshot holds all of that too. But a member has to
+// be started again to be given other data, and that ends its connections. So the age of a connection, on this process's own
+// monotonic clock, is a time for which the member at its other end has forgotten nothing.
+
+// connections notes when the newest connection to one member was made. gRPC calls TagConn before it sends anything on one.
+type connections struct{ newest atomic.Pointer[time.Time] }
+
+func (c *connections) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	now := time.Now()
+	c.newest.Store(&now)
+	return ctx
+}
+
+func (*connections) HandleConn(context.Context, stats.ConnStats)                     {}
+func (*connections) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (*connections) HandleRPC(context.Context, stats.RPCStats)                       {}
+
+func (c *connections) allBefore(t time.Time) bool {
+	newest := c.newest.Load()
+	return newest != nil && newest.Before(t)
+}
+
+// Unbroken reports whether a majority of etcd's members have run without a restart since a time, and each still has the reign of
+// this role record. Whatever etcd has committed since then is on one of them, so it has not been lost to a restore.
+//
+// It is false if they do not all answer before ctx ends, and for the zero time.
+func (s *Store) Unbroken(ctx context.Context, role fleet.Role, since time.Time) bool {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	// Each answer is the number of votes that the member's etcd has, or 0 if the member does not count.
+	answers := make(chan int, len(s.members))
+	for _, m := range s.members {
+		go func() { answers <- s.votersIfUnbroken(ctx, m, role, since) }()
+	}
+	unbroken, voters := 0, 0
+	for range s.members {
+		answer := <-answers
+		if answer == 0 {
+			continue
+		}
+		unbroken++
+		voters = max(voters, answer)
+		if 2*unbroken > voters {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) votersIfUnbroken(ctx context.Context, m member, role fleet.Role, since time.Time) int {
+	if !m.connected.allBefore(since) {
+		return 0
+	}
+	reply, err := m.client.Txn(ctx).Then(clientv3.OpGet(s.roleKey())).Commit()
+	if err != nil {
+		return 0
+	}
+	var stored fleet.Role
+	if _, err := decodeReply(reply, 0, &stored); err != nil || stored.Identity != role.Identity || stored.Reign != role.Reign {
+		return 0
+	}
+	voters := len(s.members)
+	if role.Identity.Forced { // the other configured members may not have joined this etcd yet
+		list, err := m.client.MemberList(ctx)
+		if err != nil {
+			return 0
+		}
+		voters = 0
+		for _, listed := range list.Members {
+			if !listed.IsLearner {
+				voters++
+			}
+		}
+	}
+	if !m.connected.allBefore(since) { // the answers may have come over a new connection
+		return 0
+	}
+	return voters
+}
