@@ -111,6 +111,9 @@ func (a *Agent) Run(ctx context.Context) error {
 		return lease.BackUp(ctx, lease.Env{Config: a.config, Store: a.store, Time: a.time, Transport: a.transport, Log: a.log, Memory: &a.leases}, wards)
 	})
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.backUpResolvers) })
+	group.Go(func() error {
+		return lease.KeepVigil(ctx, lease.Env{Server: a.server, Store: a.store, Time: a.time, Memory: &a.leases}, "")
+	})
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })
 	group.Go(func() error {

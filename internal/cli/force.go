@@ -26,8 +26,11 @@ func withForce(o *options, failover *cobra.Command) *cobra.Command {
 
 If the primary's region and the witness are both gone, etcd has no quorum. --force then makes a new etcd on the standby's
 member first, on your word that the primary is down. Tidemark cannot check that word: a primary that is only cut off, and
-still reaches the witness, goes on taking writes. One that is down comes back fenced, even together with the old witness.`
-	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, on your word that the primary is down")
+still reaches the witness, goes on taking writes. One that is down comes back fenced, even together with the old witness.
+
+--force also gives that word if the primary has been silent since etcd was without a quorum for long. It may have been
+given a new etcd meanwhile, with "tidemark rebuild --without", and would then still take writes.`
+	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, or after a long loss of it, on your word that the primary is down")
 	ordinary := failover.RunE
 	failover.RunE = func(cmd *cobra.Command, args []string) error {
 		if *force {

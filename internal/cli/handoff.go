@@ -149,6 +149,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			plan, err = planner.Switchover(cmd.Context(), fleet.ClusterName(*to), *deadline/6, holdFor > 0 && !c.dryRun)
 		} else {
 			wish.To, wish.Patience = fleet.ClusterName(*to), *deadline/6
+			wish.Force, _ = cmd.Flags().GetBool("force")
 			plan, err = planner.Failover(cmd.Context(), wish)
 		}
 		if err != nil {
@@ -244,6 +245,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			machine.Request.Basis = plan.Basis(wish)
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
+		}
+		if err := planner.GiveWord(cmd.Context(), wish, clock); err != nil {
+			return err
 		}
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {

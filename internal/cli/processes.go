@@ -119,9 +119,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
 		group.Go(func() error { return handoff.Assist(ctx, d.store, handoff.AskServers(cfg), name, o.log) })
-		group.Go(func() error {
-			return lease.BackUp(ctx, lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}, lease.WardsOfCoordinator)
-		})
+		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
+		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
+		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
 		return group.Wait()
 	})
 }

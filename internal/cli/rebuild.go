@@ -131,9 +131,9 @@ func unfenceCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "unfence",
 		Short: "Let a primary whose leases have lapsed write again, while the standby is away",
-		Long: `Once all of the primary's leases have lapsed for long, as after a loss of power, it asks the standby before it takes
-writes again. The standby may have been promoted by force meanwhile, which the old etcd would not know. If no agent of the
-standby answers, the primary stays fenced, and "tidemark status" shows lease_lapsed.
+		Long: `Once all of the primary's leases have lapsed, as after a loss of power, it asks the standby before it takes writes
+again. The standby may have been promoted meanwhile, which an old or restored etcd would not know. If a node of the
+standby does not answer, the primary stays fenced, and "tidemark status" shows lease_lapsed.
 
 This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
 It is refused if the standby answers and says so.`,
@@ -162,7 +162,7 @@ It is refused if the standby answers and says so.`,
 		if role.Phase == fleet.Revoked {
 			return problem.New(problem.Refused, "cannot unfence %q: a handoff has revoked its epoch", role.Primary).WithHint(`"tidemark status" shows more.`)
 		}
-		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s by force, both will.\n", role.Primary, role.Epoch, role.Standby)
+		fmt.Fprintf(o.commentary(), "%s will take writes again, in epoch %d. If anybody has promoted %s, both will.\n", role.Primary, role.Epoch, role.Standby)
 		told := map[string]any{"primary": role.Primary, "epoch": role.Epoch}
 		if c.dryRun {
 			told["dry_run"] = true

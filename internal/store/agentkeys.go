@@ -30,6 +30,7 @@ func agentKeys() []agentKey {
 	return []agentKey{
 		{pattern: "sync", valid: isEmpty},
 		{pattern: "leaders/{cluster}/{node}", valid: namesOwnServer},
+		{pattern: "vigil/{cluster}/{node}", valid: parses[fleet.Timestamp]},
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},

@@ -21,6 +21,8 @@ type Contents struct {
 	// Handoffs are put beside the finished ones that etcd still has.
 	Handoffs   []fleet.Handoff
 	Incumbents []NodeIncumbent
+	// At is the present time, if the identity was not drawn just now. The vigil begins with it.
+	At fleet.Timestamp
 }
 
 // NodeIncumbent says which servers may lead a node.
@@ -78,6 +80,7 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 		}
 	}
 	last := []clientv3.Op{put(s.identityKey(), c.Role.Identity), put(s.roleKey(), c.Role), clientv3.OpDelete(s.removalKey())}
+	last = append(last, put(s.vigilKey(OperatorsVigil), max(c.At, c.Role.Identity.At)))
 	if len(c.Markers) > 0 {
 		last = append(last, put(s.headKey(), Tip{Marker: c.Markers[len(c.Markers)-1]}))
 	}

@@ -258,6 +258,8 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Uninitialised, `run "tidemark init"`
 	case first.Code == string(reign.NotAtBase):
 		return Stuck, fmt.Sprintf("%s of %s cannot open, and takes no writes", d.culprits(), d.Role.Primary)
+	case first.Code == codePrimaryUnknown:
+		return Unknown, fmt.Sprintf("this etcd cannot tell whether %s takes writes", d.Role.Primary)
 	case first.Code == codePrimaryLost:
 		return Lost, fmt.Sprintf("%s has stopped renewing its leases, and nothing takes writes", d.Role.Primary)
 	case first.Code == string(problem.Diverged):

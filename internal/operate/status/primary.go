@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -25,15 +26,16 @@ const (
 	PrimaryAlive PrimaryState = "alive"
 	// PrimaryLost: no node has renewed its lease for so long that none can commit.
 	PrimaryLost PrimaryState = "lost"
-	// PrimaryUnknown: etcd has no quorum that the caller can reach.
+	// PrimaryUnknown: etcd has no quorum that the caller can reach, or the primary has been silent since a long span without one.
 	PrimaryUnknown PrimaryState = "unknown"
 )
 
 // The codes of the holdups that concern a whole region.
 const (
-	codePrimaryLost = "primary_lost"
-	codeStandbyLost = "standby_lost"
-	codeLinkDown    = "link_down"
+	codePrimaryLost    = "primary_lost"
+	codePrimaryUnknown = "primary_unknown"
+	codeStandbyLost    = "standby_lost"
+	codeLinkDown       = "link_down"
 )
 
 // streamsStartWithin is how long the nodes may take to find each other in a new epoch before the link is blamed.
@@ -51,6 +53,20 @@ func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.
 	})
 	if err == nil || pulse.Alive() {
 		s.Pulse = &pulse
+	}
+}
+
+// checkVigil sets Unwatched, and drops the Pulse, if the primary's silence in this etcd proves nothing.
+func (s *Survey) checkVigil(ctx context.Context, from *store.Store, patience time.Duration) {
+	if s.Pulse == nil || s.Pulse.Alive() || s.primaryAnswers() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	notes, err := from.Vigil(ctx)
+	if err == nil && !lease.Watched(s.Role, notes, time.Now().Add(-s.OwnClockError)) {
+		s.Unwatched = true
+		s.Pulse = nil
 	}
 }
 
@@ -79,6 +95,13 @@ func (s *Survey) primaryState() PrimaryState {
 		return PrimaryAlive
 	}
 	return PrimaryUnknown
+}
+
+// primaryAnswers reports whether some server of the primary has told its agent which role record it knows.
+func (s *Survey) primaryAnswers() bool {
+	return slices.ContainsFunc(s.Config.Cluster(s.Role.Primary).Servers(), func(server config.Server) bool {
+		return s.Agents[server.Name].Status.GetDatabase().GetPins().Version().Epoch != 0
+	})
 }
 
 // silent reports whether no agent and no coordinator of a cluster has answered.
@@ -123,6 +146,12 @@ func (d *diagnosis) regionHoldup() (Holdup, bool) {
 	role, alive := d.Role, d.report.PrimaryState == PrimaryAlive && d.isLate() && d.Role.Phase == fleet.Open
 	h := Holdup{Shards: []string{}, Stage: StageLink, Code: codeLinkDown, Hint: "Mend the link between the regions. " + d.doNotFailOver()}
 	switch {
+	case d.Unwatched && role.Phase == fleet.Open:
+		h.Region = role.Primary
+		h.Stage = StageMark
+		h.Code = codePrimaryUnknown
+		h.Cause = fmt.Sprintf("%s has not renewed a lease since a long outage of this etcd, so it is lost, or takes writes beside a rebuilt one", role.Primary)
+		h.Hint = handoff.UnwatchedHint(role)
 	case d.primaryIsLost():
 		h.Region, h.Stage, h.Code = role.Primary, StageMark, codePrimaryLost
 		h.Cause = fmt.Sprintf("no node of %s has renewed its lease in etcd for %s, so it takes no more writes", role.Primary, span(d.unrenewedFor()))

@@ -12,7 +12,7 @@ type Verdict string
 
 // The verdicts. A report has the first that applies.
 const (
-	Unknown       Verdict = "unknown"         // nothing that knows the role record answered
+	Unknown       Verdict = "unknown"         // nothing that knows the role record answered, or the primary may have another etcd
 	StaleEtcd     Verdict = "stale etcd"      // etcd knows less than the servers do, and has to be rebuilt
 	Uninitialised Verdict = "not initialised" // "tidemark init" has not been run
 	Lost          Verdict = "primary lost"    // no server of the primary answers, and none renews its lease

@@ -206,6 +206,8 @@ func TestALostPrimaryIsToldFromACutLink(t *testing.T) {
 			PrimaryAlive, LinkCut, []string{"60 of 60 nodes writable", "Do not fail over"}},
 		"a dead primary": {func(s *Survey) { silence(s, "east"); s.Pulse = &lease.Pulse{Watched: 3 * time.Second} },
 			PrimaryLost, Lost, []string{"0 of 60 nodes writable", "tidemark failover --to west"}},
+		"a primary that may have been given another etcd": {func(s *Survey) { silence(s, "east"); s.Unwatched = true },
+			PrimaryUnknown, Unknown, []string{"60 not heard from", "tidemark failover --to west --force"}},
 		"a dead standby": {func(s *Survey) { silence(s, "west"); s.Coordinators["c"] = Answer{Err: context.DeadlineExceeded} },
 			PrimaryAlive, Stalled, []string{"Bring west back", "Do not fail over"}},
 		"a standby that is cut off from etcd too": {func(s *Survey) { silence(s, "east"); s.EtcdErr = context.DeadlineExceeded },

@@ -69,6 +69,8 @@ type Survey struct {
 
 	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
 	Pulse *lease.Pulse
+	// Unwatched says that the primary has been silent since a long outage of etcd, in which it may have been given another.
+	Unwatched bool
 
 	Etcd         []store.MemberHealth
 	Agents       map[fleet.ServerName]Answer
@@ -138,6 +140,7 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	if watched != s.Role.Reign {
 		s.Pulse = nil // it is that of the primary before a handoff
 	}
+	s.checkVigil(watching, from.Store, patience)
 	return s
 }
 

@@ -24,6 +24,8 @@ type Wish struct {
 	At    time.Time
 	// AcceptLoss consents to the plan's Losses.
 	AcceptLoss bool
+	// Force is the operator's word that the primary is down.
+	Force bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -111,6 +113,9 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 		return plan, err
 	}
 	if err := refuseRepeat(plan, wish); err != nil {
+		return plan, err
+	}
+	if err := p.requireWatched(ctx, plan, wish); err != nil {
 		return plan, err
 	}
 	if err := p.choosePoint(ctx, &plan, wish, role.Standby); err != nil || plan.Target.Number != 0 {

@@ -1,10 +1,13 @@
 package handoff_test
 
 import (
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -39,5 +42,87 @@ func TestAnEtcdRestoredJustAfterAFailoverRevivesNobody(t *testing.T) {
 			t.Fatalf("the deposed east takes writes. West does too: %v", takesWrites(t, lab, "west"))
 		}
 		return !slices.ContainsFunc(renewers, func(p topology.Process) bool { return !strings.Contains(lab.LogTail(p.ID(), 1<<20), "lease_lapsed") })
+	})
+}
+
+func startWithShortLeases(t *testing.T) *rig.Lab {
+	t.Parallel()
+	return labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Lease = 3 * time.Second }})
+}
+
+// commandAt reaches the deployment as a machine at one site does.
+func commandAt(t *testing.T, lab *rig.Lab, site string, args ...string) *exec.Cmd {
+	return lab.Tidemark(t.Context(), append([]string{"--config", lab.SiteConfigPath(site)}, args...)...)
+}
+
+// rebuildWithoutWest gives east an etcd of its own.
+func rebuildWithoutWest(t *testing.T, lab *rig.Lab) {
+	t.Helper()
+	if said, err := commandAt(t, lab, "east", "rebuild", "--yes", "--without", "west").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+}
+
+// West and the witness are down while east is given a new etcd. They return with a quorum of the old one, where east is silent.
+func TestAFailoverBesideARebuiltEtcdNeedsTheOperatorsWord(t *testing.T) {
+	lab := startWithShortLeases(t)
+	ctx := t.Context()
+	pgtest.Must(t, lab.Kill(ctx, "west", "witness"))
+	rebuildWithoutWest(t, lab)
+	pgtest.Must(t, lab.Partition(ctx, "east"))
+	pgtest.Must(t, lab.Start(ctx, "west", "witness"))
+
+	fromWest := func(args ...string) (string, error) {
+		said, err := commandAt(t, lab, "west", args...).CombinedOutput()
+		return string(said), err
+	}
+	pgtest.Eventually(t, "the old etcd has a quorum", func() bool {
+		_, err := fromWest("handoffs")
+		return err == nil
+	})
+	if said, err := fromWest("failover", "--to", "west", "--yes", "--accept-loss"); err == nil || !strings.Contains(said, "--force") {
+		t.Fatalf("the failover was not refused in favour of --force, and west takes writes: %v\n%s", takesWrites(t, lab, "west"), said)
+	}
+	pgtest.Eventually(t, "status does not call east lost", func() bool {
+		said, _ := fromWest("status")
+		return strings.Contains(said, "primary_unknown")
+	})
+
+	pgtest.Must(t, lab.Kill(ctx, "east"))
+	if said, err := fromWest("failover", "--to", "west", "--yes", "--accept-loss", "--force"); err != nil {
+		t.Fatalf("with the operator's word: %v\n%s", err, said)
+	}
+}
+
+// West's coordinator is frozen before a failover begins, and so hears of it only after east has been given a new etcd.
+func TestLateNewsOfAFailoverMakesNoSecondPrimary(t *testing.T) {
+	lab := startWithShortLeases(t)
+	ctx := t.Context()
+	pgtest.Must(t, lab.Partition(ctx, "east"))
+	pgtest.Must(t, lab.Pause(ctx, "coordinator:west", "agent:west"))
+	// Without west's agent the failover cannot end, however slow this test is.
+	failover := commandAt(t, lab, "west", "failover", "--to", "west", "--yes", "--accept-loss")
+	said, err := failover.StderrPipe()
+	pgtest.Must(t, err)
+	failover.Stdout = failover.Stderr
+	pgtest.Must(t, failover.Start())
+	for all, part := "", make([]byte, 4096); !strings.Contains(all, "catching_up"); {
+		n, err := said.Read(part)
+		if err != nil {
+			t.Fatalf("%v\n%s", err, all)
+		}
+		all += string(part[:n])
+	}
+	pgtest.Must(t, failover.Process.Kill())
+	_ = failover.Wait()
+	pgtest.Must(t, lab.Pause(ctx, "west", "witness"))
+	rebuildWithoutWest(t, lab)
+
+	pgtest.Must(t, lab.Resume(ctx, "west", "witness"))
+	pgtest.Eventually(t, "west has been promoted, and is refused a lease", func() bool {
+		if takesWrites(t, lab, "west") {
+			t.Fatalf("west takes writes. East does too: %v", takesWrites(t, lab, "east"))
+		}
+		return strings.Contains(lab.LogTail("agent-"+lab.Leaders("west")[0].Name, 1<<20), "lease_lapsed")
 	})
 }

@@ -65,14 +65,11 @@ func backUp(ctx context.Context, env Env, wards []config.Server) error {
 			tenures[i].End()
 		}
 	}()
-	var handoffs handoffFollower
-	defer handoffs.end()
 	for roles := env.Store.WatchRole(ctx); ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case role := <-roles:
-			handoffs.follow(ctx, env, role)
 			for i, ward := range wards {
 				if tenures[i].Follow(role); ward.Cluster == role.Primary {
 					env.Server = ward

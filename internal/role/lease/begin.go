@@ -6,87 +6,133 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// A new primary cannot ask the old one for its first leases, because a failover is for when that one is gone. But a handoff can
-// lie half done in an etcd that has lost its quorum, while an operator rebuilds etcd in the other region. When the old members
-// return, their coordinators finish the handoff, and its first leases would make a second writable side.
+// A new primary cannot ask the old one for its first leases, because a failover is for when that one is gone. It goes by the old
+// primary's silence in etcd. But while etcd has no quorum, an operator may give the primary a new etcd ("tidemark rebuild
+// --without"). When the old members return, the primary is silent there although it takes writes, and a failover there would make
+// a second writable side. It makes no difference whether that failover begins after the outage, or lay half done through it.
 //
-// So a handoff stands in for a lease only in a process that saw it begin, and has heard from etcd ever since, with no gap longer
-// than a short lapse. A rebuild waits such a gap out. In any other process a first lease is like one after a lapse.
+// So silence counts only if etcd has had no long outage since the primary's last renewal. A rebuild waits longer than that. The
+// proof is the vigil: a few processes note the time in etcd, over and over, but only while the last note is recent or the primary
+// renews its leases. A long outage thus ends the vigil until the primary is heard again, or an operator passes --force. Without
+// a vigil a failover is refused, and a first lease is like one after a lapse.
+//
+// The notes are in the agreed time, so that the vigil outlives the restart of any process. To be misled, the clocks of two sites
+// would have to lose just the length of the outage.
+
+// vigilNodes is how many nodes' agents keep the vigil beside the coordinators, so that it goes on while those are down.
+const vigilNodes = 3
+
+// longOutage is the span without a quorum that ends the vigil. It is shorter than OutlastLapse.
+func longOutage(role fleet.Role) time.Duration { return (1 + shortLapseLeases) * role.Lease }
+
+// vigilLeft is for how much longer these notes prove the vigil. It is 0 if that has ended.
+func vigilLeft(role fleet.Role, notes []fleet.Timestamp, now time.Time) (left time.Duration) {
+	for _, note := range notes {
+		left = max(left, longOutage(role)-now.Sub(note.Time()).Abs())
+	}
+	return left
+}
+
+// Watched reports whether the notes of the vigil show that role's primary has not been given another etcd.
+func Watched(role fleet.Role, notes []fleet.Timestamp, now time.Time) bool {
+	return vigilLeft(role, notes, now) > 0
+}
 
 // mayBegin reports whether a server may get its first lease of a reign without a word from the standby.
-func (m *Memory) mayBegin(role fleet.Role) bool {
+func (m *Memory) mayBegin(ctx context.Context, env Env, role fleet.Role) (bool, error) {
+	m.mu.Lock()
+	watched := time.Now().Before(m.watchedUntil)
+	m.mu.Unlock()
+	if byInit := role.Reign == 1 || role.Reign == role.Identity.Since; byInit || watched {
+		return true, nil
+	}
+	left, err := m.readVigil(ctx, env, role)
+	return left > 0, err
+}
+
+// readVigil gives vigilLeft. It takes the time after etcd has answered, so that a process which was frozen meanwhile finds the notes old.
+func (m *Memory) readVigil(ctx context.Context, env Env, role fleet.Role) (time.Duration, error) {
+	notes, err := env.Store.Vigil(ctx)
+	if err != nil {
+		return 0, err
+	}
+	answered := time.Now()
+	left := vigilLeft(role, notes, timeOfDay(env))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	byInit := role.Reign == 1 || role.Reign == role.Identity.Since
-	return byInit || time.Now().Before(m.handoffUntil)
+	m.watchedUntil = answered.Add(left)
+	return left, nil
 }
 
-// sawHandoff notes that etcd had a quorum at some time after asked. That counts if the handoff has only just begun, or if it
-// continues what was seen before.
-func (m *Memory) sawHandoff(role fleet.Role, asked time.Time, justBegun bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	end := asked.Add(shortLapseLeases * role.Lease)
-	if (justBegun || time.Now().Before(m.handoffUntil)) && end.After(m.handoffUntil) {
-		m.handoffUntil = end
+func timeOfDay(env Env) time.Time {
+	if now, agreed := env.Time.Now(); agreed {
+		return now
 	}
+	return time.Now()
 }
 
-// begins reports whether it takes an operator to get from one role record to the other. A coordinator's moves do not count.
-func begins(before, after fleet.Role) bool {
-	return before.Phase == fleet.Open && (after.Phase != fleet.Open || after.Reign != before.Reign) ||
-		before.Phase == fleet.Draining && after.CatchingUp
-}
-
-// askedLately spares a process that restarts in the first seconds of a handoff. It compares two wall clocks, and to be misled one
-// of them would have to be wrong by just the length of the outage.
-func askedLately(h fleet.Handoff, lease time.Duration, now time.Time) bool {
-	lately := func(e fleet.Entry) bool { return now.Sub(e.At).Abs() < shortLapseLeases*lease }
-	return len(h.Timeline) > 0 && lately(h.Timeline[0]) ||
-		slices.ContainsFunc(h.Timeline, func(e fleet.Entry) bool { return e.Step == fleet.CatchingUp && lately(e) })
-}
-
-// handoffFollower keeps a Memory told of handoffs. The zero value is ready, and belongs to one goroutine.
-type handoffFollower struct {
-	last fleet.Role
-	stop context.CancelFunc
-}
-
-// follow is given each role record. It asks nothing of etcd unless a step of a handoff lasts, so it costs a switchover nothing.
-func (f *handoffFollower) follow(ctx context.Context, env Env, role fleet.Role) {
-	if f.last.Epoch != 0 && begins(f.last, role) {
-		env.Memory.sawHandoff(role, time.Now(), true)
-	}
-	f.last = role
-	f.end()
-	epoch := role.Epoch
-	if role.Phase == fleet.Open {
-		if role.Epoch != role.Reign || role.Reign == 1 {
-			return
+// KeepVigil keeps the vigil until ctx ends. coordinator is the name of this process if it is one, and empty in the agent of env.Server.
+// Most agents only read the notes during a handoff, which keeps that request out of the gap in writes.
+func KeepVigil(ctx context.Context, env Env, coordinator string) error {
+	var role fleet.Role
+	var last renewalSeen
+	var next <-chan time.Time
+	for roles := env.Store.WatchRole(ctx); ; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case role = <-roles:
+		case <-next:
 		}
-		epoch--
-	}
-	ctx, f.stop = context.WithCancel(ctx)
-	go func() {
-		for supervise.Pause(ctx, role.Lease/RenewalsPerLease) == nil {
-			asked := time.Now()
-			now, err := env.Store.Standing(ctx, epoch)
-			if err != nil {
-				continue
-			}
-			if now.Handoff.Over() || now.Handoff.Step() == fleet.Unbegun {
-				return
-			}
-			env.Memory.sawHandoff(role, asked, askedLately(now.Handoff, role.Lease, time.Now()))
+		// A round that fails is as good as none, and the next one may succeed.
+		switch place := slices.Index(role.Nodes, env.Server.Node); {
+		case role.Epoch == 0:
+			continue
+		case coordinator != "":
+			_ = extendVigil(ctx, env, role, "coordinators/"+coordinator, &last)
+		case place >= 0 && place < vigilNodes:
+			_ = extendVigil(ctx, env, role, string(env.Server.Cluster)+"/"+string(env.Server.Node), &last)
+		case role.Phase != fleet.Open:
+			_, _ = env.Memory.readVigil(ctx, env, role)
 		}
-	}()
+		next = time.After(role.Lease / RenewalsPerLease)
+	}
 }
 
-func (f *handoffFollower) end() {
-	if f.stop != nil {
-		f.stop()
+// renewalSeen is the primary's newest renewal, as etcd showed it after a time.
+type renewalSeen struct {
+	store.LastRenewal
+	reign fleet.Epoch
+	asked time.Time
+}
+
+// follows reports whether the primary has renewed a lease since an earlier reading, and so within one lease before now.
+func (r renewalSeen) follows(earlier renewalSeen, role fleet.Role, now time.Time) bool {
+	return r.reign == earlier.reign && r.Revision > earlier.Revision && now.Sub(earlier.asked) < role.Lease
+}
+
+// extendVigil notes a time from before it asked etcd. So the note is dated by a proven quorum, however late it is written.
+func extendVigil(ctx context.Context, env Env, role fleet.Role, name string, last *renewalSeen) error {
+	asked := timeOfDay(env)
+	left, err := env.Memory.readVigil(ctx, env, role)
+	if err != nil || left > longOutage(role)-role.Lease/RenewalsPerLease {
+		return err // another process has just done it
 	}
+	if left == 0 {
+		seen := renewalSeen{reign: role.Reign, asked: time.Now()}
+		renewals, err := env.Store.Renewals(ctx, role, false)
+		if err != nil {
+			return err
+		}
+		seen.LastRenewal = renewals.Newest()
+		renews := seen.follows(*last, role, time.Now())
+		*last = seen
+		if !renews {
+			return nil
+		}
+	}
+	return env.Store.NoteVigil(ctx, name, fleet.TimestampAt(asked))
 }

@@ -126,7 +126,12 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return refused, err
 	}
 	// A reign's first leases rest on the handoff that began it, and a failover cannot wait to ask the old primary.
-	first := o.Epoch < k.role.Reign && k.env.Memory.mayBegin(k.role)
+	var first bool
+	if o.Epoch < k.role.Reign {
+		if first, err = k.env.Memory.mayBegin(ctx, k.env, k.role); err != nil {
+			return refused, err
+		}
+	}
 	if !first {
 		if err := k.env.Memory.mayResume(ctx, k.env, k.role, o.State); err != nil {
 			return refused, err

@@ -54,8 +54,8 @@ type Memory struct {
 	// hope is the last verdict on a lapse, and decides whether etcd is asked for a lease. proof is the last that was reached after
 	// etcd had allowed one, and decides whether the server gets it.
 	hope, proof verdict
-	// handoffUntil is how long the handoff that this process has followed can stand in for a lease. See mayBegin.
-	handoffUntil time.Time
+	// watchedUntil is how long the notes of the vigil that this process last read hold. See mayBegin.
+	watchedUntil time.Time
 }
 
 // verdict says why a cluster may not resume its leases under a role record, or with a nil err that it may.

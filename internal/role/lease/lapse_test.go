@@ -46,7 +46,7 @@ func TestALeaseFromAnotherEtcdCoversNobody(t *testing.T) {
 	}{{old, 2, true}, {old, 12, false}, {rebuilt, 2, false}, {rebuilt, 12, true}} {
 		var m Memory
 		m.sawLease(c.role, time.Now(), database.State{Epoch: c.lease, LeaseLeft: time.Hour})
-		if covered, _ := m.recall(&m.hope, c.role, database.State{}); covered != c.covered {
+		if covered, _ := m.recall(&m.hope, c.role, database.State{Epoch: c.lease}); covered != c.covered {
 			t.Errorf("under the record of epoch %d, a lease of epoch %d covers the cluster: %v", c.role.Epoch, c.lease, covered)
 		}
 	}

@@ -294,7 +294,7 @@ func (e evidence) furthestCommon(role fleet.Role, head fleet.Marker) (furthest f
 
 // contents gives all that is to be written, for a role record that the servers have been fenced with.
 func (e evidence) contents(role fleet.Role) store.Contents {
-	c := store.Contents{Role: role, Markers: e.ledger(role)}
+	c := store.Contents{Role: role, Markers: e.ledger(role), At: fleet.TimestampAt(e.now)}
 	var head fleet.Marker
 	if len(c.Markers) > 0 {
 		head = c.Markers[len(c.Markers)-1]
