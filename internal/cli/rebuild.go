@@ -51,7 +51,7 @@ check that: if they are only cut off and still have a quorum of the old etcd, th
 standby when the primary's region and the witness are both gone, use "tidemark failover --force".
 
 It refuses a handoff or a sync point that only one node knows of, since one stolen machine could forge that. --believe
-gives your word that it happened.`,
+gives your word that it happened. It also needs --believe if both clusters have taken writes, each without knowing of the other.`,
 		Example: "  tidemark rebuild --dry-run\n  tidemark rebuild\n  tidemark rebuild --without west",
 		Args:    cobra.NoArgs,
 	}

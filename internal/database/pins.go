@@ -24,26 +24,43 @@ type Pins struct {
 	Cluster string
 	// Point is the newest sync point that the server has both applied and been told of.
 	Point uint64
+	// Led is the reign in which the server is the primary, if it has had a lease in it, and 0 otherwise.
+	Led fleet.Epoch
 }
+
+// Outdates reports whether the server must not act on a role record.
+//
+// Two sides that were each rebuilt without the other count their epochs apart, so the higher count need not be the later record.
+// A server that may have acknowledged writes therefore never accepts a record of an earlier reign, which knows nothing of those.
+func (p Pins) Outdates(role fleet.Role) bool { return p.Role.Outdates(role) || p.Led > role.Reign }
 
 // ReadPins works on a replica too.
 func ReadPins(ctx context.Context, q Querier) (p Pins, err error) {
 	err = q.QueryRow(ctx, `
-		SELECT identity, identity_since, highest_epoch, reign, changes, coalesce(etcd_cluster, ''), tidemark.newest_point() FROM tidemark.pins`).
-		Scan(&p.Role.Identity, &p.Role.Since, &p.Role.Epoch, &p.Role.Reign, &p.Role.Changes, &p.Cluster, &p.Point)
+		SELECT identity, identity_since, highest_epoch, reign, changes, coalesce(etcd_cluster, ''), tidemark.newest_point(),
+		       coalesce((SELECT n.reign FROM tidemark.node n WHERE n.side = 'primary' AND n.epoch >= n.reign), 0)
+		FROM tidemark.pins`).
+		Scan(&p.Role.Identity, &p.Role.Since, &p.Role.Epoch, &p.Role.Reign, &p.Role.Changes, &p.Cluster, &p.Point, &p.Led)
 	return p, err
 }
 
-// PinRole stores a role record on a leader, unless it has that one or a later one.
+// PinRole stores a role record on a leader, unless it has that one. It fails if the leader has a later one.
 func PinRole(ctx context.Context, q Querier, role fleet.Role) error {
 	v := role.Version()
 	_, err := q.Exec(ctx, `SELECT tidemark.pin_role($1, $2, $3, $4, $5, $6)`, v.Identity, int64(v.Since), int64(v.Epoch), int64(v.Reign), v.Changes, role)
-	return err
+	if err != nil {
+		return err
+	}
+	pins, err := ReadPins(ctx, q)
+	if err != nil {
+		return err
+	}
+	return pins.CheckRole(role)
 }
 
 // CheckRole refuses a role record that is older than one which the server knows.
 func (p Pins) CheckRole(role fleet.Role) error {
-	if !p.Role.Outdates(role) {
+	if !p.Outdates(role) {
 		return nil
 	}
 	return problem.New(StaleEtcd, "could not use the role record of epoch %d: the server has seen a later one, of epoch %d", role.Epoch, p.Role.Epoch).
@@ -94,6 +111,7 @@ func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
 			mu.Lock()
 			defer mu.Unlock()
 			newest.Point = max(newest.Point, pins.Point)
+			newest.Led = max(newest.Led, pins.Led)
 			if pins.Role.Compare(newest.Role) > 0 {
 				newest.Role = pins.Role
 			}

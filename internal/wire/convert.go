@@ -39,3 +39,8 @@ func (p *Pins) Version() fleet.RoleVersion {
 		Reign: fleet.Epoch(p.GetReign()), Changes: int(p.GetChanges()),
 	}
 }
+
+// Outdates is database.Pins.Outdates.
+func (p *Pins) Outdates(role fleet.Role) bool {
+	return p.Version().Outdates(role) || fleet.Epoch(p.GetLed()) > role.Reign
+}

@@ -21,16 +21,17 @@ func askPatience(role fleet.Role) time.Duration { return min(askTimeout, role.Le
 
 // testimony sums up what the standby's agents said of a role record.
 type testimony struct {
-	confirmed map[fleet.NodeName]bool // by the leaders of these nodes, which know no later one
-	denied    fleet.ServerName        // by this server, which does
+	confirmed map[fleet.NodeName]bool // by the leaders of these nodes, which follow the same etcd and know no later one
+	denied    fleet.ServerName        // by this server, which does, or takes writes
 }
 
 // hear adds what the agent of one server of the standby says of that server.
 func (t *testimony) hear(role fleet.Role, node fleet.NodeName, server fleet.ServerName, db *wire.Database) {
 	switch known := db.GetPins().Version(); {
 	case known.Epoch == 0: // a server with a new disk knows nothing
-	case known.Outdates(role):
+	case db.GetPins().Outdates(role), db.GetWritable() && db.GetLeaseMs() > 0 && slices.Contains(role.Nodes, node):
 		t.denied = server
+	case known.Identity != role.Identity.ID: // it may still get leases from another etcd
 	case !db.GetReplica():
 		if t.confirmed == nil {
 			t.confirmed = map[fleet.NodeName]bool{}

@@ -42,3 +42,27 @@ func TestALookFromBeforeTheQuestionDoesNotShowThatANodeWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFollowerOfTheSameEtcdConsentsToALease(t *testing.T) {
+	role := fleet.Role{Epoch: 21, Reign: 1, Nodes: []fleet.NodeName{"n0"}, Identity: fleet.Identity{ID: "east's", Since: 21}}
+	same := &wire.Pins{Identity: "east's", IdentitySince: 21, HighestEpoch: 21, Reign: 1}
+	earlier := &wire.Pins{Identity: "west's", IdentitySince: 11, HighestEpoch: 11, Reign: 1}
+	promoted := &wire.Pins{Identity: "west's", IdentitySince: 11, HighestEpoch: 12, Reign: 12, Led: 12}
+	for name, c := range map[string]struct {
+		db               *wire.Database
+		confirms, denies bool
+	}{
+		"a leader with the same record":       {&wire.Database{Pins: same}, true, false},
+		"a replica":                           {&wire.Database{Pins: same, Replica: true}, false, false},
+		"a new disk":                          {&wire.Database{Writable: true}, false, false},
+		"a follower of another etcd":          {&wire.Database{Pins: earlier}, false, false},
+		"a server that takes writes":          {&wire.Database{Pins: earlier, Writable: true, LeaseMs: 1}, false, true},
+		"the fenced primary of a later reign": {&wire.Database{Pins: promoted}, false, true},
+	} {
+		var said testimony
+		said.hear(role, "n0", "west-n0", c.db)
+		if said.confirmed["n0"] != c.confirms || (said.denied != "") != c.denies {
+			t.Errorf("%s: heard %+v", name, said)
+		}
+	}
+}

@@ -121,7 +121,7 @@ type grounds struct {
 // judgeLapse holds the rule.
 func judgeLapse(role fleet.Role, said testimony, g grounds) error {
 	if said.denied != "" {
-		return problem.New(database.StaleEtcd, "cannot resume the leases of %q: server %q knows a later role record than that of epoch %d",
+		return problem.New(database.StaleEtcd, "cannot resume the leases of %q: server %q takes writes, or knows a later role record than that of epoch %d",
 			role.Primary, said.denied, role.Epoch).WithHint(database.RebuildHint)
 	}
 	silent := slices.IndexFunc(role.Nodes, func(node fleet.NodeName) bool { return !said.confirmed[node] })

@@ -133,5 +133,5 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 }
 
 func checkRole(o Observation, role fleet.Role) error {
-	return database.Pins{Role: o.Known}.CheckRole(role)
+	return database.Pins{Role: o.Known, Led: o.Led()}.CheckRole(role)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -26,5 +27,69 @@ func TestFencingEndsThePrimarysLeaseInTheOldEpoch(t *testing.T) {
 
 	if _, err := s.Connect("postgres").Exec(t.Context(), write); database.ServerError(err).Code != "25006" {
 		t.Errorf("a write in the old epoch gave %v", err)
+	}
+}
+
+// The plan was made from a standby of reign 1. Before the fence arrives, the server hears of something else.
+func TestFencingWipesOutNothingThatTheSurveyMissed(t *testing.T) {
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	first := fleet.Role{Primary: "east", Standby: "west", Epoch: 1, Reign: 1, Nodes: []fleet.NodeName{"n0"}, Identity: fleet.NewIdentity(1, time.Now())}
+	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
+	leader.pins.Role = first.Version()
+	conn, err := database.Connect(t.Context(), leader.Server, "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	rebuilt := func(r *fleet.Role) {
+		r.Epoch = 11
+		r.Identity = fleet.NewIdentity(11, time.Now())
+	}
+	planned := first
+	rebuilt(&planned)
+
+	for name, c := range map[string]struct {
+		change func(*fleet.Role)
+		fenced bool
+	}{
+		"a failover":                        {func(r *fleet.Role) { r.Epoch = 2; r.Reign = 2 }, false},
+		"a new node":                        {func(r *fleet.Role) { *r = r.Add("n1") }, false},
+		"another rebuild of the same epoch": {rebuilt, false},
+		"an aborted switchover":             {func(r *fleet.Role) { r.Epoch = 2 }, true},
+	} {
+		heard := first
+		c.change(&heard)
+		_, err := conn.Exec(t.Context(), `UPDATE tidemark.pins SET identity = '', identity_since = 0, highest_epoch = 0, reign = 0`)
+		pgtest.Must(t, err)
+		pgtest.Must(t, database.PinRole(t.Context(), conn, heard))
+		failure := fence(t.Context(), leader, planned)
+		pins, err := database.ReadPins(t.Context(), conn)
+		pgtest.Must(t, err)
+		if (failure == nil) != c.fenced || (pins.Role == planned.Version()) != c.fenced {
+			t.Errorf("after %s the fence gave %v, and the server has %+v", name, failure, pins.Role)
+		}
+	}
+}
+
+// The other side has been rebuilt so often, while this one was away, that its counts are the higher.
+func TestAServerThatHasTakenWritesAcceptsNoEarlierReign(t *testing.T) {
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'primary', 12, 'shard_*', '{}')`)
+	conn, err := database.Connect(t.Context(), config.Server{Name: "west-n0", Conninfo: s.Conninfo("postgres")}, "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	promoted := fleet.Role{Primary: "west", Epoch: 12, Reign: 12, Identity: fleet.NewIdentity(11, time.Now())}
+	deposed := fleet.Role{Primary: "east", Epoch: 21, Reign: 1, Identity: fleet.NewIdentity(21, time.Now())}
+	pgtest.Must(t, database.PinRole(t.Context(), conn, promoted))
+	check := func() error {
+		pins, err := database.ReadPins(t.Context(), conn)
+		pgtest.Must(t, err)
+		return pins.CheckRole(deposed)
+	}
+	if err := check(); err != nil {
+		t.Errorf("before its first lease it has nothing to lose, and said: %v", err)
+	}
+	s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 12, 600000, 20000)`)
+	if err := check(); !problem.Has(err, database.StaleEtcd) {
+		t.Errorf("after its first lease it said: %v", err)
 	}
 }

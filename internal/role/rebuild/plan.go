@@ -19,6 +19,10 @@ const (
 	endOfTime = fleet.Timestamp(math.MaxInt64)
 	// unheardEpochs are passed over if a node does not answer. It may have begun a few that no other server heard of.
 	unheardEpochs = 9
+	// unheardPrimaryEpochs are passed over if no node of the primary answers, since it may have been rebuilt many times by itself.
+	// The failover that follows then outranks it, and it rejoins as any deposed primary does. Safety does not rest on this number:
+	// see database.Pins.Outdates.
+	unheardPrimaryEpochs = 499
 	// spareNumbers are skipped beyond the most that can have been published.
 	spareNumbers = 1000
 	// clockDoubt is how far the clock of the operator who ran "tidemark init" may have been ahead of the servers'.
@@ -57,15 +61,21 @@ func (e evidence) plan(without []string) (Plan, error) {
 		return Plan{}, problem.New(store.NotInitialised, "cannot rebuild: no server that answers has ever seen a role record").
 			WithHint(`Check the configuration. For a new deployment, run "tidemark init".`)
 	}
+	newest, err := e.chooseLineage(newest)
+	if err != nil {
+		return Plan{}, err
+	}
 	p := Plan{Finding: e.finding(), NoQuorum: !e.quorum}
 	if p.Finding == "" && newest.Phase != fleet.Open {
 		return p, problem.New(problem.Refused, "cannot rebuild: etcd is well, and a handoff is under way").WithHint(`"tidemark status" shows what it waits for.`)
 	}
-	var err error
 	if p.Unheard, err = e.unheard(newest, without); err != nil {
 		return p, err
 	}
-	if len(p.Unheard) > 0 {
+	switch {
+	case !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == newest.Primary && r.leader }):
+		highest += unheardPrimaryEpochs
+	case len(p.Unheard) > 0:
 		highest += unheardEpochs
 	}
 	if chain := e.ledger(newest); len(chain) > 0 {
@@ -111,6 +121,8 @@ func (e evidence) finding() string {
 		switch {
 		case r.pins.Role.Outdates(e.etcd.Role):
 			return fmt.Sprintf("etcd is in epoch %d, and %s has seen a later record, of epoch %d", e.etcd.Role.Epoch, r.Name, r.pins.Role.Epoch)
+		case r.pins.Outdates(e.etcd.Role):
+			return fmt.Sprintf("etcd does not know that %s has taken writes as the primary since epoch %d", r.Name, r.pins.Led)
 		case r.pins.Point > e.etcd.Head.Number:
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, and %s holds %d", e.etcd.Head.Number, r.Name, r.pins.Point)
 		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:

@@ -220,3 +220,52 @@ func TestAPrimaryThatDoesNotAnswerIsJudgedWhenItReturns(t *testing.T) {
 		t.Error("before the reign's first sync point, it counts as having acknowledged nothing")
 	}
 }
+
+func TestAForcedFailoverOutranksAPrimaryThatWasRebuiltByItself(t *testing.T) {
+	east := lost()
+	east.silence(2)
+	east.silence(3)
+	for range 10 {
+		rebuilt := mustPlan(t, east, "west").Role
+		east.servers[0].role = rebuilt
+		east.servers[1].role = rebuilt
+	}
+	west := lost()
+	west.silence(0)
+	west.silence(1)
+	if forced := mustPlan(t, west, "east").Role; !forced.Version().Outdates(east.servers[0].role) {
+		t.Errorf("the failover begins in epoch %d, and east has reached %d", forced.Epoch, east.servers[0].role.Epoch)
+	}
+}
+
+// West was promoted while east was down. Then east, which never heard of it, was rebuilt while west was down.
+func TestAnOperatorDecidesBetweenRecordsThatHaveParted(t *testing.T) {
+	for name, since := range map[string]fleet.Epoch{"east has the higher counts": 1, "west has": 501} {
+		e := lost()
+		for i := range e.servers {
+			r := &e.servers[i]
+			if r.Cluster == "east" {
+				r.role.Epoch = 11
+				r.role.Identity = fleet.NewIdentity(11, line(400).Time())
+			} else {
+				r.role.Primary = "west"
+				r.role.Standby = "east"
+				r.role.Epoch = since + 1
+				r.role.Reign = since + 1
+				r.role.Identity = fleet.Identity{ID: "west's", Since: since, At: line(100)}
+			}
+			r.state.Side = fleet.Primary
+			r.state.Reign = r.role.Reign
+			r.state.Epoch = r.role.Epoch
+			r.pins.Role = r.role.Version()
+			r.pins.Led = r.role.Reign
+		}
+		if plan, err := e.plan(nil); !problem.Has(err, problem.Refused) || !strings.Contains(problem.From(err).Hint, "--believe west-n") {
+			t.Errorf("%s, and unasked the rebuild chose %q: %v", name, plan.Role.Primary, err)
+		}
+		e.believed = []string{"west-n0"}
+		if role := mustPlan(t, e).Role; role.Primary != "west" || role.Epoch <= max(11, since+1) {
+			t.Errorf("%s, and on the operator's word the rebuild planned %+v", name, role)
+		}
+	}
+}

@@ -21,6 +21,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -100,12 +102,23 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	role := plan.Role
 
 	// Once one server is fenced the primary has lost a lease, so first make sure that all of them can be.
-	if err := eachLeader(before, role, func(r record) error { return tryWrite(ctx, r) }); err != nil {
+	err = eachLeader(before, role, func(r record) error { return tryFence(ctx, r, role) })
+	if errors.Is(err, errOvertaken) {
+		return Result{}, problem.New(problem.Superseded, "could not rebuild: %w", err).
+			WithDetail("A handoff or another rebuild has come in between. Nothing was changed.").WithHint(`Look at "tidemark status" before you run this again.`)
+	}
+	if err != nil {
 		return Result{}, problem.New(problem.Unreachable, "cannot rebuild: a leader cannot make a commit durable: %w", err).
 			WithDetail("Nothing was changed.").WithHint("Start a synchronous replica of that node, and run this again.")
 	}
 	b.Say("fencing the servers against every earlier etcd")
-	if err := eachLeader(before, role, func(r record) error { return fence(ctx, r, role) }); err != nil {
+	err = eachLeader(before, role, func(r record) error { return fence(ctx, r, role) })
+	if errors.Is(err, errOvertaken) {
+		return Result{}, problem.New(problem.Superseded, "could not rebuild: %w", err).
+			WithDetail("A handoff or another rebuild has come in between. Any server that was fenced gets no leases until a rebuild has finished.").
+			WithHint(`Look at "tidemark status" before you run this again.`)
+	}
+	if err != nil {
 		return Result{}, problem.New(problem.Unreachable, "could not fence every server: %w", err).
 			WithHint("Run this again. The servers that were fenced get no leases until it has finished.")
 	}
@@ -140,7 +153,20 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 		}
 	}
 	result.Fenced = Unfence(ctx, lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}, result.Role, answering)
+	if result.Fenced != nil && isOvertaken(ctx, after, result.Role) {
+		return result, changed()
+	}
 	return result, nil
+}
+
+// isOvertaken reports whether a leader has been fenced by another rebuild, which makes the records that this one has written void.
+func isOvertaken(ctx context.Context, e evidence, role fleet.Role) bool {
+	return errors.Is(eachLeader(e, role, func(r record) error {
+		if database.NewestPins(ctx, []config.Server{r.Server}).Role.Outdates(role) {
+			return errOvertaken
+		}
+		return nil
+	}), errOvertaken)
 }
 
 func changed() error {
@@ -169,7 +195,8 @@ func eachLeader(e evidence, role fleet.Role, work func(record) error) error {
 	return errors.Join(failures...)
 }
 
-func tryWrite(ctx context.Context, r record) error {
+// tryFence finds out whether fence would succeed.
+func tryFence(ctx context.Context, r record, role fleet.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	conn, err := database.Connect(ctx, r.Server, "rebuild")
@@ -177,12 +204,31 @@ func tryWrite(ctx context.Context, r record) error {
 		return err
 	}
 	defer database.Close(conn)
+	if err := requireUnchanged(ctx, conn, r, role); err != nil {
+		return err
+	}
 	// It leaves nothing behind, and locks no row that others use: a commit that waits for a replica outlives its connection.
 	_, err = conn.Exec(ctx, `CREATE TEMPORARY TABLE durable () ON COMMIT DROP`)
 	return err
 }
 
-// fence is durable, on the node's replica too, before it returns.
+var errOvertaken = errors.New("its role record has changed since it was read")
+
+// requireUnchanged fails if a server has learned something since it was surveyed that a planned record would wipe out. A new epoch
+// of the same reign is no such thing, and neither is the fence of an earlier rebuild.
+func requireUnchanged(ctx context.Context, q database.Querier, surveyed record, planned fleet.Role) error {
+	now, err := database.ReadPins(ctx, q)
+	if err != nil {
+		return err
+	}
+	news := now.Role.Reign > planned.Reign || now.Role.Changes > planned.Version().Changes
+	if now.Outdates(planned) || now.Role != surveyed.pins.Role && news {
+		return errOvertaken
+	}
+	return nil
+}
+
+// fence is durable, on the node's replica too, before it returns. It compares and swaps: r is what the plan was made from.
 func fence(ctx context.Context, r record, role fleet.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
@@ -191,7 +237,16 @@ func fence(ctx context.Context, r record, role fleet.Role) error {
 		return err
 	}
 	defer database.Close(conn)
-	if err := database.PinRole(ctx, conn, role); err != nil {
+	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, `SELECT FROM tidemark.pins FOR UPDATE`); err != nil {
+			return err
+		}
+		if err := requireUnchanged(ctx, tx, r, role); err != nil {
+			return err
+		}
+		return database.PinRole(ctx, tx, role)
+	})
+	if err != nil {
 		return err
 	}
 	// An etcd that had gone back may have given a deposed server a lease. The primary's leases end too, or one of its nodes
@@ -214,7 +269,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	if _, err := e.unheard(role, b.Without); err != nil {
 		return e, err
 	}
-	if slices.ContainsFunc(e.servers, func(r record) bool { return r.role.Version().Compare(role.Version()) > 0 }) {
+	if slices.ContainsFunc(e.servers, func(r record) bool { return r.role.Version().Outdates(role) }) {
 		return e, changed()
 	}
 	if !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == role.Standby && r.pins.Point > 0 }) {
