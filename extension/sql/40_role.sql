@@ -4,6 +4,8 @@
 CREATE TABLE tidemark.pins (
     singleton     boolean PRIMARY KEY DEFAULT true CHECK (singleton),
     etcd_cluster  text,
+    -- That etcd was founded by one member, and has since been seen with more. It can never rightly have one again.
+    etcd_joined   boolean NOT NULL DEFAULT false,
     -- The newest role record that the server's agent has acted on, and before it the parts by which records are ordered.
     identity       text   NOT NULL DEFAULT '',
     identity_since bigint NOT NULL DEFAULT 0,
@@ -19,7 +21,7 @@ CREATE FUNCTION tidemark.pin_role(identity text, since bigint, epoch bigint, rei
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     UPDATE tidemark.pins p
        SET identity = $1, identity_since = $2, highest_epoch = $3, reign = $4, changes = $5, role = $6,
-           etcd_cluster = CASE WHEN p.identity = $1 THEN p.etcd_cluster END
+           etcd_cluster = CASE WHEN p.identity = $1 THEN p.etcd_cluster END, etcd_joined = p.etcd_joined AND p.identity = $1
      WHERE (p.identity_since, p.highest_epoch, p.reign, p.changes) < ($2, $3, $4, $5)
 $$;
 

@@ -65,18 +65,19 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.begin_lease();
 $$;
 
-CREATE FUNCTION tidemark.note_lease(etcd_cluster text) RETURNS void
+CREATE FUNCTION tidemark.note_lease(etcd_cluster text, etcd_joined boolean DEFAULT false) RETURNS void
 LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
     UPDATE tidemark.pins SET etcd_cluster = $1 WHERE etcd_cluster IS NULL;
+    UPDATE tidemark.pins p SET etcd_joined = true WHERE $2 AND NOT p.etcd_joined;
     UPDATE tidemark.clock_ceiling SET leased_incarnation = tidemark.incarnation();
 $$;
 REVOKE ALL ON FUNCTION tidemark.note_lease FROM PUBLIC;
 
 -- Records that an etcd cluster has allowed this life of the server a lease.
-CREATE FUNCTION tidemark.lease_note(etcd_cluster text) RETURNS void
+CREATE FUNCTION tidemark.lease_note(etcd_cluster text, etcd_joined boolean DEFAULT false) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
-    SELECT tidemark.note_lease($1);
+    SELECT tidemark.note_lease($1, $2);
 $$;
 
 -- A node that joins, or whose clock is slow, must not commit at or below a sync point that is already published. Another

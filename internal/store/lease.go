@@ -68,6 +68,8 @@ type Verdict struct {
 	Leader  Leader
 	Holder  Holder
 	Head    fleet.Marker
+	// Voters is how many members have a vote, if that etcd was founded by force. It is 0 for any other.
+	Voters int
 }
 
 // Renew allows a lease if the role record, the node's leader and the holder are all as the caller thinks. It is a write,
@@ -90,17 +92,26 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	reads := []clientv3.Op{clientv3.OpGet(s.leaderKey(cluster, r.Node)), clientv3.OpGet(holderKey), clientv3.OpGet(s.headKey())}
 	// The role record names every node, so it is sent back only if it may have changed.
 	allowed, refused := append(writes, reads...), append([]clientv3.Op{clientv3.OpGet(s.roleKey())}, reads...)
-	reply, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (*clientv3.TxnResponse, error) {
+	type counted struct {
+		*clientv3.TxnResponse
+		voters int
+	}
+	answer, err := ask(ctx, s, func(ctx context.Context, c *clientv3.Client) (counted, error) {
 		reply, err := c.Txn(ctx).If(when...).Then(allowed...).Else(refused...).Commit()
-		if err != nil || r.Role.Identity.Forced {
-			return reply, err
+		if err != nil {
+			return counted{}, err
 		}
-		return reply, s.countMembers(ctx, c, raftTerm{reply.Header.ClusterId, reply.Header.RaftTerm})
+		if r.Role.Identity.Forced {
+			voters, err := countVoters(ctx, c)
+			return counted{reply, voters}, err
+		}
+		return counted{reply, 0}, s.countMembers(ctx, c, raftTerm{reply.Header.ClusterId, reply.Header.RaftTerm})
 	})
 	if err != nil {
 		return v, err
 	}
-	v = Verdict{Allowed: reply.Succeeded, Etcd: strconv.FormatUint(reply.Header.ClusterId, 16)}
+	reply := answer.TxnResponse
+	v = Verdict{Allowed: reply.Succeeded, Voters: answer.voters, Etcd: strconv.FormatUint(reply.Header.ClusterId, 16)}
 	first := len(reply.Responses) - len(reads)
 	if v.Allowed {
 		v.Role = r.Role
@@ -115,6 +126,20 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 	}
 	_, err = decodeReply(reply, first+2, &v.Head)
 	return v, err
+}
+
+// countVoters gives the number of members that have a vote, as the member that is asked sees it.
+func countVoters(ctx context.Context, c *clientv3.Client) (voters int, err error) {
+	list, err := c.MemberList(ctx, clientv3.WithSerializable())
+	if err != nil {
+		return 0, err
+	}
+	for _, m := range list.Members {
+		if !m.IsLearner {
+			voters++
+		}
+	}
+	return voters, nil
 }
 
 type raftTerm struct{ cluster, term uint64 }

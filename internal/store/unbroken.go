@@ -74,15 +74,8 @@ func (s *Store) votersIfUnbroken(ctx context.Context, m member, role fleet.Role,
 	}
 	voters := len(s.members)
 	if role.Identity.Forced { // the other configured members may not have joined this etcd yet
-		list, err := m.client.MemberList(ctx)
-		if err != nil {
+		if voters, err = countVoters(ctx, m.client); err != nil {
 			return 0
-		}
-		voters = 0
-		for _, listed := range list.Members {
-			if !listed.IsLearner {
-				voters++
-			}
 		}
 	}
 	if !m.connected.allBefore(since) { // the answers may have come over a new connection

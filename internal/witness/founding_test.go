@@ -163,3 +163,45 @@ func TestAMemberMovesToANewAddress(t *testing.T) {
 		})
 	}
 }
+
+// The founder must start without its peers, as it cannot know that they have joined. Once it hears them, it gives its disk up.
+func TestAFounderThatReturnsWithADiskFromWhenItWasAloneJoinsTheOthers(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	const founder = 1
+	others := []int{0, 2}
+	has := func(through int, value string) func() bool {
+		return func() bool {
+			reply, err := r.clients[through].Get(r.within(time.Second), "key")
+			return err == nil && len(reply.Kvs) > 0 && string(reply.Kvs[0].Value) == value
+		}
+	}
+	for _, i := range others {
+		r.stops[i]()
+	}
+	old := r.dir(founder) + ".alone"
+	pgtest.Eventually(t, "the founder takes the order", func() bool { return r.found(founder) == nil })
+	r.put(founder, "alone")
+	r.stops[founder]()
+	pgtest.Must(t, os.CopyFS(old, os.DirFS(r.dir(founder))))
+	r.start(founder)
+	for _, i := range others {
+		r.start(i)
+	}
+	for _, i := range others {
+		pgtest.Eventually(t, "a member has joined", has(i, "alone"))
+	}
+	r.put(founder, "joined")
+
+	for i := range r.stops {
+		r.stops[i]()
+	}
+	pgtest.Must(t, os.RemoveAll(r.dir(founder)))
+	pgtest.Must(t, os.Rename(old, r.dir(founder)))
+	r.start(founder)
+	r.expect(founder, "alone")
+	for _, i := range others {
+		r.start(i)
+	}
+	pgtest.Eventually(t, "the founder has what the others have", has(founder, "joined"))
+}

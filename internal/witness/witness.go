@@ -37,15 +37,17 @@ import (
 // etcd is not started before the other members have confirmed that its disk is the latest. If it is not, the member is
 // replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright.
 func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
-	for {
-		if err := live(ctx, cfg, member, replace, log); !errors.Is(err, errStartAgain) {
+	for outgrown := false; ; {
+		err := live(ctx, cfg, member, replace, outgrown, log)
+		if !errors.Is(err, errStartAgain) {
 			return err
 		}
 		replace = false
+		outgrown = errors.Is(err, errOutgrown)
 	}
 }
 
-func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
+func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace, outgrown bool, log *slog.Logger) error {
 	t, err := transport.New(cfg, member.Name)
 	if err != nil {
 		return err
@@ -77,7 +79,7 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 	if !cfg.TLS.Disabled {
 		options = append(options, guard{cfg, t, serving, &costs{}, log}.options()...)
 	}
-	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace}
+	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace || outgrown}
 	m.serving = serving
 	group, groupCtx := errgroup.WithContext(ctx)
 	began := disk.read()

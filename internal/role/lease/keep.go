@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 const (
@@ -156,20 +157,21 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		if k.env.OnHead != nil {
 			k.env.OnHead(verdict.Head)
 		}
-		return k.redeem(ctx, token, o, verdict.Etcd, verdict.Head)
+		return k.redeem(ctx, token, o, verdict)
 	}
 	return result, err
 }
 
-func (k *keeper) redeem(ctx context.Context, token int64, o Observation, etcd string, head fleet.Marker) (outcome, error) {
-	if o.Etcd == "" || !o.Leased {
-		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_note($1)`, etcd); err != nil {
+func (k *keeper) redeem(ctx context.Context, token int64, o Observation, v store.Verdict) (outcome, error) {
+	joined := v.Voters > 1
+	if o.Etcd == "" || !o.Leased || joined && !o.EtcdJoined {
+		if _, err := k.conn.Exec(ctx, `SELECT tidemark.lease_note($1, $2)`, v.Etcd, joined); err != nil {
 			return refused, err
 		}
 	}
 	var published fleet.Timestamp // the server's clock must pass this first
-	if o.Clock <= head.U {
-		published = head.U
+	if o.Clock <= v.Head.U {
+		published = v.Head.U
 	}
 	var granted bool
 	err := k.conn.QueryRow(ctx, `SELECT tidemark.lease_grant($1, $2, $3, $4, $5)`,

@@ -23,6 +23,8 @@ type Observation struct {
 	Leader store.Leader
 	Etcd   string            // the etcd cluster that first allowed it a lease, if any has
 	Known  fleet.RoleVersion // of the newest role record that it has acted on
+	// EtcdJoined says that the etcd was founded by one member, and has been seen with more.
+	EtcdJoined bool
 	// Vouched is the highest clock ceiling that the disk had while its server was allowed a lease. Leased says that this
 	// life of the server has been, so that Vouched is moving.
 	Vouched fleet.Timestamp
@@ -111,6 +113,12 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 		return refused, problem.New(store.ForeignEtcd, "cannot renew the lease of server %q: etcd is not the one that it knows", o.Leader.Server).
 			WithDetail("It knows etcd cluster %s, and %s answered. The other region may have taken over through the first.", o.Etcd, v.Etcd).
 			WithHint(database.RebuildHint)
+	}
+	// The founder's disk from when it was alone is a quorum by itself, while the other members can make a failover.
+	if o.EtcdJoined && v.Voters == 1 {
+		return refused, problem.New(store.ForeignEtcd, "cannot renew the lease of server %q: etcd has only one member, and has had more", o.Leader.Server).
+			WithDetail("That member runs from an old disk. The other region may have taken over through the others.").
+			WithHint(`Bring back the other members, or the link to them, and this one joins them again. If they are gone for good, stop it, give it an empty disk, and run "tidemark rebuild".`)
 	}
 	if r.learn(v.Role) {
 		return askAnew, nil
