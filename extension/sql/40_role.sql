@@ -12,6 +12,7 @@ CREATE TABLE tidemark.pins (
     highest_epoch  bigint NOT NULL DEFAULT 0,
     reign          bigint NOT NULL DEFAULT 0,
     changes        int    NOT NULL DEFAULT 0,
+    identity_at    bigint NOT NULL DEFAULT 0,
     role           jsonb
 );
 INSERT INTO tidemark.pins DEFAULT VALUES;
@@ -21,6 +22,7 @@ CREATE FUNCTION tidemark.pin_role(identity text, since bigint, epoch bigint, rei
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     UPDATE tidemark.pins p
        SET identity = $1, identity_since = $2, highest_epoch = $3, reign = $4, changes = $5, role = $6,
+           identity_at = coalesce(($6 #>> '{identity,at}')::bigint, 0),
            etcd_cluster = CASE WHEN p.identity = $1 THEN p.etcd_cluster END, etcd_joined = p.etcd_joined AND p.identity = $1
      WHERE (p.identity_since, p.highest_epoch, p.reign, p.changes) < ($2, $3, $4, $5)
 $$;

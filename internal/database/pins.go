@@ -24,23 +24,19 @@ type Pins struct {
 	Cluster string
 	// Point is the newest sync point that the server has both applied and been told of.
 	Point uint64
-	// Led is the reign in which the server is the primary, if it has had a lease in it, and 0 otherwise.
-	Led fleet.Epoch
+	Led   fleet.Led
 }
 
 // Outdates reports whether the server must not act on a role record.
-//
-// Two sides that were each rebuilt without the other count their epochs apart, so the higher count need not be the later record.
-// A server that may have acknowledged writes therefore never accepts a record of an earlier reign, which knows nothing of those.
-func (p Pins) Outdates(role fleet.Role) bool { return p.Role.Outdates(role) || p.Led > role.Reign }
+func (p Pins) Outdates(role fleet.Role) bool { return p.Role.Outdates(role) || p.Led.Contradicts(role) }
 
 // ReadPins works on a replica too.
 func ReadPins(ctx context.Context, q Querier) (p Pins, err error) {
 	err = q.QueryRow(ctx, `
-		SELECT identity, identity_since, highest_epoch, reign, changes, coalesce(etcd_cluster, ''), tidemark.newest_point(),
-		       coalesce((SELECT n.reign FROM tidemark.node n WHERE n.side = 'primary' AND n.epoch >= n.reign), 0)
-		FROM tidemark.pins`).
-		Scan(&p.Role.Identity, &p.Role.Since, &p.Role.Epoch, &p.Role.Reign, &p.Role.Changes, &p.Cluster, &p.Point, &p.Led)
+		SELECT identity, identity_since, highest_epoch, p.reign, changes, coalesce(etcd_cluster, ''), tidemark.newest_point(),
+		       coalesce(n.reign, 0), CASE WHEN n.epoch >= identity_since THEN identity_at ELSE 0 END
+		FROM tidemark.pins p LEFT JOIN tidemark.node n ON n.side = 'primary' AND n.epoch >= n.reign`).
+		Scan(&p.Role.Identity, &p.Role.Since, &p.Role.Epoch, &p.Role.Reign, &p.Role.Changes, &p.Cluster, &p.Point, &p.Led.Reign, &p.Led.IdentityAt)
 	return p, err
 }
 
@@ -111,7 +107,7 @@ func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
 			mu.Lock()
 			defer mu.Unlock()
 			newest.Point = max(newest.Point, pins.Point)
-			newest.Led = max(newest.Led, pins.Led)
+			newest.Led = fleet.Led{Reign: max(newest.Led.Reign, pins.Led.Reign), IdentityAt: max(newest.Led.IdentityAt, pins.Led.IdentityAt)}
 			if pins.Role.Compare(newest.Role) > 0 {
 				newest.Role = pins.Role
 			}

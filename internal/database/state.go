@@ -28,14 +28,6 @@ type State struct {
 	BootCeiling fleet.Timestamp
 }
 
-// Led is Pins.Led.
-func (s State) Led() fleet.Epoch {
-	if s.Side == fleet.Primary && s.Epoch >= s.Reign {
-		return s.Reign
-	}
-	return 0
-}
-
 // ReadState asks a leader for its state.
 func ReadState(ctx context.Context, q Querier) (s State, err error) {
 	var leaseMillis int64

@@ -56,3 +56,20 @@ func (v RoleVersion) Outdates(role Role) bool {
 	v.Changes = other.Changes
 	return v.Compare(other) > 0
 }
+
+// Led says under which record a server may have acknowledged writes. It is zero unless the server is a primary's, and has had a
+// lease in its present reign.
+type Led struct {
+	Reign Epoch
+	// IdentityAt is when the identity was drawn that the server knows, if it has had a lease under that one.
+	IdentityAt Timestamp
+}
+
+// Contradicts reports whether a role record knows nothing of those writes, although it may rank higher.
+//
+// Two clusters that were each rebuilt without the other count their epochs apart, so their counts cannot be compared. Such a server
+// therefore accepts no record of an earlier reign, and none from an etcd that was made before its own. An operator then decides
+// between the two. A wrong clock can only cause a needless question, or leave the decision to the reigns.
+func (l Led) Contradicts(role Role) bool {
+	return l.Reign > role.Reign || l.IdentityAt > role.Identity.At
+}

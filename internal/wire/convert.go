@@ -42,5 +42,6 @@ func (p *Pins) Version() fleet.RoleVersion {
 
 // Outdates is database.Pins.Outdates.
 func (p *Pins) Outdates(role fleet.Role) bool {
-	return p.Version().Outdates(role) || fleet.Epoch(p.GetLed()) > role.Reign
+	led := fleet.Led{Reign: fleet.Epoch(p.GetLedReign()), IdentityAt: fleet.Timestamp(p.GetLedIdentityAt())}
+	return p.Version().Outdates(role) || led.Contradicts(role)
 }

@@ -733,7 +733,9 @@ type Pins struct {
 	Changes       int32                  `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
 	EtcdCluster   string                 `protobuf:"bytes,6,opt,name=etcd_cluster,json=etcdCluster,proto3" json:"etcd_cluster,omitempty"`
 	Point         uint64                 `protobuf:"varint,7,opt,name=point,proto3" json:"point,omitempty"`
-	Led           uint64                 `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`
+	// These two are fleet.Led.
+	LedReign      uint64 `protobuf:"varint,8,opt,name=led_reign,json=ledReign,proto3" json:"led_reign,omitempty"`
+	LedIdentityAt int64  `protobuf:"varint,9,opt,name=led_identity_at,json=ledIdentityAt,proto3" json:"led_identity_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,9 +819,16 @@ func (x *Pins) GetPoint() uint64 {
 	return 0
 }
 
-func (x *Pins) GetLed() uint64 {
+func (x *Pins) GetLedReign() uint64 {
 	if x != nil {
-		return x.Led
+		return x.LedReign
+	}
+	return 0
+}
+
+func (x *Pins) GetLedIdentityAt() int64 {
+	if x != nil {
+		return x.LedIdentityAt
 	}
 	return 0
 }
@@ -1348,7 +1357,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x126\n" +
 	"\roldest_writer\x182 \x01(\v2\x11.tidemark.v1.HoldR\foldestWriter\x122\n" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
-	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\xe9\x01\n" +
+	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\x9c\x02\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +
@@ -1356,8 +1365,9 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05reign\x18\x04 \x01(\x04R\x05reign\x12\x18\n" +
 	"\achanges\x18\x05 \x01(\x05R\achanges\x12!\n" +
 	"\fetcd_cluster\x18\x06 \x01(\tR\vetcdCluster\x12\x14\n" +
-	"\x05point\x18\a \x01(\x04R\x05point\x12\x10\n" +
-	"\x03led\x18\b \x01(\x04R\x03led\"q\n" +
+	"\x05point\x18\a \x01(\x04R\x05point\x12\x1b\n" +
+	"\tled_reign\x18\b \x01(\x04R\bledReign\x12&\n" +
+	"\x0fled_identity_at\x18\t \x01(\x03R\rledIdentityAt\"q\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +

@@ -100,9 +100,9 @@ SELECT json_build_object(
     'shards', ARRAY(SELECT name FROM tidemark.shards ORDER BY name),
     'replica', pg_is_in_recovery(),
     'pins', (SELECT row_to_json(p) FROM (
-        SELECT identity, identity_since, highest_epoch, reign, changes, etcd_cluster, tidemark.newest_point() AS point,
-               (SELECT n.reign FROM tidemark.node n WHERE n.side = 'primary' AND n.epoch >= n.reign) AS led
-        FROM tidemark.pins) p),
+        SELECT identity, identity_since, highest_epoch, pins.reign, changes, etcd_cluster, tidemark.newest_point() AS point,
+               n.reign AS led_reign, CASE WHEN n.epoch >= identity_since THEN identity_at END AS led_identity_at
+        FROM tidemark.pins LEFT JOIN tidemark.node n ON n.side = 'primary' AND n.epoch >= n.reign) p),
     'writable', s.writable AND NOT pg_is_in_recovery(), 'epoch', s.epoch, 'lease_ms', s.lease_ms, 'clock', s.clock, 'resolved', s.resolved,
     'write_stall', tidemark.write_stall(), 'mark_stall', tidemark.mark_stall(),
     'unconfirmed_wal_bytes', greatest(0, flushed - slot.confirmed_flush_lsn),

@@ -33,7 +33,7 @@ func (s *Survey) contradiction() string {
 		case known.Outdates(s.Role):
 			return fmt.Sprintf("etcd is in epoch %d, but %s has seen a later record, of epoch %d", s.Role.Epoch, name, known.Epoch)
 		case pins.Outdates(s.Role):
-			return fmt.Sprintf("by etcd, %s has been the primary since epoch %d, but %s has taken writes as the primary since epoch %d", s.Role.Primary, s.Role.Reign, name, pins.Led)
+			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", name)
 		case pins.Point > s.Head.Number:
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s holds %d", s.Head.Number, name, pins.Point)
 		case known.Identity == s.Role.Identity.ID && pins.EtcdCluster != "" && pins.EtcdCluster != s.Cluster:

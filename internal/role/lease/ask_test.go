@@ -47,7 +47,7 @@ func TestOnlyAFollowerOfTheSameEtcdConsentsToALease(t *testing.T) {
 	role := fleet.Role{Epoch: 21, Reign: 1, Nodes: []fleet.NodeName{"n0"}, Identity: fleet.Identity{ID: "east's", Since: 21}}
 	same := &wire.Pins{Identity: "east's", IdentitySince: 21, HighestEpoch: 21, Reign: 1}
 	earlier := &wire.Pins{Identity: "west's", IdentitySince: 11, HighestEpoch: 11, Reign: 1}
-	promoted := &wire.Pins{Identity: "west's", IdentitySince: 11, HighestEpoch: 12, Reign: 12, Led: 12}
+	promoted := &wire.Pins{Identity: "west's", IdentitySince: 11, HighestEpoch: 12, Reign: 12, LedReign: 12}
 	for name, c := range map[string]struct {
 		db               *wire.Database
 		confirms, denies bool

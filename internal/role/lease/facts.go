@@ -18,7 +18,9 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 		       system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
 		       coalesce(facts ->> 'node', ''), (facts -> 'knows_time')::boolean,
 		       c.vouched, coalesce(c.leased_incarnation = s.incarnation, false),
-		       coalesce(p.etcd_cluster, ''), p.etcd_joined, p.identity, p.identity_since, p.highest_epoch, p.reign, p.changes
+		       coalesce(p.etcd_cluster, ''), p.etcd_joined, p.identity, p.identity_since, p.highest_epoch, p.reign, p.changes,
+		       CASE WHEN s.side = 'primary' AND s.epoch >= s.reign THEN s.reign ELSE 0 END,
+		       CASE WHEN s.side = 'primary' AND s.epoch >= greatest(s.reign, p.identity_since) THEN p.identity_at ELSE 0 END
 		FROM pg_control_system(), tidemark.lease_facts() facts,
 		     jsonb_to_record(facts -> 'state') s (enrolled boolean, side text, reign bigint, incarnation bigint, epoch bigint, lease_ms bigint,
 		         writable boolean, sealed_epoch bigint, clock bigint, resolved bigint, ceiling bigint, boot_ceiling bigint),
@@ -27,7 +29,7 @@ func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o 
 		Scan(&o.Enrolled, &o.Side, &o.Reign, &o.Incarnation, &o.Epoch, &leaseMillis,
 			&o.Writable, &o.SealedEpoch, &o.Clock, &o.Resolved, &o.Ceiling, &o.BootCeiling,
 			&o.Leader.System, &o.Leader.Timeline, &o.EnrolledAs, &o.KnowsTime, &o.Vouched, &o.Leased,
-			&o.Etcd, &o.EtcdJoined, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes)
+			&o.Etcd, &o.EtcdJoined, &o.Known.Identity, &o.Known.Since, &o.Known.Epoch, &o.Known.Reign, &o.Known.Changes, &o.Led.Reign, &o.Led.IdentityAt)
 	o.LeaseLeft = time.Duration(leaseMillis) * time.Millisecond
 	o.Leader = store.Leader{Server: name, System: o.Leader.System, Timeline: o.Leader.Timeline, Incarnation: o.Incarnation}
 	return o, err

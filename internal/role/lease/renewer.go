@@ -23,6 +23,7 @@ type Observation struct {
 	Leader store.Leader
 	Etcd   string            // the etcd cluster that first allowed it a lease, if any has
 	Known  fleet.RoleVersion // of the newest role record that it has acted on
+	Led    fleet.Led
 	// EtcdJoined says that the etcd was founded by one member, and has been seen with more.
 	EtcdJoined bool
 	// Vouched is the highest clock ceiling that the disk had while its server was allowed a lease. Leased says that this
@@ -141,5 +142,5 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 }
 
 func checkRole(o Observation, role fleet.Role) error {
-	return database.Pins{Role: o.Known, Led: o.Led()}.CheckRole(role)
+	return database.Pins{Role: o.Known, Led: o.Led}.CheckRole(role)
 }

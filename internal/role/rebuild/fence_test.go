@@ -92,4 +92,13 @@ func TestAServerThatHasTakenWritesAcceptsNoEarlierReign(t *testing.T) {
 	if err := check(); !problem.Has(err, database.StaleEtcd) {
 		t.Errorf("after its first lease it said: %v", err)
 	}
+
+	deposed.Reign = 21
+	if err := check(); err != nil {
+		t.Errorf("to a later reign it said: %v", err)
+	}
+	deposed.Identity.At = promoted.Identity.At - 1
+	if err := check(); !problem.Has(err, database.StaleEtcd) {
+		t.Errorf("to a later reign from an etcd that was made before its own it said: %v", err)
+	}
 }

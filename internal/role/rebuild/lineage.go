@@ -18,14 +18,13 @@ import (
 func (e evidence) chooseLineage(highest fleet.Role) (fleet.Role, error) {
 	chosen := highest
 	for _, r := range e.servers {
-		if r.pins.Led > chosen.Reign && r.role.Reign >= r.pins.Led {
+		if r.pins.Led.Reign > chosen.Reign && r.role.Reign >= r.pins.Led.Reign {
 			chosen = r.role
 		}
 	}
 	// A cluster that was rebuilt before the chosen record's etcd was made has been deposed on an operator's word since.
 	rebuiltLater := func(r record) bool {
-		return r.Cluster != chosen.Primary && r.pins.Led != 0 && r.role.Primary == r.Cluster &&
-			r.role.Identity.At > chosen.Identity.At && r.state.Epoch >= r.role.Identity.Since
+		return r.Cluster != chosen.Primary && r.pins.Led.Contradicts(chosen)
 	}
 	if chosen.Reign == highest.Reign && !slices.ContainsFunc(e.servers, rebuiltLater) {
 		return chosen, nil

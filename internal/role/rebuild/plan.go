@@ -21,7 +21,7 @@ const (
 	unheardEpochs = 9
 	// unheardPrimaryEpochs are passed over if no node of the primary answers, since it may have been rebuilt many times by itself.
 	// The failover that follows then outranks it, and it rejoins as any deposed primary does. Safety does not rest on this number:
-	// see database.Pins.Outdates.
+	// see fleet.Led.
 	unheardPrimaryEpochs = 499
 	// spareNumbers are skipped beyond the most that can have been published.
 	spareNumbers = 1000
@@ -90,6 +90,9 @@ func (e evidence) plan(without []string) (Plan, error) {
 	role.Epoch, role.Phase, role.CatchingUp, role.Revision = highest+1, fleet.Open, false, 0
 	role.Aim = fleet.Aim{}
 	role.Identity = fleet.NewIdentity(role.Epoch, e.now)
+	for _, r := range e.servers {
+		role.Identity.At = max(role.Identity.At, r.pins.Led.IdentityAt) // this machine's clock may be behind
+	}
 	role.Identity.Forced = p.NoQuorum || newest.Identity.Forced && e.etcd.Role.Identity.Forced
 	role.FirstNumber = e.firstNumber(newest, p.Head)
 	role.AddedAfter = nil // these were revisions of the lost etcd
@@ -122,7 +125,7 @@ func (e evidence) finding() string {
 		case r.pins.Role.Outdates(e.etcd.Role):
 			return fmt.Sprintf("etcd is in epoch %d, and %s has seen a later record, of epoch %d", e.etcd.Role.Epoch, r.Name, r.pins.Role.Epoch)
 		case r.pins.Outdates(e.etcd.Role):
-			return fmt.Sprintf("etcd does not know that %s has taken writes as the primary since epoch %d", r.Name, r.pins.Led)
+			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", r.Name)
 		case r.pins.Point > e.etcd.Head.Number:
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, and %s holds %d", e.etcd.Head.Number, r.Name, r.pins.Point)
 		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:

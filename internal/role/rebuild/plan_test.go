@@ -258,7 +258,7 @@ func TestAnOperatorDecidesBetweenRecordsThatHaveParted(t *testing.T) {
 			r.state.Reign = r.role.Reign
 			r.state.Epoch = r.role.Epoch
 			r.pins.Role = r.role.Version()
-			r.pins.Led = r.role.Reign
+			r.pins.Led = fleet.Led{Reign: r.role.Reign, IdentityAt: r.role.Identity.At}
 		}
 		if plan, err := e.plan(nil); !problem.Has(err, problem.Refused) || !strings.Contains(problem.From(err).Hint, "--believe west-n") {
 			t.Errorf("%s, and unasked the rebuild chose %q: %v", name, plan.Role.Primary, err)
