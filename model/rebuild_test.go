@@ -9,10 +9,13 @@ import (
 func TestARebuildKeepsThePromisesInEveryState(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string][]string{
-		"two nodes, etcd lost or rolled back":      nil,
-		"two nodes, a forced failover":             {"-DFORCED"},
-		"two nodes, a failover outlives its etcd":  {"-DSTRANDED"},
-		"one node, two failovers and two rebuilds": {"-DNODES=1", "-DFAILOVERS=2", "-DLOSSES=2", "-DREBUILDS=2", "-DPOINTS=3"},
+		"two nodes, etcd lost or rolled back":       nil,
+		"two nodes, a forced failover":              {"-DFORCED"},
+		"two nodes, a failover outlives its etcd":   {"-DSTRANDED"},
+		"two nodes, a failover overtakes a rebuild": {"-DOVERTAKEN"},
+		"two nodes, records that have parted":       {"-DPARTED"},
+		"two nodes, the founder is alone again":     {"-DFOUNDER"},
+		"one node, two failovers and two rebuilds":  {"-DNODES=1", "-DFAILOVERS=2", "-DLOSSES=2", "-DREBUILDS=2", "-DPOINTS=3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +43,12 @@ func TestEverySafeguardOfARebuildIsNeeded(t *testing.T) {
 		{"FENCE", "two_primaries", "FORCED"},
 		{"LAPSE_WAIT", "two_primaries", "FORCED"},
 		{"MEMORY_OF_IDENTITY", "two_primaries", "FORCED"},
-		{"FOLLOWING", "two_primaries", "STRANDED"},
+		{"RESTORE_CHECK", "two_primaries", ""},
+		{"VIGIL", "two_primaries", "STRANDED"},
+		{"DATING", "two_primaries", "STRANDED"},
+		{"LINEAGE", "two_primaries", "PARTED"},
+		{"JOINING", "two_primaries", "FOUNDER"},
+		{"FENCE_COMPARE", "reign_forgotten", "OVERTAKEN"},
 		{"LAPSE_WAIT", "two_primaries", "STRANDED"},
 		{"TRUE_WORD", "two_primaries", "FORCED"}, // no safeguard, but the reason for the command's warning
 	} {
