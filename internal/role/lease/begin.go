@@ -49,22 +49,32 @@ func (m *Memory) mayBegin(ctx context.Context, env Env, role fleet.Role) (bool, 
 	if byInit := role.Reign == 1 || role.Reign == role.Identity.Since; byInit || watched {
 		return true, nil
 	}
-	left, err := m.readVigil(ctx, env, role)
-	return left > 0, err
+	watched, _, err := m.readVigil(ctx, env, role)
+	return watched, err
 }
 
-// readVigil gives vigilLeft. It takes the time after etcd has answered, so that a process which was frozen meanwhile finds the notes old.
-func (m *Memory) readVigil(ctx context.Context, env Env, role fleet.Role) (time.Duration, error) {
+// readVigil reports whether the vigil lasts, and gives vigilLeft. It takes the time after etcd has answered, so that a process which
+// was frozen meanwhile finds the notes old.
+func (m *Memory) readVigil(ctx context.Context, env Env, role fleet.Role) (lasts bool, left time.Duration, err error) {
 	notes, err := env.Store.Vigil(ctx)
 	if err != nil {
-		return 0, err
+		return false, 0, err
 	}
 	answered := time.Now()
-	left := vigilLeft(role, notes, timeOfDay(env))
+	left = vigilLeft(role, notes, timeOfDay(env))
+	return m.hearVigil(slices.Max(append(notes, 0)), left, answered), left, nil
+}
+
+// hearVigil lets a note age on the monotonic clock once it has been read, so that a step of the wall clocks does not end the vigil.
+// That is no proof if etcd has gone back to earlier notes.
+func (m *Memory) hearVigil(newest fleet.Timestamp, left time.Duration, now time.Time) (lasts bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.watchedUntil = answered.Add(left)
-	return left, nil
+	if until := now.Add(left); until.After(m.watchedUntil) || newest < m.newestNote {
+		m.watchedUntil = until
+	}
+	m.newestNote = newest
+	return now.Before(m.watchedUntil)
 }
 
 func timeOfDay(env Env) time.Time {
@@ -96,7 +106,7 @@ func KeepVigil(ctx context.Context, env Env, coordinator string) error {
 		case place >= 0 && place < vigilNodes:
 			_ = extendVigil(ctx, env, role, string(env.Server.Cluster)+"/"+string(env.Server.Node), &last)
 		case role.Phase != fleet.Open:
-			_, _ = env.Memory.readVigil(ctx, env, role)
+			_, _, _ = env.Memory.readVigil(ctx, env, role)
 		}
 		next = time.After(role.Lease / RenewalsPerLease)
 	}
@@ -117,11 +127,11 @@ func (r renewalSeen) follows(earlier renewalSeen, role fleet.Role, now time.Time
 // extendVigil notes a time from before it asked etcd. So the note is dated by a proven quorum, however late it is written.
 func extendVigil(ctx context.Context, env Env, role fleet.Role, name string, last *renewalSeen) error {
 	asked := timeOfDay(env)
-	left, err := env.Memory.readVigil(ctx, env, role)
+	lasts, left, err := env.Memory.readVigil(ctx, env, role)
 	if err != nil || left > longOutage(role)-role.Lease/RenewalsPerLease {
 		return err // another process has just done it
 	}
-	if left == 0 {
+	if !lasts {
 		seen := renewalSeen{reign: role.Reign, asked: time.Now()}
 		renewals, err := env.Store.Renewals(ctx, role, false)
 		if err != nil {

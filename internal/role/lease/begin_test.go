@@ -38,3 +38,22 @@ func TestOnlyARecentRenewalBeginsTheVigilAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepOfTheWallClocksDoesNotEndTheVigil(t *testing.T) {
+	now := time.Now()
+	for name, c := range map[string]struct {
+		newest fleet.Timestamp
+		later  time.Duration
+		want   bool
+	}{
+		"the note only looks old": {100, time.Second, true},
+		"it is old":               {100, time.Minute, false},
+		"etcd has gone back":      {99, time.Second, false},
+	} {
+		var m Memory
+		m.hearVigil(100, 24*time.Second, now)
+		if got := m.hearVigil(c.newest, 0, now.Add(c.later)); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

@@ -54,8 +54,9 @@ type Memory struct {
 	// hope is the last verdict on a lapse, and decides whether etcd is asked for a lease. proof is the last that was reached after
 	// etcd had allowed one, and decides whether the server gets it.
 	hope, proof verdict
-	// watchedUntil is how long the notes of the vigil that this process last read hold. See mayBegin.
+	// watchedUntil is how long the notes of the vigil that this process has read hold, and newestNote the last of them. See mayBegin.
 	watchedUntil time.Time
+	newestNote   fleet.Timestamp
 }
 
 // verdict says why a cluster may not resume its leases under a role record, or with a nil err that it may.
