@@ -430,6 +430,10 @@ type Frame struct {
 	// How many schema changes the message has, in its first frame. It only steers the size of batches, so it is outside the
 	// checksum, which a twin of an earlier release must be able to compute.
 	SchemaChanges uint32 `protobuf:"varint,9,opt,name=schema_changes,json=schemaChanges,proto3" json:"schema_changes,omitempty"`
+	// Samples of sequences that came before this frame in its stream, and that a spool which got it from another may lack.
+	EarlierSamples []*SignedSample `protobuf:"bytes,10,rep,name=earlier_samples,json=earlierSamples,proto3" json:"earlier_samples,omitempty"`
+	// On every frame but a heartbeat. It is outside the checksum, being its own.
+	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,27 +531,94 @@ func (x *Frame) GetSchemaChanges() uint32 {
 	return 0
 }
 
+func (x *Frame) GetEarlierSamples() []*SignedSample {
+	if x != nil {
+		return x.EarlierSamples
+	}
+	return nil
+}
+
+func (x *Frame) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
+// SignedSample is what a frame said of sequences, with that frame's word.
+type SignedSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no position and no tags.
+	Sample        *Cut  `protobuf:"bytes,1,opt,name=sample,proto3" json:"sample,omitempty"`
+	Word          *Word `protobuf:"bytes,2,opt,name=word,proto3" json:"word,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedSample) Reset() {
+	*x = SignedSample{}
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedSample) ProtoMessage() {}
+
+func (x *SignedSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedSample.ProtoReflect.Descriptor instead.
+func (*SignedSample) Descriptor() ([]byte, []int) {
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SignedSample) GetSample() *Cut {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *SignedSample) GetWord() *Word {
+	if x != nil {
+		return x.Word
+	}
+	return nil
+}
+
 // Cut says that every commit at or below a grid line has been sent.
 type Cut struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// For each table that changed since the previous cut: 8 bytes of id, and the checksum.Tag of those changes.
+	// For each table that changed since the previous cut: 8 bytes of id, and the checksum.Tag of those changes. The schema
+	// changes count as rows of the table change.SchemaChanges.
 	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The sequences that have moved, sampled after the cut's commits. A stream's first sample has every sequence.
 	Sequences map[int64]*SequencePosition `protobuf:"bytes,5,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Where sequences stood when they were restarted or dropped, since the sample before.
 	FormerPositions []*FormerPosition `protobuf:"bytes,6,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty"`
 	// The node's clock after that sample.
-	SampledAt int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
-	// On the last cut of a frame. It is outside the frame's checksum, being its own.
-	Word          *Word `protobuf:"bytes,15,opt,name=word,proto3" json:"word,omitempty"`
+	SampledAt     int64 `protobuf:"varint,4,opt,name=sampled_at,json=sampledAt,proto3" json:"sampled_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +630,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[7]
+	mi := &file_internal_wire_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +643,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cut) GetPosition() *Position {
@@ -610,13 +681,6 @@ func (x *Cut) GetSampledAt() int64 {
 	return 0
 }
 
-func (x *Cut) GetWord() *Word {
-	if x != nil {
-		return x.Word
-	}
-	return nil
-}
-
 // SequencePosition is a sequence's last_value and is_called.
 type SequencePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +692,7 @@ type SequencePosition struct {
 
 func (x *SequencePosition) Reset() {
 	*x = SequencePosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +704,7 @@ func (x *SequencePosition) String() string {
 func (*SequencePosition) ProtoMessage() {}
 
 func (x *SequencePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[8]
+	mi := &file_internal_wire_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +717,7 @@ func (x *SequencePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencePosition.ProtoReflect.Descriptor instead.
 func (*SequencePosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SequencePosition) GetValue() int64 {
@@ -680,7 +744,7 @@ type FormerPosition struct {
 
 func (x *FormerPosition) Reset() {
 	*x = FormerPosition{}
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +756,7 @@ func (x *FormerPosition) String() string {
 func (*FormerPosition) ProtoMessage() {}
 
 func (x *FormerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[9]
+	mi := &file_internal_wire_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +769,7 @@ func (x *FormerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPosition.ProtoReflect.Descriptor instead.
 func (*FormerPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormerPosition) GetId() int64 {
@@ -722,20 +786,30 @@ func (x *FormerPosition) GetPosition() *SequencePosition {
 	return nil
 }
 
-// Word is a primary's agent's signature that its node has sent every commit at or below a timestamp. See package word.
+// Word is a primary's agent's signature over one frame. See package word.
 type Word struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Through   int64                  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
-	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The frame's last cut: the node has sent every commit at or below it. Zero if the frame has none.
+	Through   int64  `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The signer's, in DER form.
-	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The stream's cut before this frame, or the U that the stream was asked to start from.
+	After int64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// What else the caller asked for: where the log was read from, and up to when commits that a copy has seen are left out.
+	ReadFrom        uint64 `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
+	FilteredThrough int64  `protobuf:"varint,6,opt,name=filtered_through,json=filteredThrough,proto3" json:"filtered_through,omitempty"`
+	// SHA-256 of the frame's records, of its cuts, and of what those say of sequences.
+	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
+	Cuts          []byte `protobuf:"bytes,8,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Sample        []byte `protobuf:"bytes,9,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +821,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_feed_proto_msgTypes[10]
+	mi := &file_internal_wire_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +834,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_internal_wire_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Word) GetThrough() int64 {
@@ -780,6 +854,48 @@ func (x *Word) GetSignature() []byte {
 func (x *Word) GetCertificate() []byte {
 	if x != nil {
 		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Word) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Word) GetReadFrom() uint64 {
+	if x != nil {
+		return x.ReadFrom
+	}
+	return 0
+}
+
+func (x *Word) GetFilteredThrough() int64 {
+	if x != nil {
+		return x.FilteredThrough
+	}
+	return 0
+}
+
+func (x *Word) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Word) GetCuts() []byte {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Word) GetSample() []byte {
+	if x != nil {
+		return x.Sample
 	}
 	return nil
 }
@@ -814,7 +930,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x19.tidemark.v1.CopySnapshotR\tsnapshots\"B\n" +
 	"\fCopySnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\x89\x02\n" +
+	"\x06tables\x18\x02 \x03(\x03R\x06tables\"\xf4\x02\n" +
 	"\x05Frame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
@@ -824,15 +940,20 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x04high\x18\x06 \x01(\x03R\x04high\x12$\n" +
 	"\x04cuts\x18\a \x03(\v2\x10.tidemark.v1.CutR\x04cuts\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\aR\bchecksum\x12%\n" +
-	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\"\xfc\x02\n" +
+	"\x0eschema_changes\x18\t \x01(\rR\rschemaChanges\x12B\n" +
+	"\x0fearlier_samples\x18\n" +
+	" \x03(\v2\x19.tidemark.v1.SignedSampleR\x0eearlierSamples\x12%\n" +
+	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\"_\n" +
+	"\fSignedSample\x12(\n" +
+	"\x06sample\x18\x01 \x01(\v2\x10.tidemark.v1.CutR\x06sample\x12%\n" +
+	"\x04word\x18\x02 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xd5\x02\n" +
 	"\x03Cut\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12=\n" +
 	"\tsequences\x18\x05 \x03(\v2\x1f.tidemark.v1.Cut.SequencesEntryR\tsequences\x12F\n" +
 	"\x10former_positions\x18\x06 \x03(\v2\x1b.tidemark.v1.FormerPositionR\x0fformerPositions\x12\x1d\n" +
 	"\n" +
-	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x12%\n" +
-	"\x04word\x18\x0f \x01(\v2\x11.tidemark.v1.WordR\x04word\x1a[\n" +
+	"sampled_at\x18\x04 \x01(\x03R\tsampledAt\x1a[\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x123\n" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\x05value:\x028\x01J\x04\b\x03\x10\x04\"@\n" +
@@ -841,11 +962,17 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x06called\x18\x02 \x01(\bR\x06called\"[\n" +
 	"\x0eFormerPosition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\bposition\"`\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\bposition\"\x84\x02\n" +
 	"\x04Word\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate2@\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x03R\x05after\x12\x1b\n" +
+	"\tread_from\x18\x05 \x01(\x04R\breadFrom\x12)\n" +
+	"\x10filtered_through\x18\x06 \x01(\x03R\x0ffilteredThrough\x12\x18\n" +
+	"\arecords\x18\a \x01(\fR\arecords\x12\x12\n" +
+	"\x04cuts\x18\b \x01(\fR\x04cuts\x12\x16\n" +
+	"\x06sample\x18\t \x01(\fR\x06sample2@\n" +
 	"\x04Feed\x128\n" +
 	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
@@ -861,7 +988,7 @@ func file_internal_wire_feed_proto_rawDescGZIP() []byte {
 	return file_internal_wire_feed_proto_rawDescData
 }
 
-var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_feed_proto_goTypes = []any{
 	(*ShipRequest)(nil),      // 0: tidemark.v1.ShipRequest
 	(*Twin)(nil),             // 1: tidemark.v1.Twin
@@ -870,11 +997,12 @@ var file_internal_wire_feed_proto_goTypes = []any{
 	(*Overlap)(nil),          // 4: tidemark.v1.Overlap
 	(*CopySnapshot)(nil),     // 5: tidemark.v1.CopySnapshot
 	(*Frame)(nil),            // 6: tidemark.v1.Frame
-	(*Cut)(nil),              // 7: tidemark.v1.Cut
-	(*SequencePosition)(nil), // 8: tidemark.v1.SequencePosition
-	(*FormerPosition)(nil),   // 9: tidemark.v1.FormerPosition
-	(*Word)(nil),             // 10: tidemark.v1.Word
-	nil,                      // 11: tidemark.v1.Cut.SequencesEntry
+	(*SignedSample)(nil),     // 7: tidemark.v1.SignedSample
+	(*Cut)(nil),              // 8: tidemark.v1.Cut
+	(*SequencePosition)(nil), // 9: tidemark.v1.SequencePosition
+	(*FormerPosition)(nil),   // 10: tidemark.v1.FormerPosition
+	(*Word)(nil),             // 11: tidemark.v1.Word
+	nil,                      // 12: tidemark.v1.Cut.SequencesEntry
 }
 var file_internal_wire_feed_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.ShipRequest.open:type_name -> tidemark.v1.ShipOpen
@@ -882,20 +1010,23 @@ var file_internal_wire_feed_proto_depIdxs = []int32{
 	3,  // 2: tidemark.v1.ShipOpen.from:type_name -> tidemark.v1.Position
 	4,  // 3: tidemark.v1.ShipOpen.overlap:type_name -> tidemark.v1.Overlap
 	5,  // 4: tidemark.v1.Overlap.snapshots:type_name -> tidemark.v1.CopySnapshot
-	7,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
-	3,  // 6: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
-	11, // 7: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
-	9,  // 8: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
-	10, // 9: tidemark.v1.Cut.word:type_name -> tidemark.v1.Word
-	8,  // 10: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
-	8,  // 11: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
-	0,  // 12: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
-	6,  // 13: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 5: tidemark.v1.Frame.cuts:type_name -> tidemark.v1.Cut
+	7,  // 6: tidemark.v1.Frame.earlier_samples:type_name -> tidemark.v1.SignedSample
+	11, // 7: tidemark.v1.Frame.word:type_name -> tidemark.v1.Word
+	8,  // 8: tidemark.v1.SignedSample.sample:type_name -> tidemark.v1.Cut
+	11, // 9: tidemark.v1.SignedSample.word:type_name -> tidemark.v1.Word
+	3,  // 10: tidemark.v1.Cut.position:type_name -> tidemark.v1.Position
+	12, // 11: tidemark.v1.Cut.sequences:type_name -> tidemark.v1.Cut.SequencesEntry
+	10, // 12: tidemark.v1.Cut.former_positions:type_name -> tidemark.v1.FormerPosition
+	9,  // 13: tidemark.v1.FormerPosition.position:type_name -> tidemark.v1.SequencePosition
+	9,  // 14: tidemark.v1.Cut.SequencesEntry.value:type_name -> tidemark.v1.SequencePosition
+	0,  // 15: tidemark.v1.Feed.Ship:input_type -> tidemark.v1.ShipRequest
+	6,  // 16: tidemark.v1.Feed.Ship:output_type -> tidemark.v1.Frame
+	16, // [16:17] is the sub-list for method output_type
+	15, // [15:16] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_feed_proto_init() }
@@ -913,7 +1044,7 @@ func file_internal_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_feed_proto_rawDesc), len(file_internal_wire_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"hash"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -20,29 +21,63 @@ func (f *Frame) LastCut() fleet.Timestamp {
 	return f.Cuts[len(f.Cuts)-1].GetPosition().Value().U
 }
 
-// Sum is what the frame's checksum should be. Protobuf has no canonical encoding, so the fields are listed here.
+// IsHeartbeat tells whether the frame has neither records nor cuts.
+func (f *Frame) IsHeartbeat() bool { return f.RecordsSize == 0 && len(f.Cuts) == 0 }
+
+// Sum is what the frame's checksum should be.
 func (f *Frame) Sum() uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	var sum uint32
-	add := func(data []byte, numbers ...uint64) {
-		b := make([]byte, 0, 64)
-		for _, n := range append(numbers, uint64(len(data))) {
-			b = binary.BigEndian.AppendUint64(b, n)
-		}
-		sum = crc32.Update(crc32.Update(sum, table, b), table, data)
-	}
-	add(f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
+	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	writeFields(sum, f.Records, f.Number, uint64(f.RecordsSize), f.Remaining, uint64(f.Low), uint64(f.High), uint64(len(f.Cuts)))
 	for _, cut := range f.Cuts {
-		at := cut.GetPosition()
-		add(cut.Tags, uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(), uint64(cut.SampledAt), uint64(len(cut.Sequences)))
-		for _, id := range slices.Sorted(maps.Keys(cut.Sequences)) {
-			add(nil, cut.Sequences[id].numbers(id)...)
-		}
-		for _, former := range cut.FormerPositions {
-			add(nil, former.GetPosition().numbers(former.GetId())...)
-		}
+		cut.WriteFields(sum)
 	}
-	return sum
+	for _, earlier := range f.EarlierSamples {
+		earlier.GetSample().WriteFields(sum)
+	}
+	return sum.Sum32()
+}
+
+// WriteFields gives a hash all that the cut says. Protobuf has no canonical encoding, so the fields are listed here.
+func (c *Cut) WriteFields(h hash.Hash) {
+	at := c.GetPosition()
+	sequences := c.GetSequences()
+	writeFields(h, c.GetTags(), uint64(at.GetU()), at.GetResume(), uint64(at.GetMark()), at.GetMarkLsn(),
+		uint64(c.GetSampledAt()), uint64(len(sequences)), uint64(len(c.GetFormerPositions())))
+	for _, id := range slices.Sorted(maps.Keys(sequences)) {
+		writeFields(h, nil, sequences[id].numbers(id)...)
+	}
+	for _, former := range c.GetFormerPositions() {
+		writeFields(h, nil, former.GetPosition().numbers(former.GetId())...)
+	}
+}
+
+func writeFields(h hash.Hash, data []byte, numbers ...uint64) {
+	b := make([]byte, 0, 64)
+	for _, n := range append(numbers, uint64(len(data))) {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	h.Write(b)
+	h.Write(data)
+}
+
+// MergeSamples gives what some cuts say of sequences, as one cut with no position and no tags. A later position replaces an earlier.
+func MergeSamples(cuts ...*Cut) *Cut {
+	merged := &Cut{Sequences: map[int64]*SequencePosition{}}
+	for _, cut := range cuts {
+		maps.Copy(merged.Sequences, cut.GetSequences())
+		merged.FormerPositions = append(merged.FormerPositions, cut.GetFormerPositions()...)
+		merged.SampledAt = max(merged.SampledAt, cut.GetSampledAt())
+	}
+	return merged
+}
+
+// Sample is all that the frame brings of sequences, with the earlier samples.
+func (f *Frame) Sample() *Cut {
+	var samples []*Cut
+	for _, earlier := range f.EarlierSamples {
+		samples = append(samples, earlier.GetSample())
+	}
+	return MergeSamples(append(samples, f.Cuts...)...)
 }
 
 // numbers gives what a frame's checksum covers of the position of the sequence with this id.

@@ -99,11 +99,12 @@ func (a *standIn) apply(ctx context.Context, role fleet.Role, head fleet.Marker,
 			cut.Reset(time.Until(grid.Ceil(received+1).Time()) + roundTrip/2 + rand.N(cutSpread))
 		case <-sealed:
 			digest := a.journal.seal(a.server.Node, targets[0])
-			vouched, err := word.Give(a.twin, role.Reign, targets[0])
+			frame := &wire.Frame{Cuts: []*wire.Cut{{Position: wire.NewPosition(fleet.Position{U: targets[0]})}}}
+			err := (&word.Signer{Keys: a.twin, Reign: role.Reign}).Sign(frame)
 			if err != nil {
 				return err
 			}
-			report.Seals = []*wire.Seal{{U: int64(targets[0]), Digest: digest[:], Word: vouched}}
+			report.Seals = []*wire.Seal{{U: int64(targets[0]), Digest: digest[:], Word: frame.Word}}
 			targets, sealed = targets[1:], nil
 		case directive := <-directives:
 			due = false

@@ -1,7 +1,6 @@
 package operating
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -48,8 +47,8 @@ func TestAStolenKeyIsNotBelievedWhileItsServerIsDown(t *testing.T) {
 	for feed, words := th.openFeed(feeding), 0; words < 50; {
 		frame, err := feed.Recv()
 		must(t, err)
-		for _, cut := range frame.Cuts {
-			word = cmp.Or(cut.Word, word)
+		for range frame.Cuts {
+			word = frame.Word
 			words++
 		}
 	}

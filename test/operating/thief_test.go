@@ -1,7 +1,6 @@
 package operating
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -140,8 +139,8 @@ func TestAStandbysStolenKeyHarmsNothingButItsOwnNodesProgress(t *testing.T) {
 		frame, err := feed.Recv()
 		must(t, err)
 		last = max(last, frame.LastCut())
-		for _, cut := range frame.Cuts {
-			word = cmp.Or(cut.Word, word)
+		if len(frame.Cuts) > 0 {
+			word = frame.Word
 		}
 		if first == 0 {
 			first = last

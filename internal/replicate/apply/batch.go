@@ -34,6 +34,9 @@ type batch struct {
 	step    int32
 	flight  *flight       // the chunk before, while its lanes work
 	changed checksum.Sums // by the chunks that are done
+
+	schemaChanges checksum.Sum // of those that were replayed, as rows of change.SchemaChanges
+	schemaOrder   change.SchemaOrder
 	// inTransaction is set from the first schema change on. All that follows goes into one transaction on conn.
 	inTransaction bool
 	// rewritten has the tables whose next rows a schema change has logged.
@@ -61,12 +64,12 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 				b.expected[table] = b.expected[table].Plus(tag)
 			}
 		}
-		if cut.Word.GetThrough() > b.word.GetThrough() {
-			b.word = cut.Word
-		}
-		// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
-		b.sequences = append(b.sequences, b.state.SeeSample(cut, b.end.U)...)
 	}
+	if f.Word.GetThrough() > b.word.GetThrough() {
+		b.word = f.Word
+	}
+	// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
+	b.sequences = append(b.sequences, b.state.SeeSample(f.Sample(), b.end.U)...)
 	return nil
 }
 
@@ -123,6 +126,7 @@ func (b *batch) addMessage(ctx context.Context, f *wire.Frame) error {
 		case r.Kind == change.KindRow:
 			return b.addRow(ctx, r.Table, r.Row)
 		case r.Kind == change.KindSchema:
+			b.schemaChanges.Change(b.schemaOrder.AsRow(r))
 			return b.changeSchema(ctx, at, r.Schema)
 		}
 		return nil

@@ -55,6 +55,10 @@ func (b *batch) seal(ctx context.Context) (Sealed, error) {
 
 // reconcile moves the node's checksums on by what the batch changed, and compares them with the primary's.
 func (b *batch) reconcile() error {
+	if b.schemaChanges.Tag() != b.expected[change.SchemaChanges] {
+		return b.stopAt(&Divergence{}, "The schema changes that the standby was given are not those of the primary's log.")
+	}
+	delete(b.expected, change.SchemaChanges)
 	for id, sum := range b.changed {
 		if _, ok := b.expected[id]; !ok {
 			return b.diverged(id, "The standby changed this table, and the primary's log did not.")

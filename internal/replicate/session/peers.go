@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/replicate/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -133,18 +134,18 @@ func (r *Receiver) Relay(open *wire.RelayOpen, stream wire.Spool_RelayServer) er
 }
 
 // mirror runs one stream from the leader's spool into a replica's. There is nothing to ask for until the leader has named a lineage.
-func (r *Receiver) mirror(ctx context.Context, cfg *config.Config, leader fleet.ServerName) error {
+func (r *Receiver) mirror(ctx context.Context, cfg *config.Config, role fleet.Role, leader fleet.ServerName) error {
 	for r.spool.Holding().Reign == 0 {
 		if err := supervise.Pause(ctx, compareEvery); err != nil {
 			return err
 		}
 	}
-	return r.receiveFromPeer(ctx, cfg, leader, endOfTime)
+	return r.receiveFromPeer(ctx, cfg, role, leader, endOfTime)
 }
 
 // receiveFromPeer runs one stream from a peer's spool, until it has brought a cut. Unless that is the end of time, the peer has said
 // that it holds the cut, and so must not be silent.
-func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name fleet.ServerName, through fleet.Timestamp) error {
+func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, role fleet.Role, name fleet.ServerName, through fleet.Timestamp) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(silenceTimeout, cancel)
@@ -163,6 +164,9 @@ func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name
 	if err != nil {
 		return streamError(ctx, string(name), err)
 	}
+	relayed := word.Relayed{
+		Checker: word.Checker{Keys: r.transport.Keyring(), Role: role, Node: r.server.Node}, At: into.From, CopiedAt: into.Lineage.Copy,
+	}
 	return r.pour(ctx, string(name), into, func() (*wire.Frame, error) {
 		if r.spool.Holding().Received >= through {
 			return nil, errEnough
@@ -172,6 +176,10 @@ func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, name
 			silence.Reset(silenceTimeout)
 			defer silence.Stop()
 		}
-		return stream.Recv()
+		frame, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		return frame, relayed.Admit(frame)
 	})
 }

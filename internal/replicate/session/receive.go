@@ -103,7 +103,7 @@ func (r *Receiver) pour(ctx context.Context, source string, into *spool.Stream, 
 			return problem.New(problem.Corrupt, "could not use frame %d from %s: it is damaged or missing", number, source).
 				WithHint("Nothing is lost: it is sent again. If this repeats, check what lies on the link.")
 		}
-		if frame.RecordsSize > 0 || len(frame.Cuts) > 0 {
+		if !frame.IsHeartbeat() {
 			if err := into.Append(ctx, frame); err != nil {
 				return err
 			}

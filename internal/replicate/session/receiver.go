@@ -121,7 +121,7 @@ func (r *Receiver) serveUnder(ctx context.Context, cfg *config.Config, role flee
 	if leader == r.server.Name {
 		return r.lead(ctx, cfg, role)
 	}
-	return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, leader) })
+	return supervise.Retry(ctx, r.log, "copying the leader's spool", func(ctx context.Context) error { return r.mirror(ctx, cfg, role, leader) })
 }
 
 // serverChanges yields the configuration at once, and again whenever the file lists other servers for this node. A replica that
@@ -226,9 +226,13 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 	for {
 		own := r.spool.Holding()
 		if name, ahead := r.peerAhead(own); ahead > own.Received {
-			if err := r.receiveFromPeer(ctx, cfg, name, ahead); err != nil {
+			if err := r.receiveFromPeer(ctx, cfg, role, name, ahead); err != nil {
 				r.forgetPeer(name) // until it answers again, so that the twin gets its turn
-				r.log.Debug("could not take frames from the spool of another server", "server", name, "error", err)
+				level := slog.LevelDebug
+				if problem.Has(err, problem.Forbidden) {
+					level = slog.LevelWarn
+				}
+				r.log.Log(ctx, level, "could not take frames from the spool of another server", "server", name, "error", err)
 			}
 		}
 		r.mu.Lock()

@@ -28,6 +28,8 @@ type cutter struct {
 	closed   fleet.Timestamp // the newest cut
 	open     []*interval     // by rising line
 	resident int             // how many Sums the open intervals hold in memory
+
+	schemaOrder change.SchemaOrder
 }
 
 type interval struct {
@@ -76,13 +78,11 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 			}
 			if keep {
 				p.schemaChanges++
+				c.count(current, change.SchemaChanges, c.schemaOrder.AsRow(r))
 			}
 		case change.KindRow:
 			if keep = keep && c.overlap.lacksRow(r.Commit, r.Table); keep {
-				if current.sums[r.Table] == nil {
-					c.resident++
-				}
-				current.sums.Of(r.Table).Change(r.Row)
+				c.count(current, r.Table, r.Row)
 			}
 		}
 		if keep {
@@ -95,6 +95,13 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 		err = c.spill.evict(c.open)
 	}
 	return p, err
+}
+
+func (c *cutter) count(in *interval, table change.TableID, row change.Pair) {
+	if in.sums[table] == nil {
+		c.resident++
+	}
+	in.sums.Of(table).Change(row)
 }
 
 // begin gives a commit's interval, or nil if the twin has it already.

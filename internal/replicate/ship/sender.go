@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -24,15 +24,15 @@ type sender struct {
 	stream     wire.Feed_ShipServer
 	compressor *zstd.Encoder
 	counters   *counters
-	sign       func(through fleet.Timestamp) (*wire.Word, error)
+	signer     *word.Signer
 
 	mu     sync.Mutex
 	number uint64
 }
 
-func newSender(stream wire.Feed_ShipServer, c *counters, sign func(fleet.Timestamp) (*wire.Word, error)) (*sender, error) {
+func newSender(stream wire.Feed_ShipServer, c *counters, signer *word.Signer) (*sender, error) {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(512<<10))
-	return &sender{stream: stream, compressor: compressor, counters: c, sign: sign}, err
+	return &sender{stream: stream, compressor: compressor, counters: c, signer: signer}, err
 }
 
 func (s *sender) send(p parcel) error {
@@ -48,11 +48,8 @@ func (s *sender) send(p parcel) error {
 			n := min(len(p.cuts), cutsPerFrame)
 			frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
 		}
-		if len(frame.Cuts) > 0 {
-			var err error
-			if frame.Cuts[len(frame.Cuts)-1].Word, err = s.sign(frame.LastCut()); err != nil {
-				return err
-			}
+		if err := s.signer.Sign(frame); err != nil {
+			return err
 		}
 		if err := s.sendFrame(frame); err != nil {
 			return err

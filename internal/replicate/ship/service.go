@@ -163,9 +163,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	if err != nil {
 		return err
 	}
-	out, err := newSender(stream, &s.counters, func(through fleet.Timestamp) (*wire.Word, error) {
-		return word.Give(s.keys, role.Reign, through)
-	})
+	out, err := newSender(stream, &s.counters, &word.Signer{Keys: s.keys, Reign: role.Reign, From: from, FilteredThrough: copied.readyAt})
 	if err != nil {
 		return err
 	}

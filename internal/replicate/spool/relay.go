@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -22,7 +23,7 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 	defer delete(s.cursors, c)
 	// A cut has samples only of the sequences that have moved since its own stream's last sample. The other spool may have had
 	// the earlier cuts from a different stream, so their samples are sent along with the first cut that it lacks.
-	earlier := &wire.Cut{Sequences: map[int64]*wire.SequencePosition{}}
+	earlier := &samples{newest: map[int64]*numberedSample{}}
 	wanted := func(e entry) bool { return e.holds(after, math.MaxInt64) || e.cut.U > after }
 	for {
 		e, err := s.step(ctx, c, func() {})
@@ -33,14 +34,14 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 			continue
 		}
 		if err := s.hand(c, e, math.MaxInt64, func(own entry, frame *wire.Frame) error {
-			if earlier != nil && own.cut.U > after {
-				takeSamples(earlier, frame.Cuts[0])
-				frame.Cuts[0].Sequences = earlier.Sequences
-				frame.Cuts[0].FormerPositions = earlier.FormerPositions
-				frame.Cuts[0].SampledAt = earlier.SampledAt
-				earlier = nil
-			} else if earlier != nil {
-				takeSamples(earlier, frame.Cuts...)
+			if earlier != nil {
+				earlier.add(frame.EarlierSamples...)
+				if own.cut.U > after {
+					frame.EarlierSamples = earlier.list()
+					earlier = nil
+				} else {
+					earlier.add(&wire.SignedSample{Sample: wire.MergeSamples(frame.Cuts...), Word: frame.Word})
+				}
 			}
 			if !wanted(own) {
 				return nil
@@ -52,12 +53,40 @@ func (s *Spool) Relay(ctx context.Context, lineage Lineage, after fleet.Timestam
 	}
 }
 
-func takeSamples(into *wire.Cut, cuts ...*wire.Cut) {
-	for _, cut := range cuts {
-		maps.Copy(into.Sequences, cut.Sequences)
-		into.FormerPositions = append(into.FormerPositions, cut.FormerPositions...)
-		into.SampledAt = max(into.SampledAt, cut.SampledAt)
+// samples gathers samples of sequences. They are not merged, because the primary's word covers each one as it is. But one is
+// forgotten once later ones have replaced all that it said.
+type samples struct {
+	added  int
+	newest map[int64]*numberedSample // by sequence
+	former []*numberedSample         // those with former positions, which nothing replaces
+}
+
+type numberedSample struct {
+	number int
+	signed *wire.SignedSample
+}
+
+func (s *samples) add(more ...*wire.SignedSample) {
+	for _, signed := range more {
+		s.added++
+		numbered := &numberedSample{s.added, signed}
+		for id := range signed.GetSample().GetSequences() {
+			s.newest[id] = numbered
+		}
+		if len(signed.GetSample().GetFormerPositions()) > 0 {
+			s.former = append(s.former, numbered)
+		}
 	}
+}
+
+// list gives those that are not forgotten, in the order in which they were added.
+func (s *samples) list() (list []*wire.SignedSample) {
+	kept := slices.AppendSeq(s.former, maps.Values(s.newest))
+	slices.SortFunc(kept, func(a, b *numberedSample) int { return a.number - b.number })
+	for _, numbered := range slices.Compact(kept) {
+		list = append(list, numbered.signed)
+	}
+	return list
 }
 
 // Remains visits, in order, the frames that have commits above u, as far as the first hole among them. It is for a spool

@@ -187,7 +187,7 @@ func (s *Spool) add(at location, frame *wire.Frame) {
 func entryOf(at location, frame *wire.Frame) entry {
 	e := entry{
 		location: at, weight: int64(frame.RecordsSize) + int64(frame.SchemaChanges)*schemaChangeBytes,
-		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High),
+		low: fleet.Timestamp(frame.Low), high: fleet.Timestamp(frame.High), samples: len(frame.EarlierSamples) > 0,
 	}
 	for _, cut := range frame.Cuts {
 		e.cut = cut.GetPosition().Value()

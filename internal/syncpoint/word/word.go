@@ -1,15 +1,20 @@
 // Package word gives the primary a say in each sync point.
 //
 // The coordinator hears only from the standby's agents. So that one of them cannot report a time that its twin has never
-// reached, the primary's agent signs the interval ends that it sends. The signature travels with the changes, through the
+// reached, the primary's agent signs the frames that it sends. The signature travels with the changes, through the
 // spool, and on with the report that the batch is applied. It costs no round trip, and still counts once the primary is lost.
 //
-// A word does not cover the node's digest. The primary keeps no checksums of whole tables, only of what changed.
+// A word also covers what its frame holds, and the frame's place in the stream. So an agent that takes frames from another
+// server of its node applies only what the primary sent (see Relayed).
+//
+// A word does not cover the node's digest. The primary keeps no checksums of whole tables, only of what changed. So the
+// agent of a standby's leader is still believed about the digest that it works out from those frames.
 package word
 
 import (
 	"bytes"
 	"crypto/x509"
+	"errors"
 	"fmt"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -19,17 +24,36 @@ import (
 )
 
 // statement is what is signed. It cannot be taken for anything that the same key signs in a TLS handshake.
-func statement(signer identity.Identity, reign fleet.Epoch, through fleet.Timestamp) []byte {
-	return fmt.Appendf(nil, "tidemark word 1\x00%s\x00%s\x00%s\x00%d\x00%d", signer.Deployment, signer.Cluster, signer.Node, uint64(reign), int64(through))
+func statement(signer identity.Identity, reign fleet.Epoch, w *wire.Word) []byte {
+	return fmt.Appendf(nil, "tidemark word 2\x00%s\x00%s\x00%s\x00%d\x00%d\x00%d\x00%d\x00%d\x00%x\x00%x\x00%x",
+		signer.Deployment, signer.Cluster, signer.Node, uint64(reign), w.Through, w.After, w.ReadFrom, w.FilteredThrough, w.Records, w.Cuts, w.Sample)
 }
 
-// Give signs that the holder's node has sent every commit at or below a timestamp. Without TLS there is no keyring, and no word.
-func Give(keys *identity.Keyring, reign fleet.Epoch, through fleet.Timestamp) (*wire.Word, error) {
-	if keys == nil {
-		return nil, nil
+// Signer gives the words of one stream. It is not safe for concurrent use.
+type Signer struct {
+	Keys  *identity.Keyring // nil without TLS, and then there are no words
+	Reign fleet.Epoch
+	// From and FilteredThrough are what the caller asked for. Either can make a stream lack commits, and a thief may be the caller.
+	From            fleet.Position
+	FilteredThrough fleet.Timestamp
+
+	lastCut fleet.Timestamp
+}
+
+// Sign gives the stream's next frame its word, unless it is a heartbeat.
+func (s *Signer) Sign(f *wire.Frame) (err error) {
+	if s.Keys == nil || f.IsHeartbeat() {
+		return nil
 	}
-	signature, certificate, err := keys.Sign(statement(keys.Identity(), reign, through))
-	return &wire.Word{Through: int64(through), Signature: signature, Certificate: certificate}, err
+	w := &wire.Word{
+		Through: int64(f.LastCut()), After: int64(max(s.From.U, s.lastCut)),
+		ReadFrom: uint64(s.From.Resume), FilteredThrough: int64(s.FilteredThrough),
+		Records: hashRecords(f), Cuts: hashCuts(f.Cuts...), Sample: hashCuts(wire.MergeSamples(f.Cuts...)),
+	}
+	w.Signature, w.Certificate, err = s.Keys.Sign(statement(s.Keys.Identity(), s.Reign, w))
+	f.Word = w
+	s.lastCut = max(s.lastCut, f.LastCut())
+	return err
 }
 
 // Checker judges the words that come with one node's reports. It belongs to one goroutine.
@@ -61,6 +85,18 @@ func (c *Checker) hear(u fleet.Timestamp, w *wire.Word) error {
 	if through < u {
 		return fmt.Errorf("the primary vouches only for %v", through)
 	}
+	if err := c.authenticate(w); err != nil {
+		return err
+	}
+	c.vouched = through
+	return nil
+}
+
+// authenticate fails unless the node's twin signed the word in this reign.
+func (c *Checker) authenticate(w *wire.Word) error {
+	if w == nil {
+		return errors.New("there is none")
+	}
 	if c.certificate == nil || !bytes.Equal(c.certificate.Raw, w.Certificate) {
 		certificate, signer, err := c.Keys.Signer(w.Certificate)
 		if err != nil {
@@ -69,11 +105,8 @@ func (c *Checker) hear(u fleet.Timestamp, w *wire.Word) error {
 		if signer.Role != identity.Agent || signer.Cluster != c.Role.Primary || signer.Node != c.Node {
 			return fmt.Errorf("the word is that of %v, which is not this node's twin", signer)
 		}
-		c.certificate, c.signer = certificate, signer
+		c.certificate = certificate
+		c.signer = signer
 	}
-	if err := c.certificate.CheckSignature(x509.ECDSAWithSHA256, statement(c.signer, c.Role.Reign, through), w.Signature); err != nil {
-		return err
-	}
-	c.vouched = through
-	return nil
+	return c.certificate.CheckSignature(x509.ECDSAWithSHA256, statement(c.signer, c.Role.Reign, w), w.Signature)
 }

@@ -26,9 +26,9 @@ func deployment(t testing.TB) func(cluster fleet.ClusterName, node fleet.NodeNam
 }
 
 func give(t testing.TB, keys *identity.Keyring, reign fleet.Epoch, through fleet.Timestamp) *wire.Word {
-	w, err := Give(keys, reign, through)
-	pgtest.Must(t, err)
-	return w
+	frame := &wire.Frame{Cuts: []*wire.Cut{{Position: wire.NewPosition(fleet.Position{U: through})}}}
+	pgtest.Must(t, (&Signer{Keys: keys, Reign: reign}).Sign(frame))
+	return frame.Word
 }
 
 func TestOnlyTheTwinsWordCounts(t *testing.T) {

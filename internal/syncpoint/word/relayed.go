@@ -1,0 +1,91 @@
+package word
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Relayed judges the frames that come from another server of a standby node, before they enter the spool. Those that come
+// from the twin itself need no judging, because TLS has shown who sent them. It belongs to one stream.
+//
+// It admits no records or samples that the primary did not send, and only cuts that go on from the last without a gap. Rows and
+// schema changes that are withheld or repeated then fail to add up to the cuts' checksums when they are applied.
+type Relayed struct {
+	Checker
+	// At is the spool's newest cut. Its Resume is zero if only its U is known.
+	At fleet.Position
+	// CopiedAt is the timestamp up to which the node's copy may hold commits that the stream rightly leaves out.
+	CopiedAt fleet.Timestamp
+}
+
+// Admit fails unless the frame is as the primary sent it, and continues the spool.
+func (r *Relayed) Admit(f *wire.Frame) error {
+	if r.Keys == nil {
+		return nil
+	}
+	if err := r.judge(f); err != nil {
+		return problem.New(problem.Forbidden, "cannot use a frame from another server of node %q without the primary's word: %w", r.Node, err).
+			WithHint("The twin sends it again. If this repeats, the key of that server's agent may be in other hands.")
+	}
+	if f.LastCut() > r.At.U {
+		r.At = f.Cuts[len(f.Cuts)-1].GetPosition().Value()
+	}
+	return nil
+}
+
+func (r *Relayed) judge(f *wire.Frame) error {
+	w := f.Word
+	if err := r.authenticate(w); err != nil {
+		return err
+	}
+	// A spool drops the records of a frame when none of its commits counts any more.
+	dropped := len(f.Records) == 0 && f.RecordsSize == 0 && f.Remaining == 0
+	if !dropped && !bytes.Equal(hashRecords(f), w.Records) {
+		return errors.New("its records are not those that were signed")
+	}
+	if !bytes.Equal(hashCuts(f.Cuts...), w.Cuts) {
+		return errors.New("its cuts are not those that were signed")
+	}
+	for _, earlier := range f.EarlierSamples {
+		if err := r.authenticate(earlier.GetWord()); err != nil {
+			return err
+		}
+		if !bytes.Equal(hashCuts(earlier.GetSample()), earlier.Word.Sample) {
+			return errors.New("a sample of sequences is not the one that was signed")
+		}
+	}
+	switch {
+	case f.LastCut() <= r.At.U:
+	case fleet.Timestamp(w.After) > r.At.U:
+		return fmt.Errorf("it follows the cut at %v, and the spool ends at %v", fleet.Timestamp(w.After), r.At.U)
+	case fleet.Timestamp(w.FilteredThrough) > r.CopiedAt:
+		return errors.New("its stream was asked to leave out commits that the copy lacks")
+	case fleet.LSN(w.ReadFrom) > r.At.Resume && r.At.Resume != 0 && !r.Role.CatchingUp:
+		// Two honest streams can close one cut at different marks, so this may refuse too much. That costs nothing while the
+		// twin can send the frames again, but in a failover they may be the only copy.
+		return fmt.Errorf("its stream began at %v in the log, and so may lack commits from %v on", fleet.LSN(w.ReadFrom), r.At.Resume)
+	}
+	return nil
+}
+
+func hashRecords(f *wire.Frame) []byte {
+	hash := sha256.New()
+	hash.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, f.RecordsSize), f.Remaining))
+	hash.Write(f.Records)
+	return hash.Sum(nil)
+}
+
+func hashCuts(cuts ...*wire.Cut) []byte {
+	hash := sha256.New()
+	for _, cut := range cuts {
+		cut.WriteFields(hash)
+	}
+	return hash.Sum(nil)
+}

@@ -1,0 +1,72 @@
+package word
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func frameThrough(t testing.TB, s *Signer, u fleet.Timestamp, recordBytes, tagBytes int) *wire.Frame {
+	f := &wire.Frame{Records: make([]byte, recordBytes), RecordsSize: uint32(recordBytes), Cuts: []*wire.Cut{
+		{Position: wire.NewPosition(fleet.Position{U: u, Resume: fleet.LSN(10 * u)}), Tags: make([]byte, tagBytes),
+			Sequences: map[int64]*wire.SequencePosition{1: {Value: 7, Called: true}}},
+	}}
+	pgtest.Must(t, s.Sign(f))
+	return f
+}
+
+// addEarlier lets a frame's own sample stand for an earlier frame's.
+func addEarlier(f *wire.Frame) *wire.SignedSample {
+	earlier := &wire.SignedSample{Sample: wire.MergeSamples(f.Cuts...), Word: f.Word}
+	f.EarlierSamples = append(f.EarlierSamples, earlier)
+	return earlier
+}
+
+func TestARelayedFrameMustBeAsThePrimarySentIt(t *testing.T) {
+	t.Parallel()
+	issue := deployment(t)
+	twin, standby := issue("east", "n0"), issue("west", "n0")
+	start := fleet.Position{U: 10, Resume: 100}
+	for name, c := range map[string]struct {
+		ask      func(*Signer)
+		alter    func(*wire.Frame)
+		admitted bool
+	}{
+		"untouched":                     {admitted: true},
+		"with its records dropped":      {alter: func(f *wire.Frame) { f.Records, f.RecordsSize = nil, 0 }, admitted: true},
+		"with an earlier sample":        {alter: func(f *wire.Frame) { addEarlier(f) }, admitted: true},
+		"with a false earlier sample":   {alter: func(f *wire.Frame) { addEarlier(f).Sample.Sequences[2] = &wire.SequencePosition{} }},
+		"with an unsigned sample":       {alter: func(f *wire.Frame) { addEarlier(f).Word = nil }},
+		"with another sample":           {alter: func(f *wire.Frame) { f.Cuts[0].Sequences[1].Called = false }},
+		"with a false former position":  {alter: func(f *wire.Frame) { f.Cuts[0].FormerPositions = []*wire.FormerPosition{{Id: 1}} }},
+		"of a stream that began sooner": {ask: func(s *Signer) { s.From = fleet.Position{U: 3, Resume: 30} }, admitted: true},
+		"with no word":                  {alter: func(f *wire.Frame) { f.Word = nil }},
+		"with other records":            {alter: func(f *wire.Frame) { f.Records[0]++ }},
+		"with other checksums":          {alter: func(f *wire.Frame) { f.Cuts[0].Tags = nil }},
+		"with its word made to fit":     {alter: func(f *wire.Frame) { f.Records[0]++; f.Word.Records = hashRecords(f) }},
+		"after a cut that is withheld":  {ask: func(s *Signer) { frameThrough(t, s, 15, 1, 1) }},
+		"of a stream that skips log":    {ask: func(s *Signer) { s.From.Resume++ }},
+		"of a stream that is filtered":  {ask: func(s *Signer) { s.FilteredThrough = 6 }},
+		"signed by the thief":           {ask: func(s *Signer) { s.Keys = standby }},
+	} {
+		signer := &Signer{Keys: twin, Reign: 1, From: start, FilteredThrough: 5}
+		if c.ask != nil {
+			c.ask(signer)
+		}
+		frame := frameThrough(t, signer, 20, 8, 28)
+		if c.alter != nil {
+			c.alter(frame)
+		}
+		relayed := Relayed{Checker: Checker{Keys: standby, Role: fleet.Role{Primary: "east", Reign: 1}, Node: "n0"}, At: start, CopiedAt: 5}
+		err := relayed.Admit(frame)
+		if c.admitted && err == nil {
+			err = relayed.Admit(frameThrough(t, signer, 30, 8, 28))
+		}
+		if c.admitted && err != nil || !c.admitted && !problem.Has(err, problem.Forbidden) {
+			t.Errorf("a frame %s: %v", name, err)
+		}
+	}
+}
