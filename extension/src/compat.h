@@ -15,6 +15,10 @@
 
 #include "storage/latch.h"
 
+#if PG_VERSION_NUM < 170000
+#define TransamVariables		ShmemVariableCache
+#endif
+
 #if PG_VERSION_NUM >= 160000
 
 #include "catalog/pg_namespace_d.h"
@@ -24,6 +28,7 @@
 #include "varatt.h"
 
 #define tm_free_option(text)	pfree(text)
+#define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, false, (RelFileLocator) {0})
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
 #define tm_function_aclcheck(function, role, mode) object_aclcheck(ProcedureRelationId, function, role, mode)
@@ -45,6 +50,7 @@
 #include "utils/queryjumble.h"
 
 #define tm_free_option(text)	free(text)
+#define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, (RelFileNode) {0})
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
 #define tm_function_aclcheck(function, role, mode) pg_proc_aclcheck(function, role, mode)

@@ -48,6 +48,7 @@ extern void tm_former_positions_init(void);
 extern void tm_schema_init(void);
 extern void tm_source_init(void);
 extern void tm_copy_init(void);
+extern void tm_xid_epoch_init(void);
 extern void tm_restored_init(void);
 
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */

@@ -120,7 +120,7 @@ func (c Contents) SeeSample(cut *wire.Cut, u fleet.Timestamp) (ids []change.Tabl
 func (c Contents) ForgetDroppedSequences(u fleet.Timestamp) {
 	maps.DeleteFunc(c.Sequences, func(id change.TableID, r Range) bool {
 		_, defined := c.Definitions[id]
-		return !defined && r.lastTaken != 0 && r.lastTaken <= u
+		return !defined && id != XidEpochSample && r.lastTaken != 0 && r.lastTaken <= u
 	})
 }
 

@@ -191,7 +191,17 @@ func (s *site) restoreMustEqualPrimary(after string) {
 	})
 	pgtest.Must(s.T, s.spare.EmptyDisk(s.Context(), "server:"+topology.East))
 	s.tidemark("restore", "--point", strconv.FormatInt(point, 10), "--into", s.spare.ConfigPath())
-	s.mustEqualPrimary(s.spare.Leaders(topology.East)[0], after)
+	restored := s.spare.Leaders(topology.East)[0]
+	s.mustEqualPrimary(restored, after)
+
+	const nextID = "SELECT txid_snapshot_xmax(txid_current_snapshot())"
+	primaryID, err := trial.Ask[int64](s.Context(), s.server(s.primary).AdminConninfo, nextID)
+	pgtest.Must(s.T, err)
+	restoredID, err := trial.Ask[int64](s.Context(), restored.AdminConninfo, nextID)
+	pgtest.Must(s.T, err)
+	if restoredID < primaryID {
+		s.Errorf("after %s, transaction ids start at %d, below the primary's %d", after, restoredID, primaryID)
+	}
 }
 
 // mustEqualPrimary compares by PostgreSQL's own tools: the dump of the schema, the roles, and every row.

@@ -215,6 +215,9 @@ tm_commit_init(void)
 	tm_own_tables_init();
 	tm_lock_waits_init();
 	make_room_for_workers();
+	/* pg_upgrade drops and restores the database, and needs it to itself. */
+	if (IsBinaryUpgrade)
+		return;
 	register_worker("tidemark keeper", "tm_keeper_main");
 	register_worker("tidemark marker", "tm_marker_main");
 }

@@ -117,6 +117,9 @@ func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
 			return nil, err
 		}
 	}
+	if err := n.raiseXids(ctx); err != nil {
+		return nil, err
+	}
 	// Only the restore of one shard needs the schema to know which tables it wants.
 	if n.shard != "" {
 		if err := n.prepareTables(ctx); err != nil {

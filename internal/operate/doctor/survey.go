@@ -55,7 +55,7 @@ type serverFacts struct {
 	Tablespaces   []string `json:"tablespaces"`
 	Publications  []string `json:"publications"`
 	Subscriptions []string `json:"subscriptions"`
-	Transactions  []string `json:"transactions"` // columns that hold transaction ids or snapshots
+	Transactions  []string `json:"transactions"` // columns that hold 32-bit transaction ids
 	Unrefreshed   []string `json:"-"`
 	Keyless       []string `json:"keyless"`
 	ColumnLists   []string `json:"column_lists"` // each as "table in publication"
@@ -129,9 +129,7 @@ SELECT json_build_object(
     'unreadable', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
                         WHERE relkind = 'r' AND atttypid = ANY ('{pg_node_tree,pg_ndistinct,pg_dependencies,pg_mcv_list,gtsvector}'::regtype[]) ORDER BY 1),
     'transactions', ARRAY(SELECT format('%s.%I', c.oid::regclass, attname) FROM replicated c JOIN pg_attribute ON attrelid = c.oid
-                          LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-                          WHERE relkind = 'r' AND attnum > 0 AND (atttypid = ANY ('{xid,xid8,txid_snapshot,pg_snapshot}'::regtype[])
-                             OR adbin::text ~ (SELECT format(':funcid (%s|%s) ', 'txid_current'::regproc::oid, 'pg_current_xact_id'::regproc::oid))) ORDER BY 1),
+                          WHERE relkind = 'r' AND attnum > 0 AND atttypid = 'xid'::regtype ORDER BY 1),
     'views', ARRAY(SELECT oid::regclass::text FROM replicated WHERE relkind = 'm' ORDER BY 1),
     'excluded', ARRAY(SELECT nspname FROM pg_namespace WHERE nspname = ANY ($1::text[]) ORDER BY 1),
     'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),

@@ -8,6 +8,7 @@ package apply
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -52,7 +53,12 @@ type Applier struct {
 	unsaved     map[change.TableID]bool // tables changed since the last Checkpoint
 	summaryDebt int                     // bytes of partial summaries since the last full one
 	fullSummary int                     // the size of that one
+
+	xidEpoch atomic.Int32 // state's, for other goroutines
 }
+
+// UnusedXidEpoch is that of the newest sample. Any goroutine may call it.
+func (a *Applier) UnusedXidEpoch() history.XidEpoch { return history.XidEpoch(a.xidEpoch.Load()) }
 
 // New gives an Applier for a node that is settled at state.
 func New(server config.Server, conn *pgx.Conn, term history.Term, state history.State, limits Limits) (*Applier, error) {
@@ -61,6 +67,7 @@ func New(server config.Server, conn *pgx.Conn, term history.Term, state history.
 		server: server, limits: limits, conn: conn, lanes: make([]*pgx.Conn, limits.Lanes), term: term, decompressor: decompressor,
 		state: state, unsaved: map[change.TableID]bool{},
 	}
+	a.xidEpoch.Store(int32(state.UnusedXidEpoch()))
 	for id := range state.Sums { // we do not know how old the stored checkpoint is
 		a.unsaved[id] = true
 	}

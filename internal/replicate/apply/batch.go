@@ -70,6 +70,7 @@ func (b *batch) addFrame(ctx context.Context, f *wire.Frame) error {
 	}
 	// A sample covers all the cuts that came with it, so it is taken in even if the first of them lies further on.
 	b.sequences = append(b.sequences, b.state.SeeSample(f.Sample(), b.end.U)...)
+	b.xidEpoch.Store(int32(b.state.UnusedXidEpoch()))
 	return nil
 }
 

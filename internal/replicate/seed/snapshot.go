@@ -92,7 +92,9 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 	if !shielded {
 		database.Close(s.shield)
 	}
-	positions, _ := guard.Query(ctx, `SELECT id, value, called FROM tidemark.sequence_values()`)
+	positions, _ := guard.Query(ctx, `
+		SELECT id, value, called FROM tidemark.sequence_values()
+		UNION ALL SELECT $1, tidemark.unused_xid_epoch(), true`, int64(history.XidEpochSample))
 	if s.plan.Sequences, err = history.CollectPositions(positions); err != nil {
 		return nil, err
 	}

@@ -11,10 +11,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// sampler reads the node's sequences, which the log does not show.
+// sampler reads the node's sequences and the epoch of its transaction ids, which the log does not show.
 type sampler struct {
 	conn *pgx.Conn       // remembers what it has told, so it must live no longer than the stream
 	asOf fleet.Timestamp // every commit at or below this had drawn its values before the last sample, or before the stream
+
+	xidEpoch int64 // the last that was told
 }
 
 // attach adds the sequences that have moved to the first of some cuts, unless the last sample covers them all, as it
@@ -42,9 +44,16 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 		})
 		return err
 	})
-	statements.Queue(`SELECT clock FROM tidemark.state()`).QueryRow(func(row pgx.Row) error { return row.Scan(&sample.SampledAt) })
+	var xidEpoch int64
+	statements.Queue(`SELECT clock, tidemark.unused_xid_epoch() FROM tidemark.state()`).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&sample.SampledAt, &xidEpoch)
+	})
 	if err := s.conn.SendBatch(ctx, &statements).Close(); err != nil {
 		return fmt.Errorf("could not read the sequences: %w", err)
+	}
+	if xidEpoch != s.xidEpoch {
+		s.xidEpoch = xidEpoch
+		sample.Sequences[int64(history.XidEpochSample)] = &wire.SequencePosition{Value: xidEpoch, Called: true}
 	}
 	return nil
 }

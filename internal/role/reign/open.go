@@ -127,6 +127,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err != nil {
 		return err
 	}
+	if err := raiseXids(ctx, env, conn, role, contents); err != nil {
+		return err
+	}
 	if _, err := database.EnsureSlot(ctx, conn); err != nil {
 		return err
 	}

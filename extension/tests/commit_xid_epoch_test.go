@@ -1,0 +1,79 @@
+package extension_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+const xidEpoch = `SELECT txid_current() >> 32`
+
+func TestARaisedXidEpochSurvivesACrashAndReachesTheReplica(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	replica := commitReplica(t, s, admin)
+	before := commitAsk(t, app, `INSERT INTO t VALUES (1) RETURNING pg_current_xact_id()::text`)
+	commitAwait(t, admin, `tidemark.raise_xid_epoch(7) = '{}'`)
+	commitExpect(t, app, xidEpoch, "7",
+		`SELECT txid_snapshot_xmin(txid_current_snapshot()) >> 32`, "7",
+		`SELECT pg_visible_in_snapshot('`+before+`', pg_current_snapshot())`, "t",
+		`INSERT INTO t VALUES (2)`, "")
+	commitExpect(t, admin, `SELECT tidemark.raise_xid_epoch(3)`, "{}", xidEpoch, "7",
+		`SELECT max(age(datfrozenxid)) < 1e6 FROM pg_database`, "t")
+	commitAwait(t, replica.Connect("postgres"), `txid_snapshot_xmax(txid_current_snapshot()) >> 32 = 7`)
+
+	// No checkpoint has been made since the raise.
+	s.Crash()
+	s.Boot()
+	commitExpect(t, s.Connect("postgres"), `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+	s.Crash()
+	commitExpect(t, replica.Connect("postgres"), `SELECT pg_promote()`, "t", `SELECT tidemark.next_xid() >> 32`, "7", `SELECT count(*) FROM t`, "2")
+}
+
+func TestNoSnapshotLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	replica := commitReplica(t, s, admin)
+	const snapshot = `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_class WHERE false`
+	for _, open := range []string{snapshot, `BEGIN; SELECT txid_current() >> 32`} {
+		commitExpect(t, app, open, "0")
+		commitExpect(t, admin, fmt.Sprintf(`SELECT %d = ANY (tidemark.raise_xid_epoch(1))`, app.PgConn().PID()), "t", `SELECT tidemark.next_xid() >> 32`, "0")
+		commitExpect(t, app, `ROLLBACK`, "")
+	}
+
+	// On a replica it is an ordinary conflict with recovery.
+	watcher := replica.Connect("postgres")
+	reader := replica.Connect("postgres")
+	commitExpect(t, watcher, `ALTER SYSTEM SET max_standby_streaming_delay = 0`, "", `SELECT pg_reload_conf()`, "t")
+	commitExpect(t, reader, snapshot, "0")
+	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
+	commitAwait(t, replica.Connect("postgres"), fmt.Sprintf(`NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d)`, reader.PgConn().PID()))
+}
+
+// pg_upgrade drops and restores the database that the extension's workers connect to.
+func TestPgUpgradeKeepsARaisedXidEpoch(t *testing.T) {
+	t.Parallel()
+	old := pgtest.Start(t)
+	next := pgtest.New(t)
+	old.Exec(`CREATE TABLE t AS SELECT 1 a`)
+	commitAwait(t, old.Connect("postgres"), `tidemark.raise_xid_epoch(7) = '{}'`)
+	old.Crash() // pg_upgrade wants a clean shutdown, which single-user mode makes
+	pgtest.Must(t, old.Install.Run("postgres", "--single", "-D", old.Dir, "postgres"))
+	pgtest.Must(t, next.Init())
+	pgtest.Must(t, next.Configure(next.Install.Settings...))
+
+	upgrade := next.Install.Command("pg_upgrade", "--no-sync", "-U", "postgres", "-b", old.Install.BinDir, "-d", old.Dir, "-D", next.Dir,
+		"-p", fmt.Sprint(old.Port), "-P", fmt.Sprint(next.Port))
+	upgrade.Dir = next.Dir
+	if said, err := upgrade.CombinedOutput(); err != nil {
+		logs, _ := filepath.Glob(filepath.Join(next.Dir, "pg_upgrade_output.d/*/log/pg_upgrade_dump_*.log"))
+		for _, name := range logs {
+			log, _ := os.ReadFile(name)
+			t.Logf("%s", log[max(0, len(log)-600):])
+		}
+		t.Fatalf("%v:\n%s", err, said)
+	}
+	next.Boot()
+	commitExpect(t, next.Connect("postgres"), xidEpoch, "7", `SELECT count(*) FROM t`, "1", `SELECT enrolled FROM tidemark.state()`, "f")
+}

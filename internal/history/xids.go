@@ -1,0 +1,45 @@
+package history
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// XidEpochSample is the id under which the primary's tidemark.unused_xid_epoch() is sampled along with its sequences. No relation
+// has this id. As a sample it reaches the spool, the batches' summaries, a first copy and the archive with no format of its own.
+const XidEpochSample change.TableID = 0
+
+// XidEpoch is the upper half of a 64-bit transaction id.
+type XidEpoch int32
+
+// highestXidEpoch keeps a wrong sample from using up the ids, which applications store as bigint.
+const highestXidEpoch = 1 << 30
+
+// UnusedXidEpoch is an epoch whose transaction ids are above all that the node's rows can hold.
+func (c Contents) UnusedXidEpoch() XidEpoch {
+	return XidEpoch(min(max(c.Sequences[XidEpochSample].High.Value, 0), highestXidEpoch))
+}
+
+// Raise tries once to bring a server's transaction ids up to this epoch. That needs an instant at which no other process has a
+// snapshot. If there was none, Raise gives the ids of the processes that were in the way.
+func (e XidEpoch) Raise(ctx context.Context, q database.Querier) (busy []int32, err error) {
+	err = q.QueryRow(ctx, `SELECT tidemark.raise_xid_epoch($1)`, int32(e)).Scan(&busy)
+	return busy, err
+}
+
+// RaiseWithin is Raise, tried again after each pause until the timeout has passed.
+func (e XidEpoch) RaiseWithin(ctx context.Context, q database.Querier, pause, timeout time.Duration) (busy []int32, err error) {
+	for deadline := time.Now().Add(timeout); ; {
+		busy, err = e.Raise(ctx, q)
+		if err != nil || len(busy) == 0 || time.Now().After(deadline) {
+			return busy, err
+		}
+		if err := supervise.Pause(ctx, pause); err != nil {
+			return busy, err
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package handoff_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func TestTransactionIdsNeverGoBackAtAHandoff(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1})
+	ctx := t.Context()
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "CREATE TABLE public.outbox (writer bigint DEFAULT txid_current())"))
+	var last int64
+	write := func(primary string) {
+		t.Helper()
+		id := o.ask(primary, 0, "INSERT INTO public.outbox DEFAULT VALUES RETURNING writer")
+		if id <= last {
+			t.Fatalf("%s gave out transaction id %d after %d", primary, id, last)
+		}
+		last = id
+		o.awaitPoint(primary)
+	}
+	// age stands for the years in which a primary uses far more ids than its twin.
+	age := func(primary string) {
+		pgtest.Eventually(t, "the primary's ids are raised", func() bool {
+			o.ask(primary, 0, "SELECT count(pg_terminate_backend(active_pid)) FROM pg_replication_slots WHERE slot_type = 'logical'")
+			return o.ask(primary, 0, "SELECT cardinality(tidemark.raise_xid_epoch((tidemark.unused_xid_epoch() + 40)::int))") == 0
+		})
+		write(primary)
+	}
+
+	age("east")
+	pgtest.Eventually(t, "the standby is ahead before any handoff", func() bool { return o.ask("west", 0, "SELECT tidemark.next_xid()") > last })
+	pgtest.Must(t, o.MoveLeader(ctx, "west-n0", rig.Move{How: rig.Killed}))
+	o.awaitPoint("east")
+	o.expect("west", 2, "switchover --yes")
+	write("west")
+
+	// A reader of the standby leaves it no instant in which to follow, so the promotion has to end that session.
+	reader, err := pgx.Connect(ctx, o.Leaders("east")[0].Conninfo)
+	pgtest.Must(t, err)
+	defer reader.Close(ctx)
+	_, err = reader.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	pgtest.Must(t, err)
+	age("west")
+	if id := o.ask("east", 0, "SELECT tidemark.next_xid()"); id > last {
+		t.Fatalf("the standby's ids were raised to %d under a snapshot", id)
+	}
+	pgtest.Must(t, o.Kill(ctx, "west"))
+	o.expect("east", 3, "failover --yes --accept-loss")
+	if id := o.ask("east", 0, "SELECT txid_current()"); id <= last {
+		t.Fatalf("after a failover, transaction id %d came after %d", id, last)
+	}
+}
