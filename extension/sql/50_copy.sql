@@ -55,12 +55,16 @@ CREATE FUNCTION tidemark.key_family(key oid, OUT classes oid[], OUT objects oid[
     SELECT array_agg('pg_constraint'::regclass::oid), array_agg(oid) FROM family
 $$;
 
--- What PostgreSQL chose for a foreign key, and a dump does not say. NULL if it had no choice.
+-- What PostgreSQL chose for a foreign key, and which of its triggers were switched. A dump says neither. NULL if there is nothing to say.
 CREATE FUNCTION tidemark.key_choices(key oid) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'names', tidemark.chosen_names(classes, objects, '{}'))
-            FROM pg_constraint, tidemark.key_family(key)
-            WHERE oid = key AND (EXISTS (SELECT FROM pg_class WHERE oid IN (conrelid, confrelid) AND relkind = 'p')
+    RETURN (SELECT jsonb_build_object('table', conrelid::regclass, 'name', conname, 'names', tidemark.chosen_names(classes, objects, '{}'),
+                                      'triggers', switched)
+            FROM pg_constraint, tidemark.key_family(key),
+                 LATERAL (SELECT jsonb_agg(jsonb_build_array(tgrelid::regclass, tgfoid::regproc, tgenabled))
+                          FROM pg_trigger WHERE tgconstraint = ANY (objects) AND tgenabled <> 'O') triggers (switched)
+            WHERE oid = key AND (switched IS NOT NULL
+                                 OR EXISTS (SELECT FROM pg_class WHERE oid IN (conrelid, confrelid) AND relkind = 'p')
                                  OR EXISTS (SELECT FROM pg_index WHERE indrelid = confrelid AND indisunique AND indexrelid <> conindid
                                             AND indkey::int2[] @> confkey)));
 END $$;
@@ -98,6 +102,10 @@ BEGIN
         RAISE LOG 'the rows of foreign key % for its partitions are not those of the primary', choices->>'name';
         PERFORM tidemark.adopt_key_indexes(classes, objects, choices->'names') FROM tidemark.key_family(key);
     END;
+    -- Their names hold OIDs, so no statement could name them. This transaction has made them, so no cache has them yet but our own.
+    UPDATE pg_trigger SET tgenabled = (t->>2)::"char"
+    FROM tidemark.key_family(key), jsonb_array_elements(nullif(choices->'triggers', 'null')) t
+    WHERE tgconstraint = ANY (objects) AND tgrelid = to_regclass(t->>0) AND tgfoid = (t->>1)::regproc;
 END $$;
 
 -- The roles that belong to this server, and not to the replicated database: those of Patroni or of monitoring, say. A copy

@@ -20,9 +20,15 @@
 #include "catalog/dependency.h"
 #include "catalog/index.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_collation.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_ts_config.h"
+#include "catalog/pg_ts_dict.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "commands/tablecmds.h"
@@ -360,12 +366,10 @@ before_schema_rename(TmChange *change, RenameStmt *rename)
 		LockRelationOid(lfirst_oid(cell), ExclusiveLock);
 }
 
-/* A value of type regclass or its kin shows the present name of an object. */
-static void
-before_name_change(TmChange *change, ObjectType kind)
+/* A value of type regclass or its kin shows the present name of an object.  Gives the type that stands for those of this kind, if any. */
+static Oid
+type_naming(ObjectType kind)
 {
-	Oid			type;
-
 	switch (kind)
 	{
 		case OBJECT_ATTRIBUTE:
@@ -374,20 +378,96 @@ before_name_change(TmChange *change, ObjectType kind)
 		case OBJECT_POLICY:
 		case OBJECT_RULE:
 		case OBJECT_TRIGGER:
-			return;
+			return InvalidOid;
 		case OBJECT_ROLE:
-			type = REGROLEOID;
-			break;
+			return REGROLEOID;
 		case OBJECT_EXTENSION:
 		case OBJECT_SCHEMA:
 		case OBJECT_TSCONFIGURATION:
 		case OBJECT_TSDICTIONARY:
-			type = REGNAMESPACEOID;
+			return REGNAMESPACEOID;
+		default:
+			return REGCLASSOID;
+	}
+}
+
+/*
+ * This locks and reads tables on which the caller may have no right at all.  So
+ * it is done only for a caller that is about to change such a name.
+ */
+static void
+empty_showing_names(TmChange *change, Oid type)
+{
+	empty_tables(change, tm_query_oids("SELECT tidemark.tables_showing_names($1)", type));
+}
+
+/* False if the object is missing or local, or PostgreSQL is going to refuse.  We may also refuse in its place. */
+static bool
+may_rename(ObjectType kind, RangeVar *relation, Node *object)
+{
+	Relation	rel = NULL;
+	ObjectAddress address;
+
+	if (relation != NULL)
+	{
+		Oid			relid = RangeVarGetRelid(relation, NoLock, true);
+
+		return OidIsValid(relid) && tm_owns_relation(relid);
+	}
+	if (kind == OBJECT_ROLE)
+		return has_createrole_privilege(GetUserId());
+	if (object == NULL)
+		return kind == OBJECT_SCHEMA;	/* see before_schema_rename; no value names a database or a tablespace */
+
+	if (IsA(object, List) && (kind == OBJECT_TYPE || kind == OBJECT_DOMAIN))
+		object = (Node *) makeTypeNameFromNameList((List *) object);
+	address = get_object_address(kind, object, &rel, AccessShareLock, false);
+	Assert(rel == NULL);
+	check_object_ownership(GetUserId(), kind, address, object, NULL);
+	return tm_object_scope(address.classId, address.objectId) != TM_LOCAL;
+}
+
+static void
+before_name_change(TmChange *change, ObjectType kind, RangeVar *relation, Node *object)
+{
+	if (OidIsValid(type_naming(kind)) && may_rename(kind, relation, object))
+		empty_showing_names(change, type_naming(kind));
+}
+
+/* The object hook says when something is really dropped, which is after all checks of rights. */
+static void
+expect_drop(TmChange *change, ObjectType kind)
+{
+	if (OidIsValid(type_naming(kind)))
+		remember(change, &change->naming_types, type_naming(kind));
+}
+
+static void
+before_named_object_goes(TmChange *change, Oid class, Oid object)
+{
+	List	   *types = change->naming_types;
+	ListCell   *cell;
+
+	switch (class)
+	{
+		case AuthIdRelationId:
+		case CollationRelationId:
+		case NamespaceRelationId:
+		case OperatorRelationId:
+		case ProcedureRelationId:
+		case RelationRelationId:
+		case TSConfigRelationId:
+		case TSDictionaryRelationId:
+		case TypeRelationId:
 			break;
 		default:
-			type = REGCLASSOID;
+			return;
 	}
-	empty_tables(change, tm_query_oids("SELECT tidemark.tables_showing_names($1)", type));
+	if (types == NIL || tm_object_scope(class, object) == TM_LOCAL)
+		return;
+	change->naming_types = NIL;
+	foreach(cell, types)
+		empty_showing_names(change, lfirst_oid(cell));
 }
 
 /* Empties what the parse tree shows that the statement will alter. */
@@ -406,15 +486,16 @@ tm_images_before(TmChange *change, Node *tree)
 		tm_touch(change, RangeVarGetRelid(((RuleStmt *) tree)->relation, NoLock, false));
 
 	if (IsA(tree, RenameStmt))
-		before_name_change(change, ((RenameStmt *) tree)->renameType);
+		before_name_change(change, ((RenameStmt *) tree)->renameType, ((RenameStmt *) tree)->relation, ((RenameStmt *) tree)->object);
 	else if (IsA(tree, AlterObjectSchemaStmt))
-		before_name_change(change, ((AlterObjectSchemaStmt *) tree)->objectType);
+		before_name_change(change, ((AlterObjectSchemaStmt *) tree)->objectType,
+						   ((AlterObjectSchemaStmt *) tree)->relation, ((AlterObjectSchemaStmt *) tree)->object);
 	else if (IsA(tree, DropStmt) && !((DropStmt *) tree)->concurrent)
-		before_name_change(change, ((DropStmt *) tree)->removeType);
+		expect_drop(change, ((DropStmt *) tree)->removeType);
 	else if (IsA(tree, DropRoleStmt))
-		before_name_change(change, OBJECT_ROLE);
+		expect_drop(change, OBJECT_ROLE);
 	else if (IsA(tree, DropOwnedStmt))
-		before_name_change(change, OBJECT_SCHEMA);
+		expect_drop(change, OBJECT_SCHEMA);
 }
 
 /*
@@ -474,6 +555,7 @@ tm_images_before_drop(TmChange *change, Oid class, Oid object, int column)
 {
 	Oid			relid = object;
 
+	before_named_object_goes(change, class, object);
 	if (class == ConstraintRelationId)
 		relid = ((Form_pg_constraint) GETSTRUCT(SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(object))))->conrelid;
 	else if (class != RelationRelationId)

@@ -6,18 +6,31 @@
  * them again.  The stream would carry a change to one, but the next copy or base
  * backup would lack it, and could not even be loaded if a table's columns differ.
  * So such changes are refused.  A copy does make up for a member's owner,
- * privileges, indexes and triggers.
+ * privileges, indexes, triggers and row-level security, and for a dictionary's
+ * options.  pg_dump leaves out the schema pg_catalog too.
  */
 #include "postgres.h"
 
+#include "catalog/catalog.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
+#include "catalog/pg_collation.h"
+#include "catalog/pg_conversion.h"
 #include "catalog/pg_extension.h"
+#include "catalog/pg_opclass.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_opfamily.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_ts_config.h"
+#include "catalog/pg_ts_dict.h"
+#include "catalog/pg_ts_parser.h"
+#include "catalog/pg_ts_template.h"
 #include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "fmgr.h"
+#include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
@@ -81,6 +94,8 @@ reshaped_relation(Node *tree)
 		return ((RenameStmt *) tree)->relation;
 	if (IsA(tree, AlterObjectSchemaStmt))
 		return ((AlterObjectSchemaStmt *) tree)->relation;
+	if (IsA(tree, RuleStmt))
+		return ((RuleStmt *) tree)->relation;
 	if (IsA(tree, ViewStmt) && ((ViewStmt *) tree)->replace)
 	{
 		RangeVar   *view = copyObject(((ViewStmt *) tree)->view);
@@ -109,6 +124,12 @@ tm_check_extension_members(Node *tree)
 
 	if (IsA(tree, AlterExtensionContentsStmt))
 		refuse_if_replicated(get_extension_oid(((AlterExtensionContentsStmt *) tree)->extname, true));
+	else if (IsA(tree, AlterDomainStmt) || IsA(tree, AlterEnumStmt))
+	{
+		List	   *name = IsA(tree, AlterDomainStmt) ? ((AlterDomainStmt *) tree)->typeName : ((AlterEnumStmt *) tree)->typeName;
+
+		refuse_if_replicated(getExtensionOfObject(TypeRelationId, typenameTypeId(NULL, makeTypeNameFromNameList(name))));
+	}
 	else if (relation != NULL)
 		refuse_if_replicated(getExtensionOfObject(RelationRelationId, RangeVarGetRelid(relation, NoLock, true)));
 }
@@ -126,8 +147,38 @@ tm_check_changed_member(Node *tree, Oid class, Oid object)
 
 	if (creating_extension)
 		return;
-	if ((class == ProcedureRelationId && (renames || redefines)) || (class == TypeRelationId && renames))
+	if ((class == ProcedureRelationId && (renames || redefines)) || (class == TypeRelationId && renames) ||
+		(class == TSDictionaryRelationId && renames) || (class == TSConfigRelationId && (renames || IsA(tree, AlterTSConfigurationStmt))))
 		refuse_if_replicated(getExtensionOfObject(class, object));
+}
+
+/* For an object that the statement has made or altered, once it is visible. */
+void
+tm_check_outside_catalog(Node *tree, const ObjectAddress *address)
+{
+	switch (address->classId)
+	{
+		case CollationRelationId:
+		case ConversionRelationId:
+		case OperatorClassRelationId:
+		case OperatorFamilyRelationId:
+		case OperatorRelationId:
+		case ProcedureRelationId:
+		case TSConfigRelationId:
+		case TSDictionaryRelationId:
+		case TSParserRelationId:
+		case TSTemplateRelationId:
+		case TypeRelationId:
+			break;
+		default:
+			return;
+	}
+	if (creating_extension || tm_scripted_extension(tree) != NULL || IsA(tree, AlterOwnerStmt) || IsA(tree, ReassignOwnedStmt))
+		return;
+	if (IsCatalogNamespace(get_object_namespace(address)) && !OidIsValid(getExtensionOfObject(address->classId, address->objectId)))
+		tm_refuse(psprintf("a change to %s, which is in pg_catalog", getObjectDescription(address, false)),
+				  "A copy and a restore leave that schema out, as pg_dump does, so they would lack this change.",
+				  "Use an object in a schema of your own. A text search configuration can start as a COPY of a built-in one.");
 }
 
 /*

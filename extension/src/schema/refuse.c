@@ -184,6 +184,7 @@ tm_check_after(TmStatement *statement)
 			tm_object_scope(ExtensionRelationId, address->objectId) == TM_LOCAL)
 			refuse_mixture();
 		check_dependencies(address);
+		tm_check_outside_catalog(statement->tree, address);
 		if (address->classId != RelationRelationId)
 			continue;
 		if (allowSystemTableMods && IsCatalogNamespace(get_rel_namespace(relid)))

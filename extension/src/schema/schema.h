@@ -87,6 +87,7 @@ typedef struct TmChange
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
 	List	   *constrained;	/* tables that lost an index or a constraint */
+	List	   *naming_types;	/* whose tables are to be emptied as soon as something is dropped */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
 	bool		broken;			/* part of it was rolled back */
@@ -137,6 +138,7 @@ extern void tm_refuse_collation_import(void);
 /* members.c */
 extern void tm_check_extension_members(Node *tree);
 extern void tm_check_member_table(Relation rel);
+extern void tm_check_outside_catalog(Node *tree, const ObjectAddress *address);
 extern void tm_check_changed_member(Node *tree, Oid class, Oid object);
 
 /* detaching.c */

@@ -24,6 +24,7 @@
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
+#include "utils/acl.h"
 #include "utils/array.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -47,6 +48,7 @@ struct TmAdmission
 	TupleTableSlot *slot;
 	TmTrial    *trial;			/* NULL if no index calls an application's function */
 	bool		doubtful;		/* some column is */
+	bool		is_secret;		/* no application's code may see these rows */
 };
 
 /* The types whose text is the name of an object, and the catalogs of those objects. */
@@ -178,7 +180,7 @@ try_round_trip(Relation rel, TmColumn *column, Datum value)
 }
 
 static void
-check_value(Relation rel, TmColumn *column, Datum value)
+check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 {
 	const char *name = NameStr(TupleDescAttr(RelationGetDescr(rel), column->index)->attname);
 	const char *failure;
@@ -186,6 +188,9 @@ check_value(Relation rel, TmColumn *column, Datum value)
 	if (names_local_object(column->type, value))
 		tm_refuse_row(rel, psprintf("Column \"%s\" names an object that the standby does not have.", name),
 					  "Temporary objects, TOAST tables and excluded schemas are not replicated. Store the name as text.");
+
+	if (admission->is_secret && OidIsValid(column->checked_in))
+		return;
 
 	/* After a failure nothing may happen before the error, which is what leaves the gate. */
 	failure = try_round_trip(rel, column, value);
@@ -233,7 +238,7 @@ admit(TmAdmission *admission, Relation rel, TupleTableSlot *slot, bool is_indexe
 	check_size(rel, layout, row);
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 		if (column->doubtful && !row.nulls[column->index])
-			check_value(rel, column, row.values[column->index]);
+			check_value(admission, rel, column, row.values[column->index]);
 	if (admission->trial != NULL && is_indexed)
 		tm_try_indexes(admission->trial, rel, slot);
 }
@@ -285,6 +290,15 @@ tm_admit_table(Oid relid, int64 limit)
 		MemoryContext caller = MemoryContextSwitchTo(memory);
 		TmAdmission *admission = tm_begin_admission(rel);
 		TmScan	   *scan;
+
+		/*
+		 * A change to a name or a type reaches the tables of other roles.  Their
+		 * code would run as the caller and in its session, which can bend that
+		 * code to show it the rows.  Those passed when they were written.
+		 */
+		admission->is_secret = !tm_owns_relation(relid);
+		if (admission->is_secret)
+			admission->trial = NULL;
 
 		PushActiveSnapshot(GetLatestSnapshot());
 		scan = tm_scan_begin(rel, GetActiveSnapshot());

@@ -66,7 +66,8 @@ const readRoles = `
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
 // readMembers describes the functions and views of the replicated extensions, which pg_dump leaves to their scripts. A
-// superuser may have replaced one before enrolment, or the twins' packages may differ.
+// superuser may have replaced one before enrolment, or the twins' packages may differ. The same goes for text search in
+// pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
 const readMembers = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
@@ -75,7 +76,22 @@ const readMembers = `
 	FROM members JOIN pg_proc p ON (p.tableoid, oid) = (classid, objid) WHERE prokind <> 'a'
 	UNION ALL
 	SELECT 'EXTENSION VIEW', oid::regclass::text, pg_get_viewdef(oid)
-	FROM members JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relkind = 'v'`
+	FROM members JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relkind = 'v'
+	UNION ALL
+	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
+	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
+	  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND deptype = 'e')
+	UNION ALL
+	SELECT 'CATALOG DICTIONARY', dictname, coalesce(dictinitoption, '') FROM pg_ts_dict WHERE dictnamespace = 'pg_catalog'::regnamespace
+	UNION ALL
+	SELECT 'SEARCH CONFIGURATION', c.oid::regconfig::text, string_agg(maptokentype || ' ' || mapdict::regdictionary, ',' ORDER BY maptokentype, mapseqno)
+	FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid
+	WHERE cfgnamespace = 'pg_catalog'::regnamespace OR (c.tableoid, c.oid) IN (TABLE members) GROUP BY c.oid
+	UNION ALL
+	SELECT 'KEY TRIGGERS', tgrelid::regclass::text, string_agg(tgfoid::regproc || ' ' || tgenabled::text, ',' ORDER BY tgfoid, tgenabled)
+	FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint JOIN pg_namespace n ON n.oid = connamespace
+	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
+	GROUP BY tgrelid`
 
 const (
 	kindRole       = "ROLE"

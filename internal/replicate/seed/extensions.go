@@ -112,23 +112,56 @@ const memberStatements = `
 		           format(' ALTER TABLE %s %s TRIGGER %I;', t.oid::regclass,
 		                  CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, tgname) ELSE '' END, false
 		FROM tables t JOIN pg_trigger g ON tgrelid = t.oid WHERE tgconstraint = 0 AND tgparentid = 0
+		UNION ALL
+		SELECT 'ROW SECURITY', nspname, format('%s.%s', nspname, relname), pg_get_userbyid(relowner),
+		       format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY;', c.oid::regclass,
+		              CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END), false
+		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p')
+		UNION ALL
+		SELECT 'POLICY', nspname, format('%s.%s %s', nspname, relname, policyname), pg_get_userbyid(relowner),
+		       format('DROP POLICY IF EXISTS %1$I ON %2$s; CREATE POLICY %1$I ON %2$s AS %3$s FOR %4$s TO %5$s%6$s%7$s;',
+		              policyname, c.oid::regclass, permissive, cmd, (SELECT string_agg(quote_ident(r), ', ') FROM unnest(roles) r),
+		              ' USING (' || qual || ')', ' WITH CHECK (' || with_check || ')'), false
+		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN pg_policies ON (schemaname, tablename) = (nspname, relname)
+		UNION ALL
+		SELECT 'MEMBER DICTIONARY', nspname, format('%s.%s', nspname, dictname), pg_get_userbyid(dictowner),
+		       format('ALTER TEXT SEARCH DICTIONARY %I.%I (%s);', nspname, dictname, dictinitoption), false
+		FROM members JOIN pg_ts_dict d ON (d.tableoid, d.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = dictnamespace WHERE dictinitoption <> ''
 	) statements (kind, schema, name, owner, sql, late) ORDER BY kind, late, name`
 
-// keepMembers adds the owners, indexes and triggers of extensions' objects, all of which pg_dump leaves to the script.
+// keepMembers adds the owners, indexes, triggers, policies and dictionary options of extensions' objects, all of which pg_dump
+// leaves to the script.
 // extension/src/schema/members.c refuses the changes to their tables that this could not make up for.
 func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep) ([]*wire.CopyStep, error) {
-	var owners, parts []*wire.CopyStep
+	var dictionaries, owners, parts []*wire.CopyStep
 	var kind, schema, name, owner, sql string
 	rows, _ := q.Query(ctx, memberStatements)
 	_, err := pgx.ForEachRow(rows, []any{&kind, &schema, &name, &owner, &sql}, func() error {
 		step := &wire.CopyStep{Kind: kind, Schema: schema, Name: name, Owner: owner, Sql: sql}
-		if kind == "MEMBER OWNER" {
+		switch kind {
+		case "MEMBER DICTIONARY":
+			dictionaries = append(dictionaries, step)
+		case "MEMBER OWNER":
 			owners = append(owners, step)
-		} else {
+		default:
 			parts = append(parts, step)
 		}
 		return nil
 	})
+	// Some releases of pg_dump have an extension's policies themselves.
+	steps = slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
+		return (s.Kind == "POLICY" || s.Kind == "ROW SECURITY") &&
+			slices.ContainsFunc(parts, func(p *wire.CopyStep) bool { return p.Kind == s.Kind && p.Schema == s.Schema && p.Name == s.Name })
+	})
+	// An index can rest on a dictionary's options.
+	afterExtensions := 0
+	for i, s := range steps {
+		if s.Kind == "EXTENSION" {
+			afterExtensions = i + 1
+		}
+	}
+	steps = slices.Insert(steps, afterExtensions, dictionaries...)
 	// pg_dump puts foreign keys, which may rest on such an index, and privileges after all that an index or a trigger can need.
 	late := slices.IndexFunc(steps, func(s *wire.CopyStep) bool { return s.Kind == "FK CONSTRAINT" || s.Kind == "ACL" })
 	if late < 0 {

@@ -245,3 +245,32 @@ func TestASchemaThatBelongsToAnExtensionDoesNotStopACopy(t *testing.T) {
 	w.mustBeEqual()
 	w.mustAgree(`SELECT to_regnamespace('owned') IS NULL`)
 }
+
+func TestACopyKeepsWhatPgDumpLeavesOut(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE EXTENSION dict_int SCHEMA public; ALTER TEXT SEARCH DICTIONARY intdict (MAXLEN = 4);
+		CREATE ROLE reader;
+		CREATE EXTENSION address_standardizer_data_us SCHEMA public;
+		ALTER TABLE us_lex ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY few ON us_lex AS RESTRICTIVE FOR UPDATE TO reader USING (id < 5) WITH CHECK (id > 0); CREATE POLICY every ON us_lex USING (true);
+		CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int REFERENCES a, later int);
+		ALTER TABLE b DISABLE TRIGGER ALL; ALTER TABLE b ADD FOREIGN KEY (later) REFERENCES a`)
+	w.finish()
+	w.mustAgree(`SELECT ts_lexize('public.intdict', '12345678')`)
+	w.mustAgree(`SELECT (relrowsecurity, relforcerowsecurity) FROM pg_class WHERE relname = 'us_lex'`)
+	w.mustAgree(`SELECT ARRAY(SELECT p::text FROM pg_policies p ORDER BY 1)`)
+	w.mustAgree(`SELECT ARRAY(SELECT (conname, tgfoid, tgenabled)::text FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint ORDER BY 1)`)
+
+	conn := w.primary.Connect(pgserver.Superuser)
+	for _, sql := range []string{
+		`ALTER TEXT SEARCH CONFIGURATION english DROP MAPPING FOR email`, `ALTER TEXT SEARCH DICTIONARY english_stem (StopWords)`,
+		`CREATE FUNCTION pg_catalog.fee(int) RETURNS int RETURN $1`, `ALTER FUNCTION pg_catalog.abs(int) COST 5`,
+		`CREATE DOMAIN public.cents AS int; ALTER DOMAIN public.cents SET SCHEMA pg_catalog`,
+		`CREATE RULE quiet AS ON DELETE TO us_lex DO INSTEAD NOTHING`,
+	} {
+		if _, err := conn.Exec(t.Context(), sql); err == nil || !strings.Contains(err.Error(), "cannot replicate a change to") {
+			t.Errorf("%s, which no copy could reproduce, gave %v", sql, err)
+		}
+	}
+}
