@@ -57,6 +57,9 @@ extern Oid	tm_own_schema(void);
 /* Locks one of our tables or indexes.  An application's write on the primary waits no longer than tidemark.stall_timeout. */
 extern void tm_lock_own_relation(Oid relid, LOCKMODE mode);
 
+/* Raises an error unless the current role, which may read the table now, also could at batch u. */
+extern void tm_check_former_rights(Oid relid, int64 u);
+
 /* A fresh reading of the clock, above every earlier one. */
 extern int64 tm_clock_tick(void);
 

@@ -109,3 +109,31 @@ func TestSchemaChangeOfATypeWaitsForReadersOfThePast(t *testing.T) {
 		w.ship()
 	}
 }
+
+func TestARightThatIsGivenLaterDoesNotOpenThePast(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE early LOGIN; CREATE ROLE granted LOGIN; CREATE ROLE joined LOGIN; CREATE ROLE old_member LOGIN IN ROLE early`)
+	before := w.replicates(`CREATE TABLE t AS SELECT 'secret' a; CREATE TABLE guarded AS SELECT 'secret' a; ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
+		GRANT USAGE ON SCHEMA s TO PUBLIC; GRANT SELECT ON t, guarded TO early`)
+	w.exec(w.app, `UPDATE t SET a = 'wiped'; UPDATE guarded SET a = 'wiped'; ALTER TABLE guarded DISABLE ROW LEVEL SECURITY;
+		GRANT SELECT ON ALL TABLES IN SCHEMA s TO granted, early`)
+	w.exec(w.admin, `GRANT early TO joined`)
+	after := w.replicates()
+	read := func(table string, d int64) string {
+		return fmt.Sprintf(`SELECT a FROM tidemark.at(NULL::s.%s, %d)`, table, d)
+	}
+
+	for _, role := range []string{"app", "early", "old_member"} {
+		w.expect(w.standby.Connect(role), read("t", before), "secret")
+	}
+	for _, role := range []string{"granted", "joined"} {
+		conn := w.standby.Connect(role)
+		w.fails(conn, read("t", before), "42501")
+		w.expect(conn, read("t", after), "wiped")
+	}
+	joined := w.standby.Connect("joined")
+	w.exec(joined, `SET ROLE early`)
+	w.fails(joined, read("t", before), "42501")
+	w.fails(w.standby.Connect("early"), read("guarded", before), "42501")
+	w.expect(w.standby.Connect("app"), read("guarded", before), "secret")
+}

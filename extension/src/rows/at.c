@@ -28,6 +28,7 @@
 
 #include "rows/past.h"
 #include "rows/registry.h"
+#include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_at);
 PG_FUNCTION_INFO_V1(tidemark_at_keeps);
@@ -158,6 +159,7 @@ open_reading(Oid relid, int64 d, MemoryContext parent)
 	reading->d = d;
 	reading->u = tm_batch_of_marker(d);
 	relids = find_members(reading);
+	tm_check_former_rights(relid, reading->u);
 	reading->snapshot_serves = tm_snapshot_serves(GetActiveSnapshot(), reading->u, relids);
 	foreach(cell, relids)
 	{

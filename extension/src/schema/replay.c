@@ -36,6 +36,9 @@ PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 /* Does the change that is being replayed come from the archive?  See restoring.c. */
 static bool restoring = false;
 
+/* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
+static int64 replayed_batch;
+
 pg_noreturn static void
 malformed(const char *name)
 {
@@ -166,7 +169,11 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
 	PushActiveSnapshot(GetTransactionSnapshot());
 	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
+	if (replayed_batch != 0)
+		tm_note_rights_before(tree, replayed_batch);
 	tm_run_replayed(statement, plan, sql);
+	if (replayed_batch != 0)
+		tm_note_rights_after(tree, replayed_batch);
 	foreach(cell, tm_take_copied_indexes(statement))
 		performDeletion(&(ObjectAddress) {RelationRelationId, lfirst_oid(cell), 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
 	PopActiveSnapshot();
@@ -428,6 +435,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
 
 	exclude_readers(&change->root);
+	replayed_batch = u;
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};

@@ -107,6 +107,10 @@ extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char
 extern TmTreatment tm_treatment_of(Node *tree);
 extern bool tm_is_schema_change(Node *tree);
 
+/* rights.c */
+extern void tm_note_rights_before(Node *tree, int64 u);
+extern void tm_note_rights_after(Node *tree, int64 u);
+
 /* scope.c */
 extern List *tm_target_relations(Node *tree);
 extern bool tm_is_built_in(Oid class, Oid object);

@@ -1,0 +1,92 @@
+
+-- Who could read a table at a sync point: see src/schema/rights.c.
+
+-- A table's rights before batch u changed them.
+CREATE TABLE tidemark.former_readers (
+    relid        oid,
+    u            bigint,
+    readers      oid[]   NOT NULL, -- 0 stands for PUBLIC
+    row_security boolean NOT NULL,
+    exempt       oid,              -- the owner, unless row-level security was forced on it too
+    PRIMARY KEY (relid, u)
+);
+CREATE INDEX ON tidemark.former_readers (u);
+
+-- The batch in which a role became a member of another.
+CREATE TABLE tidemark.new_memberships (
+    roleid oid,
+    member oid,
+    u      bigint NOT NULL,
+    PRIMARY KEY (roleid, member)
+);
+
+-- The roles that were themselves given all of a table's columns.
+CREATE FUNCTION tidemark.readers_of(relid oid) RETURNS oid[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(
+        SELECT grantee FROM pg_class, aclexplode(coalesce(relacl, acldefault('r', relowner))) WHERE oid = relid AND privilege_type = 'SELECT'
+        UNION
+        SELECT grantee FROM pg_attribute, aclexplode(attacl) WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND privilege_type = 'SELECT'
+        GROUP BY grantee
+        HAVING count(DISTINCT attnum) = (SELECT count(*) FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped))
+$$;
+
+CREATE FUNCTION tidemark.note_readers(batch bigint, relids oid[]) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM tidemark.former_readers WHERE u <= (SELECT min(u) FROM tidemark.batches);
+    INSERT INTO tidemark.former_readers
+    SELECT oid, batch, tidemark.readers_of(oid), relrowsecurity, CASE WHEN NOT relforcerowsecurity THEN relowner END
+    FROM pg_class WHERE oid = ANY (relids) AND relkind IN ('r', 'p')
+    ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+
+-- One transaction replays all of a batch's statements, so its own rows are the new ones.
+CREATE FUNCTION tidemark.note_memberships(batch bigint) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM tidemark.new_memberships WHERE u <= (SELECT min(u) FROM tidemark.batches);
+    INSERT INTO tidemark.new_memberships AS n SELECT DISTINCT roleid, member, batch FROM pg_auth_members WHERE age(xmin) <= 0
+    ON CONFLICT (roleid, member) DO UPDATE SET u = excluded.u WHERE n.u <> excluded.u;
+    RETURN NULL;
+END $$;
+
+-- A role, and those of which it is a member and already was at a batch.
+CREATE FUNCTION tidemark.roles_at(role oid, batch bigint) RETURNS oid[] LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE held (oid) AS (
+        SELECT role
+        UNION
+        SELECT m.roleid FROM held JOIN (
+            SELECT roleid, member FROM pg_auth_members
+            UNION ALL SELECT 'pg_database_owner'::regrole, datdba FROM pg_database WHERE datname = current_database()) m ON m.member = held.oid
+        WHERE NOT EXISTS (SELECT FROM tidemark.new_memberships n WHERE (n.roleid, n.member) = (m.roleid, m.member) AND u > batch))
+    SELECT array_agg(oid ORDER BY oid) FROM held
+$$;
+
+-- For a reader that may read the table now. login is the role that has taken the reader's with SET ROLE, or else the reader itself.
+-- It gives NULL, or what the reader lacked at the batch.
+CREATE FUNCTION tidemark.lacked_right(table_oid oid, batch bigint, reader oid, login oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    now constant bigint = 9223372036854775807;
+    former tidemark.former_readers;
+    roles oid[];
+BEGIN
+    SELECT * INTO former FROM tidemark.former_readers WHERE relid = table_oid AND u > batch ORDER BY u LIMIT 1;
+    IF NOT FOUND AND NOT EXISTS (SELECT FROM tidemark.new_memberships WHERE u > batch) THEN
+        RETURN NULL;
+    END IF;
+    IF reader = ANY (tidemark.roles_at(login, now)) AND reader <> ALL (tidemark.roles_at(login, batch)) THEN
+        RETURN 'The session could not take its present role then.';
+    END IF;
+    roles := tidemark.roles_at(reader, batch);
+    IF former.u IS NULL AND roles = tidemark.roles_at(reader, now) THEN
+        RETURN NULL;
+    END IF;
+    IF NOT (roles || 0::oid) && (coalesce(former.readers, tidemark.readers_of(table_oid)) || 'pg_read_all_data'::regrole::oid) THEN
+        RETURN 'The role could not read the table then.';
+    END IF;
+    IF former.row_security AND (former.exempt = ANY (roles)) IS NOT TRUE AND NOT (SELECT rolbypassrls FROM pg_roles WHERE oid = reader) THEN
+        RETURN 'Row-level security applied to the role then.';
+    END IF;
+    RETURN NULL;
+END $$;
+
+REVOKE ALL ON FUNCTION tidemark.readers_of, tidemark.note_readers, tidemark.note_memberships, tidemark.roles_at, tidemark.lacked_right FROM PUBLIC;

@@ -1,0 +1,107 @@
+/*
+ * rights.c
+ *		Who could read a table at a sync point.
+ *
+ * Values may have been wiped just so that the table could be opened to another
+ * role.  History still has them.  So a read at a sync point needs the right to
+ * the table now, and also then.  The standby notes what each statement that can
+ * widen those rights has replaced, for as long as it keeps history.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_type.h"
+#include "miscadmin.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+
+#include "schema/schema.h"
+#include "tidemark.h"
+
+static List *
+granted_tables(GrantStmt *grant)
+{
+	List	   *relids = NIL;
+	ListCell   *cell;
+
+	if (!grant->is_grant || grant->objtype != OBJECT_TABLE)
+		return NIL;
+	foreach(cell, grant->objects)
+	{
+		if (grant->targtype == ACL_TARGET_ALL_IN_SCHEMA)
+			relids = list_concat(relids, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_class WHERE relnamespace = $1 AND relkind IN ('r', 'p'))",
+													   get_namespace_oid(strVal(lfirst(cell)), true)));
+		else
+			relids = lappend_oid(relids, RangeVarGetRelid(lfirst(cell), NoLock, true));
+	}
+	return relids;
+}
+
+/* The tables to which a statement may give somebody a right. */
+static List *
+opened_tables(Node *tree)
+{
+	List	   *relids = NIL;
+	ListCell   *cell;
+
+	if (IsA(tree, GrantStmt))
+		return granted_tables((GrantStmt *) tree);
+	if (tm_has_subcommand(tree, AT_ChangeOwner) || tm_has_subcommand(tree, AT_DisableRowSecurity) ||
+		tm_has_subcommand(tree, AT_NoForceRowSecurity))
+		return list_make1_oid(RangeVarGetRelid(((AlterTableStmt *) tree)->relation, NoLock, true));
+	if (IsA(tree, ReassignOwnedStmt))
+		foreach(cell, ((ReassignOwnedStmt *) tree)->roles)
+			relids = list_concat(relids, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_class WHERE relowner = $1 AND relkind IN ('r', 'p'))",
+													   get_rolespec_oid(lfirst(cell), true)));
+	return relids;
+}
+
+/* Before a statement of batch u is replayed. */
+void
+tm_note_rights_before(Node *tree, int64 u)
+{
+	ArrayBuildState *relids = initArrayResult(OIDOID, CurrentMemoryContext, false);
+	ListCell   *cell;
+
+	foreach(cell, opened_tables(tree))
+		accumArrayResult(relids, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
+	if (relids->nelems > 0)
+	{
+		TmArgument	args[] = {{INT8OID, Int64GetDatum(u)}, {OIDARRAYOID, makeArrayResult(relids, CurrentMemoryContext)}};
+
+		tm_query("SELECT tidemark.note_readers($1, $2)", false, lengthof(args), args);
+	}
+}
+
+void
+tm_note_rights_after(Node *tree, int64 u)
+{
+	if (!IsA(tree, GrantRoleStmt) && !IsA(tree, CreateRoleStmt) && !IsA(tree, AlterRoleStmt))
+		return;
+	CommandCounterIncrement();
+	tm_query("SELECT tidemark.note_memberships($1)", false, 1, &(TmArgument) {INT8OID, Int64GetDatum(u)});
+}
+
+/* A superuser could read history itself. */
+void
+tm_check_former_rights(Oid relid, int64 u)
+{
+	Oid			login = GetUserId() == GetOuterUserId() ? GetSessionUserId() : GetUserId();
+	TmArgument	args[] = {
+		{OIDOID, ObjectIdGetDatum(relid)}, {INT8OID, Int64GetDatum(u)},
+		{OIDOID, ObjectIdGetDatum(GetUserId())}, {OIDOID, ObjectIdGetDatum(login)},
+	};
+	Datum		lacked;
+
+	if (superuser())
+		return;
+	lacked = tm_query("SELECT tidemark.lacked_right($1, $2, $3, $4)", true, lengthof(args), args);
+	if (lacked != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("permission denied for table %s as it was at that sync point", get_rel_name(relid)),
+				 errdetail_internal("%s", TextDatumGetCString(lacked)),
+				 errhint("Read at a later sync point, or have a superuser grant tidemark.rows_at(), which reads everything.")));
+}
