@@ -40,6 +40,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 			CREATE EXTENSION earthdistance SCHEMA public CASCADE;
 			CREATE ROLE readers; CREATE ROLE clerk LOGIN PASSWORD 'hush' IN ROLE readers; CREATE ROLE hoarder LOGIN;
 			CREATE TABLE accounts (id int PRIMARY KEY, cents int DEFAULT 0); CREATE INDEX by_cents ON accounts (cents);
+			CREATE TABLE keyed (id int REFERENCES accounts);
 			GRANT SELECT ON accounts TO readers; GRANT UPDATE ON accounts TO clerk;
 			CREATE MATERIALIZED VIEW totals AS SELECT sum(cents) FROM accounts`)
 	}})}
@@ -89,7 +90,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	pgtest.Must(t, err)
 
 	s.tamper(`
-		CREATE OR REPLACE FUNCTION earth() RETURNS float8 RETURN 1;
+		CREATE OR REPLACE FUNCTION earth() RETURNS float8 RETURN 1; ALTER TABLE keyed DISABLE TRIGGER ALL;
 		DROP MATERIALIZED VIEW totals; CREATE VIEW totals AS SELECT; DROP INDEX by_cents; ALTER TABLE accounts ALTER cents SET DEFAULT 1;
 		GRANT DELETE ON accounts TO clerk; ALTER POLICY p ON t USING (true); CREATE OR REPLACE FUNCTION g() RETURNS text RETURN 'other';
 		CREATE ROLE leaver LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
@@ -98,7 +99,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 		"roles: membership clerk in pg_read_all_data", "roles: password clerk", "roles: privilege SET on the parameter log_statement of clerk",
 		"roles: role leaver", "roles: role readers", "roles: setting work_mem for clerk",
 		"schema: accounts", "schema: acl public.TABLE accounts", "schema: extension function public.earth()", "schema: function public.g()", "schema: index public.by_cents",
-		"schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
+		"schema: key triggers public.keyed", "schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
 
 	_, err = s.Output(t.Context(), "recopy", "--node", "n0", "--yes")
 	pgtest.Must(t, err)
