@@ -46,6 +46,10 @@ CREATE TABLE tidemark.copy_pieces (
 
 CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint) RETURNS SETOF bytea
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_page_images';
+
+-- Fails, naming the row, if these pages hold one that the primary would refuse today. It may be older than Tidemark.
+CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint) RETURNS void
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_admit_pages';
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
 
@@ -145,7 +149,7 @@ END $$;
 
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
-CREATE FUNCTION tidemark.rebuild_index(regclass) RETURNS void
+CREATE FUNCTION tidemark.rebuild_index(index regclass, checked boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rebuild_index';
 CREATE FUNCTION tidemark.owners_path(owner name, schema name) RETURNS text
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_owners_path';
@@ -156,5 +160,5 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
-    tidemark.local_roles_in, tidemark.supply_local_roles,
+    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages,
     tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

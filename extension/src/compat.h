@@ -42,8 +42,9 @@
 #define tm_required_rights(entry, permissions) \
 	((entry)->perminfoindex == 0 ? 0 : list_nth_node(RTEPermissionInfo, permissions, (entry)->perminfoindex - 1)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to, false)
-#define tm_index_tuples(target, slot, estate, update, which) \
-	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL, (which) == TU_Summarizing)
+#define tm_make_range(type, lower, upper) make_range(type, lower, upper, false, NULL)
+#define tm_index_tuples(target, slot, estate, update, which, lenient) \
+	ExecInsertIndexTuples(target, slot, estate, update, (lenient) != NIL, NULL, lenient, (which) == TU_Summarizing)
 
 #else
 
@@ -63,8 +64,9 @@
 #define TM_PUBLISHED_RELID_COLUMN 1
 #define tm_required_rights(entry, permissions) ((entry)->requiredPerms)
 #define tm_attrmap_by_name(from, to) build_attrmap_by_name(from, to)
-#define tm_index_tuples(target, slot, estate, update, which) \
-	ExecInsertIndexTuples(target, slot, estate, update, false, NULL, NIL)
+#define tm_make_range(type, lower, upper) make_range(type, lower, upper, false)
+#define tm_index_tuples(target, slot, estate, update, which, lenient) \
+	ExecInsertIndexTuples(target, slot, estate, update, (lenient) != NIL, NULL, lenient)
 
 #define RTEPermissionInfo		RangeTblEntry
 #define TU_UpdateIndexes		bool

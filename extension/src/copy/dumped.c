@@ -70,11 +70,12 @@ Datum
 tidemark_rebuild_index(PG_FUNCTION_ARGS)
 {
 	Oid			index = PG_GETARG_OID(0);
+	bool		checked = PG_GETARG_BOOL(1);
 	Relation	table = relation_open(IndexGetRelation(index, false), ShareLock);
 	ReindexParams options = {0};
 	int			gate = tm_enter_code_of(table);
 
-	tm_reindex_index(index, false, table->rd_rel->relpersistence, &options);
+	tm_reindex_index(index, !checked, table->rd_rel->relpersistence, &options);
 	tm_gate_leave(gate);
 	relation_close(table, NoLock);
 	PG_RETURN_VOID();
@@ -114,6 +115,25 @@ tm_copy_init(void)
 	object_access_hook = guard_call;
 }
 
+/* Gives the index that a statement makes, if all that it does is to add an exclusion constraint.  Otherwise it gives the statement. */
+static Node *
+unwrap_exclusion(Node *tree, const char *sql)
+{
+	AlterTableStmt *alter = (AlterTableStmt *) tree;
+	AlterTableCmd *command;
+	List	   *before;
+	List	   *after;
+
+	if (!IsA(tree, AlterTableStmt) || list_length(alter->cmds) != 1)
+		return tree;
+	command = linitial(alter->cmds);
+	if (command->subtype != AT_AddConstraint || castNode(Constraint, command->def)->contype != CONSTR_EXCLUSION)
+		return tree;
+	alter = transformAlterTableStmt(RangeVarGetRelid(alter->relation, AccessExclusiveLock, false), alter, sql, &before, &after);
+	Assert(before == NIL && after == NIL && list_length(alter->cmds) == 1);
+	return (Node *) castNode(IndexStmt, linitial_node(AlterTableCmd, alter->cmds)->def);
+}
+
 /*
  * pg_dump's names are meant for an empty search path, and the functions of an
  * index for its owner's.  So the names are looked up before the path changes.
@@ -123,6 +143,7 @@ run_permitted(PlannedStmt *statement, const char *sql)
 {
 	int			gate = 0;
 
+	statement->utilityStmt = unwrap_exclusion(statement->utilityStmt, sql);
 	if (IsA(statement->utilityStmt, IndexStmt))
 	{
 		IndexStmt  *index = (IndexStmt *) statement->utilityStmt;

@@ -26,25 +26,24 @@ next_image(void *arg, StringInfo image)
 	return true;
 }
 
-static void
-open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
+TmScan *
+tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count)
 {
+	TmScan	   *scan;
 	TableScanDesc desc;
-	int64		first = PG_GETARG_INT64(1);
-	int64		count = PG_GETARG_INT64(2);
 	int64		length;
 
 	if (first < 0 || count < 0)
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("a range of pages cannot be negative")));
-	if (stream->rel->rd_tableam != GetHeapamTableAmRoutine())
+	if (rel->rd_tableam != GetHeapamTableAmRoutine())
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-				 errmsg("\"%s\" is not a heap", RelationGetRelationName(stream->rel))));
+				 errmsg("\"%s\" is not a heap", RelationGetRelationName(rel))));
 
-	stream->scan = tm_scan_begin(stream->rel, RegisterSnapshot(GetActiveSnapshot()));
-	desc = stream->scan->desc;
+	scan = tm_scan_begin(rel, snapshot);
+	desc = scan->desc;
 
 	/* A synchronized scan would start wherever another one has got to. */
 	table_rescan_set_params(desc, NULL, true, false, true);
@@ -55,6 +54,13 @@ open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
 		heap_setscanlimits(desc, 0, 0);
 	else
 		heap_setscanlimits(desc, first, Min(count, length - first));
+	return scan;
+}
+
+static void
+open_pages(FunctionCallInfo fcinfo, TmImageStream *stream)
+{
+	stream->scan = tm_scan_pages(stream->rel, RegisterSnapshot(GetActiveSnapshot()), PG_GETARG_INT64(1), PG_GETARG_INT64(2));
 	stream->next = next_image;
 	stream->arg = stream->scan;
 }

@@ -259,5 +259,6 @@ tm_gate_init(void)
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
 	tm_gate_rules_init();
 	tm_gate_calls_init();
+	tm_gate_settings_init();
 	tm_own_schema_init();
 }

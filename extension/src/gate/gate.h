@@ -61,6 +61,7 @@ extern void tm_gate_take_settings(List *settings);
 extern void tm_gate_init(void);
 extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);
+extern void tm_gate_settings_init(void);
 extern void tm_own_schema_init(void);
 extern bool tm_is_confined_outside_gate(void);
 extern Node *tm_gate_permitted(void);

@@ -16,13 +16,16 @@
 #include "catalog/pg_db_role_setting.h"
 #include "catalog/pg_type.h"
 #include "commands/defrem.h"
+#include "libpq/auth.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
 #include "utils/guc.h"
+#include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/varlena.h"
 
@@ -33,6 +36,51 @@
 
 /* None of these changes how the text of a row image is read. */
 static const char *const ordinary_settings[] = {"DateStyle", "default_text_search_config", "TimeZone"};
+
+/*
+ * What a client sends as it connects, as JDBC does with its time zone, becomes its
+ * session's default, and so do its role's settings.  The server's own values are
+ * then lost, so they are noted before that.
+ */
+static struct
+{
+	struct config_generic *setting;
+	char	   *value;
+}			at_login[lengthof(ordinary_settings)];
+
+static ClientAuthentication_hook_type next_client_authentication;
+
+static void
+note_servers_settings(Port *port, int status)
+{
+	int			count;
+	struct config_generic **all = tm_settings(&count);
+
+	if (next_client_authentication)
+		next_client_authentication(port, status);
+	for (int i = 0; i < count; i++)
+		for (int j = 0; j < lengthof(ordinary_settings); j++)
+			if (strcmp(all[i]->name, ordinary_settings[j]) == 0)
+			{
+				at_login[j].setting = all[i];
+				at_login[j].value = MemoryContextStrdup(TopMemoryContext, *((struct config_string *) all[i])->variable);
+			}
+}
+
+static const char *
+servers_setting(int i)
+{
+	if (at_login[i].setting != NULL && at_login[i].setting->reset_source > PGC_S_ARGV)
+		return at_login[i].value;
+	return GetConfigOptionResetString(ordinary_settings[i]);
+}
+
+void
+tm_gate_settings_init(void)
+{
+	next_client_authentication = ClientAuthentication_hook;
+	ClientAuthentication_hook = note_servers_settings;
+}
 
 static DefElem *
 find_setting(List *settings, const char *name)
@@ -131,7 +179,7 @@ tm_settings_of_role(Oid role, Oid schema)
 	table_close(catalog, AccessShareLock);
 
 	for (int i = 0; i < lengthof(ordinary_settings); i++)
-		settings = add_setting(settings, ordinary_settings[i], GetConfigOptionResetString(ordinary_settings[i]));
+		settings = add_setting(settings, ordinary_settings[i], servers_setting(i));
 	settings = add_setting(settings, "search_path", DEFAULT_SEARCH_PATH);
 
 	path = find_setting(settings, "search_path");

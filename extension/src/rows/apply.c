@@ -17,7 +17,9 @@
  * 3. Insert.
  *
  * Deferrable constraints are not checked, since a delta may end in the middle
- * of the transaction that deferred them.
+ * of the transaction that deferred them.  Nor is a unique index that calls an
+ * application's function.  The primary's older entries may have been made under
+ * other settings, or by another body, so rows that it accepted could conflict here.
  */
 #include "postgres.h"
 
@@ -73,6 +75,7 @@ typedef struct Applier
 	TupleTableSlot *found;
 	EState	   *estate;
 	ResultRelInfo *target;
+	List	   *lenient;		/* the indexes in which entries may conflict */
 	TupleTableSlot *slots[INSERT_ROWS];
 	tm_multiset_hash *unfound;	/* old images left for the scan */
 } Applier;
@@ -167,9 +170,10 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 			applier->target->ri_IndexRelationInfo[i]->ii_CheckedUnchanged = true;
 			applier->target->ri_IndexRelationInfo[i]->ii_IndexUnchanged = true;
 		}
+		applier->lenient = tm_indexes_with_code(applier->rel, applier->layout);
 		MemoryContextSwitchTo(applier->per_row);
 	}
-	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which);
+	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which, applier->lenient);
 	ResetPerTupleExprContext(applier->estate);
 	if (gate != 0)
 		tm_gate_leave(gate);

@@ -31,7 +31,8 @@
 /* It is cached with the layout. */
 typedef struct TmCode
 {
-	bool		in_indexes;
+	List	   *indexes;		/* the OIDs of those that call any */
+	bool		in_index;		/* for the one that is being read */
 	List	   *functions;		/* those in SQL or a procedural language that an index calls */
 
 	/* No invalidation tells of a change to these, so they hold for one transaction. */
@@ -98,7 +99,7 @@ note_function(Oid function, void *arg)
 
 	if (OidIsValid(author_of(function)))
 	{
-		code->in_indexes = true;
+		code->in_index = true;
 		code->functions = list_append_unique_oid(code->functions, function);
 	}
 	return false;
@@ -109,7 +110,7 @@ note_functions(Node *node, TmCode *code)
 {
 	if (node == NULL)
 		return false;
-	code->in_indexes |= IsA(node, CoerceToDomain);
+	code->in_index |= IsA(node, CoerceToDomain);
 	(void) check_functions_in_node(node, note_function, code);
 	return expression_tree_walker(node, note_functions, code);
 }
@@ -123,6 +124,7 @@ note_index(TmCode *code, Oid index)
 
 	if (tuple == NULL)
 		return;
+	code->in_index = false;
 	for (int i = 0; i < lengthof(columns); i++)
 	{
 		bool		isnull;
@@ -131,6 +133,8 @@ note_index(TmCode *code, Oid index)
 		if (!isnull)
 			(void) note_functions(stringToNode(TextDatumGetCString(stored)), code);
 	}
+	if (code->in_index)
+		code->indexes = lappend_oid(code->indexes, index);
 	ReleaseSysCache(tuple);
 }
 
@@ -157,10 +161,16 @@ code_of(Relation rel, TmLayout *layout)
 	return layout->code;
 }
 
+List *
+tm_indexes_with_code(Relation rel, TmLayout *layout)
+{
+	return code_of(rel, layout)->indexes;
+}
+
 bool
 tm_indexes_run_code(Relation rel, TmLayout *layout)
 {
-	return code_of(rel, layout)->in_indexes;
+	return tm_indexes_with_code(rel, layout) != NIL;
 }
 
 /* A role that is no superuser and owns a domain inside a column's type, or else InvalidOid. */

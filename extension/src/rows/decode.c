@@ -9,22 +9,10 @@
 #include "access/table.h"
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
-#include "utils/array.h"
 #include "utils/builtins.h"
-#include "utils/fmgroids.h"
-#include "utils/lsyscache.h"
-#include "utils/timestamp.h"
 
 #include "gate/gate.h"
 #include "rows/image.h"
-
-/*
- * PostgreSQL writes these two, and does not read them.  Rounding to fewer digits
- * takes the last time that it reads to the first.  The second ends the text of an
- * interval that has the least number of microseconds.
- */
-#define END_OF_TIME "294277-01-01 00:00:00"
-#define LEAST_HOURS "-2562047788:00:54.775808"
 
 static void
 malformed(const char *detail)
@@ -185,81 +173,33 @@ tm_parse_integer(TmBytes text, int64 *result)
 	return true;
 }
 
+static inline Datum
+parse_by_type(TmColumn *column, TmBytes text)
+{
+	char	   *string = pnstrdup(text.data, text.length);
+
+	if (column->has_extremes && unlikely(tm_mentions_extreme(string)))
+		return tm_parse_with_extremes(column->type, column->typmod, string);
+	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
+}
+
 /* A domain inside an array, a range or a composite value has its checks run by the input function. */
 static Datum
 parse_in_gate(TmColumn *column, TmBytes text)
 {
 	Relation	rel = table_open(column->checked_in, NoLock);
 	int			gate = tm_enter_code_of(rel);
-	Datum		value = InputFunctionCall(&column->input, pnstrdup(text.data, text.length), column->ioparam, column->typmod);
+	Datum		value = parse_by_type(column, text);
 
 	tm_gate_leave(gate);
 	table_close(rel, NoLock);
 	return value;
 }
 
-/* The part of its text by which an unreadable value of this type is known, or NULL if there is none. */
-static inline const char *
-unreadable_part(Oid type)
-{
-	switch (type)
-	{
-		case TIMESTAMPOID:
-		case TIMESTAMPTZOID:
-		case TIMESTAMPARRAYOID:
-		case TIMESTAMPTZARRAYOID:
-			return END_OF_TIME;
-		case INTERVALOID:
-		case INTERVALARRAYOID:
-			return LEAST_HOURS;
-	}
-	return NULL;
-}
-
-/* For a timestamp or an interval.  The primary has already rounded it. */
-static Datum
-parse_extreme(Oid type, char *string)
-{
-	char	   *part = strstr(string, unreadable_part(type));
-	Oid			input = type == INTERVALOID ? F_INTERVAL_IN : type == TIMESTAMPOID ? F_TIMESTAMP_IN : F_TIMESTAMPTZ_IN;
-	Datum		value;
-
-	if (part == NULL)
-		return OidInputFunctionCall(input, string, type, -1);
-	if (type != INTERVALOID)
-		return TimestampGetDatum(END_TIMESTAMP);
-	strcpy(part, "00:00:00");
-	value = OidInputFunctionCall(input, string, type, -1);
-	DatumGetIntervalP(value)->time = PG_INT64_MIN;
-	return value;
-}
-
-static Datum
-parse_array_of_extremes(Oid element, char *string)
-{
-	ArrayType  *texts = DatumGetArrayTypeP(OidInputFunctionCall(F_ARRAY_IN, string, TEXTOID, -1));
-	Datum	   *values;
-	bool	   *nulls;
-	int			count;
-	int16		length;
-	bool		by_value;
-	char		alignment;
-
-	deconstruct_array(texts, TEXTOID, -1, false, TYPALIGN_INT, &values, &nulls, &count);
-	for (int i = 0; i < count; i++)
-		if (!nulls[i])
-			values[i] = parse_extreme(element, TextDatumGetCString(values[i]));
-	get_typlenbyvalalign(element, &length, &by_value, &alignment);
-	return PointerGetDatum(construct_md_array(values, nulls, ARR_NDIM(texts), ARR_DIMS(texts), ARR_LBOUND(texts),
-											  element, length, by_value, alignment));
-}
-
 Datum
 tm_parse_value(TmColumn *column, TmBytes text)
 {
-	const char *unreadable = unreadable_part(column->type);
 	int64		integer;
-	char	   *string;
 
 	if (column->type == INT8OID && tm_parse_integer(text, &integer))
 		return Int64GetDatum(integer);
@@ -270,10 +210,5 @@ tm_parse_value(TmColumn *column, TmBytes text)
 	/* Functions can nest json more deeply than its input function has stack for. */
 	if (column->type == TEXTOID || column->type == JSONOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
-	if (OidIsValid(column->checked_in))
-		return parse_in_gate(column, text);
-	string = pnstrdup(text.data, text.length);
-	if (unreadable != NULL && unlikely(strstr(string, unreadable) != NULL))
-		return type_is_array(column->type) ? parse_array_of_extremes(get_element_type(column->type), string) : parse_extreme(column->type, string);
-	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
+	return OidIsValid(column->checked_in) ? parse_in_gate(column, text) : parse_by_type(column, text);
 }

@@ -79,19 +79,21 @@ holds_old_rows(Relation rel, TmBytes delta)
 	return holds;
 }
 
-/* Deferrable constraints are not checked, as in any delta. */
+/* As in any delta, neither a deferrable constraint nor a unique index that calls an application's function is checked. */
 void
 tm_build_indexes(Relation rel)
 {
 	ReindexParams options = {0};
 	int			gate = tm_enter_code_of(rel);
+	List	   *lenient;
 	ListCell   *cell;
 
 	CommandCounterIncrement();
+	lenient = tm_layout(rel) ? list_copy(tm_indexes_with_code(rel, tm_layout(rel))) : NIL;
 	foreach(cell, RelationGetIndexList(rel))
 	{
 		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
-		bool		unchecked = !index->rd_index->indimmediate;
+		bool		unchecked = !index->rd_index->indimmediate || list_member_oid(lenient, lfirst_oid(cell));
 
 		index_close(index, NoLock);
 		tm_reindex_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence, &options);

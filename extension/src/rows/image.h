@@ -38,6 +38,8 @@ typedef struct TmColumn
 	bool		byval;
 	bool		not_null;
 	bool		doubtful;		/* some values may not read back from their text */
+	bool		has_extremes;	/* see extremes.c */
+	double		growth;			/* its text is at most so many times as long as it is, uncompressed */
 	Oid			checked_in;		/* its table, if reading a value runs a domain's check */
 	Oid			ioparam;
 	FmgrInfo	input;
@@ -52,6 +54,7 @@ typedef struct TmLayout
 	TmColumn   *columns;		/* in order of id */
 	List	   *strays;			/* indexes of live columns that have no id */
 	bool		needs_settings; /* does any column's text depend on them? */
+	double		most_growth;	/* of the columns whose text can have any length */
 	struct TmCode *code;		/* filled in by code.c when first needed */
 	struct TmAccess *access;	/* filled in by access.c when first needed */
 } TmLayout;
@@ -97,6 +100,7 @@ extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
 /* code.c */
 extern bool tm_indexes_run_code(Relation rel, TmLayout *layout);
+extern List *tm_indexes_with_code(Relation rel, TmLayout *layout);
 extern List *tm_types_within(Oid type);
 
 /* encode.c */
@@ -118,5 +122,10 @@ extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
 extern char *tm_server_string(TmBytes text);
 extern bool tm_parse_integer(TmBytes text, int64 *result);
 extern Datum tm_parse_value(TmColumn *column, TmBytes text);
+
+/* extremes.c */
+extern bool tm_has_extremes(Oid type);
+extern bool tm_mentions_extreme(const char *string);
+extern Datum tm_parse_with_extremes(Oid type, int32 typmod, char *string);
 
 #endif							/* TIDEMARK_IMAGE_H */

@@ -12,15 +12,23 @@
 #include "access/transam.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_type.h"
+#include "miscadmin.h"
 #include "utils/hsearch.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/typcache.h"
 
 #include "rows/image.h"
 #include "rows/registry.h"
 #include "tidemark.h"
+
+/* How many times longer than its stored form a value's text can be. */
+#define PLAIN_GROWTH	32
+#define ENUM_GROWTH		64		/* four bytes stand for a label */
+#define HOLDER_GROWTH	128		/* a null element takes one bit */
+#define NUMBER_GROWTH	16384	/* ten bytes hold 1e131071 */
 
 typedef struct LayoutEntry
 {
@@ -115,6 +123,42 @@ is_doubtful(Oid type)
 }
 
 /*
+ * Each array, range or composite value may double the quotes of what it holds.
+ * A type that we do not know is taken to be no worse than a number.
+ */
+static double
+growth_of(Oid type)
+{
+	double		inner = 0;
+
+	check_stack_depth();
+	type = getBaseType(type);
+	if (type_is_enum(type))
+		return ENUM_GROWTH;
+	if (type_is_multirange(type))
+		return growth_of(get_multirange_range(type));
+	if (type_is_range(type))
+		inner = growth_of(get_range_subtype(type));
+	else if (type_is_array(type))
+		inner = growth_of(get_element_type(type));
+	else if (type_is_rowtype(type))
+	{
+		TupleDesc	fields = lookup_rowtype_tupdesc_copy(type, -1);
+
+		for (int i = 0; i < fields->natts; i++)
+		{
+			double		field = TupleDescAttr(fields, i)->attisdropped ? 0 : growth_of(TupleDescAttr(fields, i)->atttypid);
+
+			inner = Max(inner, field);
+		}
+		FreeTupleDesc(fields);
+	}
+	else
+		return type == NUMERICOID || type == JSONBOID || type >= FirstNormalObjectId || is_doubtful(type) ? NUMBER_GROWTH : PLAIN_GROWTH;
+	return Max(2 * inner, HOLDER_GROWTH);
+}
+
+/*
  * A domain is read as its base type.  The primary has accepted the value, and
  * a check that is NOT VALID or depends on the time could refuse it here.
  */
@@ -130,6 +174,7 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	column->type = getBaseTypeAndTypmod(attribute->atttypid, &column->typmod);
 	column->typlen = attribute->attlen;
 	column->byval = attribute->attbyval;
+	column->growth = growth_of(column->type);
 	getTypeInputInfo(column->type, &function, &column->ioparam);
 	fmgr_info_cxt(function, &column->input, memory);
 	getTypeOutputInfo(column->type, &function, &is_varlena);
@@ -138,6 +183,7 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	{
 		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
 			column->checked_in = attribute->attrelid;
+		column->has_extremes |= tm_has_extremes(lfirst_oid(cell));
 		column->doubtful |= is_doubtful(lfirst_oid(cell));
 	}
 }
@@ -175,6 +221,11 @@ build(Relation rel)
 		describe_column(&layout->columns[layout->ncolumns], TupleDescAttr(desc, i), memory);
 		layout->needs_settings |= tm_type_needs_settings(layout->columns[layout->ncolumns++].type);
 	}
+
+	/* A number has under 148,000 digits, and a table at most 1,600 columns. */
+	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
+		if (column->typlen == -1 && column->type != NUMERICOID)
+			layout->most_growth = Max(layout->most_growth, column->growth);
 	qsort(layout->columns, layout->ncolumns, sizeof(TmColumn), compare_ids);
 	for (int i = 0; i < layout->ncolumns; i++)
 		Assert(layout->columns[i].id > (i > 0 ? layout->columns[i - 1].id : 0) && layout->columns[i].id <= identity->last_column_id);

@@ -258,5 +258,6 @@ tm_rows_init(void)
 	next_planner = planner_hook;
 	planner_hook = plan;
 	tm_decoders_init();
+	tm_fields_init();
 	tm_publications_init();
 }

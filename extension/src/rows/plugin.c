@@ -269,6 +269,62 @@ deform(HeapTuple logged, Relation rel, TmRow *row)
 	return row;
 }
 
+/* An image that fits no table and equals no other, so that it can be neither applied nor folded away. */
+static void
+put_stand_in(StringInfo out, const TmRow *row, const char *which, XLogRecPtr lsn)
+{
+	StringInfoData image;
+	char	   *text = psprintf("the %s row at %X/%X has no text", which, LSN_FORMAT_ARGS(lsn));
+
+	initStringInfo(&image);
+	tm_put_uvarint(&image, PG_INT32_MAX);
+	tm_put_uvarint(&image, strlen(text));
+	appendStringInfoString(&image, text);
+	tm_put_optional(out, (TmBytes) {row != NULL ? image.data : NULL, image.len});
+}
+
+/* Does the error lie in the row itself, so that every try would meet it? */
+static bool
+has_no_text(ErrorData *error)
+{
+	int			category = ERRCODE_TO_CATEGORY(error->sqlerrcode);
+
+	return category == ERRCODE_PROGRAM_LIMIT_EXCEEDED || category == ERRCODE_DATA_EXCEPTION ||
+		(error->sqlerrcode == ERRCODE_INTERNAL_ERROR && strncmp(error->message, "invalid memory alloc", 20) == 0);
+}
+
+/*
+ * A row from before Tidemark may be too long to encode.  The copy waits until it
+ * has been mended or deleted, and the agent then leaves that change out, since
+ * the copy saw it.  But the agent can leave out only what we have got past.
+ */
+static void
+put_pair(StringInfo out, TmLayout *layout, const TmRow *old, const TmRow *new, XLogRecPtr lsn)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	int			start = out->len;
+
+	PG_TRY();
+	{
+		tm_put_logged_pair(out, layout, old, new);
+	}
+	PG_CATCH();
+	{
+		ErrorData  *error;
+
+		MemoryContextSwitchTo(memory);
+		error = CopyErrorData();
+		if (!has_no_text(error))
+			PG_RE_THROW();
+		FlushErrorState();
+		ereport(LOG, (errmsg("a row of replicated table " INT64_FORMAT " at %X/%X has no text: %s", layout->id, LSN_FORMAT_ARGS(lsn), error->message)));
+		out->len = start;
+		put_stand_in(out, old, "old", lsn);
+		put_stand_in(out, new, "new", lsn);
+	}
+	PG_END_TRY();
+}
+
 static void
 on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, ReorderBufferChange *change)
 {
@@ -289,7 +345,7 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 		if (change->action != REORDER_BUFFER_CHANGE_DELETE)
 			new = deform(tm_logged_tuple(change->data.tp.newtuple), rel, &rows[1]);
 		pq_sendint64(out, layout->id);
-		tm_put_logged_pair(out, layout, old, new);
+		put_pair(out, layout, old, new, change->lsn);
 	}
 	MemoryContextSwitchTo(caller);
 	MemoryContextReset(decoder->per_change);

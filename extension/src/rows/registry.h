@@ -54,6 +54,7 @@ extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);
 /* publications.c.  Raises an error if one would make the table refuse updates. */
 extern void tm_check_publications(Oid relid);
 extern void tm_publications_init(void);
+extern void tm_fields_init(void);
 
 /* When a table that already existed last joined or left this parent. */
 extern void tm_note_regrouping(List *parents, int64 u);

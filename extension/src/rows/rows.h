@@ -6,9 +6,11 @@
  * definition.c	an identity as JSON, and binding a local relation to one
  * publications.c	column lists, which cannot go with full old rows
  * layout.c		the cache of how each table's columns map to an image
+ * fields.c		empties that cache when a composite type gains a field
  * code.c		the application's code that storing a row can call
  * encode.c		rows to images
  * decode.c		deltas to images, and images to rows
+ * extremes.c	reads the two values that PostgreSQL writes and does not read
  * scan.c		whole tables to deltas
  * sequence.c	sequence positions
  * former_positions.c	where a sequence stood before a restart or a drop

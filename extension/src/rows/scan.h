@@ -21,6 +21,7 @@ typedef struct TmScan
 } TmScan;
 
 extern TmScan *tm_scan_begin(Relation rel, Snapshot snapshot);
+extern TmScan *tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count);	/* copy/pages.c */
 extern bool tm_scan_next(TmScan *scan);
 extern void tm_scan_end(TmScan *scan);
 

@@ -562,6 +562,7 @@ put_identities(StringInfo json, TmChange *change, List **filled)
 				*filled = list_append_unique_oid(*filled, relid);
 			tm_track(relid);
 			tm_admit_table(relid, TM_SAMPLE_ROWS);
+			tm_admit_rebuilt_indexes(relid);
 			definition = tm_definition(relid);
 			if (defined++ > 0)
 				appendStringInfoChar(json, ',');
@@ -622,6 +623,20 @@ log_records(TmChange *change, List *records, List **filled)
 	tm_log_message(&message);
 }
 
+static void
+admit_created_indexes(TmStatement *statement)
+{
+	ListCell   *cell;
+
+	foreach(cell, statement->created)
+	{
+		ObjectAddress *address = lfirst(cell);
+
+		if (address->classId == RelationRelationId && get_rel_relkind(address->objectId) == RELKIND_INDEX)
+			tm_admit_built_index(address->objectId);
+	}
+}
+
 /* Logs the 'S' message, if there is anything to replay, and the rows that follow it. */
 void
 tm_log_change(TmChange *change)
@@ -651,6 +666,8 @@ tm_log_change(TmChange *change)
 			tm_admit_table(lfirst_oid(cell), PG_INT64_MAX);
 			tm_log_rows(lfirst_oid(cell), false);
 		}
+	foreach(cell, change->statements)
+		admit_created_indexes(lfirst(cell));
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
 }

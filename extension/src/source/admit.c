@@ -13,6 +13,7 @@
 #include "access/relation.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/index.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -39,8 +40,8 @@
 /* An update's old and new images travel together, and PostgreSQL allocates at most 1 GiB at once. */
 #define MAX_IMAGE_BYTES		500000000
 
-/* A row is encoded to learn its size only if its values, uncompressed, are this large. */
-#define LARGE_ROW_BYTES		(16 * 1024 * 1024)
+/* No compression puts more than this on a page. */
+#define MAX_INLINE_BYTES	(255.0 * BLCKSZ)
 
 struct TmAdmission
 {
@@ -49,6 +50,7 @@ struct TmAdmission
 	TmTrial    *trial;			/* NULL if no index calls an application's function */
 	bool		doubtful;		/* some column is */
 	bool		is_secret;		/* no application's code may see these rows */
+	bool		may_swell;
 };
 
 /* The types whose text is the name of an object, and the catalogs of those objects. */
@@ -90,13 +92,27 @@ has_doubtful_column(TmLayout *layout)
 	return false;
 }
 
+/* Could a row be too long although all of it is on its page? */
+static bool
+may_swell(TmLayout *layout)
+{
+	return layout->most_growth * MAX_INLINE_BYTES > MAX_IMAGE_BYTES;
+}
+
 bool
-tm_needs_admission(Relation rel, bool by_size)
+tm_inspects_every_row(Relation rel)
 {
 	TmLayout   *layout = tm_layout(rel);
 
-	return layout != NULL &&
-		((by_size && OidIsValid(rel->rd_rel->reltoastrelid)) || has_doubtful_column(layout) || tm_indexes_run_code(rel, layout));
+	return layout != NULL && (has_doubtful_column(layout) || tm_indexes_run_code(rel, layout));
+}
+
+bool
+tm_needs_admission(Relation rel, bool with_toast)
+{
+	TmLayout   *layout = tm_layout(rel);
+
+	return layout != NULL && ((with_toast && OidIsValid(rel->rd_rel->reltoastrelid)) || may_swell(layout) || tm_inspects_every_row(rel));
 }
 
 TmAdmission *
@@ -107,6 +123,7 @@ tm_begin_admission(Relation rel)
 
 	admission->memory = CurrentMemoryContext;
 	admission->doubtful = has_doubtful_column(layout);
+	admission->may_swell = may_swell(layout);
 	if (tm_indexes_run_code(rel, layout))
 		admission->trial = tm_begin_trial(rel);
 	return admission;
@@ -199,17 +216,18 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator.");
 }
 
+/* A row is encoded to learn its size only if the most that its values could grow to is over the limit. */
 static void
 check_size(Relation rel, TmLayout *layout, TmRow row)
 {
 	MemoryContext memory = CurrentMemoryContext;
-	uint64		stored = 0;
+	double		most = 0;
 	volatile bool fits = false;
 
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 		if (column->typlen == -1 && !row.nulls[column->index])
-			stored += toast_raw_datum_size(row.values[column->index]);
-	if (stored < LARGE_ROW_BYTES)
+			most += column->growth * toast_raw_datum_size(row.values[column->index]);
+	if (most <= MAX_IMAGE_BYTES)
 		return;
 
 	PG_TRY();
@@ -250,11 +268,11 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 	HeapTuple	copy = NULL;
 	Buffer		buffer;
 
-	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotSelf, &stored, &buffer, false))
+	/* A version that the transaction has replaced since is in the log all the same. */
+	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotAny, &stored, &buffer, false))
 		return;
 
-	/* A row that is all on its page is small, however well it is compressed. */
-	if ((admission->doubtful || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
+	if ((admission->doubtful || admission->may_swell || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
 		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(stored.t_data)))	/* COPY may have frozen it */
 		copy = heap_copytuple(&stored);
 	ReleaseBuffer(buffer);
@@ -273,7 +291,74 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 	/* A heap-only update changed nothing that an index reads. */
 	admit(admission, rel, ExecStoreHeapTuple(copy, admission->slot, false), !HeapTupleIsHeapOnly(copy));
 	if (admission->trial != NULL && !HeapTupleIsHeapOnly(copy))
-		tm_compare_unique_entries(admission->trial, rel);
+		tm_compare_unique_entries(admission->trial, rel, InvalidOid);
+}
+
+/* Which of a table's rows to check, and for what more than each new row is. */
+typedef struct Sweep
+{
+	int64		limit;
+	bool		may_be_circular;
+	Oid			built_index;	/* its entries are compared, if it is valid */
+	Relation	rel;
+	ItemPointerData current;
+} Sweep;
+
+static void
+name_row(void *arg)
+{
+	Sweep	   *sweep = arg;
+
+	if (ItemPointerIsValid(&sweep->current))
+		errcontext("checking the row whose ctid is (%u,%u)", ItemPointerGetBlockNumber(&sweep->current), ItemPointerGetOffsetNumber(&sweep->current));
+}
+
+/* It ends the scan. */
+static void
+admit_scanned(Sweep sweep, TmScan *scan)
+{
+	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(memory);
+	Relation	rel = sweep.rel;
+	TmAdmission *admission = tm_begin_admission(rel);
+	ErrorContextCallback context = {error_context_stack, name_row, &sweep};
+
+	/*
+	 * A change to a name or a type reaches the tables of other roles.  Their code
+	 * would run as the caller and in its session, which can bend that code to show
+	 * it the rows.  Those passed when they were written.
+	 */
+	admission->is_secret = !tm_owns_relation(RelationGetRelid(rel));
+	if (admission->is_secret)
+		admission->trial = NULL;
+
+	error_context_stack = &context;
+	MemoryContextSwitchTo(per_row);
+	if (admission->trial != NULL)
+		tm_try_indexes(admission->trial, rel, NULL);
+	for (int64 rows = 0; rows < sweep.limit && tm_scan_next(scan); rows++)
+	{
+		sweep.current = scan->slot->tts_tid;
+		if (sweep.may_be_circular)
+			tm_check_circular(rel, scan->slot);
+		admit(admission, rel, scan->slot, true);
+		if (OidIsValid(sweep.built_index) && admission->trial != NULL)
+			tm_compare_unique_entries(admission->trial, rel, sweep.built_index);
+		MemoryContextReset(per_row);
+	}
+	error_context_stack = context.previous;
+	tm_scan_end(scan);
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(memory);
+}
+
+static void
+admit_latest(Sweep sweep)
+{
+	PushActiveSnapshot(GetLatestSnapshot());
+	admit_scanned(sweep, tm_scan_begin(sweep.rel, GetActiveSnapshot()));
+	PopActiveSnapshot();
 }
 
 void
@@ -283,41 +368,46 @@ tm_admit_table(Oid relid, int64 limit)
 	bool		may_be_circular = tm_may_be_circular(rel);
 
 	tm_check_member_table(rel);
-	if (may_be_circular || tm_needs_admission(rel, limit > TM_SAMPLE_ROWS))
-	{
-		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
-		MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
-		MemoryContext caller = MemoryContextSwitchTo(memory);
-		TmAdmission *admission = tm_begin_admission(rel);
-		TmScan	   *scan;
-
-		/*
-		 * A change to a name or a type reaches the tables of other roles.  Their
-		 * code would run as the caller and in its session, which can bend that
-		 * code to show it the rows.  Those passed when they were written.
-		 */
-		admission->is_secret = !tm_owns_relation(relid);
-		if (admission->is_secret)
-			admission->trial = NULL;
-
-		PushActiveSnapshot(GetLatestSnapshot());
-		scan = tm_scan_begin(rel, GetActiveSnapshot());
-		MemoryContextSwitchTo(per_row);
-		if (admission->trial != NULL)
-			tm_try_indexes(admission->trial, rel, NULL);
-		for (int64 rows = 0; rows < limit && tm_scan_next(scan); rows++)
-		{
-			if (may_be_circular)
-				tm_check_circular(rel, scan->slot);
-			admit(admission, rel, scan->slot, true);
-			MemoryContextReset(per_row);
-		}
-		tm_scan_end(scan);
-		PopActiveSnapshot();
-		MemoryContextSwitchTo(caller);
-		MemoryContextDelete(memory);
-	}
+	if (may_be_circular || (limit > TM_SAMPLE_ROWS ? tm_needs_admission(rel, true) : tm_inspects_every_row(rel)))
+		admit_latest((Sweep) {.rel = rel,.limit = limit,.may_be_circular = may_be_circular});
 	relation_close(rel, NoLock);
+}
+
+void
+tm_admit_built_index(Oid index)
+{
+	Relation	rel = relation_open(IndexGetRelation(index, false), AccessShareLock);
+	TmLayout   *layout = tm_layout(rel);
+
+	if (layout != NULL && list_member_oid(tm_indexes_with_code(rel, layout), index) && tm_entries_can_conflict(index))
+		admit_latest((Sweep) {.rel = rel,.limit = PG_INT64_MAX,.built_index = index});
+	relation_close(rel, NoLock);
+}
+
+void
+tm_admit_rebuilt_indexes(Oid relid)
+{
+	Relation	rel = relation_open(relid, AccessShareLock);
+	ListCell   *cell;
+
+	if (rel->rd_firstRelfilelocatorSubid != InvalidSubTransactionId)
+		foreach(cell, RelationGetIndexList(rel))
+			tm_admit_built_index(lfirst_oid(cell));
+	relation_close(rel, NoLock);
+}
+
+/* The copy calls this before it reads the same pages, under the same snapshot. */
+PG_FUNCTION_INFO_V1(tidemark_admit_pages);
+Datum
+tidemark_admit_pages(PG_FUNCTION_ARGS)
+{
+	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
+
+	if (tm_needs_admission(rel, true))
+		admit_scanned((Sweep) {.rel = rel,.limit = PG_INT64_MAX},
+					  tm_scan_pages(rel, GetActiveSnapshot(), PG_GETARG_INT64(1), PG_GETARG_INT64(2)));
+	table_close(rel, NoLock);
+	PG_RETURN_VOID();
 }
 
 /* A check that is NOT VALID spares the old values in a column of the domain, but not those inside another type. */

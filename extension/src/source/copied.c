@@ -41,12 +41,12 @@ was_written(Oid relid)
 }
 
 static List *
-open_targets(Oid relid)
+open_targets(List *relids)
 {
 	List	   *targets = NIL;
 	ListCell   *cell;
 
-	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
+	foreach(cell, relids)
 	{
 		Relation	rel;
 
@@ -77,16 +77,17 @@ admit_at(Target *target, BlockNumber block, OffsetNumber offset)
 }
 
 static void
-admit_inserts(XLogReaderState *record, List *targets)
+admit_record(XLogReaderState *record, List *targets)
 {
 	uint8		operation = XLogRecGetInfo(record) & XLOG_HEAP_OPMASK;
 	bool		is_one = XLogRecGetRmid(record) == RM_HEAP_ID && operation == XLOG_HEAP_INSERT;
+	bool		is_update = XLogRecGetRmid(record) == RM_HEAP_ID && (operation == XLOG_HEAP_UPDATE || operation == XLOG_HEAP_HOT_UPDATE);
 	bool		is_many = XLogRecGetRmid(record) == RM_HEAP2_ID && operation == XLOG_HEAP2_MULTI_INSERT;
 	RelFileLocator file;
 	BlockNumber block;
 	ListCell   *cell;
 
-	if (!(is_one || is_many) || !TransactionIdIsCurrentTransactionId(XLogRecGetXid(record)))
+	if (!(is_one || is_update || is_many) || !TransactionIdIsCurrentTransactionId(XLogRecGetXid(record)))
 		return;
 	XLogRecGetBlockTag(record, 0, &file, NULL, &block);
 	foreach(cell, targets)
@@ -98,6 +99,8 @@ admit_inserts(XLogReaderState *record, List *targets)
 			continue;
 		if (is_one)
 			admit_at(target, block, ((xl_heap_insert *) XLogRecGetData(record))->offnum);
+		if (is_update)
+			admit_at(target, block, ((xl_heap_update *) XLogRecGetData(record))->new_offnum);
 		/* The rows of a new page are numbered from the first, and the record does not list them. */
 		for (int i = 0; is_many && i < many->ntuples; i++)
 			admit_at(target, block, XLogRecGetInfo(record) & XLOG_HEAP_INIT_PAGE ? FirstOffsetNumber + i : many->offsets[i]);
@@ -105,7 +108,7 @@ admit_inserts(XLogReaderState *record, List *targets)
 }
 
 static void
-admit_logged(List *targets, XLogRecPtr start, XLogRecPtr end)
+read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
 {
 	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
 	ReadLocalXLogPageNoWaitPrivate state = {0};
@@ -125,9 +128,9 @@ admit_logged(List *targets, XLogRecPtr start, XLogRecPtr end)
 
 			CHECK_FOR_INTERRUPTS();
 			if (XLogReadRecord(reader, &failure) == NULL)
-				elog(ERROR, "could not read back the WAL of a COPY: %s", failure ? failure : "it ends early");
+				elog(ERROR, "could not read back the WAL of stored rows: %s", failure ? failure : "it ends early");
 			MemoryContextSwitchTo(per_row);
-			admit_inserts(reader, targets);
+			admit_record(reader, targets);
 			MemoryContextSwitchTo(memory);
 		}
 	}
@@ -138,17 +141,17 @@ admit_logged(List *targets, XLogRecPtr start, XLogRecPtr end)
 	PG_END_TRY();
 }
 
-static void
-admit_copied(Oid relid, XLogRecPtr start, XLogRecPtr end)
+void
+tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end)
 {
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
-	List	   *targets = open_targets(relid);
+	List	   *targets = open_targets(relids);
 	ListCell   *cell;
 
 	Assert(ActiveSnapshotSet());
 	if (targets != NIL)
-		admit_logged(targets, start, end);
+		read_log(targets, start, end);
 	foreach(cell, targets)
 		relation_close(((Target *) lfirst(cell))->rel, NoLock);
 	MemoryContextSwitchTo(caller);
@@ -166,7 +169,7 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 	(next_process_utility ? next_process_utility : standard_ProcessUtility)
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 	if (loads && XactLastRecEnd > start)
-		admit_copied(RangeVarGetRelid(copy->relation, NoLock, false), start, XactLastRecEnd);
+		tm_admit_logged(find_all_inheritors(RangeVarGetRelid(copy->relation, NoLock, false), NoLock, NULL), start, XactLastRecEnd);
 }
 
 void

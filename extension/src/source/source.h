@@ -12,11 +12,13 @@
  * lacking.c	notices code that uses what only the primary has
  * writes.c		has each row that a query stores checked
  * copied.c		and each that COPY stores
+ * subscribed.c	and each that a subscription's worker stores
  * circular.c	a table whose rows are needed to read its rows
  */
 #ifndef TIDEMARK_SOURCE_H
 #define TIDEMARK_SOURCE_H
 
+#include "access/xlogdefs.h"
 #include "executor/tuptable.h"
 #include "nodes/parsenodes.h"
 #include "utils/relcache.h"
@@ -26,8 +28,11 @@
 /* What the checks of one table's rows keep between rows.  It lives as long as the memory context that it was made in. */
 typedef struct TmAdmission TmAdmission;
 
-/* Could any row of this table be refused?  Without "by_size", could a small one? */
-extern bool tm_needs_admission(Relation rel, bool by_size);
+/* Could any row of this table be refused?  Without "with_toast", could one that is all on its page? */
+extern bool tm_needs_admission(Relation rel, bool with_toast);
+
+/* Could one be refused for anything but its size? */
+extern bool tm_inspects_every_row(Relation rel);
 
 extern TmAdmission *tm_begin_admission(Relation rel);
 
@@ -36,6 +41,10 @@ extern void tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer ti
 
 /* Checks up to "limit" of the rows that a tracked table holds. */
 extern void tm_admit_table(Oid relid, int64 limit);
+
+/* A copy will build these indexes under the owner's settings.  If one is unique, it must then get the entries that it has just got. */
+extern void tm_admit_built_index(Oid index);
+extern void tm_admit_rebuilt_indexes(Oid relid);	/* those of a table, if this transaction has rewritten it */
 
 /* Checks every row that has a value of this domain inside an array, a range or a composite value. */
 extern void tm_admit_holders_of(Oid domain);
@@ -47,7 +56,10 @@ extern void tm_admit_holders_of(Oid domain);
 typedef struct TmTrial TmTrial;
 extern TmTrial *tm_begin_trial(Relation rel);
 extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
-extern void tm_compare_unique_entries(TmTrial *trial, Relation rel);
+extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
+extern bool tm_entries_can_conflict(Oid index);
+extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
+extern void tm_subscribed_init(void);
 pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
 extern char *tm_take_error(MemoryContext memory);
 extern bool tm_standby_lacks(Oid class, Oid object);

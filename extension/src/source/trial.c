@@ -87,6 +87,14 @@ prepare_entry(TmTrial *trial, HeapTuple index)
 	return entry;
 }
 
+bool
+tm_entries_can_conflict(Oid index)
+{
+	HeapTuple	tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index));
+
+	return tuple != NULL && (((Form_pg_index) GETSTRUCT(tuple))->indisunique || ((Form_pg_index) GETSTRUCT(tuple))->indisexclusion);
+}
+
 /* The standby has only the indexes that are valid. */
 static void
 prepare_indexes(TmTrial *trial, Relation rel)
@@ -106,7 +114,7 @@ prepare_indexes(TmTrial *trial, Relation rel)
 			continue;
 		index->definition = tuple;
 		index->standbys = prepare_entry(trial, tuple);
-		index->is_compared = (form->indisunique || form->indisexclusion) &&
+		index->is_compared = tm_entries_can_conflict(form->indexrelid) &&
 			(index->standbys->predicate != NULL || index->standbys->expressions != NIL);
 		trial->compares |= index->is_compared;
 		trial->indexes = lappend(trial->indexes, index);
@@ -191,12 +199,12 @@ have_same_values(Entry *a, Entry *b)
 }
 
 /*
- * Follows tm_try_indexes, for a row that this session has just stored.  The role
- * and the settings are those with which PostgreSQL made the row's entries.  An
- * entry that only the primary has cannot stop the standby.
+ * Follows tm_try_indexes, for a row that this session has just stored, or for
+ * the one index that it has just built.  The settings are those with which
+ * PostgreSQL made the entries.  One that only the primary has harms no copy.
  */
 void
-tm_compare_unique_entries(TmTrial *trial, Relation rel)
+tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only)
 {
 	ListCell   *cell;
 	int			gate;
@@ -207,15 +215,16 @@ tm_compare_unique_entries(TmTrial *trial, Relation rel)
 	foreach(cell, trial->indexes)
 	{
 		TriedIndex *index = lfirst(cell);
+		Oid			id = ((Form_pg_index) GETSTRUCT(index->definition))->indexrelid;
 
-		if (!index->is_compared || !index->standbys->exists)
+		if (!index->is_compared || !index->standbys->exists || (OidIsValid(only) && id != only))
 			continue;
 		if (index->writers == NULL)
 			index->writers = prepare_entry(trial, index->definition);
 		compute(index->writers, trial->context);
 		if (!index->writers->exists || !have_same_values(index->standbys, index->writers))
 			tm_refuse_row(rel, psprintf("Its entry in index \"%s\" would be another on the standby, where it could conflict with that of another row.",
-										get_rel_name(((Form_pg_index) GETSTRUCT(index->definition))->indexrelid)),
+										get_rel_name(id)),
 						  "A function in the index depends on a setting, such as TimeZone, and the standby uses the defaults of the table's owner. "
 						  "Give the function a SET clause for that setting, and rebuild the index.");
 	}

@@ -119,7 +119,8 @@ may_need_admission(Query *query)
 {
 	Relation	rel = relation_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
 	bool		needs = rel->rd_rel->relkind == RELKIND_PARTITIONED_TABLE ||
-		(rel->rd_rel->relkind == RELKIND_RELATION && (rel->rd_rel->relhassubclass || tm_needs_admission(rel, may_enlarge_rows(query, rel))));
+		(rel->rd_rel->relkind == RELKIND_RELATION &&
+		 (rel->rd_rel->relhassubclass || tm_inspects_every_row(rel) || (may_enlarge_rows(query, rel) && tm_needs_admission(rel, true))));
 
 	relation_close(rel, NoLock);
 	return needs;
@@ -175,6 +176,7 @@ tm_source_init(void)
 	next_planner = planner_hook;
 	planner_hook = plan;
 	tm_copied_init();
+	tm_subscribed_init();
 	tm_lacking_init();
 	tm_circular_init();
 }

@@ -17,7 +17,7 @@ import (
 func (n *node) check(ctx context.Context, scanner *scanner) (checksum.Sums, error) {
 	off, err := n.indexesOff(ctx)
 	if err == nil {
-		err = work(ctx, n, off, func(ctx context.Context, conn *pgx.Conn, i index) error { return n.reindex(ctx, conn, i.Name) })
+		err = work(ctx, n, off, n.reindex)
 	}
 	if err != nil {
 		return nil, err

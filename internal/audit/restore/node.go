@@ -79,6 +79,7 @@ type node struct {
 	record
 	archive *archive.Archive
 	server  config.Server
+	log     *slog.Logger
 	conn    *pgx.Conn // took the term
 	workers []*pgx.Conn
 	term    history.Term
@@ -179,10 +180,13 @@ func (n *node) seedEnv() seed.Env {
 }
 
 // createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
-// of another shard, so with either it creates them at once.
+// of another shard, so with either it creates them at once. It does so too if rows could conflict in one, since only a rebuild can allow that.
 func (n *node) createSchema(ctx context.Context) error {
-	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil || len(n.SchemaChanges) == 0 && n.shard == "" {
+	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil {
 		return err
+	}
+	if len(n.SchemaChanges) == 0 && n.shard == "" && !seed.RowsMayConflict(n.Manifest.Schema) {
+		return nil
 	}
 	if err := seed.Complete(ctx, n.seedEnv(), n.workers); err != nil {
 		return err

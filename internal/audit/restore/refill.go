@@ -27,7 +27,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	n := &node{Itinerary: it, archive: a, server: server, conn: conn, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
+	n := &node{Itinerary: it, archive: a, server: server, log: log, conn: conn, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
 	if n.term, err = history.TakeTerm(ctx, conn); err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (o Options) assign(itineraries []*archive.Itinerary) (map[fleet.NodeName]*n
 			return nil, problem.New(problem.BadConfig, "cannot restore node %q: the target has no node of that name", name).
 				WithHint("Give the target a node for each of the %d that sync point %d needs.", len(itineraries), point)
 		}
-		nodes[name] = &node{Itinerary: it, archive: o.Archive, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
+		nodes[name] = &node{Itinerary: it, archive: o.Archive, log: o.Log, jobs: o.Jobs, ahead: loadsAhead * o.Jobs, watcher: o.Progress}
 	}
 	return nodes, nil
 }

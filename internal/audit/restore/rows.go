@@ -125,7 +125,7 @@ func (n *node) indexChores(ctx context.Context) (chores []chore, err error) {
 		if index.CallsFunctions {
 			continue // the check builds it, once every table has its rows
 		}
-		chores = append(chores, chore{table: index.Table, do: func(ctx context.Context, conn *pgx.Conn) error { return n.reindex(ctx, conn, index.Name) }})
+		chores = append(chores, chore{table: index.Table, do: func(ctx context.Context, conn *pgx.Conn) error { return n.reindex(ctx, conn, index) }})
 	}
 	return chores, err
 }
@@ -144,12 +144,27 @@ func (n *node) indexesOff(ctx context.Context) ([]index, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[index])
 }
 
-// reindex also marks the index valid again.
-func (n *node) reindex(ctx context.Context, conn *pgx.Conn, index string) error {
-	statements := n.term.Statements()
-	statements.Queue(`SELECT tidemark.rebuild_index($1::text::regclass)`, index)
-	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-		return fmt.Errorf("could not build index %s: %w", index, err)
+// reindex builds an index under its owner's settings, and marks it valid again.
+//
+// If the index calls an application's function, rows that differed for the primary can conflict now: its index may have been rebuilt
+// under other settings, or the function replaced. Nobody can mend them in a sync point, so the index then takes them all.
+func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
+	build := func(checked bool) error {
+		statements := n.term.Statements()
+		statements.Queue(`SELECT tidemark.rebuild_index($1::text::regclass, $2)`, i.Name, checked)
+		if !checked { // PostgreSQL marks an index only after a build that checked it
+			statements.Queue(`UPDATE pg_index SET indisvalid = true, indisready = true WHERE indexrelid = $1::text::regclass`, i.Name)
+		}
+		return conn.SendBatch(ctx, statements).Close()
+	}
+	err := build(true)
+	if i.CallsFunctions && seed.IsConflict(err) {
+		n.log.Warn("rows conflict in an index, and are all restored; REINDEX will fail until they are mended",
+			"node", n.Base.Node, "index", i.Name, "first", database.ServerError(err).Detail)
+		err = build(false)
+	}
+	if err != nil {
+		return fmt.Errorf("could not build index %s: %w", i.Name, err)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func Run(ctx context.Context, env Env) error {
 		return err
 	}
 	if err := c.runSteps(ctx, "indexes", false); err != nil {
-		return err
+		return c.forgetIfConflicting(ctx, err)
 	}
 	if err := c.openBooks(ctx); err != nil {
 		return err

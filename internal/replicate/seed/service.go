@@ -2,6 +2,7 @@ package seed
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,9 @@ type Service struct {
 	opening    chan struct{} // holds a token while a snapshot is being taken
 	spoiled    atomic.Int32  // snapshots lost since a copy last ended
 	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
+	conflicts  atomic.Int64  // the time.Duration for which the last copy that ended in a conflict put off the next
+
+	refused atomic.Pointer[refusedRow] // the row that stopped the last copy, if one did
 
 	mu      sync.Mutex
 	current *loan
@@ -95,6 +99,9 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		if err := supervise.Pause(ctx, time.Duration(s.retryDelay.Load())); err != nil {
 			return err
 		}
+		if err := s.recheck(ctx); err != nil {
+			return err
+		}
 		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield)
 		if err != nil {
 			return err
@@ -135,6 +142,11 @@ func (s *Service) Read(request *wire.SeedRead, stream grpc.ServerStreamingServer
 		if problem.Has(err, SnapshotLost) && s.drop(request.Handle) {
 			s.spoiled.Add(1)
 		}
+		if row, ok := errors.AsType[*refusedRow](err); ok {
+			s.refused.Store(row)
+			s.drop(request.Handle) // this snapshot will always have the row
+			return row.problem()
+		}
 		return err
 	}
 }
@@ -147,11 +159,19 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 	s.drop(request.Handle)
 	s.spoiled.Store(0)
 	var delay time.Duration
-	if request.Failed {
-		delay = min(max(2*time.Duration(s.retryDelay.Load()), firstRetryDelay), lastRetryDelay)
+	if request.Failed && request.Handle == "" {
+		// The rows were copied, which ended the last delay, and then an index could not be built.
+		delay = nextDelay(&s.conflicts)
+		s.conflicts.Store(int64(delay))
+	} else if request.Failed {
+		delay = nextDelay(&s.retryDelay)
 	}
 	s.retryDelay.Store(int64(delay))
 	return &wire.SeedReleased{}, nil
+}
+
+func nextDelay(last *atomic.Int64) time.Duration {
+	return min(max(2*time.Duration(last.Load()), firstRetryDelay), lastRetryDelay)
 }
 
 func (s *Service) lend(snap *snapshot) *loan {

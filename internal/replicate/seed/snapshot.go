@@ -250,6 +250,9 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 		if err := s.lockUnchanged(ctx, conn, change.TableID(piece.Table)); err != nil {
 			return err
 		}
+		if err := s.admit(ctx, conn, piece); err != nil {
+			return err
+		}
 		var sum checksum.Sum
 		var size int64
 		rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
