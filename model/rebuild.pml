@@ -17,6 +17,7 @@
  *   PARTED     does the same, after the primary has twice been rebuilt without the standby.
  *   STRANDED   rebuilds without the standby, whose etcd then returns. A failover there may lie half done, or begin later.
  *   FOUNDER    has no rebuild. The second etcd is the first one's founder, with a disk from when it was alone. It only gives leases.
+ *   OVERRULED  forces a failover back to the old primary, which never heard that it had been replaced.
  *
  * Each WITHOUT_ switch removes one safeguard. rebuild_test.go checks that Spin then finds the failure.
  */
@@ -87,6 +88,7 @@ hidden byte i, j;
 #define number_repeated 3
 #define point_undone 4
 #define reign_forgotten 5
+#define cannot_follow 6
 #define PROMISE(name, holds) assert(ONLY != name || (holds))
 #else
 #define PROMISE(name, holds) assert(holds)
@@ -228,6 +230,9 @@ inline survey(unheard) {
 	fi;
 	plan.epoch = plan.epoch + ((unheard) -> 3 : 1);
 	plan.since = plan.epoch;
+#if defined(OVERRULED) && !defined(WITHOUT_NEW_REIGN)
+	plan.reign = plan.epoch;	/* rebuild.beginAnew */
+#endif
 #ifndef WITHOUT_GAP
 	plan.first = 10 * (rebuilds + 1);	/* above all that the time since the newest known point leaves room for */
 #endif
@@ -248,6 +253,10 @@ end:
 	:: d_step { LIVE(e) && ACTS_ON(s, e) && etcd[e].role.primary != CLUSTER(s) && stored[s] < etcd[e].head -> stored[s] = etcd[e].head }
 	SERVER_STEPS(0)
 	SERVER_STEPS(1)
+#ifdef OVERRULED
+	/* rejoin.stepDown. A server can only become the standby of a later reign than the last that it led. */
+	:: d_step { LIVE(1) && ACTS_ON(s, 1) && etcd[1].role.primary != CLUSTER(s) -> PROMISE(cannot_follow, leased[s] < etcd[1].role.reign) }
+#endif
 	:: d_step { command == fencing && unfenced & 1 << s ->
 		if
 #if defined(OVERTAKEN) && !defined(WITHOUT_FENCE_COMPARE)
@@ -316,6 +325,13 @@ end:
 	:: d_step { !etcd[0].quorum && command == idle -> etcd[0].quorum = 1 }
 #elif defined(OVERTAKEN)
 	:: d_step { etcd[0].flowing && rebuilds < REBUILDS && failovers == 0 -> forced = 1; survey((1 << NODES) - 1) }
+#elif defined(OVERRULED)
+	/* The new primary's region and the witness go after it has taken writes. They may return, cut off from the old one. */
+	:: d_step { highest_reign == 2 && pin[0].reign == 1 && pin[NODES - 1].reign == 1 && losses < LOSSES -> etcd[0].quorum = 0; losses++ }
+	:: d_step { !etcd[0].quorum && command == idle -> etcd[0].quorum = 1 }
+	:: d_step { command == idle && rebuilds < REBUILDS && !etcd[0].quorum && pin[0].reign == 1 && pin[NODES - 1].reign == 1 ->
+		forced = 1; survey(((1 << NODES) - 1) << NODES)
+	}
 #elif !defined(FORCED)
 	:: d_step { snapshot.role.since == 0 && LIVE(0) && losses < LOSSES -> copy_etcd(snapshot, etcd[0]) }
 	:: d_step { snapshot.role.since > 0 && losses < LOSSES && command == idle &&

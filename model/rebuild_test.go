@@ -15,6 +15,7 @@ func TestARebuildKeepsThePromisesInEveryState(t *testing.T) {
 		"two nodes, a failover overtakes a rebuild": {"-DOVERTAKEN"},
 		"two nodes, records that have parted":       {"-DPARTED"},
 		"two nodes, the founder is alone again":     {"-DFOUNDER"},
+		"two nodes, the old primary is forced back": {"-DOVERRULED"},
 		"one node, two failovers and two rebuilds":  {"-DNODES=1", "-DFAILOVERS=2", "-DLOSSES=2", "-DREBUILDS=2", "-DPOINTS=3"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestEverySafeguardOfARebuildIsNeeded(t *testing.T) {
 		{"JOINING", "two_primaries", "FOUNDER"},
 		{"FENCE_COMPARE", "reign_forgotten", "OVERTAKEN"},
 		{"LAPSE_WAIT", "two_primaries", "STRANDED"},
+		{"NEW_REIGN", "cannot_follow", "OVERRULED"},
 		{"TRUE_WORD", "two_primaries", "FORCED"}, // no safeguard, but the reason for the command's warning
 	} {
 		t.Run(strings.TrimSpace(c.without+" "+c.failure+" "+c.variant), func(t *testing.T) {

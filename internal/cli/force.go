@@ -72,6 +72,7 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 		lost = d.config.Clusters[1].Name
 	}
 	builder := o.rebuilder(d, []string{string(lost)})
+	builder.Promote = fleet.ClusterName(to)
 	plan, err := builder.Plan(ctx)
 	if err != nil {
 		return false, err
@@ -89,6 +90,10 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 		return false, err
 	}
 	o.forced = newRebuildResult(plan, result)
+	if result.Fenced != nil && string(result.Role.Primary) == to {
+		return false, problem.New(unfinished, "could not see %q take writes: %w", to, result.Fenced).
+			WithDetail("etcd has been rebuilt, and names it as the primary.").WithHint(`"tidemark status" says what its nodes wait for.`)
+	}
 	return true, o.requireAgents(cmd, result.Role, fleet.ClusterName(to))
 }
 

@@ -69,7 +69,8 @@ the newest point that all can, and --accept-loss takes that. --point and --at ch
 DROP. The ledger then gets a record that names it. The sync points in between stay listed, and can be restored.
 
 If a node cannot open after all, there are two ways out. --to with the old primary returns there, with all that it had committed.
---to with the new primary, and --point, starts again from an earlier point.
+--to with the new primary, and --point, starts again from an earlier point. If the new primary is lost before the old one has
+followed it, --to with the old primary returns there too.
 
 It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
@@ -112,6 +113,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
+		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
@@ -241,6 +243,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				}
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
+			machine.Request.Discard = wish.Discard
 			machine.Request.At = wish.Time()
 			machine.Request.Basis = plan.Basis(wish)
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
@@ -286,7 +289,7 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 			fmt.Fprintf(w, "Its handoff is stuck. %s\n", plan.Advice)
 		}
 	case plan.Course == fleet.Back:
-		fmt.Fprintf(w, "Failover back to %s, ending epoch %d, which %s could not open on every node.\n", role.Standby, role.Epoch, role.Primary)
+		fmt.Fprintf(w, "Failover back to %s, ending epoch %d, in which no sync point of %s was published.\n", role.Standby, role.Epoch, role.Primary)
 	case plan.Target.Number != 0:
 		to := role.Standby
 		if plan.Course == fleet.Again {

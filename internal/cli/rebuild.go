@@ -115,7 +115,12 @@ func describeRebuild(w io.Writer, plan rebuild.Plan) {
 	} else {
 		fmt.Fprintf(w, "Found: %s.\n", plan.Finding)
 	}
-	fmt.Fprintf(w, "By the servers' records %s is the primary, since epoch %d, and the newest sync point is %d.\n", plan.Role.Primary, plan.Role.Reign, plan.Head.Number)
+	if role := plan.Role; role.Reign == role.Epoch {
+		fmt.Fprintf(w, "%s stays the primary with all that it has committed, and the newest sync point is %d.\n", role.Primary, plan.Head.Number)
+		fmt.Fprintf(w, "If %s has been the primary meanwhile, what it committed is lost. \"tidemark rejoin\" lists that, and makes it the standby.\n", role.Standby)
+	} else {
+		fmt.Fprintf(w, "By the servers' records %s is the primary, since epoch %d, and the newest sync point is %d.\n", role.Primary, role.Reign, plan.Head.Number)
+	}
 	if plan.NoQuorum {
 		fmt.Fprintln(w, "A new etcd will be made on one member. Until the others have joined it, the loss of that member stops writes.")
 	}

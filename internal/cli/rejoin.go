@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
@@ -109,9 +110,16 @@ file each time. If it is stopped, the agents carry on.`,
 
 // requireOpened keeps the old primary as it is for as long as it may be the only way out of a failover that is stuck.
 func requireOpened(ctx context.Context, d *deployment, role fleet.Role) error {
+	// etcd is read after the servers, so it is behind them only if it has gone back.
+	known := database.NewestPins(ctx, d.config.Cluster(role.Standby).Servers())
 	head, err := d.store.Head(ctx)
 	if err != nil {
 		return err
+	}
+	if role.Course == fleet.Back && role.AwaitsRejoin(head) {
+		if err := known.Check(role, head); err != nil {
+			return err
+		}
 	}
 	unopened, err := handoff.Unopened(ctx, d.store, role, head)
 	if err != nil || len(unopened) == 0 {

@@ -45,6 +45,8 @@ type Handoff struct {
 	Target Marker `json:"target,omitzero"`
 	// At is the time that the operator named, if Target was chosen by one.
 	At Timestamp `json:"at,omitempty"`
+	// Discard is an operator's consent to the loss of commits that no report can list. See Role.Discard.
+	Discard bool `json:"discard,omitempty"`
 	// Point is the sync point from whose rows the new reign started.
 	Point Marker `json:"point,omitzero"`
 	// Fork is the number of the record that the failover appended to the ledger, if it went back.

@@ -51,6 +51,9 @@ type Role struct {
 	Fork Fork `json:"fork,omitzero"`
 	// Course is that of the failover that began the reign.
 	Course Course `json:"course,omitempty"`
+	// Discard says that a node of Primary may be restored from the archive in order to open, even if its tables are the only record
+	// of some commits.
+	Discard bool `json:"discard,omitempty"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -160,8 +161,8 @@ func (d *diagnosis) regionHoldup() (Holdup, bool) {
 			h.Hint = fmt.Sprintf(`The member of etcd in %s still answers, so only its agents or servers may be down. "tidemark doctor" names them, and starting them loses nothing. `, role.Primary) + h.Hint
 		}
 		if d.Head.Epoch < role.Reign {
-			h.Hint = fmt.Sprintf(`Bring %s back. %s has not followed it yet; "tidemark failover --to %s --dry-run" says whether it could take over.`,
-				role.Primary, role.Standby, role.Standby)
+			h.Hint = fmt.Sprintf(`Bring %s back. %s has not followed it yet, so a failover loses all that %s has committed. `+
+				`"tidemark failover --to %s --dry-run" says how it could take over.`, role.Primary, role.Standby, role.Primary, role.Standby)
 		}
 	case !alive || d.awaitsRejoin():
 		return h, false
@@ -225,6 +226,8 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 			h := p.failed(p.primary, StageMark, f)
 			h.Hint = "Give it back its disk, a replica that holds the point, or the archive. Or else: " + handoff.WaysOut(d.Role)
 			holdups = append(holdups, h)
+		} else if f.GetCode() == string(rejoin.Unreported) && d.Role.Phase == fleet.Open {
+			holdups = append(holdups, p.failed(p.primary, StageMark, f))
 		} else if d.Role.Phase == fleet.Open && slices.Contains(d.Unopened, p.name) && p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
 			// The archive is no help, since the rebuilt etcd cannot tell that the node never took writes.
 			holdups = append(holdups, p.holdup(p.primary, StageMark, string(reign.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",

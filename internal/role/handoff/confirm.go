@@ -30,7 +30,7 @@ type Basis struct {
 // plan was made because some node could not go on, and a new sync point shows that it can.
 func (plan Plan) Basis(wish Wish) Basis {
 	b := Basis{Role: plan.Role.Version(), Covered: plan.Head.Nodes, Rejoin: plan.rejoin}
-	if !wish.namesPoint() || plan.Course != fleet.Across {
+	if !wish.namesPoint() || plan.Head.Epoch < plan.Role.Reign {
 		b.Head = plan.Head.Number
 	}
 	return b

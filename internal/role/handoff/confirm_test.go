@@ -54,8 +54,11 @@ func TestAChosenPointIsNotTakenOnAStalePlan(t *testing.T) {
 		"the way back, and no longer stuck":         {fleet.Back, Wish{}, publish, false},
 	} {
 		plan := Plan{Role: stuckRole(), Head: head, Course: c.course, Target: target}
+		if c.course == fleet.Across {
+			plan.Head.Epoch = plan.Role.Reign // the standby follows
+		}
 		m := Machine{Epoch: 2, Request: Request{Kind: fleet.Failover, Course: c.course, Target: target, Basis: plan.Basis(c.wish)}}
-		v := View{Standing: store.Standing{Role: plan.Role, Head: store.Tip{Marker: head}}}
+		v := View{Standing: store.Standing{Role: plan.Role, Head: store.Tip{Marker: plan.Head}}}
 		c.change(&v)
 		if d := m.Step(time.Now(), v); (d.Name == "choose") != c.taken || d.Outdated == c.taken {
 			t.Errorf("%s: the move is %q, and outdated is %t", name, d.Name, d.Outdated)

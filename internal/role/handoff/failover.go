@@ -26,6 +26,8 @@ type Wish struct {
 	AcceptLoss bool
 	// Force is the operator's word that the primary is down.
 	Force bool
+	// Discard consents to the loss of commits that no report can list.
+	Discard bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -85,7 +87,8 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	if plan.rejoin, err = p.Store.RejoinRevision(ctx, role.Reign); err != nil {
 		return plan, err
 	}
-	repeated := role.Diverged && wish.repeats(began.Handoff)
+	// A consent to discard that the first command did not give takes a new failover.
+	repeated := role.Diverged && wish.repeats(began.Handoff) && !(len(unopened) > 0 && wish.Discard && !role.Discard)
 	switch stuck := len(unopened) > 0; {
 	case stuck && wish.To == role.Standby:
 		err = p.planBack(ctx, &plan, wish)
@@ -106,7 +109,12 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	case plan.Begun || plan.Needless:
 		return plan, nil
 	}
-	if err := p.requireFollowing(ctx, &plan, wish); err != nil || plan.Begun {
+	unready, err := p.notFollowing(ctx, plan)
+	if err != nil {
+		return plan, err
+	}
+	if len(unready) > 0 {
+		err = p.planUnfollowed(ctx, &plan, wish, unready)
 		return plan, err
 	}
 	if err := p.feelPulse(ctx, &plan); err != nil {
@@ -148,54 +156,54 @@ func (p Planner) joinFailover(ctx context.Context, plan Plan, wish Wish) (Plan, 
 	return plan, nil
 }
 
-// requireFollowing refuses a standby that holds no sync point. If the head is from an earlier reign, the standby holds it only
-// once every node has stepped down.
-func (p Planner) requireFollowing(ctx context.Context, plan *Plan, wish Wish) error {
+// notFollowing lists the nodes of the standby that have not become the standby of this reign. Once the reign has a sync point,
+// all have. It refuses a standby that has never held one.
+func (p Planner) notFollowing(ctx context.Context, plan Plan) ([]fleet.NodeName, error) {
 	role := plan.Role
 	if plan.Head.Epoch >= role.Reign {
-		return nil
+		return nil, nil
 	}
-	refusal := problem.New(problem.Refused, "cannot fail over to %q: it holds no sync point", role.Standby).WithHint("Bring %q back.", role.Primary)
 	if plan.Head.Number == 0 {
-		return refusal.WithDetail("Its first copy has not finished.")
+		return nil, problem.New(problem.Refused, "cannot fail over to %q: it holds no sync point", role.Standby).
+			WithDetail("Its first copy has not finished.").WithHint("Bring %q back.", role.Primary)
 	}
 	following, err := p.Store.Reports(ctx, role.Reign, store.Following)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	unready := following.Missing(role.Nodes)
-	for node, report := range following {
-		if report.Recopy != "" {
+	for _, node := range role.Nodes {
+		if following[node].Recopy != "" {
 			unready = append(unready, node)
 		}
 	}
-	switch {
-	case len(unready) == 0:
-		return nil
-	case role.Diverged && wish.To == "" && !wish.namesPoint(): // the same command again
-		plan.Epoch, plan.Begun = role.Reign-1, true
-		return nil
-	}
-	return refusal.WithDetail("%s had not become the standby yet.", NameNodes(unready))
+	return unready, nil
 }
 
 // feelPulse finds out whether the primary is alive. If it is not, the time that this takes counts towards the wait for its
 // last lease.
-func (p Planner) feelPulse(ctx context.Context, plan *Plan) (err error) {
+func (p Planner) feelPulse(ctx context.Context, plan *Plan) error {
 	role := plan.Role
-	// A living primary renews each lease three times in half of one. To wait for more would only leave less time for the question.
-	enough := func(p lease.Pulse) bool { return p.Alive() || p.Watched >= role.Lease/2 }
-	if !p.silence.QuietSince.IsZero() && !p.silence.Alive() {
-		plan.Pulse = p.silence
-	} else if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
-		return err
-	}
-	if plan.Head, err = p.Store.Head(ctx); err != nil || !plan.Pulse.Alive() {
+	if err := p.watchPulse(ctx, plan, lease.Pulse.Alive); err != nil || !plan.Pulse.Alive() {
 		return err
 	}
 	plan.Losses = append(plan.Losses, fmt.Sprintf("%s is alive: it renews its leases in etcd, so its clients are still being told that their "+
 		"commits succeeded. All that it has committed and %s has not received would be lost.", role.Primary, role.Standby))
 	return nil
+}
+
+// watchPulse watches the leases until the pulse is strong enough. A living primary renews each lease three times in half of one.
+// To wait for more would only leave less time for the question.
+func (p Planner) watchPulse(ctx context.Context, plan *Plan, strong func(lease.Pulse) bool) (err error) {
+	role := plan.Role
+	enough := func(p lease.Pulse) bool { return strong(p) || p.Watched >= role.Lease/2 }
+	if !p.silence.QuietSince.IsZero() && !p.silence.Alive() {
+		plan.Pulse = p.silence
+	} else if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {
+		return err
+	}
+	plan.Head, err = p.Store.Head(ctx)
+	return err
 }
 
 // refuseRepeat keeps a command that is run again, after the old primary has rejoined, from undoing its own work.

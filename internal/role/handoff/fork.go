@@ -21,6 +21,7 @@ func choose(s situation, m *store.Move) {
 	h.Damaged, h.AcceptLoss, h.Course, h.Target = s.Request.Damaged, s.Request.AcceptLoss, s.Request.Course, s.Request.Target
 	h.At = s.Request.At
 	m.AtHead = s.Request.Basis.Head
+	h.Discard = s.Request.Discard
 	m.Rejoin = s.Request.Basis.Rejoin
 	if h.Course == fleet.Again {
 		h.To = s.Role.Primary
@@ -47,6 +48,7 @@ func setOrigin(s situation, m *store.Move) {
 		h.Fork, m.Appends = r.Base.Number, true
 	}
 	r.Course, h.Point = h.Course, r.Origin()
+	r.Discard = h.Discard
 	// After a handoff that got stuck, the old primary's disks are still judged by the ceilings of its own reign.
 	if h.Course == fleet.Across {
 		m.Forget = s.Role.Reign

@@ -39,6 +39,8 @@ type Request struct {
 	Target fleet.Marker
 	// At is the time by which the operator chose Target, if they named one.
 	At fleet.Timestamp
+	// Discard lets the nodes give up commits that no report can list, if they must to reach Target.
+	Discard bool
 	// Basis is what Course and Target were chosen on.
 	Basis Basis
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.

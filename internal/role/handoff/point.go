@@ -3,6 +3,7 @@ package handoff
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -89,6 +90,9 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		plan.Losses = append(plan.Losses, fmt.Sprintf("Nothing shows that %s can reach sync point %d. It stays closed until it is back. If it comes back "+
 			"without that point, the others must go back further, and lose what they have taken meanwhile. Start it first if you can.", ways.explain(Unheard), point.Number))
 	}
+	if err := ways.requireDiscard(plan, wish, cluster); err != nil {
+		return err
+	}
 	plan.Ways = ways
 	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
@@ -96,6 +100,28 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		return p.countLoss(ctx, plan)
 	}
 	return nil
+}
+
+// requireDiscard refuses to restore nodes whose tables may be the only record of acknowledged writes, unless the operator allows it.
+func (ws Ways) requireDiscard(plan *Plan, wish Wish, cluster fleet.ClusterName) error {
+	var nodes []fleet.NodeName
+	for _, w := range ws {
+		if w.own {
+			nodes = append(nodes, w.Node)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	loss := fmt.Sprintf("%s of %s would be restored from the archive. That destroys what it had committed as the primary after that point, "+
+		"and no report will list it.", NameNodes(nodes), cluster)
+	plan.Losses = append(plan.Losses, loss)
+	if wish.Discard {
+		return nil
+	}
+	return problem.New(problem.Refused, "cannot fail over to %q: it holds commits that no rejoin has listed", cluster).
+		WithDetail("%s Nothing was changed.", strings.Join(plan.Losses, " ")).
+		WithHint(`"tidemark status" says whether it can still rejoin. If not, save what you need with pg_dump, and pass --discard-unreported.`)
 }
 
 func (ws Ways) needRefill() bool {

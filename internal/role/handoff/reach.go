@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 )
 
 const (
@@ -57,6 +58,7 @@ type Way struct {
 
 	silent  bool            // its server did not answer
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach
+	own     bool            // its tables hold commits from its time as the primary, which no rejoin has undone
 	floor   fleet.Timestamp // the lowest U that its tables can reach, if they have moved on beyond the head
 	digest  fleet.Digest
 	// unadmitted says that its only server out of recovery may not lead it. The archive cannot help with that.
@@ -99,8 +101,10 @@ func (ws Ways) addUpTo(m fleet.Marker) bool {
 type scout struct {
 	Planner
 	epoch fleet.Epoch
-	head  fleet.Marker
-	nodes []*scouted
+	// standby says that the cluster is the standby, whose nodes should hold no commits of their own.
+	standby bool
+	head    fleet.Marker
+	nodes   []*scouted
 	// view lists the archive, once, and only if some node's tables fall short.
 	view func() (*archive.View, error)
 }
@@ -122,7 +126,7 @@ func (p Planner) newScout(ctx context.Context, role fleet.Role, cluster fleet.Cl
 	if err != nil {
 		return nil, err
 	}
-	s := &scout{Planner: p, epoch: role.Epoch, head: now.Head.Marker}
+	s := &scout{Planner: p, epoch: role.Epoch, standby: cluster == role.Standby, head: now.Head.Marker}
 	uncovered := role.Uncovered(s.head, now.Head.Under)
 	for _, name := range role.Nodes {
 		if !slices.Contains(uncovered, name) {
@@ -253,6 +257,13 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	var floor fleet.Timestamp
 	if err == nil && reach.U != m.U && m.Number == s.head.Number {
 		floor, err = history.FloorAbove(ctx, n.conn, m.U)
+	}
+	own := false
+	if err == nil && s.standby {
+		own, err = reign.HoldsOwnCommits(ctx, n.conn)
+	}
+	if own {
+		return Way{Node: w.Node, Source: Nowhere, Why: "it holds commits of its own, and has not rejoined", own: true}
 	}
 	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
 		reach.Why = "its server is empty"

@@ -3,12 +3,8 @@ package handoff
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -47,8 +43,11 @@ func (p Planner) planAgain(ctx context.Context, plan *Plan, wish Wish) error {
 	if err := p.feelPulse(ctx, plan); err != nil {
 		return err
 	}
-	plan.Losses = []string{fmt.Sprintf(`The nodes of %s that have opened would undo what they have committed since. "tidemark lost-writes" then lists it, `+
-		"as far as their logs show it.", plan.Role.Primary)}
+	plan.Losses = []string{fmt.Sprintf(`The nodes of %s that have opened would undo what they have committed since. "tidemark lost-writes" then lists it.`,
+		plan.Role.Primary)}
+	if wish.Discard {
+		plan.Losses = append(plan.Losses, "A node whose log does not show all of that is restored from the archive, and the list is then incomplete.")
+	}
 	return p.choosePoint(ctx, plan, wish, plan.Role.Primary)
 }
 
@@ -80,68 +79,4 @@ func (p Planner) adviseAgain(ctx context.Context, plan *Plan) error {
 			plan.Role.Primary, common.Number, origin.U.Sub(common.U))
 	}
 	return err
-}
-
-// planBack returns to the old primary. Every node of it must hold all that it committed, or a transaction across nodes could
-// be left with one leg.
-func (p Planner) planBack(ctx context.Context, plan *Plan, wish Wish) error {
-	role := plan.Role
-	refusal := problem.New(problem.Refused, "cannot return to %q", role.Standby).
-		WithHint(`Bring back what is missing. Or stay with %q: "tidemark failover --to %s --dry-run" names a point that it can reach.`, role.Primary, role.Primary)
-	if wish.namesPoint() {
-		return refusal.WithDetail("It would go on from its last commit, so --point and --at cannot be used.")
-	}
-	if role.Course == fleet.Back {
-		return refusal.WithDetail("The last failover returned from there, and some of its nodes may never have held the base.")
-	}
-	s, err := p.newScout(ctx, role, role.Standby)
-	if err != nil {
-		return err
-	}
-	defer s.close()
-	ways := make(Ways, len(s.nodes))
-	var asking sync.WaitGroup
-	for i, n := range s.nodes {
-		asking.Go(func() {
-			ways[i] = Way{Node: n.node.Name, Source: FromTables}
-			if why := s.whyNotBack(ctx, n, role); why != "" {
-				ways[i].Source, ways[i].Why = Nowhere, why
-			}
-		})
-	}
-	asking.Wait()
-	if len(ways.With(Nowhere)) > 0 {
-		return refusal.WithDetail("Not every node is as it was: %s. Nothing was changed.", ways.explain(Nowhere))
-	}
-	plan.Epoch, plan.Begun, plan.Course = role.Epoch, false, fleet.Back
-	if err := p.feelPulse(ctx, plan); err != nil {
-		return err
-	}
-	plan.Losses = []string{fmt.Sprintf(`What the nodes of %s that have opened have committed since would be lost. "tidemark rejoin" then lists it, `+
-		"and copies the nodes that could not open.", role.Primary)}
-	return nil
-}
-
-func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role) string {
-	if s.connect(ctx, n) != nil {
-		return "its server does not answer"
-	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	server := n.node.Servers[0] // only its cluster and node are used
-	intact, why, err := reign.Intact(ctx, s.Store, server, n.conn, role)
-	switch {
-	case err != nil:
-		return err.Error()
-	case intact || why != "":
-		return why
-	case role.Diverged:
-		return "it has undone its commits, or has a new disk"
-	}
-	// After a switchover no node has commits above the base, so one that follows its twin already is as good.
-	reach, err := history.ReachOf(ctx, n.conn, role.Base.U)
-	if err != nil {
-		return err.Error()
-	}
-	return reach.Why
 }

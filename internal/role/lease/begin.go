@@ -46,7 +46,7 @@ func (m *Memory) mayBegin(ctx context.Context, env Env, role fleet.Role) (bool, 
 	m.mu.Lock()
 	watched := time.Now().Before(m.watchedUntil)
 	m.mu.Unlock()
-	if byInit := role.Reign == 1 || role.Reign == role.Identity.Since; byInit || watched {
+	if byInit := role.Reign == 1 || role.Reign == role.Identity.Since && !role.Diverged; byInit || watched {
 		return true, nil
 	}
 	watched, _, err := m.readVigil(ctx, env, role)

@@ -102,10 +102,10 @@ func (e evidence) plan(without []string) (Plan, error) {
 		_, noted := e.etcd.LastPoints[node]
 		return !noted
 	})
-	// A failover through an etcd that had gone back names too old a base, and the nodes have refused to open there.
-	if p.Head.Epoch < role.Reign && p.Head.Number > role.Base.Number && !e.anyOpened(role.Reign) {
-		role.Base = p.Head
+	if e.needsNewReign(newest, p.Head) {
+		beginAnew(role, p.Head)
 	}
+	e.raiseBase(role, p.Head)
 	return p, nil
 }
 
@@ -131,6 +131,9 @@ func (e evidence) finding() string {
 		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", r.Name)
 		}
+	}
+	if r, found := e.promotedUnseen(e.etcd.Role); found {
+		return fmt.Sprintf("%s is in reign %d, of which etcd knows nothing", r.Name, r.state.Reign)
 	}
 	return ""
 }
@@ -316,6 +319,9 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 	}
 	c.Role.LostWatermark = e.securedAtMost(role, head)
 	c.Role.FirstNumber = max(role.FirstNumber, head.Number+spareNumbers)
+	if role.Course == fleet.Back {
+		e.raiseBase(&c.Role, head) // the archive is read only after the plan
+	}
 	if u, nodes := e.furthestCommon(role, head); u != 0 {
 		var parts []checksum.Part
 		for _, r := range nodes {
@@ -343,6 +349,10 @@ func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fle
 	case cluster != role.Primary && r.state.Side == fleet.Primary && !neverLeased:
 		// An old primary that has not rejoined. A rejoin, or a way back to it, asks whether its disk is its latest.
 		in.Reign, in.Ceiling = r.state.Reign, role.Origin().U
+	case r.state.Side == fleet.Primary && r.state.Reign < role.Reign && role.Course == fleet.Back && !neverLeased:
+		// It has yet to go on with its commits, and is asked the same first.
+		in.Reign = r.state.Reign
+		in.Ceiling = max(head.U, 1)
 	case cluster != role.Primary || neverLeased:
 	case !found && slices.Contains(role.Added, node) && head.Nodes < len(role.Nodes):
 		in.Ceiling = 1 // the head may not cover it, so its own disk need not have come that far
@@ -356,7 +366,7 @@ func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fle
 
 // beginning stands in for the lost record of the handoff that began the reign, which a repeat of its command looks for.
 func beginning(role fleet.Role, by string, now time.Time) fleet.Handoff {
-	h := fleet.Handoff{Epoch: role.Reign - 1, Kind: fleet.Switchover, From: role.Standby, To: role.Primary, Point: role.Origin()}
+	h := fleet.Handoff{Epoch: role.Reign - 1, Kind: fleet.Switchover, From: role.Standby, To: role.Primary, Course: role.Course, Point: role.Origin()}
 	if role.Diverged {
 		h.Kind = fleet.Failover
 	}

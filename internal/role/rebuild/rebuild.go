@@ -53,6 +53,9 @@ type Rebuilder struct {
 	Without []string
 	// Believe names the servers whose records count even if no other node confirms them.
 	Believe []string
+	// Promote is the cluster that a forced failover is to make the primary. If its servers say that it is the primary already, they
+	// have missed the handoff that the operator knows of.
+	Promote fleet.ClusterName
 	// Say is told each step as it begins.
 	Say func(format string, args ...any)
 }
@@ -152,7 +155,11 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 			answering = append(answering, r.Server)
 		}
 	}
-	result.Fenced = Unfence(ctx, lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}, result.Role, answering)
+	env := lease.Env{Config: b.Config, Store: etcd, Transport: b.Transport, Time: b.Time}
+	result.Fenced = Unfence(ctx, env, result.Role, answering)
+	if result.Fenced != nil && role.Reign == role.Epoch {
+		result.Fenced = Unfence(ctx, env, result.Role, answering) // in a new reign their agents have to find this etcd, and open them first
+	}
 	if result.Fenced != nil && isOvertaken(ctx, after, result.Role) {
 		return result, changed()
 	}

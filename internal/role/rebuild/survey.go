@@ -45,6 +45,8 @@ type evidence struct {
 	believed []string
 	// agents has what the agents remember. One may answer although its server does not.
 	agents map[fleet.ServerName]securing
+	// promote is Rebuilder.Promote.
+	promote fleet.ClusterName
 }
 
 // recollection is what one coordinator's process remembers. It is empty if that did not answer.
@@ -75,7 +77,7 @@ type record struct {
 
 func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	cfg, s := b.Config, b.Store
-	e := evidence{believed: b.Believe}
+	e := evidence{believed: b.Believe, promote: b.Promote}
 	for _, cluster := range cfg.Clusters {
 		for _, server := range cluster.Servers() {
 			e.servers = append(e.servers, record{Server: server})

@@ -97,8 +97,7 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err := database.RequireCurrent(ctx, conn, role, base); err != nil {
 		return err
 	}
-	switch {
-	case role.Course == fleet.Back:
+	if role.Course == fleet.Back {
 		intact, why, err := Intact(ctx, env.Store, env.Server, conn, role)
 		if err != nil {
 			return err
@@ -107,7 +106,17 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 		} else if why != "" {
 			return lacks(env, base, "It cannot go on from its last commit: %s.", why)
 		}
-	case role.Forked():
+	}
+	// rejoin.Retract has dealt with such commits where it may. This is the last look before the node is taken to be at the base.
+	own, err := HoldsOwnCommits(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if own {
+		return problem.New(problem.Refused, "cannot open server %q: it holds commits of its own, which no rejoin has undone", env.Server.Name).
+			WithHint(`It stays fenced. "tidemark failover --dry-run" names the ways out.`)
+	}
+	if role.Course != fleet.Back && role.Forked() {
 		if err := goBack(ctx, env, conn, term, role, archive); err != nil {
 			return err
 		}

@@ -22,9 +22,17 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 		return false, "", err
 	}
 	if o.Side != fleet.Primary {
-		// After a switchover it steps down by itself, and then waits for its twin before it changes a row.
-		err := q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE reign = $1 AND todo = 'start')`, int64(o.Reign)).Scan(&intact)
-		return intact, "", err
+		// A node that has stepped down waits for its twin before it changes a row. Once it is past the save, only one that lost
+		// nothing is as it was. A row with a pin is from a reign that the node led itself.
+		var stage string
+		var lost bool
+		err := q.QueryRow(ctx, `
+			SELECT coalesce((SELECT todo FROM tidemark.reigns WHERE reign = $1 AND pin IS NULL AND recopy IS NULL), ''),
+			       EXISTS (SELECT FROM tidemark.lost_writes WHERE reign = $1)`, int64(o.Reign)).Scan(&stage, &lost)
+		if lost {
+			return false, "it has begun to undo its commits", err
+		}
+		return stage == "save" || stage == "rewind" || stage == "start", "", err
 	}
 	last := role
 	last.Reign = o.Reign
@@ -38,6 +46,14 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 	}
 	why, err = lease.Lacks(ctx, q, o, incumbent)
 	return err == nil && why == "", why, err
+}
+
+// HoldsOwnCommits reports whether a node's tables may hold commits from its time as the primary, which it has neither undone nor
+// been allowed to give up. Whatever its books say of a sync point, such a node does not stand there.
+func HoldsOwnCommits(ctx context.Context, q database.Querier) (own bool, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.node n LEFT JOIN tidemark.reigns r USING (reign) WHERE n.side = 'primary' OR r.todo NOT IN ('start', 'recopy'))`).Scan(&own)
+	return own, err
 }
 
 // resume makes an intact node the primary again, in a reign whose course is Back. It keeps every commit, also those above the

@@ -84,6 +84,11 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role,
 	if err != nil || state.Side == fleet.Standby && state.Reign == role.Reign && at.stage == stageNone {
 		return err
 	}
+	// A failover is about to promote this node as it is, and may count on every commit that it has not undone yet.
+	if !role.Publishes() {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign), waiting: waiting}

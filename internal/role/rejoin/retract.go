@@ -15,14 +15,22 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// Retract prepares a node of the primary for a reign whose course is Again. If the node opened in the reign that could not
-// finish, it saves and undoes what it committed there, by the stages of a rejoin, and is then the standby that it was before.
-// If its log cannot take it back, refill is asked to bring it to the new reign's origin.
+// Retract takes a node of the primary back from what it has committed itself, before it opens a reign that starts from a sync point.
+//
+// If the course is Again and the node opened in the reign that could not finish, it saves and undoes those commits by the stages
+// of a rejoin, and is then the standby that it was before. If its log cannot take it back, or it is an old primary that never
+// rejoined, refill is asked to bring it to the new reign's origin. Commits that no report lists go only if role.Discard allows it.
 func Retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
-	if role.Course != fleet.Again {
+	if role.Course == fleet.Back {
 		return nil
 	}
-	return reign.Explain(ctx, env, role.Epoch, store.Opened, retract(ctx, env, conn, role, refill))
+	err := retract(ctx, env, conn, role, refill)
+	if problem.Has(err, Unreported) {
+		err = problem.New(Unreported, "%w", err).WithDetail("Its tables may be the only record of some writes. To open, it must be restored from the archive.").
+			WithHint(`Save what you need with pg_dump, then run "tidemark failover --to %s --point %d --accept-loss --discard-unreported".`,
+				role.Primary, role.Origin().Number)
+	}
+	return reign.Explain(ctx, env, role.Epoch, store.Opened, err)
 }
 
 func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
@@ -30,8 +38,15 @@ func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 	if err != nil || o.Reign >= role.Reign {
 		return err
 	}
-	// The operator has consented with the failover's --accept-loss.
-	f := &follower{Env: env, conn: conn, role: role, consent: store.Rejoin{Discard: true, Revision: 1}, refill: refill}
+	// The failover's --accept-loss is the consent to undo what can be listed.
+	f := &follower{Env: env, conn: conn, role: role, consent: store.Rejoin{Discard: role.Discard, Revision: 1}, refill: refill}
+	var opened bool
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE reign = $1 AND pin IS NOT NULL AND NOT resumed)`, int64(o.Reign)).Scan(&opened); err != nil {
+		return err
+	}
+	if role.Course != fleet.Again || !opened || o.Reign <= role.Base.Epoch {
+		return f.abandonRejoin(ctx, o)
+	}
 	if o.Side == fleet.Primary {
 		if _, err := f.silence(ctx, o); err != nil {
 			return err
@@ -57,6 +72,45 @@ func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 		return err
 	}
 	return f.runStages(ctx, base)
+}
+
+// abandonRejoin refills an old primary that is promoted before it has finished becoming the standby. Its twin is gone, so there is
+// nothing to prove a rewind against.
+func (f *follower) abandonRejoin(ctx context.Context, o lease.Observation) error {
+	own, err := reign.HoldsOwnCommits(ctx, f.conn)
+	if err != nil {
+		return err
+	}
+	if own && !f.consent.Discard {
+		return f.unreported("it has not rejoined since it was the primary")
+	}
+	ended := f.role.Reign - 1
+	if own {
+		if o.Side == fleet.Primary {
+			if _, err := f.silence(ctx, o); err != nil {
+				return err
+			}
+		}
+		statements := &pgx.Batch{}
+		statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(ended))
+		statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES ($1, $2, $3) ON CONFLICT (reign) DO UPDATE SET todo = $3`,
+			int64(ended), int64(f.role.Base.U), stageRecopy)
+		if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	const doomed = `tidemark.reigns.reign = (SELECT reign FROM tidemark.node) AND todo = 'recopy'`
+	var pending bool
+	if err := f.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE `+doomed+`)`).Scan(&pending); err != nil || !pending {
+		return err
+	}
+	if err := f.refill(ctx); err != nil {
+		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", f.Server.Name, f.role.Origin().Number).
+			WithDetail("It was to be copied again.")
+		return reign.Unfillable(lacking, err)
+	}
+	_, err = f.conn.Exec(ctx, `UPDATE tidemark.reigns SET todo = NULL WHERE `+doomed)
+	return err
 }
 
 // base is the state that a node must be brought to.

@@ -23,7 +23,14 @@ func (f *follower) stepDown(ctx context.Context) error {
 		return err
 	}
 	if o.Reign >= f.role.Reign {
-		return problem.New(problem.Superseded, "cannot follow reign %d: server %q is the %s of reign %d", f.role.Reign, f.Server.Name, o.Side, o.Reign)
+		return problem.New(database.StaleEtcd, "cannot follow reign %d: server %q is the %s of reign %d", f.role.Reign, f.Server.Name, o.Side, o.Reign).
+			WithHint(`If this lasts, etcd was rebuilt without this cluster, and does not know that it had been promoted. Run "tidemark rebuild".`)
+	}
+	// Such a rebuild may also have taken too old a sync point as the base.
+	if f.role.Course == fleet.Back {
+		if err := database.RequireCurrent(ctx, f.conn, f.role, f.role.Base); err != nil {
+			return err
+		}
 	}
 	var first progress
 	if o.Side == fleet.Primary {

@@ -1,0 +1,170 @@
+package handoff_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+const countNotes = "SELECT count(*) FROM public.notes"
+
+// withNotes starts a lab in which each node of east has published one row.
+func withNotes(t *testing.T, nodes int) operator {
+	o := start(t, rig.Options{Nodes: nodes, Shards: nodes, Tune: shortLease})
+	for node := range nodes {
+		o.awaitWrite("east", node, "CREATE TABLE public.notes AS SELECT 'published' AS note")
+	}
+	for node := range nodes {
+		pgtest.Eventually(t, "the standby has the table", func() bool {
+			return trial.Exec(t.Context(), o.Leaders("west")[node].AdminConninfo, countNotes) == nil
+		})
+	}
+	o.awaitPoint("east")
+	return o
+}
+
+// expectRejoin checks how many lost transactions a rejoin lists, and that it needs no copy.
+func (o operator) expectRejoin(primary, lost string) {
+	o.t.Helper()
+	if out := o.rejoinWithoutCopy(primary); !strings.Contains(strings.ReplaceAll(out, " ", ""), `"lost_transactions":`+lost) {
+		o.t.Fatalf("the rejoin should list %s transactions: %s", lost, out)
+	}
+}
+
+// loseEast fails over to west while each node of east has one row that has not crossed the link. Each node of west then takes one.
+func (o operator) loseEast() {
+	t := o.t
+	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))
+	for node := range o.Leaders("east") {
+		o.awaitWrite("east", node, "INSERT INTO public.notes VALUES ('east')")
+	}
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
+	o.insist("failover --yes --to west")
+	for node := range o.Leaders("west") {
+		o.awaitWrite("west", node, "INSERT INTO public.notes VALUES ('west')")
+	}
+}
+
+// swapRegions brings one region back, and loses the other.
+func (o operator) swapRegions(back, lost string) {
+	t := o.t
+	pgtest.Must(t, o.Start(t.Context(), back))
+	pgtest.Must(t, o.Kill(t.Context(), lost))
+	o.awaitQuorum()
+}
+
+func (o operator) awaitQuorum() {
+	pgtest.Eventually(o.t, "etcd has a quorum", func() bool {
+		_, err := o.store.Role(o.t.Context())
+		return err == nil
+	})
+}
+
+func TestThePrimaryIsLostJustAfterASwitchover(t *testing.T) {
+	o := withNotes(t, 1)
+	ctx := t.Context()
+	blocker := o.blockOpening("east", 0) // it keeps a node from stepping down too
+	o.insist("switchover --yes --to west")
+	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES ('west')")
+	pgtest.Must(t, o.Kill(ctx, "west", "agent:east"))
+	pgtest.Must(t, blocker.Close(ctx))
+	pgtest.Must(t, o.Start(ctx, "agent:east"))
+	o.awaitQuorum()
+
+	o.expectError("--accept-loss", "failover --yes --to east")
+	o.expect("east", int(o.role().Epoch)+1, "failover --yes --accept-loss --to east")
+	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east')")
+	pgtest.Must(t, o.Start(ctx, "west"))
+	o.expectRejoin("east", "1")
+	if rows := o.ask("west", 0, countNotes); rows != 2 {
+		t.Fatalf("west has %d rows", rows)
+	}
+}
+
+func TestThePrimaryIsLostBeforeTheOldOneHasRejoined(t *testing.T) {
+	o := withNotes(t, 1)
+	ctx := t.Context()
+	o.loseEast()
+	o.swapRegions("east", "west")
+	o.expectError("again without --to", "failover --yes --accept-loss")
+	// The operator tries a rejoin first. East steps down, and waits for its twin.
+	o.expectError("(unfinished)", "rejoin --yes --deadline 1s")
+	pgtest.Eventually(t, "east has stepped down", func() bool { return o.ask("east", 0, "SELECT count(*) FROM tidemark.reigns") == 1 })
+	o.expect("east", 3, "failover --yes --accept-loss --to east")
+	if rows := o.ask("east", 0, countNotes+" WHERE note = 'east'"); rows != 1 {
+		t.Fatal("east has not kept its own commit")
+	}
+
+	t.Log("the same again, the other way")
+	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east again')")
+	o.swapRegions("west", "east")
+	o.expect("west", 4, "failover --yes --accept-loss --to west")
+	pgtest.Must(t, o.Start(ctx, "east"))
+	out, err := o.Output(ctx, "rejoin", "--yes", "--json")
+	pgtest.Must(t, err)
+	if !strings.Contains(strings.ReplaceAll(string(out), " ", ""), `"lost_transactions":2`) {
+		t.Fatalf("the rejoin should list both commits of east: %s", out)
+	}
+	if rows := o.ask("east", 0, countNotes+" WHERE note IN ('published', 'west')"); rows != 2 || o.ask("east", 0, countNotes) != 2 {
+		t.Fatal("east is not equal to west")
+	}
+}
+
+func TestThePrimaryIsLostInTheMiddleOfARejoin(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	o.loseEast()
+	pgtest.Must(t, o.Start(ctx, "etcd:east", "coordinator:east", "east-n0", "server:east-n1"))
+	o.expectError("(unfinished)", "rejoin --yes --deadline 1s")
+	pgtest.Eventually(t, "n0 has undone its commit", func() bool { return o.ask("east", 0, "SELECT count(*) FROM tidemark.reigns WHERE todo IS NULL") == 1 })
+	pgtest.Eventually(t, "the archive has the base", func() bool {
+		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(o.role().Base.Number))
+		return err == nil
+	})
+	o.swapRegions("east", "west")
+
+	o.expectError("--discard-unreported", "failover --yes --accept-loss --to east")
+	o.expect("east", 3, "failover --yes --accept-loss --discard-unreported --to east")
+	for node := range 2 {
+		if rows := o.ask("east", node, countNotes); rows != 1 {
+			t.Fatalf("node %d has %d rows, and the sync point has one", node, rows)
+		}
+	}
+	pgtest.Must(t, o.Start(ctx, "west"))
+	o.expectRejoin("east", "2")
+}
+
+func TestAPrimaryThatIsForcedBackCanBeFollowed(t *testing.T) {
+	for name, command := range map[string]string{
+		"by a forced failover": "failover --yes --accept-loss --force --to east",
+		"by a rebuild":         "rebuild --yes --without west",
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := withNotes(t, 1)
+			ctx := t.Context()
+			o.loseEast()
+			pgtest.Must(t, o.Kill(ctx, "west", "witness"))
+			pgtest.Must(t, o.Start(ctx, "east"))
+			o.insist(command)
+			o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east again')")
+			pgtest.Must(t, o.Start(ctx, "west", "witness"))
+			pgtest.Eventually(t, "status leads to a rejoin", func() bool {
+				screen, _ := o.Tidemark(ctx, "status").Output() // it exits with a failure, since the deployment is not healthy
+				if strings.Contains(string(screen), `"tidemark rebuild"`) {
+					_, _ = o.Output(ctx, "rebuild", "--yes")
+					return false
+				}
+				_, err := o.Output(ctx, "rejoin", "--yes", "--deadline", "10s")
+				return err == nil
+			})
+			o.expectRejoin("east", "1")
+			if rows := o.ask("west", 0, countNotes+" WHERE note <> 'west'"); rows != 3 {
+				t.Fatalf("west has %d of east's rows", rows)
+			}
+		})
+	}
+}

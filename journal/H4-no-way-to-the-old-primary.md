@@ -1,0 +1,20 @@
+# H4: if the new primary was lost before the old one followed it, no command promoted the old one
+
+2027-01-05
+
+**How it showed.** Just after a switchover (H4), or after a failover and before its rejoin (H5), the new primary's region was lost. The old primary
+was whole, and every failover to it was refused, because it "holds no sync point". A failover without `--to` exited 0 with nothing writable.
+
+**The cause.** The way back to an old primary was offered only while some node of the new one had not opened. A failover without `--to` was taken
+for a repeat without a look at the primary.
+
+**The fix.** The way back is open for as long as the old primary has not followed, unless every node of the new one is alive. A node that has stepped
+down for a rejoin, and is still waiting for its twin, counts as intact. A node stops its rejoin when the epoch is revoked, and one that has undone a
+commit never opens beside others that keep theirs. If the rejoin had got that far, all nodes start from the last sync point instead, by the archive
+where need be. That destroys commits which no report lists, so it needs the new flag `--discard-unreported`. Starting a stuck failover again used to
+assume that consent (M6), and now needs the flag too if a node's log falls short. Without `--to`, the command is a repeat only if the primary is alive.
+
+**The tests.** `TestThePrimaryIsLostJustAfterASwitchover`, `TestThePrimaryIsLostBeforeTheOldOneHasRejoined`, which goes back twice, and
+`TestThePrimaryIsLostInTheMiddleOfARejoin`.
+
+**The cost.** One more field, `discard`, in the records of the role and of a handoff. A repeated failover without `--to` watches the leases for about a second.
