@@ -72,7 +72,8 @@ If a node cannot open after all, there are two ways out. --to with the old prima
 --to with the new primary, and --point, starts again from an earlier point. If the new primary is lost before the old one has
 followed it, --to with the old primary returns there too.
 
-It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage.`,
+It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage. If damage is found
+while the standby catches up, the failover waits until you run it again with that flag.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
@@ -158,7 +159,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			return err
 		}
 		var damaged []string
-		if !plan.Begun && !plan.Needless && plan.Course == fleet.Across {
+		if (!plan.Begun || plan.Target.Number != 0) && !plan.Needless && plan.Course == fleet.Across {
 			if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
 				return err
 			}
@@ -232,7 +233,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				}
 				left = max(left-time.Since(since), *deadline/2)
 			}
-			if !plan.Begun && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
+			if (!plan.Begun || plan.Target.Number != 0) && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
 				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
 					return err
 				}
@@ -252,6 +253,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if err := planner.GiveWord(cmd.Context(), wish, clock); err != nil {
 			return err
 		}
+		machine.Request.AcceptDamage = acceptDamage
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time

@@ -53,6 +53,8 @@ type Handoff struct {
 	Fork uint64 `json:"fork,omitempty"`
 	// Damaged are the tables that were in quarantine, and that the operator of a failover accepted.
 	Damaged []string `json:"damaged,omitempty"`
+	// AcceptDamage is that operator's consent, which also covers damage that comes to light while the standby catches up.
+	AcceptDamage bool `json:"accept_damage,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

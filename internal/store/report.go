@@ -45,6 +45,9 @@ type Report struct {
 	// set, the change that fails lies in the interval which that line ends. Otherwise it may lie in an earlier one.
 	FailsAt         fleet.Timestamp `json:"fails_at,omitempty"`
 	FailsFirstThere bool            `json:"fails_first_there,omitempty"`
+	// Differs, with Holding, names a table in which the node could not apply up to DiffersAt, because its rows are not the primary's.
+	Differs   string          `json:"differs,omitempty"`
+	DiffersAt fleet.Timestamp `json:"differs_at,omitempty"`
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
 	Recopy string `json:"recopy,omitempty"`
 	// Incomplete, with Following, says that the node may have lost writes which its report lacks.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -50,6 +51,9 @@ func (d *diagnosis) catchUpHoldups() []Holdup {
 		Shards: []string{}, Stage: StageApply, Code: "catching_up",
 		Cause: fmt.Sprintf("nothing takes writes until %s has applied what it has received", d.Role.Standby),
 		Hint:  "The failover then ends by itself. " + follow,
+	}
+	if slices.ContainsFunc(d.pairs, func(p pair) bool { return p.progress().GetFailure().GetCode() == string(problem.Diverged) }) {
+		first.Hint = "The failover waits for --accept-damage if a table is damaged. " + follow
 	}
 	holdups := []Holdup{first}
 	if d.report.Coordinator == "" {

@@ -92,11 +92,15 @@ func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spoo
 type failure struct {
 	line  fleet.Timestamp // no batch can reach it
 	first bool            // the change that fails lies in the interval that it ends
+	table string          // the one whose rows are not what the primary had, if that is the cause
 }
 
 func locateFailure(err error, target fleet.Timestamp, grid fleet.Grid) failure {
 	if statement, ok := errors.AsType[*apply.FailedStatement](err); ok && statement.Committed != 0 {
-		return failure{grid.Ceil(statement.Committed), true}
+		return failure{line: grid.Ceil(statement.Committed), first: true}
+	}
+	if met, ok := errors.AsType[*apply.Divergence](err); ok && met.Table != "" {
+		return failure{line: target, table: met.Shard + "." + met.Table}
 	}
 	return failure{line: target}
 }

@@ -116,9 +116,16 @@ func (r *Receiver) reportHolding(ctx context.Context, role fleet.Role) error {
 		failed := r.monitor.lastFailure()
 		report.FailsAt = failed.line
 		report.FailsFirstThere = failed.first
+		// Sealing a batch below the one that failed does not make the table right, so this outlives the failure.
+		report.Differs = told.Differs
+		report.DiffersAt = told.DiffersAt
+		if failed.table != "" {
+			report.Differs = failed.table
+			report.DiffersAt = failed.line
+		}
 		sameCopy := (report.Earliest == endOfTime) == (told.Earliest == endOfTime)
 		if report.Server == told.Server && report.Reach == told.Reach && (report.Stuck == "") == (told.Stuck == "") && sameCopy &&
-			report.FailsAt == told.FailsAt {
+			report.FailsAt == told.FailsAt && report.DiffersAt == told.DiffersAt {
 			return nil
 		}
 		told = report

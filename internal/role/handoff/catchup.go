@@ -140,6 +140,9 @@ func accept(s situation, m *store.Move) {
 func closeLedger(s situation, m *store.Move) {
 	m.Role.CatchingUp = false
 	m.Role.Aim = fleet.Aim{}
+	if damaged := s.damaged(); len(damaged) > 0 {
+		m.Handoff.Damaged = damaged
+	}
 	m.Handoff.Secured = max(s.Secured.Through, s.Head.U)
 }
 

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -41,7 +42,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 				v.hear(now)
 			}
 		}
-		d := m.Step(time.Now(), v)
+		d := m.decide(ctx, s, &v)
 		progress(v, d.WaitingFor)
 		if v.Handoff.Over() {
 			return v, nil
@@ -62,7 +63,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 				return v, err
 			}
 			progress(v, "a quorum of etcd")
-		} else if err := m.fallingShort(time.Now(), v, d.WaitingFor); err != nil {
+		} else if err := cmp.Or(m.heldByDamage(v, d.WaitingFor), m.fallingShort(time.Now(), v, d.WaitingFor)); err != nil {
 			return v, err
 		}
 		select {

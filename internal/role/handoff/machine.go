@@ -27,6 +27,8 @@ type View struct {
 	Drains  Drains        // of that epoch, as the servers themselves tell it
 	Opened  store.Reports // in the next
 	Holding store.Reports // of the standby's nodes, after a failover's first fence
+	// Quarantined is read only when a failover's second fence is about to close.
+	Quarantined []store.DamagedTable
 }
 
 // Request is what an operator asked for. A process that only finishes the handoffs of others has none.
@@ -45,6 +47,8 @@ type Request struct {
 	Basis Basis
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.
 	AcceptLoss bool
+	// AcceptDamage lets a failover promote tables that are known to be wrong.
+	AcceptDamage bool
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -63,6 +67,8 @@ type Machine struct {
 	// progress is the newer of the revisions of the ledger's head and the role record, and sawProgress is when that last changed.
 	progress    int64
 	sawProgress time.Time
+	// sawQuarantine is when View.Quarantined was read.
+	sawQuarantine time.Time
 }
 
 // situation is what guards and effects look at.
@@ -91,7 +97,8 @@ var moves = []move{
 	{"revoke", steps{fleet.Unbegun, fleet.Announced, fleet.Sealing}, fleet.CatchingUp, requested(fleet.Failover), revoke},
 	{"leave out", steps{fleet.CatchingUp}, fleet.CatchingUp, heldByLatecomers, leaveOut},
 	{"narrow", steps{fleet.CatchingUp}, fleet.CatchingUp, canGetNearer, narrow},
-	{"close", steps{fleet.CatchingUp}, fleet.Closed, keptAll, closeLedger},
+	{"accept damage", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingDamage, acceptDamage},
+	{"close", steps{fleet.CatchingUp}, fleet.Closed, mayClose, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
 	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
@@ -246,6 +253,7 @@ func revoke(s situation, m *store.Move) {
 	begin(s, m, fleet.Revoked)
 	m.Role.CatchingUp = true
 	m.Handoff.Damaged = s.Request.Damaged
+	m.Handoff.AcceptDamage = s.Request.AcceptDamage
 	m.Handoff.Deadline, m.Handoff.AcceptLoss = s.Request.Deadline, s.Request.AcceptLoss
 }
 

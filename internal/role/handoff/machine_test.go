@@ -15,7 +15,7 @@ import (
 
 // Each file in testdata tells one story. Run with -rewrite to record a new one.
 //
-//	step by=NAME [ask=KIND] [accept-loss] [stale]
+//	step by=NAME [ask=KIND] [accept-loss] [accept-damage] [stale]
 //	                                  a process looks, and makes at most one move; "stale" keeps its last view
 //	publish u=N [late=DURATION]       a sync point, whose D is that far beyond U
 //	sealed node=A clock=N [forged]    a report, which the node's server confirms unless it is forged
@@ -24,7 +24,7 @@ import (
 //	secured u=N                       the watermark
 //	rebuilt u=N                       etcd was rebuilt, with a lost watermark of at most this
 //	add node=A                        a new member
-//	holding node=A u=N [stuck] [copying] [fails=N [first]]
+//	holding node=A u=N [stuck] [copying] [differs] [fails=N [first]]
 //	                                  a standby node's report to a failover
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
@@ -77,6 +77,10 @@ func TestTranscripts(t *testing.T) {
 					etcd.Role.LostWatermark = fleet.Timestamp(number)
 				case "holding":
 					report := store.Report{Reach: fleet.Timestamp(number)}
+					if event.HasArg("differs") {
+						report.Differs = "s.t"
+						report.DiffersAt = report.Reach
+					}
 					if event.HasArg("copying") {
 						report.Earliest = math.MaxInt64
 					}
@@ -92,6 +96,7 @@ func TestTranscripts(t *testing.T) {
 					if event.ScanArgs(t, "by", &name); machines[name] == nil {
 						event.MaybeScanArgs(t, "ask", &kind)
 						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, AcceptLoss: event.HasArg("accept-loss")}}
+						machines[name].Request.AcceptDamage = event.HasArg("accept-damage")
 					}
 					if !event.HasArg("stale") {
 						etcd.Secured.Under = etcd.Role.Revision

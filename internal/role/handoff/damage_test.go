@@ -1,0 +1,46 @@
+package handoff_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func TestDamageThatAFailoverMeetsNeedsConsent(t *testing.T) {
+	o := withNotes(t, 1)
+	ctx := t.Context()
+	pgtest.Must(t, o.Kill(ctx, "coordinator:west"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "UPDATE public.notes SET note = 'damaged'"))
+	o.awaitWrite("east", 0, "UPDATE public.notes SET note = 'changed'")
+	clock := o.ask("east", 0, "SELECT tidemark.clock()")
+	pgtest.Eventually(t, "the update has crossed the link", func() bool {
+		out, _ := o.Output(ctx, "failover", "--dry-run", "--json")
+		var plan struct {
+			Forecast struct {
+				Reach int64 `json:"reach,string"`
+			}
+		}
+		return json.Unmarshal(out, &plan) == nil && plan.Forecast.Reach > clock
+	})
+	pgtest.Must(t, o.Kill(ctx, "server:east"))
+	// Nothing is applied without a coordinator, so the damage is met only after the first fence.
+	pgtest.Eventually(t, "the failover has begun", func() bool {
+		_, _ = o.Output(ctx, "failover", "--yes", "--to", "west", "--deadline", "1s")
+		return o.role().CatchingUp
+	})
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	pgtest.Eventually(t, "the table is in quarantine", func() bool {
+		tables, _ := o.store.Quarantine(ctx, o.role())
+		return len(tables) > 0
+	})
+
+	o.expectError("--accept-damage", "failover --yes --to west --accept-loss")
+	o.expect("west", 2, "failover --yes --to west --accept-loss --accept-damage")
+	out, err := o.Output(ctx, "handoffs")
+	if err != nil || !strings.Contains(string(out), "public.notes on node n0 was promoted") {
+		t.Fatalf("the record does not name the table: %v %s", err, out)
+	}
+}
