@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -115,9 +116,19 @@ func (d *diagnosis) doneThrough(name string) (point uint64) {
 
 func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() > LateAfter(d.Role) }
 
+// halfRemoved reports whether "tidemark remove" has emptied the role record, and has not erased it.
+func (d *diagnosis) halfRemoved() bool { return d.Role.Epoch != 0 && len(d.Role.Nodes) == 0 }
+
 // findHoldups looks for one cause that is common to all nodes first, because it makes every node look stuck.
 func (d *diagnosis) findHoldups() {
 	r := d.report
+	if d.halfRemoved() {
+		r.HoldingBack = append(r.HoldingBack, Holdup{
+			Server: "etcd", Shards: []string{}, Stage: StagePublish, Code: "half_removed", Cause: "a removal has begun, and has not finished",
+			Hint: `Run "tidemark remove" again. Nodes that it has not released refuse writes until then.`,
+		})
+		return
+	}
 	if r.HoldingBack = append(r.HoldingBack, d.stuckNodes()...); len(r.HoldingBack) > 0 {
 		return
 	}
@@ -256,7 +267,9 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Uninitialised, `run "tidemark init", or, if this deployment was running and etcd has lost its data, "tidemark rebuild"`
 	case d.Role.Epoch == 0:
 		return Uninitialised, `run "tidemark init"`
-	case first.Code == string(reign.NotAtBase):
+	case d.halfRemoved():
+		return Fenced, `the deployment is half removed; run "tidemark remove" again`
+	case first.Code == string(reign.NotAtBase) || first.Code == string(rejoin.Unreported) && first.Stage == StageMark:
 		return Stuck, fmt.Sprintf("%s of %s cannot open, and takes no writes", d.culprits(), d.Role.Primary)
 	case first.Code == codePrimaryUnknown:
 		return Unknown, fmt.Sprintf("this etcd cannot tell whether %s takes writes", d.Role.Primary)

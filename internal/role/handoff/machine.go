@@ -114,7 +114,7 @@ type Decision struct {
 	Name       string
 	Move       store.Move
 	WaitingFor string
-	// Outdated says that the request can no longer be made, because its Basis does not hold.
+	// Outdated says that the request can no longer be made, because its Basis does not hold, or a removal has left no members.
 	Outdated bool
 }
 
@@ -144,7 +144,7 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 			d.WaitingFor += waitingFor
 			continue
 		}
-		if row.name == "choose" && !m.Request.holds(v) {
+		if row.name == "choose" && !m.Request.holds(v) || step == fleet.Unbegun && len(v.Role.Nodes) == 0 {
 			return Decision{Outdated: true}
 		}
 		next := store.Move{Handoff: v.Handoff, Role: v.Role}

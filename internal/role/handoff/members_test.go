@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -73,4 +74,23 @@ func TestARetiredNodeGetsItsLastMarkersThoughAnotherHasCome(t *testing.T) {
 	if got := o.ask("west", 1, newest); got != int64(last.Number) {
 		t.Fatalf("n1 has the markers up to %d, and was in those up to %d", got, last.Number)
 	}
+}
+
+func TestARemovalThatWasInterruptedIsFinishedAndNotFailedOver(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease})
+	ctx := t.Context()
+	o.awaitPoint("east")
+	emptied := o.role()
+	emptied.Nodes = nil // this is the removal's first step
+	_, err := o.store.SwapRole(ctx, emptied)
+	pgtest.Must(t, err)
+
+	o.expectError("half removed", "failover --yes --accept-loss --to west")
+	o.expectError("half removed", "switchover --yes --to west")
+	pgtest.Eventually(t, "status advises the removal", func() bool {
+		screen, _ := o.Tidemark(ctx, "status").Output() // it exits with a failure, since the deployment is not healthy
+		return strings.Contains(string(screen), `"tidemark remove"`) && !strings.Contains(string(screen), "failover --to")
+	})
+	o.insist("remove --yes")
+	o.awaitWrite("east", 0, "CREATE TABLE public.free ()")
 }

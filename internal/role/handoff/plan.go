@@ -86,6 +86,9 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 	if plan.Role, err = p.Store.Role(ctx); err != nil {
 		return plan, last, err
 	}
+	if len(plan.Role.Nodes) == 0 {
+		return plan, last, halfRemoved()
+	}
 	// etcd is read after the servers, so it is behind them only if it has gone back.
 	known := database.NewestPins(ctx, p.Config.Cluster(plan.Role.Standby).Servers())
 	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
@@ -106,6 +109,12 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 		plan.Epoch, plan.Begun = role.Reign-1, true
 	}
 	return plan, last, err
+}
+
+// halfRemoved refuses a handoff in a deployment with no members. It would promote nothing, and leave the removal unable to finish.
+func halfRemoved() error {
+	return problem.New(problem.Refused, "cannot hand over: the deployment is half removed").WithDetail("Nothing was changed.").
+		WithHint(`Run "tidemark remove" again. That gives the primary its writes back.`)
 }
 
 // RequireWhole refuses to promote a standby that is known to hold wrong rows. A failover may be the lesser evil, so it goes
