@@ -40,10 +40,12 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 				if err := database.CheckReserve(ctx, conn, cfg.Agent, server); err != nil {
 					return err
 				}
-				if role.Revision == 0 {
-					if err := startOver(ctx, conn, cfg, server, role); err != nil {
-						return err
-					}
+				prepare := startOver
+				if role.Revision != 0 {
+					prepare = followHandoff
+				}
+				if err := prepare(ctx, conn, cfg, server, role); err != nil {
+					return err
 				}
 				return Server(ctx, conn, cfg, server, role)
 			})
@@ -164,6 +166,27 @@ func startOver(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 		}
 		return seed.Request(ctx, tx, role.Reign)
 	})
+}
+
+// followHandoff prepares a server that an earlier run enrolled, and that a handoff overtook before its node became a member. No agent
+// has moved it into the present reign, and none would: a handoff takes a node from a sync point, and this one has never been in any.
+func followHandoff(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
+	if err := database.CheckIdentity(ctx, conn, cfg.Deployment, server); err != nil {
+		return nil // Server enrols it, or refuses it
+	}
+	state, err := database.ReadState(ctx, conn)
+	if err != nil || state.Reign >= role.Reign {
+		return err
+	}
+	side := role.SideOf(server.Cluster)
+	if side != state.Side {
+		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
+			return problem.New(problem.Refused, "cannot add %q as a %s: it was enrolled as a %s before the last handoff: %w", server.Name, side, state.Side, err).
+				WithHint(`Switch back, and run "tidemark init" again. Or move its tables to the new primary's server, and drop them here.`)
+		}
+	}
+	_, err = conn.Exec(ctx, `SELECT tidemark.take_side($1, $2)`, side, int64(role.Reign))
+	return err
 }
 
 // requireCurrentEtcd refuses to act on the word of an etcd that has gone back.

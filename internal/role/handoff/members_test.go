@@ -3,12 +3,16 @@ package handoff_test
 import (
 	"context"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/enrol"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -93,4 +97,33 @@ func TestARemovalThatWasInterruptedIsFinishedAndNotFailedOver(t *testing.T) {
 	})
 	o.insist("remove --yes")
 	o.awaitWrite("east", 0, "CREATE TABLE public.free ()")
+}
+
+func TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1})
+	ctx := t.Context()
+	o.awaitPoint("east")
+	// Without its operator's key the lab starts the new node's servers and agents, and cannot run init.
+	aside := t.TempDir()
+	keys, err := filepath.Glob(filepath.Join(o.Dir, "tls", "operator*"))
+	pgtest.Must(t, err)
+	pgtest.Must(t, exec.Command("mv", append(keys, aside)...).Run())
+	if _, err := o.AddNode(ctx); err == nil {
+		t.Fatal("the node was added")
+	}
+	pgtest.Must(t, exec.Command("cp", "-a", aside+"/.", filepath.Join(o.Dir, "tls")).Run())
+
+	// This is how far the first run had come.
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(t, err)
+	for _, cluster := range cfg.Clusters {
+		conn, server, err := database.ConnectLeader(ctx, cluster.Node("n1"), "init")
+		pgtest.Must(t, err)
+		pgtest.Must(t, enrol.Server(ctx, conn, cfg, server, o.role()))
+		database.Close(conn)
+	}
+	o.insist("switchover --yes --to west")
+	o.insist("init")
+	o.awaitWrite("west", 1, "CREATE TABLE public.added ()")
+	pgtest.Eventually(t, "a sync point covers both nodes", func() bool { return o.head().Nodes == 2 })
 }
