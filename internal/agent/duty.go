@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -131,6 +132,14 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			return err
 		}
 		defer d.endBlockers(ctx)()
+		// A node that goes on with its own commits may have prepared transactions, whose locks would hold up its opening.
+		if d.role.Course == fleet.Back && state.Side == fleet.Primary {
+			resolving, stop := context.WithCancel(ctx)
+			var running sync.WaitGroup
+			running.Go(func() { _ = d.resolve(resolving) }) // it ends only with its context
+			defer running.Wait()
+			defer stop()
+		}
 		refill := func(ctx context.Context) error { return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log) }
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
@@ -229,18 +238,7 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 		if d.role.Phase == fleet.Revoked {
 			return nil // no home has a lease to answer with
 		}
-		return resolver.Run(ctx, resolver.Env{
-			Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
-			Draining: d.role.Phase == fleet.Draining, Members: d.role.Nodes,
-			CurrentMembers: func(ctx context.Context) ([]fleet.NodeName, error) {
-				role, err := d.store.Role(ctx)
-				return role.Nodes, err
-			},
-			Published: func(ctx context.Context) (fleet.Timestamp, error) {
-				head, err := d.store.Head(ctx)
-				return head.U, err
-			},
-		})
+		return d.resolve(ctx)
 	})
 	if !d.config.Agent.KeepIdleTransactions {
 		group.Go(func() error {
@@ -251,6 +249,22 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	d.finish(ctx, group, "the handoff", reign.Acknowledge)
 	d.finish(ctx, group, "logging changes to roles", reign.LogRoleChanges)
 	d.finish(ctx, group, "refreshing materialized views", reign.RefreshViews)
+}
+
+// resolve finishes the node's abandoned prepared transactions, until ctx ends.
+func (d duty) resolve(ctx context.Context) error {
+	return resolver.Run(ctx, resolver.Env{
+		Server: d.server, Cluster: d.config.Cluster(d.server.Cluster), Log: d.log,
+		Draining: d.role.Phase == fleet.Draining, Members: d.role.Nodes,
+		CurrentMembers: func(ctx context.Context) ([]fleet.NodeName, error) {
+			role, err := d.store.Role(ctx)
+			return role.Nodes, err
+		},
+		Published: func(ctx context.Context) (fleet.Timestamp, error) {
+			head, err := d.store.Head(ctx)
+			return head.U, err
+		},
+	})
 }
 
 // feedTwin waits for the first lease, which arms the fence. So no sync point exists, and no failover is possible, while

@@ -168,3 +168,26 @@ func TestAPrimaryThatIsForcedBackCanBeFollowed(t *testing.T) {
 		})
 	}
 }
+
+// n0 and n1 each wait for the other to decide a migration that has locked a sequence. The home of n2's is n3, which opens at once.
+func TestPreparedMigrationsDoNotBlockTheWayBack(t *testing.T) {
+	o := withNotes(t, 4)
+	ctx := t.Context()
+	for node := range 3 {
+		o.awaitWrite("east", node, "CREATE SEQUENCE public.ids AS int")
+	}
+	o.awaitPoint("east")
+	// With no agents nothing is resolved, and the coordinators renew the leases.
+	pgtest.Must(t, o.Kill(ctx, "agent:east"))
+	for node, home := range []string{"n1", "n0", "n3"} {
+		o.awaitWrite("east", node, "BEGIN; ALTER SEQUENCE public.ids AS bigint; PREPARE TRANSACTION 'tidemark:"+home+":migration'")
+	}
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.insist("failover --yes --to west")
+	o.swapRegions("east", "west")
+	o.expect("east", 3, "failover --yes --accept-loss --to east")
+	for node := range 3 {
+		o.awaitWrite("east", node, "SELECT nextval('public.ids')")
+	}
+	pgtest.Eventually(t, "n2 has resolved its migration", func() bool { return o.ask("east", 2, "SELECT count(*) FROM pg_prepared_xacts") == 0 })
+}

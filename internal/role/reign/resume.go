@@ -2,6 +2,7 @@ package reign
 
 import (
 	"context"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -60,7 +61,14 @@ func HoldsOwnCommits(ctx context.Context, q database.Querier) (own bool, err err
 // base. Its twin reads its log on from where it had come to before the handoff, so the slot is left just as it is: if that is
 // lost, the twin must find a gap, and not a new slot.
 func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role) error {
-	if err := resumeSequences(ctx, conn, term, role.Reign, gapSince(env, role, role.Origin())); err != nil {
+	locked, err := awaitPreparedSequences(ctx, conn, resolvedWithinLeases*role.Lease)
+	if err != nil {
+		return err
+	}
+	if len(locked) > 0 {
+		env.Log.Warn("some sequences go on without a gap, because prepared transactions that cannot be resolved yet have altered them", "sequences", len(locked))
+	}
+	if err := resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2, Except: locked}); err != nil {
 		return err
 	}
 	statements := term.Statements()
@@ -78,8 +86,28 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	return nil
 }
 
+// resolvedWithinLeases is how long a resuming node waits for the homes of its prepared transactions to open, in leases.
+const resolvedWithinLeases = 2
+
+// awaitPreparedSequences waits until no prepared transaction holds a lock that setval would wait for, and gives the ids of the
+// sequences that are still locked when patience ends. Only a home that has opened can resolve such a transaction, and that home
+// may be waiting for this node in the same way. A sequence that is left as it is goes on from its own last value, so it repeats none
+// that is in the data.
+func awaitPreparedSequences(ctx context.Context, conn *pgx.Conn, patience time.Duration) (locked []int64, err error) {
+	giveUp := time.Now().Add(patience)
+	err = Await(ctx, func() (bool, error) {
+		err := conn.QueryRow(ctx, `
+			SELECT ARRAY(
+				SELECT t.id FROM pg_locks l JOIN tidemark.tables t ON t.relid = l.relation AND t.kind = 'sequence'
+				WHERE l.pid IS NULL AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+				  AND l.mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))`).Scan(&locked)
+		return len(locked) == 0 || time.Now().After(giveUp), err
+	})
+	return locked, err
+}
+
 // resumeSequences skips two gaps. A twin that opened in between has skipped the first, and has given out values from the second.
-func resumeSequences(ctx context.Context, conn *pgx.Conn, term history.Term, reign fleet.Epoch, gap int64) error {
+func resumeSequences(ctx context.Context, conn *pgx.Conn, term history.Term, reign fleet.Epoch, move history.Move) error {
 	statements := term.Statements()
 	statements.Queue(`DELETE FROM tidemark.resumed_positions WHERE reign <> $1`, int64(reign))
 	statements.Queue(`
@@ -95,5 +123,5 @@ func resumeSequences(ctx context.Context, conn *pgx.Conn, term history.Term, rei
 	}
 	own := history.NewContents()
 	own.SeeSample(&sample, 0)
-	return own.MoveSequences(ctx, conn, term, history.Move{Gap: gap, Gaps: 2})
+	return own.MoveSequences(ctx, conn, term, move)
 }

@@ -114,7 +114,7 @@ func TestTheWayBackSkipsWhatTheOtherSideGaveOutAndAttemptsDoNotAddUp(t *testing.
 	n.run(`CREATE SEQUENCE s MAXVALUE 1650; SELECT tidemark.track('s'), setval('s', 50)`)
 	// The other side went on at 151, and a sixteenth of what is left is 100 values.
 	for range 3 {
-		pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, 1<<40))
+		pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, history.Move{Gap: 1 << 40, Gaps: 2}))
 	}
 	if next := n.ask(`SELECT nextval('s')`); next != 251 {
 		t.Errorf("the next value is %d, not 251", next)
@@ -129,7 +129,7 @@ func TestMoreSequencesThanTheTableOfLocksHoldsAreSet(t *testing.T) {
 			EXECUTE 'CREATE SEQUENCE s' || i; PERFORM tidemark.track(('s' || i)::regclass); END LOOP; END $$`, first, first+atOnce-1))
 	}
 	pgtest.Must(t, history.NewContents().MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: 9, Gaps: 1}))
-	pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, 5))
+	pgtest.Must(t, resumeSequences(t.Context(), n.conn, n.term, 3, history.Move{Gap: 5, Gaps: 2}))
 	if moved := n.ask(`SELECT count(*) FROM tidemark.sequence_values() WHERE value = 20`); moved != count {
 		t.Errorf("%d of %d sequences were moved", moved, count)
 	}
