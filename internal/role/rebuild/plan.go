@@ -195,6 +195,12 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 	for _, m := range all {
 		byHash[m.Hash()] = m
 	}
+	// What a coordinator remembers is not always published. But a marker names the hash of the one before it, and so vouches for it.
+	for _, c := range e.coordinators {
+		for _, m := range slices.Concat(c.overheard, c.proposed) {
+			byHash[m.Hash()] = m
+		}
+	}
 	var chain []fleet.Marker
 	m := slices.MaxFunc(all, func(a, b fleet.Marker) int { return cmp.Compare(a.Number, b.Number) })
 	for {

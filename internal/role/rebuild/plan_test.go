@@ -269,3 +269,21 @@ func TestAnOperatorDecidesBetweenRecordsThatHaveParted(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastPointsBeforeAHandoffAreTakenFromTheCoordinators(t *testing.T) {
+	e := lost()
+	all := e.servers[2].markers
+	for i := range e.servers {
+		r := &e.servers[i]
+		r.role.Epoch, r.role.Reign = 2, 2
+		r.role.Primary, r.role.Standby = "west", "east"
+		r.role.Base = all[9]
+		r.markers = r.markers[:min(len(r.markers), 7)] // their sessions ended before they had stored the rest
+	}
+	stray := all[7].Next(1, line(20), 2, fleet.Digest{1}, line(21).Time())
+	e.coordinators = []recollection{{cluster: "west", overheard: all[8:9], proposed: []fleet.Marker{all[7], stray}}}
+	chain := e.contents(mustPlan(t, e).Role).Markers
+	if len(chain) != len(all) || chain[8].Hash() != all[8].Hash() {
+		t.Fatalf("the ledger has %d of the %d sync points", len(chain), len(all))
+	}
+}

@@ -7,6 +7,7 @@ package reign
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -139,6 +140,9 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	if err := raiseXids(ctx, env, conn, role, contents); err != nil {
 		return err
 	}
+	if err := storeLastMarkers(ctx, env, conn, base); err != nil {
+		return err
+	}
 	if _, err := database.EnsureSlot(ctx, conn); err != nil {
 		return err
 	}
@@ -160,6 +164,25 @@ func open(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, a
 	}
 	env.Log.Info("became the primary", "reign", role.Reign, "point", base.Number, "took", time.Since(started))
 	return nil
+}
+
+// lastMarkers is far more than a node can have applied and not stored.
+const lastMarkers = 1000
+
+// storeLastMarkers gives a node the sync points that were published as its last session ended. No standby will store them before the
+// old primary follows, so until then etcd would have their only copy.
+func storeLastMarkers(ctx context.Context, env lease.Env, conn *pgx.Conn, base fleet.Marker) error {
+	stored, err := history.LastMarker(ctx, conn)
+	if err != nil || stored == 0 || stored >= base.Number {
+		return err
+	}
+	missed := []fleet.Marker{base}
+	if base.Predecessor() != stored {
+		if missed, err = env.Store.Markers(ctx, stored+1, lastMarkers); err != nil {
+			return err
+		}
+	}
+	return history.SaveMarkers(ctx, conn, slices.DeleteFunc(missed, func(m fleet.Marker) bool { return m.Number > base.Number }))
 }
 
 // moveSequences sets the sequences of a node that holds these contents, which are those of the reign's base.
