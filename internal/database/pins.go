@@ -89,9 +89,22 @@ func RequireCurrent(ctx context.Context, q Querier, role fleet.Role, head fleet.
 // pinsTimeout is what a server that hangs may cost a handoff.
 const pinsTimeout = 1500 * time.Millisecond
 
-// NewestPins gives the latest role record and sync point that any of these servers knows. It passes over those that do not
-// answer in time. Commands check etcd against the result before they act on what etcd says.
+// NewestPins gives the latest role record and sync point that any of these servers knows. Commands check etcd against the result
+// before they act on what etcd says.
 func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
+	for _, pins := range PinsOf(ctx, servers) {
+		newest.Point = max(newest.Point, pins.Point)
+		newest.Led = fleet.Led{Reign: max(newest.Led.Reign, pins.Led.Reign), IdentityAt: max(newest.Led.IdentityAt, pins.Led.IdentityAt)}
+		if pins.Role.Compare(newest.Role) > 0 {
+			newest.Role = pins.Role
+		}
+	}
+	return newest
+}
+
+// PinsOf asks servers what they remember. It passes over those that do not answer in time.
+func PinsOf(ctx context.Context, servers []config.Server) map[fleet.ServerName]Pins {
+	known := map[fleet.ServerName]Pins{}
 	ctx, cancel := context.WithTimeout(ctx, pinsTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -106,13 +119,9 @@ func NewestPins(ctx context.Context, servers []config.Server) (newest Pins) {
 			pins, _ := ReadPins(ctx, conn) // a server that is not enrolled knows nothing
 			mu.Lock()
 			defer mu.Unlock()
-			newest.Point = max(newest.Point, pins.Point)
-			newest.Led = fleet.Led{Reign: max(newest.Led.Reign, pins.Led.Reign), IdentityAt: max(newest.Led.IdentityAt, pins.Led.IdentityAt)}
-			if pins.Role.Compare(newest.Role) > 0 {
-				newest.Role = pins.Role
-			}
+			known[server.Name] = pins
 		})
 	}
 	all.Wait()
-	return newest
+	return known
 }

@@ -63,6 +63,18 @@ func (w Wish) repeats(h fleet.Handoff) bool {
 
 // Failover plans one, or refuses. It needs nothing from the primary's region.
 func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
+	plan, err := p.planFailover(ctx, wish)
+	if err != nil || plan.dissent == nil {
+		return plan, err
+	}
+	if !wish.AcceptLoss {
+		return plan, plan.dissent.refusal()
+	}
+	plan.Losses = append(plan.Losses, plan.dissent.loss())
+	return plan, nil
+}
+
+func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	plan, _, err := p.look(ctx, wish.To)
 	if problem.Has(err, problem.Unreachable) {
 		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).

@@ -127,3 +127,16 @@ func TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded(t *testing.T) {
 	o.awaitWrite("west", 1, "CREATE TABLE public.added ()")
 	pgtest.Eventually(t, "a sync point covers both nodes", func() bool { return o.head().Nodes == 2 })
 }
+
+func TestOneServersFalseRecordDoesNotBlockAFailover(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 3, Shards: 3, Tune: shortLease})
+	ctx := t.Context()
+	o.awaitPoint("east")
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[2].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.pins SET highest_epoch = 99, reign = 99"))
+	pgtest.Must(t, o.Kill(ctx, "server:east"))
+	o.expectError("Only west-n2-a says so", "failover --yes --to west")
+	o.expectError("(unfinished)", "failover --yes --to west --accept-loss --deadline 1s")
+	for node := range 2 {
+		o.awaitWrite("west", node, "CREATE TABLE public.after ()")
+	}
+}

@@ -75,7 +75,8 @@ type Plan struct {
 	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
 	Losses []string
 
-	rejoin int64 // see Basis.Rejoin
+	rejoin  int64    // see Basis.Rejoin
+	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to may be empty.
@@ -90,12 +91,13 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 		return plan, last, halfRemoved()
 	}
 	// etcd is read after the servers, so it is behind them only if it has gone back.
-	known := database.NewestPins(ctx, p.Config.Cluster(plan.Role.Standby).Servers())
+	standby := p.Config.Cluster(plan.Role.Standby).Servers()
+	known := database.PinsOf(ctx, standby)
 	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
 	if err != nil {
 		return plan, last, err
 	}
-	if err := known.Check(previous.Role, previous.Head.Marker); err != nil {
+	if plan.dissent, err = judgePins(standby, known, previous); err != nil {
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff
@@ -151,6 +153,8 @@ func nameDamaged(damaged []store.DamagedTable) (names []string) {
 func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration, mayHold bool) (Plan, error) {
 	plan, last, err := p.look(ctx, to)
 	switch {
+	case plan.dissent != nil:
+		return plan, plan.dissent.refusal() // that node could not open, and a switchover can wait
 	case err != nil || plan.Begun || plan.Needless:
 		return plan, err
 	case plan.Role.Phase != fleet.Open:

@@ -1,0 +1,72 @@
+package handoff
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+// A server that knows more than etcd shows that etcd has gone back, or else its machine is stolen and its records are forged. One
+// stolen machine must not keep the other nodes from being promoted. So a single node that the others outvote is treated like one that
+// does not answer: with --accept-loss a failover goes ahead, and that node stays closed. At worst that loses sync points which only
+// this node had heard of.
+//
+// A claim of another identity is never outvoted. If it is true there is a second etcd, which may be giving the primary its leases.
+// Nor is the claim to have taken writes in a later reign.
+
+// outvotedBy is how many other nodes must answer, and agree with etcd.
+const outvotedBy = 2
+
+// dissent is the claim of one node of the standby that etcd has gone back.
+type dissent struct {
+	node    fleet.NodeName
+	servers []string
+	claim   error
+}
+
+// judgePins compares etcd with what the standby's servers know. It gives a dissent that is outvoted, and refuses any other.
+func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins, etcd store.Standing) (*dissent, error) {
+	var d dissent
+	agreeing := map[fleet.NodeName]bool{}
+	sameEtcd := true
+	for _, server := range servers {
+		pins := known[server.Name]
+		claim := pins.Check(etcd.Role, etcd.Head.Marker)
+		switch {
+		case claim == nil && pins.Role.Identity == etcd.Role.Identity.ID:
+			agreeing[server.Node] = true
+		case claim == nil:
+		case d.node != "" && d.node != server.Node:
+			return nil, claim
+		default:
+			d = dissent{node: server.Node, servers: append(d.servers, string(server.Name)), claim: claim}
+			sameEtcd = sameEtcd && pins.Role.Identity == etcd.Role.Identity.ID && !pins.Led.Contradicts(etcd.Role)
+		}
+	}
+	delete(agreeing, d.node)
+	switch {
+	case d.node == "":
+		return nil, nil
+	case sameEtcd && len(agreeing) >= outvotedBy:
+		return &d, nil
+	}
+	return nil, problem.New(database.StaleEtcd, "%w", d.claim).WithDetail("Only %s says so.", d.who()).
+		WithHint("%s If you are certain that etcd is well and that those records are forged, stop that server or cut it off, and run this again.", database.RebuildHint)
+}
+
+func (d *dissent) who() string { return strings.Join(d.servers, " and ") }
+
+func (d *dissent) refusal() error {
+	return problem.New(database.StaleEtcd, "%w", d.claim).WithDetail("Only %s says so, and the other nodes agree with etcd.", d.who()).
+		WithHint("%s If etcd is well, those records are forged: a failover with --accept-loss goes ahead without that node.", database.RebuildHint)
+}
+
+func (d *dissent) loss() string {
+	return fmt.Sprintf("%s says that etcd has gone back, and no other node does. It may stay closed. If it is right, the sync points that only it has "+
+		`heard of are lost, which "tidemark rebuild" would keep.`, d.who())
+}

@@ -1,0 +1,39 @@
+package handoff
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
+)
+
+func TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted(t *testing.T) {
+	etcd := store.Standing{Role: fleet.Role{Epoch: 1, Reign: 1, Identity: fleet.Identity{ID: "first", Since: 1}}}
+	honest := database.Pins{Role: etcd.Role.Version()}
+	later := database.Pins{Role: fleet.RoleVersion{Identity: "first", Since: 1, Epoch: 99, Reign: 99}}
+	rebuilt := database.Pins{Role: fleet.RoleVersion{Identity: "second", Since: 2, Epoch: 2, Reign: 1}}
+	var silent database.Pins
+	for name, c := range map[string]struct {
+		pins              []database.Pins
+		outvoted, refused bool
+	}{
+		"all agree":            {[]database.Pins{honest, honest, honest}, false, false},
+		"one against two":      {[]database.Pins{honest, later, honest}, true, false},
+		"one against one":      {[]database.Pins{honest, later, silent}, false, true},
+		"two against two":      {[]database.Pins{honest, later, honest, later}, false, true},
+		"one knows of another": {[]database.Pins{honest, rebuilt, honest}, false, true},
+	} {
+		var servers []config.Server
+		known := map[fleet.ServerName]database.Pins{}
+		for i, pins := range c.pins {
+			node := string(rune('a' + i))
+			servers = append(servers, config.Server{Name: fleet.ServerName(node), Node: fleet.NodeName(node)})
+			known[fleet.ServerName(node)] = pins
+		}
+		if d, err := judgePins(servers, known, etcd); (d != nil) != c.outvoted || (err != nil) != c.refused {
+			t.Errorf("%s: %v, %v", name, d, err)
+		}
+	}
+}

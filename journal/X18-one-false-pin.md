@@ -1,0 +1,17 @@
+# X18: one server's false record blocked every failover
+
+2027-01-05
+
+**How it showed.** One `UPDATE` on one standby server claimed a later role record. When the primary was then lost, the failover was refused, and the
+hint blamed etcd without naming the server.
+
+**The cause.** The newest record that any server showed was believed over etcd and all the other nodes.
+
+**The fix.** The records cannot tell a forgery from the one node that has heard of a handoff. But if the claim is about this same etcd, passing over it can
+only lose sync points, as passing over a silent node can. So a lone node that at least two others outvote becomes a loss, which `--accept-loss` accepts, and
+that node stays closed. A claim of another identity could mean a second etcd and so two writable sides. That one is still refused, as is a claim that
+nobody outvotes, but the error names the server, and says that stopping it lets the failover go ahead.
+
+**The tests.** `TestOneServersFalseRecordDoesNotBlockAFailover` and `TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted`.
+
+**The cost.** Nothing.
