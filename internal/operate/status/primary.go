@@ -28,6 +28,7 @@ const (
 	// PrimaryLost: no node has renewed its lease for so long that none can commit.
 	PrimaryLost PrimaryState = "lost"
 	// PrimaryUnknown: etcd has no quorum that the caller can reach, or the primary has been silent since a long span without one.
+	// So it is while a failover has revoked leases that may not have ended yet.
 	PrimaryUnknown PrimaryState = "unknown"
 )
 
@@ -44,7 +45,13 @@ const streamsStartWithin = 4 * time.Second
 
 // watchLeases fills in the Pulse, unless ctx ends first. The caller ends it once a server has shown a fresh lease.
 func (s *Survey) watchLeases(ctx context.Context, from *store.Store, role fleet.Role, patience time.Duration) {
-	if role.Epoch == 0 || role.Phase == fleet.Revoked {
+	if role.Epoch == 0 {
+		return
+	}
+	if role.Phase == fleet.Revoked { // etcd refuses every renewal, so there is nothing to wait for
+		if renewals, err := from.Renewals(ctx, role, false); err == nil {
+			s.FinalRenewal = new(renewals.Newest())
+		}
 		return
 	}
 	pulse, err := lease.Watch(ctx, from, role, 0, func(p lease.Pulse) bool {
@@ -87,7 +94,11 @@ func (s *Survey) primaryState() PrimaryState {
 	case s.EtcdErr != nil || s.Role.Epoch == 0:
 		return PrimaryUnknown
 	case s.Role.Phase == fleet.Revoked:
-		return PrimaryLost // etcd refuses every renewal
+		// A primary that has not heard of the failover commits until its last lease ends.
+		if s.FinalRenewal == nil || s.At.Sub(s.FinalRenewal.Ceiling.Time()) <= s.Role.Lease {
+			return PrimaryUnknown
+		}
+		return PrimaryLost
 	case s.Pulse != nil && s.Pulse.Alive():
 		return PrimaryAlive
 	case s.Pulse != nil:

@@ -223,3 +223,15 @@ func TestALostPrimaryIsToldFromACutLink(t *testing.T) {
 		}
 	}
 }
+
+func TestARevokedPrimaryIsNotCalledLostWhileItsLeaseMayRun(t *testing.T) {
+	s := dense(stall)
+	s.Role.Phase = fleet.Revoked
+	s.Role.Lease = 6 * time.Second
+	for ago, want := range map[time.Duration]PrimaryState{time.Second: PrimaryUnknown, 7 * time.Second: PrimaryLost} {
+		s.FinalRenewal = &store.LastRenewal{Ceiling: fleet.Timestamp(s.At.Add(-ago).UnixMicro())}
+		if got := Diagnose(s).PrimaryState; got != want {
+			t.Errorf("%v after its last renewal the primary is %s, and should be %s", ago, got, want)
+		}
+	}
+}

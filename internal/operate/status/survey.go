@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -71,6 +72,8 @@ type Survey struct {
 	Pulse *lease.Pulse
 	// Unwatched says that the primary has been silent since a long outage of etcd, in which it may have been given another.
 	Unwatched bool
+	// FinalRenewal is the primary's last, once a failover has revoked its leases. It is nil if it has not been read.
+	FinalRenewal *store.LastRenewal
 
 	Etcd         []store.MemberHealth
 	Agents       map[fleet.ServerName]Answer
@@ -81,6 +84,7 @@ type Survey struct {
 // coming in then. If no server of the primary answers with a fresh lease, it also watches the leases in etcd. That takes
 // up to a lease in the first seconds after the primary is lost.
 func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
+	caller := ctx
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	ctx, giveUp := context.WithCancelCause(ctx)
@@ -139,9 +143,47 @@ func Take(ctx context.Context, from Sources, patience time.Duration) *Survey {
 	watcher.Wait()
 	if watched != s.Role.Reign {
 		s.Pulse = nil // it is that of the primary before a handoff
+		s.FinalRenewal = nil
 	}
 	s.checkVigil(watching, from.Store, patience)
+	s.askFencedAgain(caller, from.Transport, patience)
 	return s
+}
+
+// askAgainAfter is well above the time for which an agent serves one look at its server to all callers.
+const askAgainAfter = 400 * time.Millisecond
+
+// askFencedAgain has a second look at each leader of the primary that said that it takes no writes. An agent's answer can be older
+// than the question, and a lease that lapsed during an election in etcd is back a moment later. An operator must not be told of an
+// outage that was over before they asked.
+func (s *Survey) askFencedAgain(ctx context.Context, t *transport.Transport, patience time.Duration) {
+	if s.Role.Phase != fleet.Open {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askAgainAfter+patience)
+	defer cancel()
+	servers := s.Config.Cluster(s.Role.Primary).Servers()
+	second := make([]Answer, len(servers))
+	var all sync.WaitGroup
+	for i, server := range servers {
+		first := s.Agents[server.Name]
+		db := first.Status.GetDatabase()
+		if db == nil || db.Failure != nil || db.Replica || db.Writable {
+			continue
+		}
+		all.Go(func() {
+			if supervise.Pause(ctx, time.Until(first.At.Add(askAgainAfter))) == nil {
+				second[i] = ask(ctx, t, server.Address)
+			}
+		})
+	}
+	all.Wait()
+	for i, server := range servers {
+		// A later epoch would not go with the role record that this survey has read.
+		if db := second[i].Status.GetDatabase(); db.GetWritable() && fleet.Epoch(db.Epoch) <= s.Role.Epoch {
+			s.Agents[server.Name] = second[i]
+		}
+	}
 }
 
 // AnyCoordinatorAnswers reports whether one of a cluster's coordinators can be reached within patience.
