@@ -255,7 +255,7 @@ end:
 	SERVER_STEPS(1)
 #ifdef OVERRULED
 	/* rejoin.stepDown. A server can only become the standby of a later reign than the last that it led. */
-	:: d_step { LIVE(1) && ACTS_ON(s, 1) && etcd[1].role.primary != CLUSTER(s) -> PROMISE(cannot_follow, leased[s] < etcd[1].role.reign) }
+	:: d_step { LIVE(1) && etcd[1].role.primary != CLUSTER(s) -> PROMISE(cannot_follow, leased[s] < etcd[1].role.reign) }
 #endif
 	:: d_step { command == fencing && unfenced & 1 << s ->
 		if

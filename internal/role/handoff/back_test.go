@@ -155,7 +155,7 @@ func TestAPrimaryThatIsForcedBackCanBeFollowed(t *testing.T) {
 			pgtest.Eventually(t, "status leads to a rejoin", func() bool {
 				screen, _ := o.Tidemark(ctx, "status").Output() // it exits with a failure, since the deployment is not healthy
 				if strings.Contains(string(screen), `"tidemark rebuild"`) {
-					_, _ = o.Output(ctx, "rebuild", "--yes")
+					_, _ = o.Output(ctx, "rebuild", "--yes", "--believe", o.Leaders("east")[0].Name)
 					return false
 				}
 				_, err := o.Output(ctx, "rejoin", "--yes", "--deadline", "10s")

@@ -267,6 +267,10 @@ func TestAnOperatorDecidesBetweenRecordsThatHaveParted(t *testing.T) {
 		if role := mustPlan(t, e).Role; role.Primary != "west" || role.Epoch <= max(11, since+1) {
 			t.Errorf("%s, and on the operator's word the rebuild planned %+v", name, role)
 		}
+		e.believed = []string{"east-n0"}
+		if role := mustPlan(t, e).Role; role.Primary != "east" || role.Reign <= since+1 || role.Course != fleet.Back {
+			t.Errorf("%s, and to go on with the earlier reign the rebuild planned %+v", name, role)
+		}
 	}
 }
 
