@@ -42,18 +42,7 @@ follow.`,
 				return problem.New(problem.Refused, "cannot list what %q undid: it did not go back to an earlier sync point", role.Primary).
 					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
 			}
-			// Each failover that started again has a reign of its own.
-			since := role.Reign
-			for {
-				previous, err := d.store.Standing(ctx, since-1)
-				if err != nil {
-					return err
-				}
-				if previous.Handoff.Course != fleet.Again {
-					break
-				}
-				since--
-			}
+			since := role.FirstWithoutPoint()
 			nodes, err := admittedNodes(ctx, d, role, role.Primary)
 			if err != nil {
 				return err
@@ -65,12 +54,11 @@ follow.`,
 			}
 			lines, err := o.saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
-				for reign := since; err == nil && reign < role.Reign; reign++ {
-					var more int
-					more, err = rejoin.WriteReport(ctx, w, nodes, reign)
-					lines += more
+				if err != nil {
+					return lines, err
 				}
-				return lines, err
+				more, err := rejoin.WriteReport(ctx, w, nodes, since, role.Reign-1)
+				return lines + more, err
 			})
 			if err != nil {
 				return err

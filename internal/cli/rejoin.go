@@ -151,7 +151,7 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	}
 	step("rewound", "%d of %d nodes are proven equal to sync point %d", len(reports)-len(result.Recopied), len(reports), result.Point)
 
-	loser, lostIn, err := lastLoss(ctx, d, role)
+	loser, since, lostIn, err := lastLoss(ctx, d, role)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	}
 	result.LostIn = lostIn
 	result.LostTransactions, err = o.saveLostWrites(file, func(w io.Writer) (int, error) {
-		return rejoin.WriteReport(ctx, w, nodes, lostIn)
+		return rejoin.WriteReport(ctx, w, nodes, since, lostIn)
 	})
 	if err != nil {
 		return err
@@ -197,30 +197,35 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	})
 }
 
-// lastLoss gives the cluster whose report is wanted, and the reign at whose start it was made. A switchover normally loses
-// nothing, and the command then goes on giving the report of the last failover, as it did before the operator switched back.
-func lastLoss(ctx context.Context, d *deployment, role fleet.Role) (fleet.ClusterName, fleet.Epoch, error) {
+// lastLoss gives the cluster whose report is wanted, and the reigns in which it was made. They are several if the failover was a way
+// out of an earlier one. A switchover normally loses nothing, and the command then goes on giving the report of the last failover, as
+// it did before the operator switched back.
+func lastLoss(ctx context.Context, d *deployment, role fleet.Role) (loser fleet.ClusterName, since, through fleet.Epoch, err error) {
 	if role.Diverged {
-		return role.Standby, role.Reign, nil
+		return role.Standby, role.FirstWithoutPoint(), role.Reign, nil
 	}
 	nodes, err := admittedNodes(ctx, d, role, role.Standby)
 	if err != nil {
-		return "", 0, err
+		return "", 0, 0, err
 	}
-	if lost, err := rejoin.WriteReport(ctx, io.Discard, nodes, role.Reign); err != nil || lost > 0 {
-		return role.Standby, role.Reign, err
+	if lost, err := rejoin.WriteReport(ctx, io.Discard, nodes, role.Reign, role.Reign); err != nil || lost > 0 {
+		return role.Standby, role.Reign, role.Reign, err
 	}
 	handoffs, err := d.store.Handoffs(ctx, 0)
-	for _, h := range slices.Backward(handoffs) {
+	for i, h := range slices.Backward(handoffs) {
 		if h.Kind != fleet.Failover || h.Epoch >= role.Reign {
 			continue
 		}
-		if h.To == role.Primary {
-			return role.Standby, h.Epoch + 1, nil
+		for i > 0 && handoffs[i].Course != fleet.Across {
+			i--
 		}
-		return role.Primary, h.Epoch + 1, nil
+		loser = role.Primary
+		if h.To == role.Primary {
+			loser = role.Standby
+		}
+		return loser, handoffs[i].Epoch + 1, h.Epoch + 1, nil
 	}
-	return role.Standby, role.Reign, err
+	return role.Standby, role.Reign, role.Reign, err
 }
 
 // awaitFollowing waits until every node follows, or has answered the consent given at revision asked by wanting more.

@@ -37,6 +37,10 @@ func (r Role) Origin() Marker {
 	return r.Base
 }
 
+// FirstWithoutPoint is the lowest number that a reign can have, if it began after the base was published. Each of those up to the
+// present one ended with no sync point, so all that it had committed is among the lost writes.
+func (r Role) FirstWithoutPoint() Epoch { return min(r.Base.Epoch+1, r.Reign) }
+
 // Fork builds the record that follows m, and that says that the rows are again those of an earlier sync point. It reads as a
 // sync point after one transaction that undid all since then. Its U and D lie just above m's and come from no wall clock,
 // because the new primary's clock starts above them.

@@ -2,6 +2,8 @@ package handoff_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -190,4 +192,43 @@ func TestPreparedMigrationsDoNotBlockTheWayBack(t *testing.T) {
 		o.awaitWrite("east", node, "SELECT nextval('public.ids')")
 	}
 	pgtest.Eventually(t, "n2 has resolved its migration", func() bool { return o.ask("east", 2, "SELECT count(*) FROM pg_prepared_xacts") == 0 })
+}
+
+func TestTheReportsHaveEveryReignSinceTheLastSyncPoint(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	earlier := o.head().Number
+	o.awaitPoint("east")
+	awaitEpoch := func(command string, epoch int) {
+		pgtest.Eventually(t, "the first node has opened", func() bool {
+			if int(o.role().Reign) < epoch {
+				_, _ = o.Output(ctx, strings.Fields(command+" --yes --accept-loss --deadline 1s")...) // it waits for n1 in vain
+			}
+			return o.ask("west", 0, "SELECT (writable AND epoch >= "+fmt.Sprint(epoch)+")::int FROM tidemark.state()") == 1
+		})
+	}
+	expectListed := func(file string) {
+		t.Helper()
+		if text, err := os.ReadFile(file); err != nil || !strings.Contains(string(text), "first attempt") {
+			t.Errorf("%s lacks the commit of the first attempt: %v %s", filepath.Base(file), err, text)
+		}
+	}
+	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
+	awaitEpoch("failover --to west", 2)
+	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES ('first attempt')")
+
+	t.Log("a rebuild uses up an epoch, and the failover is started again")
+	pgtest.Must(t, o.Start(ctx, "server:east"))
+	o.insist("rebuild --yes --believe " + o.Leaders("west")[0].Name)
+	awaitEpoch(fmt.Sprint("failover --to west --point ", earlier), int(o.role().Epoch)+1)
+	undone := filepath.Join(t.TempDir(), "undone.jsonl")
+	_, _ = o.Output(ctx, "lost-writes", undone) // it says that n1 has saved nothing yet
+	expectListed(undone)
+
+	t.Log("then the way back is taken")
+	o.insist("failover --yes --accept-loss --to east")
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	lost := filepath.Join(t.TempDir(), "lost.jsonl")
+	o.insist("rejoin --yes --lost-writes " + lost)
+	expectListed(lost)
 }

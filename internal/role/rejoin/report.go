@@ -104,9 +104,9 @@ func (s *source) advance() (bool, error) {
 	return err == nil, err
 }
 
-// WriteReport writes the transactions that some nodes lost at the start of a reign, one JSON object a line in order of
+// WriteReport writes the transactions that some nodes lost in a range of reigns, one JSON object a line in order of
 // timestamp, and counts them. A transaction across nodes has a line for each node, all with the same timestamp.
-func WriteReport(ctx context.Context, w io.Writer, nodes []config.Node, reign fleet.Epoch) (count int, err error) {
+func WriteReport(ctx context.Context, w io.Writer, nodes []config.Node, since, through fleet.Epoch) (count int, err error) {
 	var sources []*source
 	for _, node := range nodes {
 		conn, _, err := database.ConnectLeader(ctx, node, "rejoin")
@@ -115,7 +115,9 @@ func WriteReport(ctx context.Context, w io.Writer, nodes []config.Node, reign fl
 		}
 		defer database.Close(conn)
 		s := &source{next: heading{Node: node.Name}}
-		s.rows, _ = conn.Query(ctx, `SELECT commit_ts, lsn, xid, change FROM tidemark.lost_writes WHERE reign = $1 ORDER BY commit_ts, position`, int64(reign))
+		s.rows, _ = conn.Query(ctx, `
+			SELECT commit_ts, lsn, xid, change FROM tidemark.lost_writes WHERE reign BETWEEN $1 AND $2 ORDER BY commit_ts, reign, position`,
+			int64(since), int64(through))
 		if more, err := s.advance(); err != nil {
 			return 0, err
 		} else if more {

@@ -93,7 +93,8 @@ func (f *follower) abandonRejoin(ctx context.Context, o lease.Observation) error
 		}
 		statements := &pgx.Batch{}
 		statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(ended))
-		statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo) VALUES ($1, $2, $3) ON CONFLICT (reign) DO UPDATE SET todo = $3`,
+		statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, incomplete) VALUES ($1, $2, $3, true)
+			ON CONFLICT (reign) DO UPDATE SET todo = $3, incomplete = true`,
 			int64(ended), int64(f.role.Base.U), stageRecopy)
 		if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err

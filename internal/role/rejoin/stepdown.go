@@ -57,6 +57,17 @@ func (f *follower) firstStageOfStandby(ctx context.Context, o lease.Observation)
 	if older != "" && f.role.Diverged {
 		return doubt(older), nil
 	}
+	// It had stepped down to undo its own commits, and another handoff came before it had finished.
+	own, err := reign.HoldsOwnCommits(ctx, f.conn)
+	if err != nil {
+		return progress{}, err
+	}
+	if own && f.role.Course == fleet.Back {
+		return readProgress(ctx, f.conn, o.Reign)
+	}
+	if own {
+		return doubt("it had not finished undoing the commits of an earlier reign"), nil
+	}
 	if f.role.Course == fleet.Across {
 		// A rebuilt etcd does not know whether the node has had a lease since.
 		return progress{stage: stageRecopy, recopy: "its disk is from before the last reign", incomplete: true}, nil
