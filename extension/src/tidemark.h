@@ -66,6 +66,9 @@ extern int64 tm_clock_tick(void);
 /* Is this the replicated database of an enrolled node on the primary side? */
 extern bool tm_is_primary(void);
 
+/* And has that node ever had a lease? */
+extern bool tm_is_armed_primary(void);
+
 /* Is this another database of an enrolled server, on either side? */
 extern bool tm_is_beside_enrolled(void);
 

@@ -535,8 +535,10 @@ type Database struct {
 	OldestWriter        *Hold `protobuf:"bytes,50,opt,name=oldest_writer,json=oldestWriter,proto3" json:"oldest_writer,omitempty"`
 	UnconfirmedWalBytes int64 `protobuf:"varint,51,opt,name=unconfirmed_wal_bytes,json=unconfirmedWalBytes,proto3" json:"unconfirmed_wal_bytes,omitempty"`
 	Pins                *Pins `protobuf:"bytes,60,opt,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// On a primary, a few of the tables and sequences that should be replicated and are not.
+	Strays        []string `protobuf:"bytes,80,rep,name=strays,proto3" json:"strays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Database) Reset() {
@@ -719,6 +721,13 @@ func (x *Database) GetUnconfirmedWalBytes() int64 {
 func (x *Database) GetPins() *Pins {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *Database) GetStrays() []string {
+	if x != nil {
+		return x.Strays
 	}
 	return nil
 }
@@ -1331,7 +1340,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xcd\x06\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xe5\x06\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
@@ -1357,7 +1366,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\aapplier\x18* \x01(\v2\x11.tidemark.v1.HoldR\aapplier\x126\n" +
 	"\roldest_writer\x182 \x01(\v2\x11.tidemark.v1.HoldR\foldestWriter\x122\n" +
 	"\x15unconfirmed_wal_bytes\x183 \x01(\x03R\x13unconfirmedWalBytes\x12%\n" +
-	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\"\x9c\x02\n" +
+	"\x04pins\x18< \x01(\v2\x11.tidemark.v1.PinsR\x04pins\x12\x16\n" +
+	"\x06strays\x18P \x03(\tR\x06strays\"\x9c\x02\n" +
 	"\x04Pins\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12%\n" +
 	"\x0eidentity_since\x18\x02 \x01(\x04R\ridentitySince\x12#\n" +

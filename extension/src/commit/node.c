@@ -122,6 +122,12 @@ tm_is_primary(void)
 }
 
 bool
+tm_is_armed_primary(void)
+{
+	return tm_node_here() && tm_mode() == TM_ARMED;
+}
+
+bool
 tm_is_beside_enrolled(void)
 {
 	return !tm_node_here() && pg_atomic_read_u32(&tm_shared->database) != InvalidOid && tm_mode() != TM_UNENROLLED;

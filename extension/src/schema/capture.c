@@ -80,6 +80,13 @@ tm_statement_in_progress(void)
 	return change != NULL && !tm_in_helper ? statement : NULL;
 }
 
+/* Will the change in progress log all the rows of this table, under a new identity, when it ends? */
+bool
+tm_awaits_identity(Oid relid)
+{
+	return change != NULL && (list_member_oid(change->touched, relid) || list_member_oid(change->emptied, relid));
+}
+
 /* Is it a query that fills a new table?  The standby does not run those. */
 static bool
 runs_a_query(TmStatement *outer)
@@ -267,6 +274,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (access == OAT_FUNCTION_EXECUTE && (object == F_CURRENT_SETTING_TEXT || object == F_CURRENT_SETTING_TEXT_BOOL) &&
 		tm_statement_evaluates_on_standby() && statement->event_trigger == NULL)
 		statement->reads_settings = true;
+	if (access == OAT_POST_CREATE && class == RelationRelationId && column == 0 && tm_is_captured())
+		tm_note_new_relation(object, statement != NULL);
 	if (statement == NULL || tm_in_helper || (change != NULL && change->logged))
 		return;
 
@@ -616,9 +625,9 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 
 	if (is_replaying() && !tm_in_helper && IsA(tree, AlterSeqStmt) && moves_bounds((AlterSeqStmt *) tree))
 		replay_new_bounds(&utility);
-	/* A read-only transaction is about to refuse it, and should not wait first. */
+	/* A read-only transaction is about to refuse it, and should not wait first.  But it lets EXPLAIN ANALYZE create a table. */
 	else if (context == PROCESS_UTILITY_SUBCOMMAND || tm_in_helper || !(maintains || tm_is_schema_change(tree)) ||
-		(XactReadOnly && !maintains))
+		(XactReadOnly && !maintains && !IsA(tree, ExplainStmt)))
 		run(&utility);
 	else if (!tm_internal && !tm_in_gate() && tm_is_beside_enrolled())
 		follow_elsewhere(&utility);
@@ -674,6 +683,7 @@ tm_schema_init(void)
 	next_check = ExecutorCheckPerms_hook;
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
+	tm_strays_init();
 	tm_subscription_init();
 	tm_nested_init();
 	tm_elsewhere_init();

@@ -8,9 +8,38 @@
  */
 #include "postgres.h"
 
+#include "commands/defrem.h"
+#include "commands/prepare.h"
 #include "tcop/utility.h"
 
 #include "schema/schema.h"
+
+/* EXPLAIN ANALYZE CREATE TABLE AS creates its table without running a statement. */
+static bool
+creates_relation(ExplainStmt *explain)
+{
+	Node	   *explained = IsA(explain->query, Query) ? ((Query *) explain->query)->utilityStmt : explain->query;
+	PreparedStatement *prepared = NULL;
+	bool		analyzes = false;
+	Node	   *raw;
+	ListCell   *cell;
+
+	if (GetCommandLogLevel((Node *) explain) == LOGSTMT_DDL)
+		return true;
+
+	/* That overlooks the INTO of a prepared UNION, which stands in its first SELECT. */
+	foreach(cell, explain->options)
+		if (strcmp(lfirst_node(DefElem, cell)->defname, "analyze") == 0)
+			analyzes = defGetBoolean(lfirst(cell));
+	if (analyzes && explained != NULL && IsA(explained, ExecuteStmt))
+		prepared = FetchPreparedStatement(((ExecuteStmt *) explained)->name, false);
+	if (prepared == NULL || prepared->plansource->raw_parse_tree == NULL)
+		return false;
+	raw = prepared->plansource->raw_parse_tree->stmt;
+	while (IsA(raw, SelectStmt) && ((SelectStmt *) raw)->op != SETOP_NONE)
+		raw = (Node *) ((SelectStmt *) raw)->larg;
+	return IsA(raw, SelectStmt) && ((SelectStmt *) raw)->intoClause != NULL;
+}
 
 TmTreatment
 tm_treatment_of(Node *tree)
@@ -88,8 +117,7 @@ tm_treatment_of(Node *tree)
 			return TM_CAPTURE;
 
 		case T_ExplainStmt:
-			/* EXPLAIN ANALYZE CREATE TABLE AS creates its table without running a statement. */
-			return GetCommandLogLevel(tree) == LOGSTMT_DDL ? TM_CAPTURE : TM_PASS;
+			return creates_relation((ExplainStmt *) tree) ? TM_CAPTURE : TM_PASS;
 
 			/* These concern one server: its files, its other databases, and its own replication. */
 		case T_AlterDatabaseRefreshCollStmt:

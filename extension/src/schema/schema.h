@@ -7,6 +7,7 @@
  * scope.c		which objects are replicated
  * refuse.c		those that the standby could not repeat exactly
  * subscription.c	and one that comes without a statement
+ * strays.c		and tables that do, and writes to them
  * catalogs.c	and writes to the system catalogs
  * members.c	and changes to the objects of an extension
  * detaching.c	statements that meet a partition which is half detached
@@ -97,6 +98,7 @@ typedef struct TmChange
 /* capture.c */
 extern bool tm_is_captured(void);
 extern TmStatement *tm_statement_in_progress(void);
+extern bool tm_awaits_identity(Oid relid);
 extern bool tm_statement_evaluates_on_standby(void);
 extern void tm_note_function_loaded(void);
 extern void tm_lock_schema_changes(void);
@@ -133,6 +135,12 @@ pg_noreturn extern void tm_refuse(const char *what, const char *detail, const ch
 
 /* subscription.c */
 extern void tm_subscription_init(void);
+
+/* strays.c */
+extern void tm_note_new_relation(Oid relid, bool in_statement);
+extern bool tm_is_stray(Relation rel);
+extern void tm_check_stray_write(Relation rel);
+extern void tm_strays_init(void);
 
 /* catalogs.c */
 extern void tm_check_catalog_writes(List *accesses);

@@ -23,6 +23,7 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "schema/schema.h"
 #include "source/source.h"
 
 static ProcessUtility_hook_type next_process_utility;
@@ -53,6 +54,7 @@ open_targets(List *relids)
 		if (!was_written(lfirst_oid(cell)))
 			continue;
 		rel = relation_open(lfirst_oid(cell), NoLock);
+		tm_check_stray_write(rel);
 		if (tm_needs_admission(rel, was_written(rel->rd_rel->reltoastrelid)))
 		{
 			Target	   *target = palloc(sizeof(Target));

@@ -24,6 +24,7 @@
 #include "utils/syscache.h"
 
 #include "rows/registry.h"
+#include "schema/schema.h"
 #include "source/source.h"
 #include "tidemark.h"
 
@@ -50,6 +51,7 @@ find_target(FmgrInfo *call, Relation rel)
 		if (target->relid == RelationGetRelid(rel))
 			return target;
 
+	tm_check_stray_write(rel);
 	caller = MemoryContextSwitchTo(call->fn_mcxt);
 	target = palloc0(sizeof(Target));
 	target->relid = RelationGetRelid(rel);
@@ -118,7 +120,7 @@ static bool
 may_need_admission(Query *query)
 {
 	Relation	rel = relation_open(rt_fetch(query->resultRelation, query->rtable)->relid, NoLock);
-	bool		needs = rel->rd_rel->relkind == RELKIND_PARTITIONED_TABLE ||
+	bool		needs = rel->rd_rel->relkind == RELKIND_PARTITIONED_TABLE || tm_is_stray(rel) ||
 		(rel->rd_rel->relkind == RELKIND_RELATION &&
 		 (rel->rd_rel->relhassubclass || tm_inspects_every_row(rel) || (may_enlarge_rows(query, rel) && tm_needs_admission(rel, true))));
 

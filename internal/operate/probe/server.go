@@ -99,6 +99,7 @@ WITH log AS (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() 
 SELECT json_build_object(
     'shards', ARRAY(SELECT name FROM tidemark.shards ORDER BY name),
     'replica', pg_is_in_recovery(),
+    'strays', CASE WHEN s.writable THEN ` + database.StraysSQL + ` END,
     'pins', (SELECT row_to_json(p) FROM (
         SELECT identity, identity_since, highest_epoch, pins.reign, changes, etcd_cluster, tidemark.newest_point() AS point,
                n.reign AS led_reign, CASE WHEN n.epoch >= identity_since THEN identity_at END AS led_identity_at

@@ -34,6 +34,10 @@ func (d *diagnosis) warn(code, subject, fact, hint string) {
 func (d *diagnosis) findWarnings() {
 	for _, p := range d.pairs {
 		d.checkOpenWriter(p.primary)
+		if strays := p.primary.database().GetStrays(); len(strays) > 0 {
+			d.warn("not_replicated", string(p.primary.server), "tables that were made behind Tidemark's back are not replicated: "+strings.Join(strays, ", "),
+				`Run "tidemark recopy" for that node, or drop them with tidemark.internal on.`)
+		}
 		// A handoff waits for such a node in silence, and no holdup is looked for during one.
 		for _, s := range []side{p.primary, p.standby} {
 			if s.database().GetLacksReplica() && !d.blamed(string(s.server)) {

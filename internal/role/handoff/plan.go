@@ -315,12 +315,13 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
 		return state, fmt.Errorf("server %q has no replication slot", server.Name)
 	}
-	if cluster == role.Standby {
-		if err := checkDecodes(ctx, server); err != nil {
-			return state, err
-		}
-		state.replaying, err = isReplaying(ctx, conn)
+	if cluster == role.Primary {
+		return state, checkAllReplicated(ctx, conn, server)
 	}
+	if err := checkDecodes(ctx, server); err != nil {
+		return state, err
+	}
+	state.replaying, err = isReplaying(ctx, conn)
 	return state, err
 }
 
