@@ -84,3 +84,18 @@ func TestSchemaClusterMarksTheIndexesOfPartitionsAndViews(t *testing.T) {
 	w.replicates("CREATE TABLE p (i int PRIMARY KEY) PARTITION BY LIST (i); CREATE TABLE p1 PARTITION OF p DEFAULT",
 		"CREATE MATERIALIZED VIEW m AS SELECT 1 AS i; CREATE INDEX by_i ON m (i)", "CLUSTER p USING p_pkey", "CLUSTER m USING by_i")
 }
+
+func TestSchemaPartitionKeyThatGoesByOIDsIsRefused(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TYPE mood AS ENUM ('a', 'z'); CREATE DOMAIN feeling AS mood; CREATE TYPE pair AS (i int);
+		CREATE TABLE shape (i int, m mood, f feeling, ms mood[], r regclass, p pair)`)
+	const create = "CREATE TABLE t (LIKE shape) PARTITION BY "
+	for _, key := range []string{"HASH (m)", "HASH (i, f)", "HASH (ms)", "HASH ((ms[1]))", "HASH (r)", "RANGE (r)", "RANGE (hashenum(m))", "LIST ((r::int % 4))"} {
+		w.refuses(w.app, create+key)
+	}
+	for _, key := range []string{"LIST (m)", "RANGE (m)", "LIST (r)", "HASH ((m = 'a'))", "RANGE (hashint4(i))"} {
+		w.replicates(create+key, "DROP TABLE t")
+	}
+	w.replicates(create+"HASH (p)", "CREATE TABLE part PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0)")
+	w.refuses(w.app, "ALTER TYPE pair ADD ATTRIBUTE m mood")
+}

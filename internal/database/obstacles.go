@@ -1,5 +1,113 @@
 package database
 
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// Obstacle is something in a primary's database that its standby cannot have. The extension refuses each statement that would
+// make one, so it dates from before "tidemark init", or was made behind the extension's back.
+type Obstacle struct {
+	Fact string // names a few of the objects
+	Fix  string
+}
+
+// localSQL begins a query that can use "local", the objects that the standby lacks, and "scripted", those that an extension's script
+// makes. It follows extension/src/schema/scope.c: an object that is in no schema lies where the one does that it is a part of.
+const localSQL = `
+WITH RECURSIVE local_schema AS (
+    SELECT oid FROM pg_namespace WHERE nspname = ANY ($1::text[] || '{information_schema}') OR nspname ~ '^pg_temp_'
+), local (class, object) AS (
+    SELECT 'pg_namespace'::regclass::oid, oid FROM local_schema
+    UNION
+    SELECT d.classid, d.objid FROM local JOIN pg_depend d ON (d.refclassid, d.refobjid) = (class, object)
+    WHERE class = 'pg_namespace'::regclass OR d.deptype <> 'n' AND NOT EXISTS (
+        SELECT FROM pg_depend home WHERE (home.classid, home.objid, home.refclassid) = (d.classid, d.objid, 'pg_namespace'::regclass))
+), scripted (class, object) AS (
+    SELECT classid, objid FROM pg_depend WHERE deptype = 'e'
+    UNION
+    SELECT d.classid, d.objid FROM scripted JOIN pg_depend d ON (d.refclassid, d.refobjid) = (class, object)
+    WHERE d.deptype = 'i' OR d.deptype = 'a' AND d.classid <> 'pg_class'::regclass
+)`
+
+// An obstacleKind mirrors one of the refusals in extension/src/schema. Its query needs no extension, so that "tidemark doctor" can ask
+// before that is installed. tidemark.track refuses what takes a look at a table's rows or code.
+type obstacleKind struct{ sql, fact, fix string }
+
+// unreplicatedData are the kinds that hold data which the stream does not carry.
+var unreplicatedData = []obstacleKind{
+	{`SELECT oid::text FROM pg_largeobject_metadata`,
+		"large objects are not replicated", "Move their contents into columns of type bytea, and remove them with lo_unlink."},
+	{`SELECT format('%s of %s', inhrelid::regclass, inhparent::regclass) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid
+	  WHERE relispartition AND relkind IN ('r', 'p', 'f') AND (c.tableoid, inhrelid) IN (TABLE local) AND (c.tableoid, inhparent) NOT IN (TABLE local)`,
+		"a partition of a replicated table is in an excluded schema", "Move it with ALTER TABLE ... SET SCHEMA, or detach it."},
+}
+
+// unrepeatableSchema are the kinds that the standby cannot make, or that would act otherwise there.
+var unrepeatableSchema = []obstacleKind{
+	{`SELECT format('%s needs %s', pg_describe_object(classid, objid, objsubid), pg_describe_object(refclassid, refobjid, 0))
+	  FROM (SELECT classid, objid FROM pg_depend JOIN local ON (refclassid, refobjid) = (class, object) WHERE refobjid >= 16384
+	        EXCEPT TABLE local EXCEPT TABLE scripted) needy
+	  JOIN pg_depend USING (classid, objid) JOIN local ON (refclassid, refobjid) = (class, object) WHERE refobjid >= 16384`,
+		"a replicated object depends on one in an excluded schema", "Put both in replicated schemas, or both in excluded ones."},
+	{`SELECT format('%I of %s', conname, conrelid::regclass) FROM pg_constraint JOIN pg_class referred ON referred.oid = confrelid
+	  WHERE contype = 'f' AND referred.relkind = 'r' AND referred.relpersistence = 'u' AND (referred.tableoid, conrelid) NOT IN (TABLE local)
+	    AND EXISTS (SELECT FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
+	                AND (oid = conrelid OR oid IN (SELECT relid FROM pg_partition_tree(conrelid))))`,
+		"a foreign key refers to an unlogged partition, which is empty on the standby", "Make both tables logged, or both unlogged."},
+	{`SELECT evtname::text FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
+	    AND (tableoid, oid) NOT IN (TABLE local) AND (tableoid, oid) NOT IN (TABLE scripted)`,
+		"an event trigger would fire on the standby too", "Run ALTER EVENT TRIGGER ... ENABLE, without ALWAYS or REPLICA."},
+	{`WITH RECURSIVE within (relid, strategy, type) AS (
+	      SELECT partrelid, partstrat, atttypid FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs)
+	      WHERE partstrat <> 'l' AND ('pg_class'::regclass::oid, partrelid) NOT IN (TABLE local)
+	      UNION
+	      SELECT relid, strategy, part FROM within JOIN pg_type t ON t.oid = type, LATERAL (
+	          VALUES (typbasetype), (typelem) UNION SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+	          UNION SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) parts (part))
+	  SELECT DISTINCT relid::regclass::text FROM within JOIN pg_type t ON t.oid = type
+	  WHERE typtype = 'e' AND strategy = 'h' OR t.oid < 16384 AND typname ~ '^(reg|aclitem)'`,
+		"a partition key goes by the OIDs of enum labels or of named objects, which differ on the standby",
+		"Partition by a list of the values, or by a column of another type."},
+}
+
+// Obstacles finds what keeps a database from being replicated faithfully, given the schemas that are excluded.
+func Obstacles(ctx context.Context, conn *pgx.Conn, excluded []string) ([]Obstacle, error) {
+	return findObstacles(ctx, conn, excluded, slices.Concat(unreplicatedData, unrepeatableSchema))
+}
+
+// UnreplicatedData finds those Obstacles whose contents a handoff would lose.
+func UnreplicatedData(ctx context.Context, conn *pgx.Conn, excluded []string) ([]Obstacle, error) {
+	return findObstacles(ctx, conn, excluded, unreplicatedData)
+}
+
+func findObstacles(ctx context.Context, conn *pgx.Conn, excluded []string, obstacles []obstacleKind) (found []Obstacle, err error) {
+	var queries []string
+	for i, kind := range obstacles {
+		queries = append(queries, fmt.Sprintf("SELECT %d, ARRAY(SELECT * FROM (%s) objects LIMIT 3)", i, kind.sql))
+	}
+	statements := &pgx.Batch{}
+	// The estimates for recursive queries are large enough to start the compiler.
+	statements.Queue(`SELECT set_config('jit', 'off', true)`)
+	statements.Queue(localSQL+strings.Join(queries, " UNION ALL "), append([]string{}, excluded...)).Query(func(rows pgx.Rows) error {
+		var kind int
+		var names []string
+		_, err := pgx.ForEachRow(rows, []any{&kind, &names}, func() error {
+			if len(names) > 0 {
+				found = append(found, Obstacle{obstacles[kind].fact + ": " + strings.Join(names, ", "), obstacles[kind].fix})
+			}
+			return nil
+		})
+		return err
+	})
+	err = conn.SendBatch(ctx, statements).Close()
+	return found, err
+}
+
 // StraysSQL names a few of the tables and sequences that should be replicated and have no identity, in an array.
 //
 // tidemark.untracked() looks up every relation, each under a snapshot of its own. So it is asked only to confirm what one snapshot

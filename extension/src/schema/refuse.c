@@ -187,6 +187,8 @@ tm_check_after(TmStatement *statement)
 		tm_check_outside_catalog(statement->tree, address);
 		if (address->classId != RelationRelationId)
 			continue;
+		if (list_member_ptr(statement->created, address) && get_rel_relkind(relid) == RELKIND_PARTITIONED_TABLE)
+			tm_check_partition_keys(relid);
 		if (allowSystemTableMods && IsCatalogNamespace(get_rel_namespace(relid)))
 			tm_check_system_relation(relid);
 		if (tm_scripted_extension(statement->tree) != NULL && list_member_ptr(statement->created, address))

@@ -8,6 +8,7 @@
  * refuse.c		those that the standby could not repeat exactly
  * subscription.c	and one that comes without a statement
  * strays.c		and tables that do, and writes to them
+ * partitions.c	and partition keys that go by OIDs
  * catalogs.c	and writes to the system catalogs
  * members.c	and changes to the objects of an extension
  * detaching.c	statements that meet a partition which is half detached
@@ -141,6 +142,9 @@ extern void tm_note_new_relation(Oid relid, bool in_statement);
 extern bool tm_is_stray(Relation rel);
 extern void tm_check_stray_write(Relation rel);
 extern void tm_strays_init(void);
+
+/* partitions.c */
+extern void tm_check_partition_keys(Oid relid);
 
 /* catalogs.c */
 extern void tm_check_catalog_writes(List *accesses);

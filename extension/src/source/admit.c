@@ -368,6 +368,7 @@ tm_admit_table(Oid relid, int64 limit)
 	bool		may_be_circular = tm_may_be_circular(rel);
 
 	tm_check_member_table(rel);
+	tm_check_partition_keys(relid);
 	if (may_be_circular || (limit > TM_SAMPLE_ROWS ? tm_needs_admission(rel, true) : tm_inspects_every_row(rel)))
 		admit_latest((Sweep) {.rel = rel,.limit = limit,.may_be_circular = may_be_circular});
 	relation_close(rel, NoLock);

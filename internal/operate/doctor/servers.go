@@ -250,8 +250,8 @@ func (c serverCheck) checkTables() {
 		c.fail(Tables, "a publication's column list would make a replicated table refuse updates and deletes: "+some(c.ColumnLists, 3),
 			"Publish the whole table, or only its inserts, and leave out the columns in the consumer.")
 	}
-	if c.LargeObjects {
-		c.warn(Tables, "large objects are not replicated", "Keep their contents in bytea columns.")
+	for _, obstacle := range c.obstacles {
+		c.fail(Tables, obstacle.Fact, obstacle.Fix)
 	}
 	if len(c.Prepared) > 0 {
 		c.fail(Tables, "transactions that were prepared outside Tidemark's protocol block the slot: "+some(c.Prepared, 3),

@@ -61,7 +61,6 @@ type serverFacts struct {
 	ColumnLists   []string `json:"column_lists"` // each as "table in publication"
 	Unreadable    []string `json:"unreadable"`   // columns whose type has no input function
 	Views         []string `json:"views"`
-	LargeObjects  bool     `json:"large_objects"`
 	Prepared      []string `json:"prepared"`
 	Databases     []string `json:"databases"`
 	Extensions    []string `json:"extensions"`
@@ -70,6 +69,7 @@ type serverFacts struct {
 	Patroni   bool       `json:"patroni"`
 	Rewinders []rewinder `json:"rewinders"`
 
+	obstacles []database.Obstacle
 	// identity is nil for a server that is enrolled as the node that the configuration takes it for.
 	identity error
 	// scope is what the server was told when it was enrolled, and goes by. It is nil before that.
@@ -135,7 +135,6 @@ SELECT json_build_object(
     'tablespaces', ARRAY(SELECT spcname FROM pg_tablespace WHERE spcname !~ '^pg_' ORDER BY 1),
     'publications', ARRAY(SELECT pubname FROM pg_publication ORDER BY 1),
     'subscriptions', ARRAY(SELECT subname FROM pg_subscription JOIN pg_database d ON d.oid = subdbid WHERE datname = current_database() ORDER BY 1),
-    'large_objects', EXISTS (SELECT FROM pg_largeobject_metadata),
     'prepared', ARRAY(SELECT gid FROM pg_prepared_xacts WHERE gid NOT LIKE 'tidemark%' ORDER BY 1),
     'databases', ARRAY(SELECT datname FROM pg_database WHERE NOT datistemplate AND datname NOT IN ('postgres', current_database()) ORDER BY 1),
     'extensions', ARRAY(SELECT extname FROM pg_extension WHERE extname <> 'tidemark' ORDER BY 1),
@@ -192,6 +191,9 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 			return err
 		}
 		if err := conn.QueryRow(ctx, loadingSQL).Scan(&f.loading); err != nil {
+			return err
+		}
+		if f.obstacles, err = database.Obstacles(ctx, conn, cfg.ExcludeSchemas); err != nil {
 			return err
 		}
 		f.identity = database.CheckIdentity(ctx, conn, cfg.Deployment, server)

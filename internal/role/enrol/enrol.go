@@ -34,6 +34,10 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 	}
 	state, err := database.ReadState(ctx, conn)
 	if err == nil && state.Side == fleet.Primary {
+		// Asked again, since only from now on does the extension refuse new ones.
+		err = checkReplicable(ctx, conn, cfg, server)
+	}
+	if err == nil && state.Side == fleet.Primary {
 		err = trackAll(ctx, conn)
 	}
 	if err == nil {
@@ -45,10 +49,12 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 
 func introduce(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server, role fleet.Role) error {
 	side := role.SideOf(server.Cluster)
+	check := checkReplicable
 	if side == fleet.Standby {
-		if err := checkEmpty(ctx, conn, cfg, server); err != nil {
-			return err
-		}
+		check = checkEmpty
+	}
+	if err := check(ctx, conn, cfg, server); err != nil {
+		return err
 	}
 	if _, err := conn.Exec(ctx, `CREATE EXTENSION IF NOT EXISTS tidemark`); err != nil {
 		return problem.New(problem.BadConfig, "cannot create the extension on %q: %w", server.Name, err).
@@ -73,6 +79,16 @@ func checkEmpty(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server 
 			WithHint("Check which cluster is meant to be the primary. A standby starts from an empty database.")
 	}
 	return err
+}
+
+// checkReplicable refuses a primary that holds what no statement would be allowed to make once it is enrolled.
+func checkReplicable(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server config.Server) error {
+	found, err := database.Obstacles(ctx, conn, cfg.ExcludeSchemas)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot replicate server %q: %s", server.Name, found[0].Fact).
+		WithHint(`%s "tidemark doctor" lists all that is in the way.`, found[0].Fix)
 }
 
 func trackAll(ctx context.Context, conn *pgx.Conn) error {

@@ -63,5 +63,6 @@ func rehearseNode(ctx context.Context, cfg *config.Config, node config.Node, sid
 	if side == fleet.Standby {
 		return fmt.Sprintf("create the extension and a slot on %s, and make it read-only", server.Name), checkEmpty(ctx, conn, cfg, server)
 	}
-	return fmt.Sprintf("create the extension and a slot on %s, set REPLICA IDENTITY FULL on %d tables, and copy their %s", server.Name, tables, size), nil
+	return fmt.Sprintf("create the extension and a slot on %s, set REPLICA IDENTITY FULL on %d tables, and copy their %s", server.Name, tables, size),
+		checkReplicable(ctx, conn, cfg, server)
 }

@@ -316,7 +316,7 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 		return state, fmt.Errorf("server %q has no replication slot", server.Name)
 	}
 	if cluster == role.Primary {
-		return state, checkAllReplicated(ctx, conn, server)
+		return state, checkAllReplicated(ctx, conn, server, p.Config.ExcludeSchemas)
 	}
 	if err := checkDecodes(ctx, server); err != nil {
 		return state, err

@@ -13,7 +13,7 @@ import (
 
 // checkAllReplicated fails if a primary's server holds data that the stream does not carry, which a switchover would leave behind.
 // No sync point shows that, since the checksums cover only what is replicated.
-func checkAllReplicated(ctx context.Context, conn *pgx.Conn, server config.Server) error {
+func checkAllReplicated(ctx context.Context, conn *pgx.Conn, server config.Server, excluded []string) error {
 	var strays []string
 	if err := conn.QueryRow(ctx, `SELECT `+database.StraysSQL).Scan(&strays); err != nil {
 		return err
@@ -21,5 +21,9 @@ func checkAllReplicated(ctx context.Context, conn *pgx.Conn, server config.Serve
 	if len(strays) > 0 {
 		return fmt.Errorf("server %q has tables that are not replicated until its twin is copied again: %s", server.Name, strings.Join(strays, ", "))
 	}
-	return nil
+	found, err := database.UnreplicatedData(ctx, conn, excluded)
+	if err == nil && len(found) > 0 {
+		return fmt.Errorf("on server %q, %s", server.Name, found[0].Fact)
+	}
+	return err
 }
