@@ -334,9 +334,10 @@ type BaseManifest struct {
 	Parts           []*BaseManifestPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	ShardPattern    string              `protobuf:"bytes,6,opt,name=shard_pattern,json=shardPattern,proto3" json:"shard_pattern,omitempty"`
 	ExcludedSchemas []string            `protobuf:"bytes,7,rep,name=excluded_schemas,json=excludedSchemas,proto3" json:"excluded_schemas,omitempty"`
-	Encoding        string              `protobuf:"bytes,8,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A database.Locale.
+	Locale        string `protobuf:"bytes,8,opt,name=locale,proto3" json:"locale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseManifest) Reset() {
@@ -418,9 +419,9 @@ func (x *BaseManifest) GetExcludedSchemas() []string {
 	return nil
 }
 
-func (x *BaseManifest) GetEncoding() string {
+func (x *BaseManifest) GetLocale() string {
 	if x != nil {
-		return x.Encoding
+		return x.Locale
 	}
 	return ""
 }
@@ -510,7 +511,7 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"\x05table\x18\x02 \x01(\x10R\x05table\x12\x14\n" +
 	"\x05delta\x18\x03 \x01(\fR\x05delta\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x16\n" +
-	"\x06invert\x18\x05 \x01(\bR\x06invert\"\x83\x03\n" +
+	"\x06invert\x18\x05 \x01(\bR\x06invert\"\xff\x02\n" +
 	"\fBaseManifest\x12+\n" +
 	"\x06marker\x18\x01 \x01(\v2\x13.tidemark.v1.MarkerR\x06marker\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1a.tidemark.v1.ArchivedBatchR\x05batch\x12/\n" +
@@ -518,8 +519,8 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"\x0eschema_changes\x18\x04 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\rschemaChanges\x123\n" +
 	"\x05parts\x18\x05 \x03(\v2\x1d.tidemark.v1.BaseManifestPartR\x05parts\x12#\n" +
 	"\rshard_pattern\x18\x06 \x01(\tR\fshardPattern\x12)\n" +
-	"\x10excluded_schemas\x18\a \x03(\tR\x0fexcludedSchemas\x12\x1a\n" +
-	"\bencoding\x18\b \x01(\tR\bencoding\"R\n" +
+	"\x10excluded_schemas\x18\a \x03(\tR\x0fexcludedSchemas\x12\x16\n" +
+	"\x06locale\x18\b \x01(\tR\x06locale\"R\n" +
 	"\x10BaseManifestPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\x10R\x06tables\x12\x12\n" +

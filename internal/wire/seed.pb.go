@@ -375,8 +375,10 @@ type CopyPlan struct {
 	Clock  int64       `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Schema *CopySchema `protobuf:"bytes,5,opt,name=schema,proto3" json:"schema,omitempty"`
 	// The length of each table.
-	Pages         map[int64]int64             `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Sequences     map[int64]*SequencePosition `protobuf:"bytes,8,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Pages     map[int64]int64             `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Sequences map[int64]*SequencePosition `protobuf:"bytes,8,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A database.Locale.
+	Locale        string `protobuf:"bytes,20,opt,name=locale,proto3" json:"locale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *CopyPlan) GetSequences() map[int64]*SequencePosition {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *CopyPlan) GetLocale() string {
+	if x != nil {
+		return x.Locale
+	}
+	return ""
 }
 
 type CopySchema struct {
@@ -640,7 +649,7 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x1d\n" +
 	"\n" +
 	"first_page\x18\x02 \x01(\x03R\tfirstPage\x12\x14\n" +
-	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xb2\x03\n" +
+	"\x05pages\x18\x03 \x01(\x03R\x05pages\"\xca\x03\n" +
 	"\bCopyPlan\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x12\n" +
@@ -648,7 +657,8 @@ const file_internal_wire_seed_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12/\n" +
 	"\x06schema\x18\x05 \x01(\v2\x17.tidemark.v1.CopySchemaR\x06schema\x126\n" +
 	"\x05pages\x18\x06 \x03(\v2 .tidemark.v1.CopyPlan.PagesEntryR\x05pages\x12B\n" +
-	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x1a8\n" +
+	"\tsequences\x18\b \x03(\v2$.tidemark.v1.CopyPlan.SequencesEntryR\tsequences\x12\x16\n" +
+	"\x06locale\x18\x14 \x01(\tR\x06locale\x1a8\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +

@@ -136,8 +136,8 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
 	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
 	t.manifest = m
-	return tx.QueryRow(ctx, `SELECT shard_pattern, excluded_schemas, current_setting('server_encoding') FROM tidemark.node`).
-		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Encoding)
+	return tx.QueryRow(ctx, `SELECT shard_pattern, excluded_schemas, `+database.LocaleSQL+` FROM tidemark.node`).
+		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Locale)
 }
 
 // withoutPasswords keeps the verifiers from the archive, which auditors read.

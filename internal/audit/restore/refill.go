@@ -27,6 +27,9 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
+	if err := database.RequireLocale(ctx, conn, server.Name, database.Locale(it.Manifest.Locale)); err != nil {
+		return err
+	}
 	n := &node{Itinerary: it, archive: a, server: server, log: log, conn: conn, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
 	if n.term, err = history.TakeTerm(ctx, conn); err != nil {
 		return err

@@ -46,14 +46,12 @@ func LoadTarget(path string) (config.Cluster, error) {
 // inspect refuses a target unless it is empty or holds this very restore. It changes nothing.
 func (n *node) inspect(ctx context.Context, shard string) error {
 	var created, loaded bool
-	var encoding string
 	var table *string
 	if err := n.conn.QueryRow(ctx, `
 		SELECT to_regclass('tidemark.restore') IS NOT NULL, current_setting('tidemark.database', true) IS NOT DISTINCT FROM current_database(),
-		       current_setting('server_encoding'),
 		       (SELECT min(c.oid::regclass::text) FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 		        WHERE c.relkind IN ('r', 'p', 'm', 'v', 'S', 'f') AND n.nspname !~ '^pg_' AND n.nspname <> ALL ($1))`,
-		append([]string{"information_schema", "tidemark"}, n.Manifest.ExcludedSchemas...)).Scan(&created, &loaded, &encoding, &table); err != nil {
+		append([]string{"information_schema", "tidemark"}, n.Manifest.ExcludedSchemas...)).Scan(&created, &loaded, &table); err != nil {
 		return err
 	}
 	refusal := problem.New(problem.Refused, "cannot restore into server %q", n.server.Name).WithHint("Name an empty database with --into.")
@@ -79,12 +77,10 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 	case !loaded:
 		return refusal.WithDetail("The extension is not loaded for this database.").
 			WithHint("Add tidemark to shared_preload_libraries, set tidemark.database to this database's name, and restart the server.")
-	case encoding != n.Manifest.Encoding && encoding != "UTF8":
-		return refusal.WithDetail("Its encoding is %s, and the node's was %s.", encoding, n.Manifest.Encoding)
 	default:
 		n.record = record{}
 	}
-	return nil
+	return database.RequireLocale(ctx, n.conn, n.server.Name, database.Locale(n.Manifest.Locale))
 }
 
 // warmUp does what any restore into this target would need, whichever sync point it is of.

@@ -261,8 +261,8 @@ func (c serverCheck) checkTables() {
 
 // checkAsStandbyOf judges a server as the receiver of its twin's data. Either may come to be that.
 func (c serverCheck) checkAsStandbyOf(twin serverCheck, all *facts) {
-	if c.Locale != twin.Locale && c.server.Cluster == c.cfg.Clusters[1].Name {
-		c.fail(Tables, fmt.Sprintf("the database is %q, but its twin's is %q", c.Locale, twin.Locale),
+	if !c.Locale.Equals(twin.Locale) && c.server.Cluster == c.cfg.Clusters[1].Name {
+		c.fail(Tables, fmt.Sprintf("the database has %s, but its twin's has %s", c.Locale, twin.Locale),
 			"Create the standby's database with the primary's encoding and locale.")
 	}
 	if missing := slices.DeleteFunc(slices.Clone(twin.Extensions), func(e string) bool { return slices.Contains(c.Installable, e) }); len(missing) > 0 {

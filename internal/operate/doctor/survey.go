@@ -41,7 +41,7 @@ type serverFacts struct {
 	Replica      bool              `json:"replica"`
 	Encrypted    bool              `json:"encrypted"` // or on this machine
 	Local        bool              `json:"local"`
-	Locale       string            `json:"locale"`
+	Locale       database.Locale   `json:"locale"`
 	Available    bool              `json:"available"`
 	Created      bool              `json:"created"`
 	Settings     map[string]string `json:"settings"`
@@ -112,7 +112,7 @@ SELECT json_build_object(
     'replica', pg_is_in_recovery(),
     'encrypted', (SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()),
     'local', coalesce(inet_server_addr() << '127.0.0.0/8' OR inet_server_addr() = '::1', true),
-    'locale', (SELECT concat_ws(' ', pg_encoding_to_char(encoding), datcollate, datctype) FROM pg_database WHERE datname = current_database()),
+    'locale', ` + database.LocaleSQL + `,
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),

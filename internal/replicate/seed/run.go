@@ -152,6 +152,10 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
 	}
+	if err := database.RequireLocale(ctx, c.Conn, c.Server.Name, database.Locale(plan.Locale)); err != nil {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+		return err
+	}
 	if c.MayReplace != nil {
 		if err := c.MayReplace(ctx); err != nil {
 			_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires

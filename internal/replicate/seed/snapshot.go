@@ -104,7 +104,7 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 		FROM tidemark.tables WHERE kind = 'table'`); err != nil {
 		return nil, err
 	}
-	if err := guard.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&s.plan.Clock); err != nil {
+	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Locale); err != nil {
 		return nil, err
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.

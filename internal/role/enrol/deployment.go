@@ -26,6 +26,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if role, added, err = Plan(ctx, cfg, s, primary); err != nil || len(added) == 0 {
 		return role, nil, err
 	}
+	if err := checkLocales(ctx, cfg, role, added); err != nil {
+		return role, nil, err
+	}
 	// The standby goes first: it is refused if it holds data, which is what naming the wrong primary comes to.
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		group, ctx := errgroup.WithContext(ctx)
@@ -67,6 +70,27 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 		err = problem.New(problem.Superseded, "could not record the nodes: the role record changed meanwhile").WithHint(`Run "tidemark init" again.`)
 	}
 	return stored, added, err
+}
+
+// checkLocales refuses a pair of twins that differ in encoding or locale. The copy would too, but by then the primary needs leases.
+func checkLocales(ctx context.Context, cfg *config.Config, role fleet.Role, nodes []fleet.NodeName) error {
+	return each(nodes, func(_ int, node fleet.NodeName) error {
+		primary, _, err := database.ConnectLeader(ctx, cfg.Cluster(role.Primary).Node(node), "init")
+		if err != nil {
+			return err
+		}
+		defer database.Close(primary)
+		wanted, err := database.ReadLocale(ctx, primary)
+		if err != nil {
+			return err
+		}
+		standby, server, err := database.ConnectLeader(ctx, cfg.Cluster(role.Standby).Node(node), "init")
+		if err != nil {
+			return err
+		}
+		defer database.Close(standby)
+		return database.RequireLocale(ctx, standby, server.Name, wanted)
+	})
 }
 
 // Plan gives the role record that Deployment would store, and the nodes that it would add.

@@ -13,6 +13,9 @@ import (
 
 // Rehearse says what Deployment would do for a Plan, or why it would be refused. It changes nothing.
 func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []fleet.NodeName) ([]string, error) {
+	if err := checkLocales(ctx, cfg, role, added); err != nil {
+		return nil, err
+	}
 	steps := []string{}
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		these := make([]string, len(added))
