@@ -179,3 +179,33 @@ func TestSchemaRarerStatements(t *testing.T) {
 	w.exec(w.admin, "DROP OWNED BY app CASCADE")
 	w.replicates()
 }
+
+// All the statements of one message are parsed before the first runs, and a function keeps what it has parsed.
+func TestSchemaStatementIsReadAsThePrimaryReadIt(t *testing.T) {
+	w := startSchemaTwins(t)
+	const on, off = "SET standard_conforming_strings = on;", "SET standard_conforming_strings = off;"
+	w.replicates("CREATE TABLE ledger (amount bigint, memo text); INSERT INTO ledger VALUES (100)",
+		off, on+`ALTER TABLE ledger ALTER memo SET DEFAULT 'x\', ALTER amount TYPE bigint USING amount * 7 --'`)
+	w.replicates(off + `CREATE TABLE files (path text DEFAULT 'C:\new\table', dir text DEFAULT 'C:\'); CREATE TABLE wide (t text DEFAULT U&'a');
+		CREATE MATERIALIZED VIEW paths AS SELECT 'a\tb'::text`)
+	w.replicates(`SET backslash_quote = off; COMMENT ON TABLE files IS 'it\'s'`, "RESET ALL")
+
+	w.replicates(`CREATE FUNCTION make() RETURNS void LANGUAGE plpgsql AS $$BEGIN
+		CREATE MATERIALIZED VIEW IF NOT EXISTS noon AS SELECT timestamptz '2030-01-01 12:00'; END$$`)
+	w.exec(w.app, "SELECT make()", "DROP MATERIALIZED VIEW noon", "SET TimeZone = 'Asia/Tokyo'")
+	if _, err := w.app.Exec(t.Context(), "SELECT make()"); err != nil { // unless PostgreSQL has analysed it again
+		w.refuses(w.app, "SELECT make()")
+	}
+	w.replicates()
+}
+
+func TestSchemaSettingFromCurrentHasThePrimarysValue(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `SET log_min_duration_statement = '2s'; SELECT set_config('search_path', 's,"A b"', false); SET session_preload_libraries = 'a', 'b c'`,
+		`CREATE FUNCTION f() RETURNS void LANGUAGE sql SET session_replication_role FROM CURRENT SET search_path FROM CURRENT AS ''`,
+		"ALTER FUNCTION f SET check_function_bodies FROM CURRENT SET session_preload_libraries FROM CURRENT",
+		"ALTER ROLE app SET log_min_duration_statement FROM CURRENT", "ALTER DATABASE postgres SET log_min_duration_statement FROM CURRENT")
+	w.ship()
+	const settings = `SELECT ARRAY(SELECT proconfig::text FROM pg_proc WHERE proname = 'f' UNION ALL SELECT setconfig::text FROM pg_db_role_setting ORDER BY 1)`
+	w.expect(w.reader, settings, w.text(w.admin, settings))
+}

@@ -466,7 +466,7 @@ describe_statement(Utility *utility)
 	described->location = utility->plan->stmt_location;
 	sql = CleanQuerytext(utility->source, &described->location, &length);
 	described->sql = pnstrdup(sql, length);
-	described->environment = tm_describe_environment(described->sql);
+	described->environment = tm_describe_environment(described);
 	return described;
 }
 

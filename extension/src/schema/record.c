@@ -20,6 +20,7 @@
 #include "commands/tablespace.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
+#include "parser/parser.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/formatting.h"
@@ -62,7 +63,7 @@ lowered(const char *string)
 
 /*
  * The role, the time and the settings.  Other settings are included only if
- * the text names them, as in SET ... FROM CURRENT or current_setting().
+ * the text names them, as in current_setting().
  */
 static char *
 describe_environment(const char *sql, Oid role)
@@ -94,10 +95,30 @@ describe_environment(const char *sql, Oid role)
 	return json.data;
 }
 
+/* For an application's statement, this adds what reading.c needs. */
 char *
-tm_describe_environment(const char *sql)
+tm_describe_environment(TmStatement *statement)
 {
-	return describe_environment(sql, GetUserId());
+	List	   *clauses = tm_clauses_from_current(statement->tree);
+	StringInfoData json;
+	ListCell   *cell;
+
+	initStringInfo(&json);
+	if (tm_has_standard_strings(statement) != standard_conforming_strings)
+		appendStringInfo(&json, "\"standard_strings\":\"%s\",", standard_conforming_strings ? "off" : "on");
+	if (clauses != NIL)
+	{
+		appendStringInfoString(&json, "\"from_current\":{");
+		foreach(cell, clauses)
+		{
+			const char *name = lfirst_node(VariableSetStmt, cell)->name;
+
+			put_member(&json, name, GetConfigOptionByName(name, NULL, true));
+		}
+		appendStringInfoString(&json, "},");
+	}
+	appendStringInfoString(&json, describe_environment(statement->sql, GetUserId()));
+	return json.data;
 }
 
 static StringInfo

@@ -209,6 +209,32 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 	return created;
 }
 
+/* Gives the tree that the primary ran.  The record's settings must be in force. */
+static Node *
+read_statement(JsonbContainer *record, const char *sql)
+{
+	char	   *standard_strings = optional_string(record, "standard_strings");
+	List	   *parsed = tm_parse_with(sql, standard_strings ? strcmp(standard_strings, "on") == 0 : standard_conforming_strings);
+	JsonbValue *values = member(record, "from_current");
+	Node	   *tree;
+	ListCell   *cell;
+
+	if (list_length(parsed) != 1)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot replay %d statements as one", list_length(parsed))));
+	tree = linitial_node(RawStmt, parsed)->stmt;
+
+	/* An operator's replacement comes without values. */
+	foreach(cell, values != NULL ? tm_clauses_from_current(tree) : NIL)
+	{
+		VariableSetStmt *clause = lfirst(cell);
+
+		tm_give_value(clause, string_of(member(container_of(values, "from_current"), clause->name), "from_current"));
+	}
+	return tree;
+}
+
 /* Gives the addresses of what it created.  With "purge", it first drops dead rows. */
 static List *
 run_as_role(JsonbContainer *record, bool purge)
@@ -220,7 +246,6 @@ run_as_role(JsonbContainer *record, bool purge)
 	TimestampTz statement_start = GetCurrentStatementStartTimestamp();
 	int			level = NewGUCNestLevel();
 	List	   *volatile created = NIL;
-	List	   *parsed;
 	Node	   *tree;
 	int			gate;
 
@@ -228,12 +253,7 @@ run_as_role(JsonbContainer *record, bool purge)
 	gate = tm_gate_enter(role);
 	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
 	take_settings(record);
-	parsed = raw_parser(sql, RAW_PARSE_DEFAULT);
-	if (list_length(parsed) != 1)
-		ereport(ERROR,
-				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-				 errmsg("cannot replay %d statements as one", list_length(parsed))));
-	tree = linitial_node(RawStmt, parsed)->stmt;
+	tree = read_statement(record, sql);
 
 	set_time(time, time);
 	PG_TRY();

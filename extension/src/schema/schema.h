@@ -17,6 +17,7 @@
  * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
  * record.c		writes a change as JSON, and logs it
+ * reading.c	how its text was read
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
  * restoring.c	and in a restore
@@ -210,8 +211,14 @@ extern void tm_images_after(TmChange *change, TmStatement *statement);
 extern void tm_log_rows(Oid relid, bool remove);
 extern void tm_log_message(StringInfo content);
 
+/* reading.c */
+extern List *tm_parse_with(const char *sql, bool standard_strings);
+extern bool tm_has_standard_strings(TmStatement *statement);
+extern List *tm_clauses_from_current(Node *tree);
+extern void tm_give_value(VariableSetStmt *clause, char *value);
+
 /* record.c */
-extern char *tm_describe_environment(const char *sql);
+extern char *tm_describe_environment(TmStatement *statement);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
