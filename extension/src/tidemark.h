@@ -75,6 +75,9 @@ extern bool tm_is_beside_enrolled(void);
 /* Raises the fence's error unless the replicated database takes writes now. */
 extern void tm_require_open_primary(void);
 
+/* The same, and it has the transaction's commit checked too. */
+extern void tm_note_write(void);
+
 /* Has this database been enrolled, and is this server its node's leader? */
 extern bool tm_is_enrolled(void);
 

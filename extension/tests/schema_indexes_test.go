@@ -156,3 +156,36 @@ func TestEqualIndexesAtRandom(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIndexThatInterruptedMaintenanceMadeValidReachesTheStandby(t *testing.T) {
+	for _, maintenance := range []string{"REINDEX INDEX CONCURRENTLY once", "REINDEX SCHEMA s", "VACUUM FULL t, later"} {
+		t.Run(maintenance, func(t *testing.T) {
+			w := startSchemaTwins(t)
+			w.replicates("CREATE TABLE t (i int); INSERT INTO t VALUES (0); CREATE TABLE later (i int PRIMARY KEY)")
+			w.fails(w.app, "CREATE INDEX CONCURRENTLY once ON t ((1 / i))", "22012")
+			w.replicates("UPDATE t SET i = 1", "VACUUM t")
+			held := "later"
+			if strings.Contains(maintenance, "CONCURRENTLY") {
+				held = "t"
+			}
+			reader := w.primary.Connect("app")
+			w.exec(reader, "BEGIN; LOCK "+held+" IN ACCESS SHARE MODE", "EXPLAIN SELECT FROM later WHERE i = 1")
+			w.interrupts(maintenance)
+			w.exec(reader, "COMMIT")
+			w.replicates()
+			const valid = "SELECT count(*) FROM pg_index WHERE indexrelid = to_regclass('s.once') AND indisvalid"
+			w.expect(w.reader, valid, w.text(w.admin, valid))
+		})
+	}
+}
+
+// Otherwise a primary that has been sealed could log a schema change that no sync point will hold.
+func TestAFencedPrimaryMakesNoIndexValid(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (i int PRIMARY KEY, j int); INSERT INTO t VALUES (1, 1), (2, 1)")
+	w.fails(w.app, "CREATE UNIQUE INDEX CONCURRENTLY once ON t (j)", "23505")
+	w.exec(w.app, "DELETE FROM t WHERE i = 2")
+	w.exec(w.admin, "SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)", "SELECT tidemark.drain(1)")
+	w.exec(w.app, "REINDEX INDEX t_pkey")
+	w.fails(w.app, "REINDEX INDEX once", "25006")
+}

@@ -245,7 +245,6 @@ typedef struct TmWrites
 } TmWrites;
 
 extern void tm_statement_init(void);
-extern void tm_note_write(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
 

@@ -414,6 +414,22 @@ conclude(bool wrote)
 }
 
 /*
+ * REINDEX CONCURRENTLY, and a REINDEX, VACUUM FULL or CLUSTER of several tables,
+ * commit as they go, and may fail later.  So each of their transactions logs
+ * the indexes that it has made valid.
+ */
+static void
+log_maintenance_so_far(void)
+{
+	TmChange	part = {.memory = change->memory,.invalid_indexes = change->invalid_indexes};
+
+	CommandCounterIncrement();
+	tm_log_change(&part);
+	change->invalid_indexes = 0;
+	tm_note_invalid_indexes(change);
+}
+
+/*
  * An index stops being enforced, and a partition stops being seen, when the
  * first transaction of a concurrent drop or detach commits.  Later writes may
  * rely on that, so that is the transaction that logs the change.
@@ -421,8 +437,11 @@ conclude(bool wrote)
 static void
 transaction_event(XactEvent event, void *arg)
 {
-	if (event == XACT_EVENT_PRE_COMMIT && change != NULL && statement != NULL && !change->logged &&
-		tm_is_concurrent(statement->tree) && !IsA(statement->tree, IndexStmt))
+	if (event != XACT_EVENT_PRE_COMMIT || change == NULL || change->logged)
+		return;
+	if (statement == NULL && TransactionIdIsValid(GetTopTransactionIdIfAny()))
+		log_maintenance_so_far();
+	else if (statement != NULL && tm_is_concurrent(statement->tree) && !IsA(statement->tree, IndexStmt))
 	{
 		CommandCounterIncrement();
 		conclude(true);

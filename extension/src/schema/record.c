@@ -470,6 +470,7 @@ add_derived(TmChange *change, StringInfo record, Oid relid)
 {
 	TmStatement *derived = palloc0(sizeof(TmStatement));
 
+	tm_note_write();			/* maintenance that logs nothing passes the fence */
 	derived->records = list_make1(record);
 	change->statements = lappend(change->statements, derived);
 	tm_touch(change, relid);
