@@ -77,7 +77,45 @@ var unrepeatableSchema = []obstacleKind{
 
 // Obstacles finds what keeps a database from being replicated faithfully, given the schemas that are excluded.
 func Obstacles(ctx context.Context, conn *pgx.Conn, excluded []string) ([]Obstacle, error) {
-	return findObstacles(ctx, conn, excluded, slices.Concat(unreplicatedData, unrepeatableSchema))
+	found, err := findObstacles(ctx, conn, excluded, slices.Concat(unreplicatedData, unrepeatableSchema))
+	if err != nil {
+		return nil, err
+	}
+	text, err := findUncarriedText(ctx, conn)
+	return append(found, text...), err
+}
+
+// uncarriedTextSQL gives a piece of the schema that comes back from UTF-8 as other bytes. It fails at one that cannot go there at all.
+// pg_dump reads the names and comments of excluded schemas too, so those are not left out.
+const uncarriedTextSQL = `
+SELECT min(left(piece, 60)) FROM (
+    SELECT nspname::text FROM pg_namespace UNION ALL SELECT relname FROM pg_class UNION ALL SELECT attname FROM pg_attribute
+    UNION ALL SELECT typname FROM pg_type UNION ALL SELECT enumlabel FROM pg_enum UNION ALL SELECT rolname FROM pg_roles
+    UNION ALL SELECT description FROM pg_description UNION ALL SELECT description FROM pg_shdescription
+    UNION ALL SELECT array_to_string(setconfig, ' ') FROM pg_db_role_setting UNION ALL SELECT typdefault FROM pg_type
+    UNION ALL SELECT concat_ws(' ', proname, prosrc, pg_get_function_arguments(oid), pg_get_function_sqlbody(oid)) FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+    UNION ALL SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE relkind IN ('r', 'p', 'f')
+    UNION ALL SELECT concat_ws(' ', conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE oid >= 16384
+    UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+    UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384
+    UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE NOT tgisinternal
+    UNION ALL SELECT concat_ws(' ', polname, pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_policy
+) schema (piece)
+WHERE current_setting('server_encoding') <> 'UTF8' AND convert_from(convert_to(piece, 'UTF8'), 'UTF8') <> piece COLLATE "C"`
+
+// findUncarriedText looks for text in the schema that a copy, which is made in UTF-8, would fail at or change.
+func findUncarriedText(ctx context.Context, conn *pgx.Conn) ([]Obstacle, error) {
+	const invalidBytes, noEquivalent = "22021", "22P05"
+	var example *string
+	err := conn.QueryRow(ctx, uncarriedTextSQL).Scan(&example)
+	if refusal := ServerError(err); refusal.Code == invalidBytes || refusal.Code == noEquivalent {
+		example = &refusal.Message
+	} else if err != nil || example == nil {
+		return nil, err
+	}
+	return []Obstacle{{"a name, comment or definition has text that UTF-8 cannot carry from this encoding: " + *example,
+		`Find it in the output of "pg_dumpall --schema-only", and write it again with client_encoding set to UTF8.`}}, nil
 }
 
 // UnreplicatedData finds those Obstacles whose contents a handoff would lose.

@@ -12,6 +12,7 @@
 #include "catalog/pg_conversion.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
+#include "common/string.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "utils/builtins.h"
@@ -188,33 +189,73 @@ needs_conversion(void)
 	return encoding != PG_UTF8 && encoding != PG_SQL_ASCII;
 }
 
+/* It has no data if some character has no code in the other encoding. */
+static TmBytes
+recode(TmBytes text, int from, int to, Oid *conversion)
+{
+	Size		room = Min((Size) text.length * MAX_CONVERSION_GROWTH + 1, MaxAllocSize);
+	char	   *recoded = palloc(room);
+
+	if (!OidIsValid(*conversion))
+		*conversion = FindDefaultConversion(PG_CATALOG_NAMESPACE, from, to);
+	if (OidIsValid(*conversion) &&
+		pg_do_encoding_conversion_buf(*conversion, from, to, (unsigned char *) text.data, text.length,
+									  (unsigned char *) recoded, room, true) == text.length)
+		return (TmBytes) {recoded, strlen(recoded)};
+	pfree(recoded);
+	return (TmBytes) {NULL, 0};
+}
+
 /*
+ * A text in UTF-8, or no data unless converting that back gives the same bytes.
  * Any client can store a byte that its encoding has no character for, such as
- * 0x81 in WIN1252.  The standby has the same encoding, so such a text goes there
- * as it is.
+ * 0x81 in WIN1252.  And EUC_JP has two codes for some characters.
  */
+static TmBytes
+exact_utf8(TmBytes text)
+{
+	static Oid	there;
+	static Oid	back;
+	TmBytes		utf8 = recode(text, GetDatabaseEncoding(), PG_UTF8, &there);
+	TmBytes		again;
+	bool		is_exact;
+
+	if (utf8.data == NULL)
+		return utf8;
+	again = recode(utf8, PG_UTF8, GetDatabaseEncoding(), &back);
+	is_exact = again.data != NULL && tm_bytes_equal(text, again);
+	if (again.data != NULL)
+		pfree((char *) again.data);
+	return is_exact ? utf8 : (TmBytes) {NULL, 0};
+}
+
+const char *
+tm_exact_utf8(const char *string)
+{
+	if (!needs_conversion() || pg_is_ascii(string))
+		return pg_verify_mbstr(PG_UTF8, string, strlen(string), true) ? string : NULL;
+	return exact_utf8((TmBytes) {string, strlen(string)}).data;
+}
+
+/* The standby has the same encoding, so a text that UTF-8 cannot carry goes there as it is. */
 static TmBytes
 to_utf8(TmBytes text)
 {
-	static Oid	conversion;
-	Size		room = Min((Size) text.length * MAX_CONVERSION_GROWTH + 2, MaxAllocSize);
-	char	   *utf8;
+	TmBytes		utf8;
+	char	   *marked;
 	int			ascii = 0;
 
 	while (ascii < text.length && (signed char) text.data[ascii] > 0)
 		ascii++;
 	if (ascii == text.length)
 		return text;
-	if (!OidIsValid(conversion))
-		conversion = FindDefaultConversion(PG_CATALOG_NAMESPACE, GetDatabaseEncoding(), PG_UTF8);
-	utf8 = palloc(room);
-	if (OidIsValid(conversion) &&
-		pg_do_encoding_conversion_buf(conversion, GetDatabaseEncoding(), PG_UTF8, (unsigned char *) text.data, text.length,
-									  (unsigned char *) utf8, room, true) == text.length)
-		return (TmBytes) {utf8, strlen(utf8)};
-	utf8[0] = TM_UNCONVERTED;
-	memcpy(utf8 + 1, text.data, text.length);
-	return (TmBytes) {utf8, text.length + 1};
+	utf8 = exact_utf8(text);
+	if (utf8.data != NULL)
+		return utf8;
+	marked = palloc(text.length + 1);
+	marked[0] = TM_UNCONVERTED;
+	memcpy(marked + 1, text.data, text.length);
+	return (TmBytes) {marked, text.length + 1};
 }
 
 /* The text of a value as an image holds it.  It may lie in "small". */

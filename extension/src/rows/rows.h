@@ -103,6 +103,9 @@ extern void tm_restore_settings(int level);
 extern int	tm_enter_code_of(Relation rel);
 extern void tm_check_rights_to_code(Relation rel);
 
+/* A string as UTF-8 from which the standby will get the same bytes, or NULL if there is none. */
+extern const char *tm_exact_utf8(const char *string);
+
 /* If set, this is called before each delta is applied. */
 extern void (*tm_before_delta) (int64 table_id, const char *delta, int length);
 

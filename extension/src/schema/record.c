@@ -18,7 +18,6 @@
 #include "catalog/pg_type.h"
 #include "catalog/pg_user_mapping.h"
 #include "commands/tablespace.h"
-#include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "parser/parser.h"
 #include "utils/acl.h"
@@ -298,6 +297,19 @@ record_text(TmStatement *statement)
 	return json;
 }
 
+/* A change travels in UTF-8. */
+static const char *
+as_utf8(const char *json)
+{
+	const char *utf8 = tm_exact_utf8(json);
+
+	if (utf8 == NULL)
+		tm_refuse("a schema change with text that UTF-8 cannot carry",
+				  "It has bytes that are no character, or a character for which the database's encoding has another code too.",
+				  "Send it with client_encoding set to UTF8.");
+	return utf8;
+}
+
 /* For a statement that was made in another database: JSON that holds no secret, and that needs nothing of that database. */
 char *
 tm_note_of_role_change(TmStatement *statement)
@@ -309,6 +321,7 @@ tm_note_of_role_change(TmStatement *statement)
 	if (without_password != NULL)
 		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
 				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
+	(void) as_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
 	return psprintf("{%s}", json->data);
 }
 
@@ -641,7 +654,7 @@ log_records(TmChange *change, List *records, List **filled)
 
 	initStringInfo(&message);
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
-	appendStringInfoString(&message, pg_server_to_any(json.data, json.len, PG_UTF8));
+	appendStringInfoString(&message, as_utf8(json.data));
 	tm_log_message(&message);
 }
 

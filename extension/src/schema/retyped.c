@@ -19,6 +19,7 @@
 #include "access/xact.h"
 #include "catalog/index.h"
 #include "catalog/pg_enum.h"
+#include "common/string.h"
 #include "mb/pg_wchar.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/lsyscache.h"
@@ -43,8 +44,9 @@ may_hold_new_label(const char *delta, int length)
 	{
 		const char *label = lfirst(cell);
 
-		/* An array or a composite value would escape these. */
-		if (strpbrk(label, "\"\\") != NULL || memmem(delta, length, label, strlen(label)) != NULL)
+		/* An array or a composite value would escape these, and a value that UTF-8 cannot carry keeps its encoding. */
+		if (strpbrk(label, "\"\\") != NULL || (GetDatabaseEncoding() != PG_UTF8 && !pg_is_ascii(label)) ||
+			memmem(delta, length, label, strlen(label)) != NULL)
 			return true;
 	}
 	return false;
