@@ -57,6 +57,12 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"exit_on_error":               "off",
 		"array_nulls":                 "on",
 		"transform_null_equals":       "off",
+		// What one server prints is read by another, or compared with what that prints.
+		"bytea_output":          "hex",
+		"quote_all_identifiers": "off",
+		"DateStyle":             "ISO, MDY",
+		"IntervalStyle":         "postgres",
+		"extra_float_digits":    "3",
 		// Our bookkeeping is hundreds of statements a second, and would bury what an auditor is looking for.
 		"pgaudit.log": "none",
 	})

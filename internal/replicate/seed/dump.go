@@ -75,7 +75,8 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	}
 	dump := exec.CommandContext(ctx, program, args...)
 	dump.Env = append(os.Environ(), "PGAPPNAME=tidemark "+purpose,
-		"PGOPTIONS=-c tidemark.internal=on -c role=none -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C")
+		"PGOPTIONS=-c tidemark.internal=on -c role=none -c pgaudit.log=none -c standard_conforming_strings=on -c TimeZone=UTC -c lc_monetary=C"+
+			" -c bytea_output=hex -c quote_all_identifiers=off")
 	if password != "" {
 		dump.Env = append(dump.Env, "PGPASSWORD="+password)
 	}
