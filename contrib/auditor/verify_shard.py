@@ -154,11 +154,17 @@ def copy_out(conninfo, query):
         sys.exit(f"could not run: {query}")
 
 
+def value_of(column):
+    """The text of a column. Of xml, or a domain over it, that is the stored text, whose declaration the output function would drop."""
+    c = quote(column["name"])
+    return f"CASE WHEN pg_typeof(coalesce({c}, NULL)) = 'xml'::regtype THEN {c}::text WHEN num_nulls({c}) = 0 THEN format('%s', {c}) END"
+
+
 def own_images(args, d, node, schema, name, columns, sign=1):
     """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
-    for values in copy_out(args.conninfo, f"SELECT {', '.join(quote(c['name']) for c in columns)} FROM {source}"):
+    for values in copy_out(args.conninfo, f"SELECT {', '.join(value_of(c) for c in columns)} FROM {source}"):
         yield image([c["id"] for c in columns], values), sign
     spellings = {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
     for shard in [] if args.restored else node["shards"]:

@@ -148,3 +148,17 @@ func rowsConnect(t *testing.T, conninfo string) rowsConn {
 	t.Cleanup(func() { database.Close(conn) })
 	return rowsConn{conn, t}
 }
+
+func TestValuesWhoseTextHidesAPartArriveWholeOrAreRefused(t *testing.T) {
+	skipUnlessBuiltWith(t, "libxml")
+	w := startSchemaTwins(t)
+	const document = `'<?xml version="1.0" encoding="UTF-8"?><Pmt>10</Pmt>'`
+	w.replicates(`CREATE DOMAIN message AS xml; CREATE TYPE envelope AS (n int, body xml);
+		CREATE TABLE t (x xml, m message, xs xml[], e envelope, q tsquery);
+		INSERT INTO t VALUES (` + document + `, ` + document + `, '{<a/>}', (1, '<a/>'), 'a & b & !c | d <-> (e <2> f:*AB)');
+		INSERT INTO t (q) VALUES (websearch_to_tsquery('english', 'fat well-fed cats or "sad rats" -dogs')), (plainto_tsquery('english', 'fat old cats')), ('')`)
+	w.expect(w.reader, "SELECT count(*) FROM s.t WHERE x::text = m::text AND x::text = "+document, "1")
+	for _, change := range []string{"xs = ARRAY[x]", "e.body = x", "q = 'a & (b & c)'"} {
+		w.refuses(w.app, "UPDATE t SET "+change)
+	}
+}

@@ -208,7 +208,8 @@ tm_parse_value(TmColumn *column, TmBytes text)
 	text = stored_text(text);
 
 	/* Functions can nest json more deeply than its input function has stack for. */
-	if (column->type == TEXTOID || column->type == JSONOID || (is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
+	if (column->type == TEXTOID || column->type == JSONOID || column->type == XMLOID ||
+		(is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
 	return OidIsValid(column->checked_in) ? parse_in_gate(column, text) : parse_by_type(column, text);
 }

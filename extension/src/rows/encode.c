@@ -2,7 +2,8 @@
  * encode.c
  *		Rows to images.
  *
- * An image is defined by the types' output functions under fixed settings.
+ * An image is defined by the types' output functions under fixed settings,
+ * except that an xml value is its stored text.
  * The commonest types are written here directly, with the same result, since
  * every change is encoded twice on each side.
  */
@@ -13,14 +14,18 @@
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
 #include "common/string.h"
+#include "executor/executor.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
+#include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/datetime.h"
 #include "utils/datum.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/timestamp.h"
+#include "utils/typcache.h"
 
 #include "rows/image.h"
 #include "tidemark.h"
@@ -171,6 +176,7 @@ value_text(TmColumn *column, Datum value, char *small)
 		case VARCHAROID:
 		case BPCHAROID:
 		case JSONOID:
+		case XMLOID:			/* its output function would drop or rewrite the declaration */
 			return tm_bytes_of(DatumGetTextPP(value));
 		case TIMESTAMPOID:
 		case TIMESTAMPTZOID:
@@ -327,14 +333,56 @@ tm_image_size(TmLayout *layout, TmRow row)
 	return size;
 }
 
+/*
+ * For two values that have the same text.  That hides the declaration of an xml
+ * value inside another value, and how a tsquery groups equal operators.
+ */
+static bool
+differ_beneath_text(Oid type, Datum a, Datum b)
+{
+	bool		differ = false;
+	bool		nulls[2];
+
+	type = getBaseType(type);
+	if (type == XMLOID)
+		return !tm_bytes_equal(tm_bytes_of(DatumGetTextPP(a)), tm_bytes_of(DatumGetTextPP(b)));
+	if (type == TSQUERYOID)
+		return DatumGetBool(DirectFunctionCall2(tsquery_ne, PointerGetDatum(PG_DETOAST_DATUM(a)), b));
+	if (type_is_array(type))
+	{
+		ArrayIterator in_a = array_create_iterator(DatumGetArrayTypeP(a), 0, NULL);
+		ArrayIterator in_b = array_create_iterator(DatumGetArrayTypeP(b), 0, NULL);
+		Oid			element = get_element_type(type);
+
+		while (!differ && array_iterate(in_a, &a, &nulls[0]) && array_iterate(in_b, &b, &nulls[1]))
+			differ = !nulls[0] && !nulls[1] && differ_beneath_text(element, a, b);
+	}
+	else if (type_is_rowtype(type))
+	{
+		TupleDesc	fields = lookup_rowtype_tupdesc_copy(type, -1);
+
+		for (int i = 0; !differ && i < fields->natts; i++)
+		{
+			Datum		of_a = GetAttributeByNum(DatumGetHeapTupleHeader(a), i + 1, &nulls[0]);
+			Datum		of_b = GetAttributeByNum(DatumGetHeapTupleHeader(b), i + 1, &nulls[1]);
+
+			differ = !nulls[0] && !nulls[1] && !TupleDescAttr(fields, i)->attisdropped &&
+				differ_beneath_text(TupleDescAttr(fields, i)->atttypid, of_a, of_b);
+		}
+	}
+	return differ;
+}
+
 /* Does what apply does with a new value.  It may also raise the error that apply would. */
 bool
 tm_value_reads_back(TmColumn *column, Datum value)
 {
 	char		small[2][MAXDATELEN + 1];
 	TmBytes		text = image_text(column, value, needs_conversion(), small[0]);
+	Datum		read = tm_parse_value(column, text);
 
-	return tm_bytes_equal(text, image_text(column, tm_parse_value(column, text), needs_conversion(), small[1]));
+	return tm_bytes_equal(text, image_text(column, read, needs_conversion(), small[1])) &&
+		!differ_beneath_text(column->type, value, read);
 }
 
 bool

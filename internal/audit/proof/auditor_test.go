@@ -46,6 +46,7 @@ const awkwardRows = `
 		 '24 hours', 'null', '1e3', '<a>&amp;</a>', '::ffff:1.2.3.4/100', '0010', '(1,2)', 'empty', '{}', '{}', 'sad', '(,,)', 'pg_class');
 	INSERT INTO awkward (t) SELECT repeat('x', n) FROM unnest('{55,56,57,1014,1015,1016,2038,2039,2040,3100,7200,100000}'::int[]) n;
 	INSERT INTO awkward (t) VALUES (NULL), (NULL);
+	INSERT INTO awkward (x) VALUES ('<?xml version="1.0" encoding="UTF-8"?><a/>');
 	INSERT INTO "Odd ""name"" ü" VALUES (''), (NULL), ('\N');
 	INSERT INTO no_columns SELECT FROM generate_series(1, 3);
 	INSERT INTO parent VALUES (1);

@@ -1,0 +1,17 @@
+# D8: An xml value lost its declaration on the standby, and a tsquery its grouping
+
+2027-01-05
+
+Values travel as the text of their types' output functions. That of `xml` drops the declaration, and that of `tsquery` writes `a & (b & c)` as `a & b & c`.
+Both sides hashed the same text, so the checksums passed for different rows. The primary's trial of a value compared text with text too.
+
+An `xml` column now travels as its stored text, since payment messages do have declarations. For a `tsquery`, and for `xml` inside an array or a composite
+value, the primary compares the value that it reads back with the one that was stored, and refuses the row if they differ.
+
+`TestValuesWhoseTextHidesAPartArriveWholeOrAreRefused` shows it, and the auditor's test has such a document.
+
+It costs a format: the image of an `xml` column is its cast to `text`, in `verify_shard.py` too. The refusal is of values that stock PostgreSQL takes,
+because their exact text would be one that no auditor could get from PostgreSQL.
+
+Three more differences remain, for types that are not tried at all because they are common or an extension's: the sign of a NaN, an empty array that has one
+dimension, and the digits of a `seg` beyond those that it prints.
