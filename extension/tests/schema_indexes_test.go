@@ -189,3 +189,25 @@ func TestAFencedPrimaryMakesNoIndexValid(t *testing.T) {
 	w.exec(w.app, "REINDEX INDEX t_pkey")
 	w.fails(w.app, "REINDEX INDEX once", "25006")
 }
+
+func TestAConcurrentBuildThatAMigrationOvertakes(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE t (name text); CREATE FUNCTION normal(text) RETURNS text IMMUTABLE RETURN lower($1)")
+	writer := w.primary.Connect("app")
+	overtaken := func(build, migration string) error {
+		w.exec(writer, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
+		_, result := w.blocked(build)
+		w.exec(w.admin, migration)
+		w.exec(writer, "COMMIT")
+		return <-result
+	}
+	if err := overtaken("CREATE UNIQUE INDEX CONCURRENTLY ON t (normal(name)) WHERE name <> ''",
+		"ALTER FUNCTION s.normal RENAME TO former; CREATE FUNCTION s.normal(text) RETURNS text IMMUTABLE RETURN trim($1)"); err != nil {
+		t.Fatal(err)
+	}
+	w.replicates()
+	if overtaken("CREATE INDEX CONCURRENTLY ON t (name)", "REVOKE CREATE ON SCHEMA s FROM app") == nil {
+		t.Fatal("a role that may no longer create an index has made one")
+	}
+	w.replicates()
+}

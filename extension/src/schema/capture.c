@@ -441,7 +441,9 @@ transaction_event(XactEvent event, void *arg)
 		return;
 	if (statement == NULL && TransactionIdIsValid(GetTopTransactionIdIfAny()))
 		log_maintenance_so_far();
-	else if (statement != NULL && tm_is_concurrent(statement->tree) && !IsA(statement->tree, IndexStmt))
+	else if (statement != NULL && tm_is_concurrent(statement->tree) && IsA(statement->tree, IndexStmt))
+		tm_note_concurrent_build(statement);
+	else if (statement != NULL && tm_is_concurrent(statement->tree))
 	{
 		CommandCounterIncrement();
 		conclude(true);

@@ -14,18 +14,23 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_constraint.h"
+#include "catalog/pg_depend.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
 #include "catalog/pg_user_mapping.h"
 #include "commands/tablespace.h"
 #include "miscadmin.h"
 #include "parser/parser.h"
+#include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/formatting.h"
 #include "utils/guc_tables.h"
 #include "utils/json.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/ruleutils.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
@@ -396,6 +401,61 @@ record_user_mapping(TmStatement *statement)
 	return list_make2(drop, create);
 }
 
+/* The statement that makes this index, for the session's search path. */
+static char *
+index_definition(Oid index)
+{
+	int			level = NewGUCNestLevel();
+	char	   *sql;
+
+	/* Constants that are written so read the same under any settings. */
+	(void) set_config_option("DateStyle", "ISO", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+	(void) set_config_option("extra_float_digits", "3", PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
+	sql = pg_get_indexdef_string(index);
+	AtEOXact_GUC(false, level);
+	return sql;
+}
+
+/* Call this before each commit in the course of CREATE INDEX CONCURRENTLY. */
+void
+tm_note_concurrent_build(TmStatement *statement)
+{
+	Oid			index = first_of_class(statement->created, RelationRelationId);
+
+	if (statement->first_definition == NULL && OidIsValid(index))
+		statement->first_definition = MemoryContextStrdup(GetMemoryChunkContext(statement), index_definition(index));
+}
+
+/*
+ * Other schema changes go on during a concurrent build, and the standby runs it
+ * after them.  So its text serves only if its names still mean the same, and its
+ * role must still have the right.
+ */
+static void
+catch_up_with_build(TmStatement *statement, Oid index)
+{
+	char	   *definition;
+	ListCell   *cell;
+
+	/* A change to one of these that has not committed yet could still commit before we do. */
+	foreach(cell, tm_dependencies_of(RelationRelationId, index))
+	{
+		Form_pg_depend link = lfirst(cell);
+
+		if (link->refclassid != RelationRelationId)
+			LockDatabaseObject(link->refclassid, link->refobjid, 0, AccessShareLock);
+	}
+	if (!tm_owns_relation(index) || tm_schema_aclcheck(get_rel_namespace(index), GetUserId(), ACL_CREATE) != ACLCHECK_OK)
+		tm_refuse("an index whose builder has lost the right to create it", "The standby would build it now, as that role.",
+				  "Drop the invalid index, and build it again as a role that has the right.");
+	definition = index_definition(index);
+	if (strcmp(definition, statement->first_definition) != 0)
+	{
+		statement->sql = definition;
+		statement->environment = describe_environment(definition, GetUserId());
+	}
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -427,6 +487,8 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		tm_refuse("EXPLAIN ANALYZE of CREATE MATERIALIZED VIEW", "The standby would need the statement alone.",
 				  "Explain the query, and create the view in a separate statement.");
 
+	if (statement->first_definition != NULL)
+		catch_up_with_build(statement, relid);
 	json = record_text(statement);
 	statement->records = list_make1(json);
 	foreach(cell, statement->also_dropped)

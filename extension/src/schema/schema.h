@@ -70,6 +70,7 @@ typedef struct TmStatement
 	char	   *nested_deed;	/* the first change that one of its expressions made */
 	bool		reads_settings; /* one of its expressions called current_setting() */
 	bool		loaded_function;	/* from now on, a name may come from a function's body */
+	char	   *first_definition;	/* of the index that it builds concurrently */
 	char	   *former_version; /* of the extension that it updates */
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
@@ -219,6 +220,7 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 
 /* record.c */
 extern char *tm_describe_environment(TmStatement *statement);
+extern void tm_note_concurrent_build(TmStatement *statement);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
