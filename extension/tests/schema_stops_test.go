@@ -99,3 +99,16 @@ func TestSchemaPartitionKeyThatGoesByOIDsIsRefused(t *testing.T) {
 	w.replicates(create+"HASH (p)", "CREATE TABLE part PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0)")
 	w.refuses(w.app, "ALTER TYPE pair ADD ATTRIBUTE m mood")
 }
+
+func TestSchemaEventTriggerMayNotChangeTheSchemaInsideAScript(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE TABLE s.audit (made text);
+		CREATE FUNCTION s.note() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO s.audit VALUES (tg_tag); END$$;
+		CREATE FUNCTION s.lock_away() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN
+			EXECUTE (SELECT format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', object_identity) FROM pg_event_trigger_ddl_commands()); END$$;
+		CREATE EVENT TRIGGER note ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION s.note();
+		CREATE EVENT TRIGGER lock_away ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION s.lock_away()`)
+	w.refuses(w.admin, "CREATE EXTENSION fuzzystrmatch SCHEMA s")
+	w.exec(w.admin, "CREATE EXTENSION tablefunc SCHEMA scratch", "ALTER EVENT TRIGGER lock_away DISABLE", "CREATE EXTENSION fuzzystrmatch SCHEMA s")
+	w.replicates()
+}

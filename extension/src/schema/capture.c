@@ -658,6 +658,10 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		if (change != NULL)
 		{
 			tm_check_script_statement(tree);
+			if (statement->event_trigger != NULL && !tm_is_local_script() && !tm_names_only_local_relations(tree))
+				tm_refuse(psprintf("%s by an event trigger in the middle of an extension's script", CreateCommandName(tree)),
+						  "The standby runs the script as one statement, and fires no event trigger.",
+						  "Disable the trigger for this statement, and make its changes afterwards.");
 			tm_images_before(change, tree);
 		}
 		run(&utility);
