@@ -162,3 +162,15 @@ func TestValuesWhoseTextHidesAPartArriveWholeOrAreRefused(t *testing.T) {
 		w.refuses(w.app, "UPDATE t SET "+change)
 	}
 }
+
+// Its text would be the primary's OID, which on the standby can be another object's.
+func TestARowMayNotOutliveTheObjectThatItNames(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE ROLE clerk")
+	w.replicates(`CREATE TABLE staging (); CREATE TYPE kind AS (); CREATE TABLE loads (target regclass, kinds regtype[], who regrole);
+		INSERT INTO loads VALUES ('staging', '{kind}', 'clerk'), (0, NULL, NULL)`)
+	for _, sql := range []string{"DROP TABLE s.staging", "DROP TYPE s.kind", "DROP ROLE clerk", "INSERT INTO s.loads VALUES (4000000000)"} {
+		w.refuses(w.admin, sql)
+	}
+	w.replicates("DELETE FROM loads; DROP TABLE staging")
+}

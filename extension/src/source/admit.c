@@ -12,8 +12,10 @@
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/table.h"
+#include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/index.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_operator.h"
@@ -30,6 +32,7 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 #include "utils/typcache.h"
 
 #include "gate/gate.h"
@@ -129,6 +132,13 @@ tm_begin_admission(Relation rel)
 	return admission;
 }
 
+/* Such a value is written as its OID, which on the standby can be that of any other object, now or later. */
+static bool
+is_gone(Oid class, Oid object)
+{
+	return object >= FirstNormalObjectId && !SearchSysCacheExists1(get_object_catcache_oid(class), ObjectIdGetDatum(object));
+}
+
 /* Does the value name anything that the standby lacks, or has under another name? */
 static bool
 names_local_object(Oid type, Datum value)
@@ -138,7 +148,9 @@ names_local_object(Oid type, Datum value)
 	type = getBaseType(type);
 	for (int i = 0; i < lengthof(naming_types); i++)
 		if (type == naming_types[i][0])
-			return tm_standby_lacks(naming_types[i][1], DatumGetObjectId(value));
+			return is_gone(naming_types[i][1], DatumGetObjectId(value)) || tm_standby_lacks(naming_types[i][1], DatumGetObjectId(value));
+	if (type == REGROLEOID)
+		return is_gone(AuthIdRelationId, DatumGetObjectId(value));
 	if (type_is_array(type))
 	{
 		ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, NULL);
@@ -204,7 +216,8 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 
 	if (names_local_object(column->type, value))
 		tm_refuse_row(rel, psprintf("Column \"%s\" names an object that the standby does not have.", name),
-					  "Temporary objects, TOAST tables and excluded schemas are not replicated. Store the name as text.");
+					  "Temporary objects, TOAST tables and excluded schemas are not replicated, and a row may not outlive the object that it names. "
+					  "Delete or update such rows first, or store the name as text.");
 
 	if (admission->is_secret && OidIsValid(column->checked_in))
 		return;
