@@ -26,15 +26,34 @@ BEGIN
     RETURN convert_to((change - 'secret_sql')::text, 'UTF8');
 END $$;
 
+-- The names under which a query finds a table's rows: its own, and its parents'.
+CREATE FUNCTION tidemark.family_names(definition jsonb) RETURNS SETOF text LANGUAGE sql IMMUTABLE AS $$
+    SELECT format('%I.%I', definition->>'schema', definition->>'name') UNION ALL SELECT jsonb_array_elements_text(definition->'parents')
+$$;
+REVOKE ALL ON FUNCTION tidemark.family_names FROM PUBLIC;
+
 -- at() follows tables and columns through renames. Where a name has passed from one to another, that would answer a
 -- question about the old one with the new one's values, so at() is told to refuse the time when the old one had the name.
 CREATE FUNCTION tidemark.after_schema_change(batch bigint, change jsonb) RETURNS text LANGUAGE plpgsql
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
     present jsonb;
+    former jsonb;
+    taken text;
     until bigint;
 BEGIN
     FOR present IN SELECT jsonb_array_elements(change->'defined') LOOP
+        -- A partitioned table has no definition of its own. Its name shows among the parents of its partitions.
+        SELECT definition INTO former FROM tidemark.former_definitions WHERE table_id = (present->>'id')::bigint AND u = batch;
+        FOR taken IN SELECT tidemark.family_names(present) WHERE former IS NOT NULL EXCEPT SELECT tidemark.family_names(former) LOOP
+            INSERT INTO tidemark.regroupings AS r
+            SELECT to_regclass(taken), max(u) FROM tidemark.former_definitions
+            WHERE taken IN (SELECT tidemark.family_names(definition) WHERE definition IS NOT NULL) AND NOT EXISTS (
+                SELECT FROM tidemark.tables WHERE id = table_id AND to_regclass(taken) = ANY (relid::oid || parents))
+            HAVING count(*) > 0
+            ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
+        END LOOP;
+
         SELECT max(u) INTO until FROM (
             SELECT u FROM tidemark.former_definitions
             WHERE name = (present->>'schema') || '.' || (present->>'name') AND table_id <> (present->>'id')::bigint

@@ -137,3 +137,29 @@ func TestARightThatIsGivenLaterDoesNotOpenThePast(t *testing.T) {
 	w.fails(w.standby.Connect("early"), read("guarded", before), "42501")
 	w.expect(w.standby.Connect("app"), read("guarded", before), "secret")
 }
+
+func TestSchemaPastOfANameThatPassesToOrFromAPartitionedTable(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates(`CREATE TABLE a (i int); CREATE TABLE b (i int) PARTITION BY LIST (i); CREATE TABLE b1 PARTITION OF b DEFAULT;
+		CREATE TABLE c (i int) PARTITION BY LIST (i); CREATE TABLE c1 PARTITION OF c DEFAULT; CREATE TABLE d (i int);
+		CREATE TABLE e (i int) PARTITION BY LIST (i); CREATE TABLE e1 PARTITION OF e FOR VALUES IN (5);
+		INSERT INTO a VALUES (1); INSERT INTO b VALUES (2); INSERT INTO c VALUES (3); INSERT INTO d VALUES (4); INSERT INTO e VALUES (5)`)
+	w.replicates("ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a; ALTER TABLE e RENAME TO away")
+	last := w.replicates(`ALTER TABLE c RENAME TO b; ALTER TABLE d RENAME TO c; ALTER TABLE away RENAME TO e; CREATE TABLE e2 PARTITION OF e DEFAULT`)
+	for name, now := range map[string]string{"s.a": "(2)", "s.b": "(3)", "s.c": "(4)"} {
+		w.cannotShowAt(name, first, "55000")
+		w.showsAt(name, last, now)
+	}
+	w.showsAt("s.old", first, "(1)")
+	w.showsAt("s.e", first, "(5)")
+}
+
+func TestSchemaPastOfATypeThatLostAField(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates(`CREATE TYPE price AS (gross int, fee int); CREATE TABLE t (p price[]) PARTITION BY LIST (p);
+		CREATE TABLE part PARTITION OF t DEFAULT; INSERT INTO t VALUES (ARRAY[(100, 2)::price])`)
+	last := w.replicates("ALTER TYPE price DROP ATTRIBUTE gross", "ALTER TYPE price ADD ATTRIBUTE tax int")
+	w.cannotShowAt("s.t", first, "55000")
+	w.cannotShowAt("s.part", first, "55000")
+	w.showsAt("s.t", last, `("{""(2,)""}")`)
+}

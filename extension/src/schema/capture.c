@@ -294,7 +294,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 		}
 	}
 	if (is_replaying() && class == RelationRelationId && column != 0 && (access == OAT_POST_CREATE || access == OAT_DROP))
-		tm_allow_new_shape(object);
+		tm_allow_new_shape(object, access == OAT_DROP);
 	if (change == NULL)
 		return;
 

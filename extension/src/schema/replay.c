@@ -486,6 +486,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	foreach(cell, elements(&change->root, "defined"))
 		bind_definition(lfirst(cell), u);
+	tm_hide_past_of_narrowed_types(u);
 	if (history != 0)
 	{
 		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);

@@ -27,6 +27,7 @@
 #include "utils/rel.h"
 
 #include "rows/image.h"
+#include "rows/registry.h"
 #include "schema/schema.h"
 
 /* The enum labels that this transaction added, in UTF-8. */
@@ -34,6 +35,9 @@ static List *new_labels;
 
 /* The OIDs of the row types to which it added a field, or from which it dropped one. */
 static List *reshaped_types;
+
+/* Those that have lost a field since tm_hide_past_of_narrowed_types was last called. */
+static List *narrowed_types;
 
 static bool
 may_hold_new_label(const char *delta, int length)
@@ -116,6 +120,7 @@ forget_changes(void *arg)
 {
 	new_labels = NIL;
 	reshaped_types = NIL;
+	narrowed_types = NIL;
 	tm_before_delta = NULL;
 }
 
@@ -150,7 +155,7 @@ tm_allow_new_label(AlterEnumStmt *alter)
 
 /* Call this when a composite type, a table or a view gains or loses a column. */
 void
-tm_allow_new_shape(Oid relid)
+tm_allow_new_shape(Oid relid, bool loses)
 {
 	Oid			type = get_rel_type_id(relid);
 	MemoryContext caller;
@@ -158,5 +163,25 @@ tm_allow_new_shape(Oid relid)
 	watch_deltas();
 	caller = MemoryContextSwitchTo(TopTransactionContext);
 	reshaped_types = list_append_unique_oid(reshaped_types, type);
+	if (loses)
+		narrowed_types = list_append_unique_oid(narrowed_types, type);
 	MemoryContextSwitchTo(caller);
+}
+
+/*
+ * The text of a composite value gives its fields by position.  Once one has been
+ * dropped and another added, a value from history would fit the type again, in
+ * the wrong places.  So tidemark.at is told to refuse the time before batch u for
+ * each table that stores a type which has just lost a field.
+ */
+void
+tm_hide_past_of_narrowed_types(int64 u)
+{
+	ListCell   *type;
+	ListCell   *table;
+
+	foreach(type, narrowed_types)
+		foreach(table, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", lfirst_oid(type)))
+			tm_note_regrouping(lcons_oid(lfirst_oid(table), tm_ancestors(lfirst_oid(table))), u);
+	narrowed_types = NIL;
 }

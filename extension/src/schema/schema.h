@@ -237,7 +237,8 @@ extern void tm_purge_dead_rows(Node *tree);
 
 /* retyped.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
-extern void tm_allow_new_shape(Oid relid);
+extern void tm_allow_new_shape(Oid relid, bool loses);
+extern void tm_hide_past_of_narrowed_types(int64 u);
 
 /* query.c */
 typedef struct TmArgument
