@@ -154,3 +154,27 @@ func TestChangesReachTheTwinAndOutliveARestartOfEitherAgent(t *testing.T) {
 	w.expectBalances(altered, "1=70 3=30 4=7")
 	pgtest.Must(t, w.command("verify", "--deep").Run())
 }
+
+// The larger table's rows would be stored first if nothing kept the order of the log.
+func TestAFunctionFindsTheRowsThatCameBeforeItsOwn(t *testing.T) {
+	t.Parallel()
+	w := newTwins(t, `CREATE TABLE merchants (id int PRIMARY KEY, country text);
+		CREATE FUNCTION "Look up"(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT country FROM public.merchants WHERE id = $1';
+		CREATE FUNCTION country_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Look up"($1); END';
+		CREATE TABLE payments (id int PRIMARY KEY, merchant int); CREATE INDEX ON payments (country_of(merchant));
+		CREATE DOMAIN merchant AS int CHECK (country_of(VALUE) IS NOT NULL); CREATE TABLE groups (members merchant[])`)
+	pgtest.Must(t, w.command("init").Run())
+	w.startAgent("east-n0")
+	w.startAgent("west-n0")
+	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (0, 'FR')`))
+	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (1, 'DE'); INSERT INTO payments SELECT generate_series(1, 100), 1`))
+	conn := w.standby.Connect(pgserver.Superuser)
+	_, err := conn.Exec(t.Context(), `SET enable_seqscan = off`)
+	pgtest.Must(t, err)
+	var found int
+	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM payments WHERE country_of(merchant) = 'DE'`).Scan(&found))
+	if found != 100 {
+		t.Fatalf("the standby's index has %d of 100 rows", found)
+	}
+	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (2, 'IT'); INSERT INTO groups SELECT '{2}' FROM generate_series(1, 100); DELETE FROM merchants WHERE id = 2`))
+}

@@ -47,6 +47,7 @@ type Applier struct {
 	decompressor *zstd.Decoder
 	replacements map[string]*time.Time   // read at the first schema change
 	lookups      map[change.TableID]bool // see lookupTables; nil until the first row, and after each schema change
+	readers      map[change.TableID]bool // see readerTables; found together with lookups
 
 	state       history.State
 	roller      *history.Roller         // follows state from the first seal on

@@ -22,6 +22,8 @@ type chunk struct {
 	memory int // held, with the messages that the images point into
 	// storesLookups says that it stores a row which the types of later rows may look up.
 	storesLookups bool
+	// isOfReader says that its only table is one of readerTables.
+	isOfReader bool
 }
 
 func (c *chunk) add(table change.TableID, p change.Pair) {

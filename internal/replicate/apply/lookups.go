@@ -17,8 +17,31 @@ const lookupTables = `
 	WHERE extension IN (SELECT extension FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	                    WHERE typtype = 'b' AND typcategory <> 'A')`
 
-// addRow folds a row into the chunk. The tables of one chunk are applied in no order, so a row that was stored in a lookup
-// table ends the chunk before a row of any other table, which may need it.
+// readerTables finds the tables whose rows are stored with the help of a function that may read other tables: one in an index, or in
+// the check of a domain. The catalogs do not say what a body reads or calls, so this goes by its words, and errs towards yes.
+const readerTables = `
+	WITH RECURSIVE used (class, object, function) AS (
+	    SELECT d.classid, d.objid, coalesce(o.oprcode::oid, d.refobjid)
+	    FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (d.refclassid, d.refobjid)
+	    WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND d.refobjid >= 16384
+	      AND (d.classid = 'pg_class'::regclass OR d.classid = 'pg_constraint'::regclass AND d.objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))
+	), body (root, language, text) AS (
+	    SELECT function, prolang, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM used JOIN pg_proc ON oid = function
+	    UNION
+	    SELECT root, prolang, coalesce(pg_get_function_sqlbody(oid), prosrc)
+	    FROM body, regexp_matches(text, '(?:"([^"]+)"|([[:alnum:]_$]+))\s*\(', 'g') call
+	    JOIN pg_proc ON proname = coalesce(call[1], lower(call[2]))::name AND oid >= 16384
+	), reading AS (
+	    SELECT DISTINCT class, object FROM used JOIN body ON root = function JOIN pg_language l ON l.oid = language
+	    WHERE lanname NOT IN ('c', 'internal') AND (lanname NOT IN ('sql', 'plpgsql') OR text ~* '\m(from|table|execute)\M')
+	)
+	SELECT id FROM tidemark.tables WHERE relid::oid = ANY (
+	    ARRAY(SELECT indrelid FROM reading JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object) ||
+	    tidemark.tables_using(ARRAY(SELECT contypid FROM reading JOIN pg_constraint c ON (c.tableoid, c.oid) = (class, object))))`
+
+// addRow folds a row into the chunk. The tables of one chunk are applied in no order. So a row that was stored in a lookup
+// table ends the chunk before a row of any other table, which may need it. And a table of readerTables has its chunks to itself,
+// so that its functions find the other tables as they were at that place in the log.
 func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair) error {
 	if b.lookups == nil {
 		if err := b.findLookups(ctx); err != nil {
@@ -26,27 +49,37 @@ func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair)
 		}
 	}
 	isLookup := len(b.lookups) > 0 && b.lookups[table]
-	if b.chunk.storesLookups && !isLookup {
+	isReader := len(b.readers) > 0 && b.readers[table]
+	mixesWithReader := (isReader || b.chunk.isOfReader) && len(b.chunk.tables) > 0 && b.chunk.tables[table] == nil
+	if b.chunk.storesLookups && !isLookup || mixesWithReader {
 		if err := b.flush(ctx); err != nil {
 			return err
 		}
 	}
 	b.chunk.add(table, p)
 	b.chunk.storesLookups = b.chunk.storesLookups || isLookup && len(p.New) > 0
+	b.chunk.isOfReader = isReader
 	return nil
 }
 
-func (b *batch) findLookups(ctx context.Context) error {
+func (b *batch) findLookups(ctx context.Context) (err error) {
 	if err := b.join(); err != nil { // a chunk in flight may be using the connection
 		return err
 	}
+	if b.readers, err = b.findTables(ctx, readerTables); err != nil {
+		return err
+	}
+	b.lookups, err = b.findTables(ctx, lookupTables)
+	return err
+}
+
+func (b *batch) findTables(ctx context.Context, sql string) (map[change.TableID]bool, error) {
 	found := map[change.TableID]bool{}
 	var id int64
-	rows, _ := b.conn.Query(ctx, lookupTables)
+	rows, _ := b.conn.Query(ctx, sql)
 	_, err := pgx.ForEachRow(rows, []any{&id}, func() error {
 		found[change.TableID(id)] = true
 		return nil
 	})
-	b.lookups = found
-	return err
+	return found, err
 }
