@@ -445,7 +445,7 @@ catch_up_with_build(TmStatement *statement, Oid index)
 		if (link->refclassid != RelationRelationId)
 			LockDatabaseObject(link->refclassid, link->refobjid, 0, AccessShareLock);
 	}
-	if (!tm_owns_relation(index) || tm_schema_aclcheck(get_rel_namespace(index), GetUserId(), ACL_CREATE) != ACLCHECK_OK)
+	if (!tm_owns_relation(index) || tm_schema_aclcheck(get_rel_namespace(index), ACL_CREATE) != ACLCHECK_OK)
 		tm_refuse("an index whose builder has lost the right to create it", "The standby would build it now, as that role.",
 				  "Drop the invalid index, and build it again as a role that has the right.");
 	definition = index_definition(index);
