@@ -163,9 +163,9 @@ func TestAFunctionFindsTheRowsThatCameBeforeItsOwn(t *testing.T) {
 		CREATE FUNCTION country_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Look up"($1); END';
 		CREATE TABLE payments (id int PRIMARY KEY, merchant int); CREATE INDEX ON payments (country_of(merchant));
 		CREATE DOMAIN merchant AS int CHECK (country_of(VALUE) IS NOT NULL); CREATE TABLE groups (members merchant[])`)
-	pgtest.Must(t, w.command("init").Run())
 	w.startAgent("east-n0")
 	w.startAgent("west-n0")
+	pgtest.Eventually(t, "init succeeds, which needs etcd to be up", func() bool { return w.command("init", "--primary", "east").Run() == nil })
 	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (0, 'FR')`))
 	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (1, 'DE'); INSERT INTO payments SELECT generate_series(1, 100), 1`))
 	conn := w.standby.Connect(pgserver.Superuser)
