@@ -34,6 +34,9 @@
 #define TM_EPOCH_OFFSET \
 	((int64) (POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE) * USECS_PER_DAY)
 
+/* The replication slot that feeds the twin. */
+#define TM_SLOT_NAME "tidemark"
+
 /* The first byte of each logical message that we write. */
 #define TM_MESSAGE_MARK		'M'
 #define TM_MESSAGE_SCHEMA	'S'

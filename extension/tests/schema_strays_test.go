@@ -37,6 +37,7 @@ func TestSchemaTableWithoutAnIdentityTakesNoRows(t *testing.T) {
 
 	// Until the first lease, init may not have come to a table yet.
 	w.exec(w.app, "PREPARE early AS INSERT INTO stray VALUES (1)", "EXECUTE early")
+	w.exec(w.admin, "SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')")
 	w.expect(w.admin, "SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)", "true")
 	for _, write := range []string{"EXECUTE early", "UPDATE stray SET i = 2", "INSERT INTO whole VALUES (2)"} {
 		w.refuses(w.app, write)

@@ -28,8 +28,6 @@
 #include "rows/registry.h"
 #include "tidemark.h"
 
-#define SLOT_NAME "tidemark"
-
 /* The columns of tidemark.former_positions, from 0. */
 enum
 {
@@ -89,7 +87,7 @@ earliest_stream(void)
 	XLogRecPtr	confirmed = GetXLogInsertRecPtr();
 
 	LWLockAcquire(ReplicationSlotControlLock, LW_SHARED);
-	slot = SearchNamedReplicationSlot(SLOT_NAME, false);
+	slot = SearchNamedReplicationSlot(TM_SLOT_NAME, false);
 	if (slot != NULL)
 	{
 		SpinLockAcquire(&slot->mutex);

@@ -14,6 +14,7 @@
 
 #include "access/xact.h"
 #include "catalog/pg_class.h"
+#include "replication/slot.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -88,12 +89,14 @@ tm_is_stray(Relation rel)
 /*
  * For a table in which a row has been stored.  Before the first lease, "tidemark
  * init" is still giving identities to the tables that it found.  A schema change
- * gives them to its own tables when it ends.
+ * gives them to its own tables when it ends.  And without a slot no table at all
+ * is replicated until the next copy, which takes in this one too.
  */
 void
 tm_check_stray_write(Relation rel)
 {
-	if (tm_is_armed_primary() && tm_is_captured() && tm_is_stray(rel) && !tm_awaits_identity(RelationGetRelid(rel)))
+	if (tm_is_armed_primary() && tm_is_captured() && tm_is_stray(rel) && !tm_awaits_identity(RelationGetRelid(rel)) &&
+		SearchNamedReplicationSlot(TM_SLOT_NAME, true) != NULL)
 		tm_refuse(psprintf("a write to \"%s\"", RelationGetRelationName(rel)),
 				  "The table was made while Tidemark was not loaded, or under tidemark.internal, so the standby does not have it.",
 				  "Run \"tidemark recopy\" for this node. The table takes writes as soon as that copy has begun.");
