@@ -27,7 +27,7 @@ BEGIN
 END $$;
 
 -- The names under which a query finds a table's rows: its own, and its parents'.
-CREATE FUNCTION tidemark.family_names(definition jsonb) RETURNS SETOF text LANGUAGE sql IMMUTABLE AS $$
+CREATE FUNCTION tidemark.family_names(definition jsonb) RETURNS SETOF text LANGUAGE sql STRICT IMMUTABLE AS $$
     SELECT format('%I.%I', definition->>'schema', definition->>'name') UNION ALL SELECT jsonb_array_elements_text(definition->'parents')
 $$;
 REVOKE ALL ON FUNCTION tidemark.family_names FROM PUBLIC;
@@ -48,7 +48,7 @@ BEGIN
         FOR taken IN SELECT tidemark.family_names(present) WHERE former IS NOT NULL EXCEPT SELECT tidemark.family_names(former) LOOP
             INSERT INTO tidemark.regroupings AS r
             SELECT to_regclass(taken), max(u) FROM tidemark.former_definitions
-            WHERE taken IN (SELECT tidemark.family_names(definition) WHERE definition IS NOT NULL) AND NOT EXISTS (
+            WHERE taken IN (SELECT tidemark.family_names(definition)) AND NOT EXISTS (
                 SELECT FROM tidemark.tables WHERE id = table_id AND to_regclass(taken) = ANY (relid::oid || parents))
             HAVING count(*) > 0
             ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
