@@ -63,7 +63,7 @@ func TestSchemaChangesThatAlterRows(t *testing.T) {
 		"ALTER TABLE parent ADD other int DEFAULT 1, ADD UNIQUE (id, other); ALTER TABLE kid ADD other int DEFAULT 1",
 		"ALTER TABLE kid ADD FOREIGN KEY (id, other) REFERENCES parent (id, other)",
 		"ALTER TABLE parent ALTER other TYPE numeric(5, 2)",
-		"DROP TYPE temper CASCADE",
+		"UPDATE names SET t = '{pair}'; DROP TYPE temper CASCADE",
 		"BEGIN; TRUNCATE parent CASCADE; INSERT INTO parent (id, big) VALUES (1, " + schemaToasted + "); COMMIT",
 		"DELETE FROM names; DROP TABLE parent CASCADE",
 	} {
