@@ -109,6 +109,7 @@ func TestSchemaEventTriggerMayNotChangeTheSchemaInsideAScript(t *testing.T) {
 		CREATE EVENT TRIGGER note ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION s.note();
 		CREATE EVENT TRIGGER lock_away ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION') EXECUTE FUNCTION s.lock_away()`)
 	w.refuses(w.admin, "CREATE EXTENSION fuzzystrmatch SCHEMA s")
-	w.exec(w.admin, "CREATE EXTENSION tablefunc SCHEMA scratch", "ALTER EVENT TRIGGER lock_away DISABLE", "CREATE EXTENSION fuzzystrmatch SCHEMA s")
+	w.exec(w.admin, "CREATE EXTENSION tablefunc SCHEMA scratch", "DROP EXTENSION tablefunc",
+		"ALTER EVENT TRIGGER lock_away DISABLE", "CREATE EXTENSION fuzzystrmatch SCHEMA s")
 	w.replicates()
 }
