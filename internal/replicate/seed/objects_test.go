@@ -170,9 +170,9 @@ func TestAServersOwnRolesSurviveACopy(t *testing.T) {
 
 func TestAFailedCopyLetsGoOfItsSnapshot(t *testing.T) {
 	t.Parallel()
-	w := startTwins(t, `
-		CREATE SCHEMA "Local"; CREATE DOMAIN "Local".missing AS int;
-		CREATE TABLE needy (n "Local".missing); CREATE TABLE t AS SELECT 1 n`)
+	w := startTwins(t, `CREATE SCHEMA "Local"; CREATE DOMAIN "Local".missing AS int; CREATE TABLE t AS SELECT 1 n`)
+	// Neither init nor a statement would be allowed to leave such a table.
+	w.primary.Exec(`BEGIN; SET LOCAL tidemark.internal = on; CREATE TABLE needy (n "Local".missing); COMMIT`)
 	if err := w.run(1 << 30); !problem.Has(err, seed.DumpFailed) || !strings.Contains(err.Error(), "needy") {
 		t.Fatalf("the copy gave %v", err)
 	}
