@@ -9,14 +9,15 @@
  */
 #include "postgres.h"
 
-#include "access/relation.h"
+#include "access/htup_details.h"
 #include "access/transam.h"
 #include "catalog/partition.h"
+#include "catalog/pg_partitioned_table.h"
 #include "catalog/pg_type.h"
 #include "nodes/nodeFuncs.h"
+#include "utils/builtins.h"
 #include "utils/lsyscache.h"
-#include "utils/partcache.h"
-#include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "rows/image.h"
 #include "schema/schema.h"
@@ -64,19 +65,34 @@ computes_with_oid(Node *node, void *is_hashed)
 	return expression_tree_walker(node, computes_with_oid, &hashes);
 }
 
+/* The relation cache's copy of the key is simplified, which runs the application's functions.  So this reads the catalog. */
+static bool
+key_goes_by_oids(Oid relid)
+{
+	HeapTuple	tuple = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(relid));
+	Form_pg_partitioned_table key = (Form_pg_partitioned_table) GETSTRUCT(tuple);
+	bool		is_plain;
+	Datum		stored = SysCacheGetAttr(PARTRELID, tuple, Anum_pg_partitioned_table_partexprs, &is_plain);
+	List	   *expressions = is_plain ? NIL : stringToNode(TextDatumGetCString(stored));
+	bool		is_hashed = false;
+	bool		differs = computes_with_oid((Node *) expressions, &is_hashed);
+	int			next = 0;
+
+	/* A list asks only which values are equal, and its bounds are replayed by name. */
+	for (int i = 0; key->partstrat != PARTITION_STRATEGY_LIST && i < key->partnatts; i++)
+	{
+		AttrNumber	column = key->partattrs.values[i];
+
+		differs |= goes_by_oid(column != 0 ? get_atttype(relid, column) : exprType(list_nth(expressions, next++)),
+							   key->partstrat == PARTITION_STRATEGY_HASH);
+	}
+	return differs;
+}
+
 static void
 check_key(Oid relid)
 {
-	Relation	rel = relation_open(relid, AccessShareLock);
-	PartitionKey key = RelationGetPartitionKey(rel);
-	bool		is_hashed = false;
-	bool		differs = computes_with_oid((Node *) key->partexprs, &is_hashed);
-
-	/* A list asks only which values are equal, and its bounds are replayed by name. */
-	for (int i = 0; key->strategy != PARTITION_STRATEGY_LIST && i < key->partnatts; i++)
-		differs |= goes_by_oid(key->parttypid[i], key->strategy == PARTITION_STRATEGY_HASH);
-	relation_close(rel, AccessShareLock);
-	if (differs)
+	if (key_goes_by_oids(relid))
 		tm_refuse(psprintf("the partition key of \"%s\"", get_rel_name(relid)),
 				  "It goes by the OIDs of enum labels or of named objects. The standby has other OIDs, and would look for rows in the wrong partitions.",
 				  "Partition by a list of the values, or by a column of another type.");
