@@ -43,10 +43,9 @@ const awkwardRows = `
 		 'text <b/> more', '10.0.0.1', '', '(0.1,NaN)', '[1.0,)', '[0:1][2:3]={{1,NULL},{3,4}}', '{"NULL",NULL,"a,b",""}', 'so "so"',
 		 '("2024-02-03 04:05+09",3,"{sad}")', 'awkward'),
 		(false, 1.17549435e-38, 0.30000000000000004, 1.00, 0, '', '', '\x', 'infinity', '2024-02-03 04:05:06.7', '0001-01-01 00:00+14', '24:00+00',
-		 '24 hours', 'null', '1e3', '<a>&amp;</a>', '::ffff:1.2.3.4/100', '0010', '(1,2)', 'empty', '{}', '{}', 'sad', '(,,)', 'pg_class');
+		 '24 hours', 'null', '1e3', '<?xml version="1.0" encoding="UTF-8"?><a>&amp;</a>', '::ffff:1.2.3.4/100', '0010', '(1,2)', 'empty', '{}', '{}', 'sad', '(,,)', 'pg_class');
 	INSERT INTO awkward (t) SELECT repeat('x', n) FROM unnest('{55,56,57,1014,1015,1016,2038,2039,2040,3100,7200,100000}'::int[]) n;
 	INSERT INTO awkward (t) VALUES (NULL), (NULL);
-	INSERT INTO awkward (x) VALUES ('<?xml version="1.0" encoding="UTF-8"?><a/>');
 	INSERT INTO "Odd ""name"" ü" VALUES (''), (NULL), ('\N');
 	INSERT INTO no_columns SELECT FROM generate_series(1, 3);
 	INSERT INTO parent VALUES (1);
