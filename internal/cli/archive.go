@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"slices"
@@ -166,15 +168,14 @@ The hold keeps the base snapshot before the point, and the segments between the 
 	return cmd
 }
 
-// placeHold succeeds only if the sync point can be restored once it is held. A hold that is there already stays as it is.
+// placeHold succeeds only if the sync point can be restored once it is held. A hold that is there already gets the lapse that is asked for now.
 func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) error {
 	placed := false
 	_, _, err := choice.Find(ctx, func(m fleet.Marker) error {
 		h.Point = archive.PointOf(m)
 		holds, err := choice.Archive.Holds(ctx)
 		if i := slices.IndexFunc(holds, h.Same); i >= 0 && !holds[i].Lapsed(time.Now()) {
-			*h = holds[i]
-			return nil
+			return renewHold(ctx, choice.Archive, holds[i], h)
 		} else if i >= 0 {
 			err = choice.Archive.Release(ctx, holds[i])
 		}
@@ -188,6 +189,28 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 		_ = choice.Archive.Release(ctx, *h)
 	}
 	return err
+}
+
+// renewHold replaces a hold by another of the same name and sync point. A stand-in keeps the point in between, since the archive's
+// objects cannot be changed.
+func renewHold(ctx context.Context, a *archive.Archive, old archive.Hold, h *archive.Hold) error {
+	h.Reason = cmp.Or(h.Reason, old.Reason)
+	if h.Until.Equal(old.Until) && h.Reason == old.Reason {
+		*h = old
+		return nil
+	}
+	standIn := *h
+	standIn.Name = "renewing-" + rand.Text()
+	if err := a.Place(ctx, standIn); err != nil {
+		return err
+	}
+	if err := a.Release(ctx, old); err != nil {
+		return err
+	}
+	if err := a.Place(ctx, *h); err != nil {
+		return err
+	}
+	return a.Release(ctx, standIn)
 }
 
 func (o *options) releaseHolds(ctx context.Context, name string, number uint64) error {

@@ -16,3 +16,14 @@ func FuzzParseTime(f *testing.F) {
 		}
 	})
 }
+
+func TestATimeNeedsItsZone(t *testing.T) {
+	for text, valid := range map[string]bool{
+		"2027-01-31T23:59:59Z": true, "2027-01-31 23:59:59.5+02": true, "2027-01-31 23:59:59 UTC": true,
+		"2027-01-31T23:59:59": false, "2027-01-31 23:59:59.5": false,
+	} {
+		if _, err := parseTime(text); (err == nil) != valid {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// DefaultWait is how long a command waits for the archive to reach a new sync point.
 	DefaultWait = time.Minute
 	pollEvery   = 200 * time.Millisecond
+	// furthestPoint is how far the sync point that stands for a time may lie before it. They normally come many times a second.
+	furthestPoint = 3 * time.Second
 	// ledgerPatience is short, because a restore may be wanted for the very reason that etcd is gone.
 	ledgerPatience = 2 * time.Second
 	noLedger       = "etcd has no answer, so only the archive's own markers are used"
@@ -105,28 +108,55 @@ func (c *chooser) askLedger(ctx context.Context) {
 
 func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marker, err error) {
 	beyond := c.Point > view.Span().To.Number
-	if beyond || c.Point == 0 {
+	if beyond {
 		c.askLedger(ctx)
 	}
 	if c.Ledger != nil && beyond && c.Point > c.head.Number {
 		return m, problem.New(problem.NoSuchPoint, "cannot restore sync point %d: the newest is %d", c.Point, c.head.Number).
 			WithHint(`"tidemark points --last 10" lists the newest ones.`)
 	}
-	certain := true
 	if c.Point != 0 {
 		m, err = view.Marker(ctx, c.Point)
 	} else {
-		m, certain, err = view.MarkerAt(ctx, c.At)
+		m, err = c.markerAt(ctx, view)
 	}
 	if err != nil {
 		return m, err
 	}
-	if !certain && m.Number < c.head.Number {
-		return m, problem.New(archive.NotYet, "could not tell the newest sync point at that time: the archive ends at %d, and the ledger at %d", m.Number, c.head.Number).
-			WithHint(`"tidemark status" says what holds the archive back. --point %d restores the newest that it has.`, m.Number)
-	}
 	c.recent = time.Since(m.Time) < 2*time.Minute
 	return m, nil
+}
+
+// markerAt gives the sync point that stands for a time. Only the sync point after it shows that it is the newest up to then, and
+// one that lies long before lacks commits that whoever named the time expects.
+func (c *chooser) markerAt(ctx context.Context, view *archive.View) (fleet.Marker, error) {
+	m, certain, err := view.MarkerAt(ctx, c.At)
+	if err != nil {
+		return m, err
+	}
+	when := c.At.UTC().Format(time.RFC3339Nano)
+	before := fleet.TimestampAt(c.At).Sub(m.U)
+	if !certain && before > 0 {
+		code := archive.NotYet
+		if c.At.After(c.deadline.Add(furthestPoint)) {
+			code = problem.NoSuchPoint // waiting would not bring it
+		}
+		return m, problem.New(code, "could not tell the newest sync point at %s: the archive ends %v before that, at %d", when, before.Round(time.Millisecond), m.Number).
+			WithHint(`If that time has passed, "tidemark status" says what holds the archive back. --point %d takes the newest that it has.`, m.Number)
+	}
+	if before <= furthestPoint {
+		return m, nil
+	}
+	after, err := view.Markers(ctx, m.Number+1, 1)
+	if err != nil {
+		return m, err
+	}
+	refusal := problem.New(problem.Refused, "cannot find a sync point near %s: none was published for a while", when).WithHint("Choose one with --point.")
+	neighbours := fmt.Sprintf("Sync point %d has the commits up to %v before that time.", m.Number, before.Round(time.Millisecond))
+	for _, next := range after {
+		neighbours += fmt.Sprintf(" Sync point %d has those up to %v after it.", next.Number, next.U.Time().Sub(c.At).Round(time.Millisecond))
+	}
+	return m, refusal.WithDetail("%s", neighbours)
 }
 
 // confirm compares the marker with etcd's, if that still has it.
