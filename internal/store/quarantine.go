@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,6 +18,9 @@ type DamagedTable struct {
 	Shard string         `json:"shard"`
 	Table string         `json:"table"`
 	Found time.Time      `json:"found"`
+	// OnPrimary says that it is the twin's rows that are wrong. Such a table is not in quarantine. The entry is for the twin, which
+	// looks at the table when it becomes the standby.
+	OnPrimary bool `json:"on_primary,omitempty"`
 }
 
 func (d DamagedTable) String() string {
@@ -34,7 +38,7 @@ func (s *Store) SetQuarantine(ctx context.Context, reign fleet.Epoch, node fleet
 	for {
 		var stored []DamagedTable
 		revision, err := s.get(ctx, key, &stored)
-		if err != nil || slices.EqualFunc(stored, tables, func(a, b DamagedTable) bool { return a.String() == b.String() }) {
+		if err != nil || slices.EqualFunc(stored, tables, func(a, b DamagedTable) bool { return a.String() == b.String() && a.OnPrimary == b.OnPrimary }) {
 			return err
 		}
 		// An empty list stays, so that the revision never returns to one that a late copy of this request would match.
@@ -58,5 +62,20 @@ func (s *Store) Quarantine(ctx context.Context, role fleet.Role) (all []DamagedT
 		}
 		all = append(all, tables...)
 	}
-	return slices.DeleteFunc(all, func(d DamagedTable) bool { return !slices.Contains(role.Nodes, d.Node) }), nil
+	return slices.DeleteFunc(all, func(d DamagedTable) bool { return d.OnPrimary || !slices.Contains(role.Nodes, d.Node) }), nil
+}
+
+// DamagedAsPrimary lists a node's tables that its twin found damaged on the primary, in the earlier reigns that etcd still has.
+func (s *Store) DamagedAsPrimary(ctx context.Context, role fleet.Role, node fleet.NodeName) (all []DamagedTable, err error) {
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.epochPrefix(0), clientv3.WithRange(s.epochPrefix(role.Reign)))})
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range reply.Responses[0].GetResponseRange().GetKvs() {
+		var tables []DamagedTable
+		if strings.HasSuffix(string(kv.Key), "/quarantine/"+string(node)) && decode(kv.Key, kv.Value, &tables) == nil {
+			all = append(all, tables...)
+		}
+	}
+	return slices.DeleteFunc(all, func(d DamagedTable) bool { return !d.OnPrimary }), nil
 }

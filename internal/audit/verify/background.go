@@ -90,7 +90,7 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		m.Rows = nil // those who may see the status may not see rows
 		found = append(found, m)
 	}
-	return a.connected(ctx, func(conn *pgx.Conn) error {
+	err := a.connected(ctx, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, `
 			INSERT INTO tidemark.scans AS s (reign, finished, mismatches, good_point, good_at)
 			SELECT reign, now(), $1, CASE WHEN $2 THEN $3::bigint ELSE 0 END, CASE WHEN $2 THEN now() END
@@ -105,6 +105,12 @@ func (s *Service) record(ctx context.Context, a *audit, point uint64) error {
 		s.mu.Unlock()
 		return s.load(ctx, conn, a.role.Reign)
 	})
+	if err != nil {
+		return err
+	}
+	// This tells etcd of damage on the primary. If it fails, the guard makes up for it.
+	_ = a.amendQuarantine(ctx, func(*pgx.Batch) {})
+	return nil
 }
 
 // recordSchemas replaces what is known of the schemas and roles, and keeps all that the last deep scan found otherwise.

@@ -34,6 +34,9 @@ type comparison struct {
 // place says which of the three disagrees about the i-th table, or is empty if none does.
 func (c comparison) place(i int, id change.TableID) Place {
 	want, primary, standby := recorded(c.contents, id), fleet.DigestFrom(c.primary.Digests[i]), c.standby.sums[id].Digest()
+	if c.standby.unreadable[id] != "" {
+		standby = fleet.Digest{}
+	}
 	switch {
 	case primary == want && standby == want:
 		return ""
@@ -171,6 +174,11 @@ func (a *audit) locate(ctx context.Context, id change.TableID) (d difference, er
 	for _, cells := range []uint32{smallSketch, largeSketch} {
 		if c, err = a.compare(ctx, &wire.ScanRequest{Tables: []int64{int64(id)}, Salt: salt, Cells: cells}); err != nil || c.place(0, id) == "" {
 			return d, err
+		}
+		if complaint := c.standby.unreadable[id]; complaint != "" {
+			d.Mismatch = inTable(c.contents.Definitions[id], c.place(0, id), "The standby cannot read all of its pages: "+complaint+".")
+			d.Unreadable = true
+			return d, nil
 		}
 		lacking := sketch(c.primary.Sketch)
 		lacking.subtract(c.standby.sketch)

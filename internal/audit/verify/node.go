@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -230,7 +231,7 @@ func (a *audit) checkRead(ctx context.Context, tables []int64, contents history.
 				detail = fmt.Sprintf("It cannot be read at sync point %d: %v.", point.Number, unreadable)
 			}
 		}
-		if err == nil && (unreadable != nil || t.sums[id].Digest() != recorded(contents, id)) {
+		if err == nil && (unreadable != nil || t.unreadable[id] != "" || t.sums[id].Digest() != recorded(contents, id)) {
 			a.report(inTable(contents.Definitions[id], InStandby, detail))
 		}
 	}
@@ -258,8 +259,17 @@ func isDamage(err error) bool {
 
 // countAt counts the standby's tables as they were at u: their rows, less their later history.
 func (r *reader) countAt(ctx context.Context, tables []int64, u fleet.Timestamp) error {
+	if _, err := r.Exec(ctx, `SAVEPOINT stored`); err != nil {
+		return err
+	}
 	for _, id := range tables {
-		if err := r.countStored(ctx, change.TableID(id)); err != nil {
+		err := r.countStored(ctx, change.TableID(id))
+		// A page that cannot be read is a finding about its table, and must not end the scan of the others.
+		if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && (strings.HasPrefix(e.Code, "XX") || strings.HasPrefix(e.Code, "58")) {
+			r.tally.unreadable[change.TableID(id)] = e.Message
+			_, err = r.Exec(ctx, `ROLLBACK TO stored`)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -54,6 +54,33 @@ func (s *Service) Suspect(shard, table string) {
 	s.quarantine.suspects[tableName{shard, table}] = true
 }
 
+// suspectOwnPast has the tables examined that were found damaged while this node was the primary. The finding was its twin's, and
+// means nothing there now that the twin has the good copy.
+func (s *Service) suspectOwnPast(ctx context.Context, a *audit) error {
+	tables, err := s.Store.DamagedAsPrimary(ctx, a.role, s.Server.Node)
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	// Until the node has a marker of this reign, its newest one may be from before it was the primary.
+	for stored := uint64(0); stored < a.role.Base.Number; {
+		if err := supervise.Pause(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+		err := a.connected(ctx, func(conn *pgx.Conn) (err error) {
+			stored, err = history.LastMarker(ctx, conn)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	suspects := map[tableName]bool{}
+	for _, table := range tables {
+		suspects[tableName{table.Shard, table.Table}] = true
+	}
+	return a.review(ctx, suspects)
+}
+
 // guard examines the suspects, and the quarantined tables in case they have been put right. It also makes up for a copy to
 // etcd that failed, or that a predecessor did not live to make. It does nothing while the node is well.
 func (s *Service) guard(ctx context.Context, newAudit func() *audit) error {
@@ -170,7 +197,7 @@ func (a *audit) examineOnce(ctx context.Context, tables []int64) (damaged []int6
 	}
 	for _, id := range tables {
 		table := change.TableID(id)
-		if contents.Definitions[table].IsTable() && (t.sums[table].Digest() != recorded(contents, table) ||
+		if contents.Definitions[table].IsTable() && (t.sums[table].Digest() != recorded(contents, table) || t.unreadable[table] != "" ||
 			slices.ContainsFunc(look.found, func(m Mismatch) bool { return m.TableID == table })) {
 			damaged = append(damaged, id)
 		}
@@ -207,12 +234,19 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	statements := &pgx.Batch{}
 	statements.Queue(`DELETE FROM tidemark.quarantine WHERE reign < $1`, int64(a.role.Reign))
 	queue(statements)
-	var tables []store.DamagedTable
-	statements.Queue(`SELECT $1::text, shard, name, found FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
-		Query(func(rows pgx.Rows) (err error) {
-			tables, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable])
+	var tables, onPrimary []store.DamagedTable
+	collect := func(into *[]store.DamagedTable) func(pgx.Rows) error {
+		return func(rows pgx.Rows) (err error) {
+			*into, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable])
 			return err
-		})
+		}
+	}
+	statements.Queue(`SELECT $1::text, shard, name, found, false FROM tidemark.quarantine WHERE damaged = $2 ORDER BY 2, 3`, a.Server.Node, InStandby).
+		Query(collect(&tables))
+	statements.Queue(`
+		SELECT $1::text, m ->> 'shard', m ->> 'table', finished, true FROM tidemark.scans, jsonb_array_elements(mismatches) m
+		WHERE reign = $2 AND m ->> 'in' IN ($3, $4) ORDER BY 2, 3`, a.Server.Node, int64(a.role.Reign), InPrimary, InBoth).
+		Query(collect(&onPrimary))
 	// With no retry here: the lock is held, and the caller knows whether its verdict is still good.
 	once := a.aside()
 	once.patience = 0
@@ -226,7 +260,7 @@ func (a *audit) amendQuarantine(ctx context.Context, queue func(*pgx.Batch)) err
 	}
 	q.mu.Unlock()
 	if err == nil {
-		err = a.Store.SetQuarantine(ctx, a.role.Reign, a.Server.Node, tables)
+		err = a.Store.SetQuarantine(ctx, a.role.Reign, a.Server.Node, slices.Concat(tables, onPrimary))
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -73,6 +74,15 @@ func (s *Service) Serve(ctx context.Context, cfg *config.Config, role fleet.Role
 	var work errgroup.Group
 	work.Go(func() error { return s.scanSlowly(ctx, cfg.Verify, inBackground) })
 	work.Go(func() error { return s.guard(ctx, inBackground) })
+	work.Go(func() error {
+		return supervise.Retry(ctx, s.Log, "examining tables that were damaged on the primary", func(ctx context.Context) error {
+			err := s.suspectOwnPast(ctx, s.newAudit(cfg, role, commandPatience, 0))
+			if err == nil {
+				<-ctx.Done()
+			}
+			return err
+		})
+	})
 	return work.Wait()
 }
 
@@ -154,6 +164,7 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 	}
 	var mends []history.Mend
 	var u fleet.Timestamp
+	var rewriteLater []change.TableID
 	for _, id := range request.Tables {
 		d, err := a.locate(ctx, change.TableID(id))
 		if err != nil {
@@ -163,6 +174,14 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			mends, u = append(mends, history.Mend{Table: d.TableID, Delta: d.delta, IsChange: d.In == InPrimary}), d.u
 			a.Log.Warn("mending a table", "shard", d.Shard, "table", d.Table, "rows", d.Differing, "damaged", d.In)
 		}
+		if d.delta != nil && d.In == InStandby {
+			err := a.rewrite(ctx, d.TableID)
+			if database.ServerError(err).Code == uniqueViolation {
+				rewriteLater = append(rewriteLater, d.TableID) // once the mend has taken the wrong rows out
+			} else if err != nil {
+				return nil, err
+			}
+		}
 	}
 	if len(mends) > 0 {
 		a.patience = 0 // an order that may have been stored must not be given again
@@ -171,6 +190,11 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 			err = a.awaitMends(ctx)
 		}
 		if err != nil {
+			return nil, err
+		}
+	}
+	for _, id := range rewriteLater {
+		if err := a.rewrite(ctx, id); err != nil {
 			return nil, err
 		}
 	}
@@ -187,6 +211,34 @@ func (s *Service) Mend(ctx context.Context, request *wire.MendRequest) (*wire.Ch
 		return nil, err
 	}
 	return a.reply(), s.forgive(ctx, a, request.Tables)
+}
+
+const uniqueViolation = "23505"
+
+// rewrite gives a damaged table and its indexes new files, with the rows that it can read now. Damage to a disk does not go through
+// the log. So the indexes may still point at rows that are gone, and would find whatever is stored there next. And the node's replicas
+// still have the rows, and would get them a second time from a mend. The rewrite does go through the log, which puts both right.
+func (a *audit) rewrite(ctx context.Context, id change.TableID) (err error) {
+	failure := a.connected(ctx, func(conn *pgx.Conn) error {
+		var table string
+		if err := conn.QueryRow(ctx, `SELECT relid::regclass::text FROM tidemark.tables WHERE id = $1`, int64(id)).Scan(&table); err != nil {
+			return err
+		}
+		// Replication queues behind a request for the table's lock, so it is made briefly, and again.
+		if _, err := conn.Exec(ctx, `SET lock_timeout = '1s'`); err != nil {
+			return err
+		}
+		_, err = conn.Exec(ctx, `VACUUM FULL `+table)
+		if database.ServerError(err).Code == uniqueViolation {
+			return nil // another try would find the same
+		}
+		return err
+	})
+	if failure != nil {
+		return problem.New(problem.Unreachable, "could not rewrite a damaged table on server %q: %w", a.Server.Name, failure).
+			WithHint(`It needs the table's lock, and room for a second copy. End its readers, and run this again. Or run "tidemark recopy".`)
+	}
+	return err
 }
 
 func (a *audit) awaitMends(ctx context.Context) error {

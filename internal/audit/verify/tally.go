@@ -24,12 +24,14 @@ type tally struct {
 	sketch sketch
 	images map[uint64]change.Image // of the wanted rows; nil until one is met
 	room   int
+	// unreadable has the server's complaint about each table whose pages could not all be read. Only the reader's goroutine uses it.
+	unreadable map[change.TableID]string
 }
 
 func newTally(request *wire.ScanRequest) *tally {
 	t := &tally{
 		salt: request.Salt, sums: checksum.Sums{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
-		images: map[uint64]change.Image{}, room: maxImageBytes,
+		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{},
 	}
 	for _, id := range request.Tables {
 		t.sums.Of(change.TableID(id))

@@ -1,0 +1,83 @@
+package verify_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+const pageSize = 8192
+
+// spoilCold changes the file of shard_0000.cold while the leader of n0 is down.
+func (s site) spoilCold(cluster string, spoil func(heap []byte)) {
+	s.Helper()
+	server := s.Leaders(cluster)[0]
+	path := filepath.Join(server.DataDir, ask[string](s, cluster, `SELECT pg_relation_filepath('shard_0000.cold')`))
+	pgtest.Must(s.T, trial.Exec(s.Context(), server.AdminConninfo, `VACUUM FREEZE shard_0000.cold`, `CHECKPOINT`))
+	pgtest.Must(s.T, s.Kill(s.Context(), "server:"+server.Name))
+	heap, err := os.ReadFile(path)
+	pgtest.Must(s.T, err)
+	spoil(heap)
+	pgtest.Must(s.T, os.WriteFile(path, heap, 0o600))
+	pgtest.Must(s.T, s.Start(s.Context(), "server:"+server.Name))
+	s.fresh()
+}
+
+func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
+	s := startSite(t, rig.Options{Replicas: 1})
+	s.fresh()
+
+	t.Log("a page of zeroes is mended, also in the indexes and on the replica")
+	s.spoilCold("west", func(heap []byte) { clear(heap[5*pageSize : 6*pageSize]) })
+	s.repair()
+	s.fresh()
+	// The index has one entry for each row. An entry that is left over would find whatever is stored in that page next.
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "CREATE EXTENSION pageinspect SCHEMA public"))
+	entries := ask[int64](s, "west", `
+		SELECT sum(live_items + dead_items - (btpo_next <> 0)::int)::bigint
+		FROM generate_series(1, pg_relation_size('shard_0000.cold_pkey') / 8192 - 1) page, public.bt_page_stats('shard_0000.cold_pkey', page) WHERE type = 'l'`)
+	s.tamper("DROP EXTENSION pageinspect")
+	if entries != 20000 {
+		t.Errorf("the index has %d entries for 20000 rows", entries)
+	}
+	written := ask[string](s, "west", `SELECT pg_current_wal_lsn()::text`)
+	for _, server := range s.Servers() {
+		if server.Cluster != "west" || server.Node != "n0" || server.Name == s.Leaders("west")[0].Name {
+			continue
+		}
+		pgtest.Eventually(t, "the replica has replayed the mend", func() bool {
+			replayed, _ := trial.Ask[bool](t.Context(), server.AdminConninfo, `SELECT pg_last_wal_replay_lsn() >= $1::text::pg_lsn`, written)
+			return replayed
+		})
+		if rows, err := trial.Ask[int](t.Context(), server.AdminConninfo, `SELECT count(*) FROM shard_0000.cold`); rows != 20000 {
+			t.Errorf("the replica has %d rows: %v", rows, err)
+		}
+	}
+
+	t.Log("a page that cannot be read puts its table in quarantine")
+	s.spoilCold("west", func(heap []byte) { copy(heap[5*pageSize:], bytes.Repeat([]byte{0xff}, 512)) })
+	if found := s.expect("--deep", "standby shard_0000.cold"); !strings.Contains(found[0].Hint(), "recopy") {
+		t.Errorf("its hint is %q", found[0].Hint())
+	}
+	s.refuses("failover", "--dry-run")
+}
+
+func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.fresh()
+	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
+	s.expect("--deep", "primary shard_0000.cold")
+	pgtest.Eventually(t, "the switchover succeeds", func() bool {
+		_, err := s.Lab.Output(t.Context(), "switchover", "--yes", "--to", "west")
+		return err == nil
+	})
+	pgtest.Eventually(t, "the new standby has put the table in quarantine", func() bool {
+		return ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'cold')`)
+	})
+}

@@ -1,0 +1,15 @@
+# W6: repair of a zeroed page left the indexes wrong, and spoiled the intact replica
+
+2027-01-05
+
+**How it showed.** After `repair` and a switchover, one customer's debit was taken from two (W6). The node's replica had the mended rows twice (W6b).
+
+**The cause.** A mend inserts the missing rows. The indexes still had entries for the zeroed page, which later rows filled. And the damage had never gone
+through the log, so the replica still had the rows that the mend inserted again.
+
+**The fix.** `repair` first rewrites the table with `VACUUM FULL`. That builds the indexes anew, and gives the replicas exactly the leader's rows. If the
+damage has made a unique key repeat, the rewrite follows the mend instead.
+
+**The test.** `TestABadPageOfTheStandbyIsNeverPromoted`, its first half.
+
+**The cost.** A repair of the standby's rows takes time and disk by the size of the table, and locks it meanwhile.
