@@ -95,7 +95,13 @@ func (d *diagnosis) leader(cluster fleet.ClusterName, node config.Node) side {
 		return 1
 	}
 	best := slices.MinFunc(node.Servers, func(a, b config.Server) int { return rank(a) - rank(b) })
-	return side{best.Name, d.Agents[best.Name]}
+	s := side{server: best.Name, Answer: d.Agents[best.Name]}
+	for _, server := range node.Servers {
+		if server.Name != best.Name {
+			s.replicas = append(s.replicas, string(server.Name))
+		}
+	}
+	return s
 }
 
 // doneThrough is how far a chore has come on every node of the standby.

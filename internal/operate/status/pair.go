@@ -36,6 +36,8 @@ type pair struct {
 type side struct {
 	server fleet.ServerName
 	Answer
+	// replicas are the node's other servers.
+	replicas []string
 }
 
 func (s side) database() *wire.Database { return s.Status.GetDatabase() }
@@ -205,7 +207,12 @@ func (p pair) applying() Holdup {
 }
 
 func (p pair) lacksReplica(s side, stage Stage) Holdup {
-	return p.holdup(s, stage, "no_replica", "commits are waiting for a synchronous replica", "Start or resume a replica of this node.")
+	cause := "commits are waiting for a synchronous replica"
+	if len(s.replicas) > 0 {
+		cause += fmt.Sprintf(", and %s does not confirm them", strings.Join(s.replicas, " or "))
+	}
+	return p.holdup(s, stage, "no_replica", cause,
+		"Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup.")
 }
 
 // upstream follows the stream back to the first stage that is behind.

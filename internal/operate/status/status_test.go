@@ -172,6 +172,20 @@ func TestANodeThatCannotOpenForWantOfAReplicaSaysSo(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatDoesNotFollowIsNamedWhateverElseIsWrong(t *testing.T) {
+	s := dense(stall)
+	node := &s.Config.Clusters[1].Nodes[3]
+	leader := s.Agents[node.Servers[0].Name].Status
+	node.Servers = append(node.Servers, config.Server{Name: "the-replica"})
+	s.Agents["the-replica"] = Answer{Status: &wire.ProcessStatus{Database: &wire.Database{Replica: true}}}
+	leader.Database.LacksReplica = true
+	leader.Applying.Failure = &wire.Failure{Code: "stream_gap", Fact: "the stream has a gap"}
+	r := Diagnose(s)
+	if !strings.Contains(fmt.Sprint(r.HoldingBack, r.Warnings), "the-replica does not confirm") {
+		t.Errorf("got %+v with %+v", r.HoldingBack, r.Warnings)
+	}
+}
+
 func TestASurveyOutlastsItsPatienceOnlyWhileAnswersCome(t *testing.T) {
 	for lastAnswer, want := range map[time.Duration]time.Duration{0: Patience, 4 * time.Second: 4*time.Second + Patience/3} {
 		synctest.Test(t, func(t *testing.T) {

@@ -40,8 +40,10 @@ func (d *diagnosis) findWarnings() {
 		}
 		// A handoff waits for such a node in silence, and no holdup is looked for during one.
 		for _, s := range []side{p.primary, p.standby} {
-			if s.database().GetLacksReplica() && !d.blamed(string(s.server)) {
-				h := p.lacksReplica(s, StageMark)
+			// Another cause may have been found first, such as a gap whose new copy cannot commit.
+			h := p.lacksReplica(s, StageMark)
+			said := slices.ContainsFunc(d.report.HoldingBack, func(o Holdup) bool { return o.Server == h.Server && o.Code == h.Code })
+			if s.database().GetLacksReplica() && !said {
 				d.warn(h.Code, h.Server, h.Cause, h.Hint)
 			}
 		}

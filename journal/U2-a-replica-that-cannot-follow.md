@@ -1,0 +1,13 @@
+# U2: `status` did not name a replica that could not follow its leader
+
+2027-01-05
+
+**How it showed.** A standby's replica was up and streamed from nowhere, as after its leader's disk was replaced. Sync points stopped, and `status` named only the leader.
+
+**The cause.** The cause `no_replica` named no replica, and was left out altogether when the same leader had been blamed for something else.
+
+**The fix.** It names the node's other servers, says what a replica that runs may need, and is shown as a warning beside any other cause.
+
+**The test.** `TestAReplicaThatDoesNotFollowIsNamedWhateverElseIsWrong`.
+
+**What it cost.** Nothing.
