@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -74,4 +75,33 @@ func TestAFullPoolDoesNotShutOutOtherMachinesNorTheyTheAgent(t *testing.T) {
 	if peers, agents := fill(database.PeerLogin), fill("postgres"); peers < 3 || agents < 3 {
 		t.Errorf("with the pool full, other machines got %d connections, and the agent %d after them", peers, agents)
 	}
+}
+
+func TestOnlyASuperuserChangesTheRolesThatOtherMachinesLogInWith(t *testing.T) {
+	s, _, _ := commitPrimary(t)
+	admin := s.Connect("postgres")
+	s.Exec(`CREATE ROLE manager LOGIN CREATEROLE; CREATE ROLE other; CREATE ROLE tidemark_peer LOGIN`)
+	s.Exec(`CREATE DATABASE elsewhere`)
+	manager := s.Connect("manager")
+	elsewhere, err := pgx.Connect(t.Context(), s.Conninfo("manager")+" dbname=elsewhere")
+	pgtest.Must(t, err)
+	defer database.Close(elsewhere)
+	for _, conn := range []*pgx.Conn{manager, elsewhere} {
+		commitExpect(t, conn, `CREATE ROLE tidemark_lease LOGIN PASSWORD 'mine'`, "42501", `ALTER ROLE other RENAME TO tidemark_lease`, "42501")
+	}
+	s.Exec(`CREATE ROLE tidemark_lease LOGIN`)
+	for _, conn := range []*pgx.Conn{manager, elsewhere} {
+		for _, login := range []string{database.LeaseLogin, database.PeerLogin} {
+			for _, sql := range []string{
+				`ALTER ROLE %s PASSWORD 'mine'`, `ALTER USER %s NOLOGIN`, `ALTER ROLE %s SET statement_timeout = 1`, `ALTER ROLE %s RENAME TO gone`,
+				`DROP ROLE other, %s`, `GRANT %s TO manager`, `ALTER GROUP %s ADD USER manager`, `CREATE ROLE member IN ROLE %s`,
+				`DO $$BEGIN ALTER ROLE %s PASSWORD 'mine'; END$$`,
+			} {
+				commitExpect(t, conn, fmt.Sprintf(sql, login), "42501")
+			}
+		}
+		commitExpect(t, conn, `ALTER ROLE other PASSWORD 'theirs'`, "", `GRANT other TO manager`, "")
+	}
+	commitExpect(t, loginAs(t, s, database.PeerLogin), `ALTER ROLE CURRENT_USER PASSWORD 'mine'`, "42501")
+	commitExpect(t, admin, `ALTER ROLE tidemark_lease PASSWORD 'new'`, "")
 }

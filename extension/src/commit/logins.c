@@ -1,6 +1,7 @@
 /*
  * logins.c
- *		Keeps a full pool from shutting out Tidemark's other machines.
+ *		Keeps applications from shutting out Tidemark's other machines, and from
+ *		logging in as them.
  *
  * They log in with two roles that are not superusers (see sql/45_logins.sql), so
  * PostgreSQL would keep them from the reserved connections.  A prepared
@@ -9,6 +10,11 @@
  * rest stay for this server's own agent, whatever a stolen password is used for.
  *
  * The same goes for the database's CONNECTION LIMIT, which only a superuser passes.
+ *
+ * For the same reason PostgreSQL would let any role with CREATEROLE set their
+ * passwords, and then grant this server a lease.  So only a superuser may change
+ * them, as if they were superusers themselves.
+ * That includes the roles themselves: every agent's machine has one's password.
  */
 #include "postgres.h"
 
@@ -16,12 +22,21 @@
 #include "catalog/pg_database.h"
 #include "commands/dbcommands.h"
 #include "libpq/auth.h"
+#include "miscadmin.h"
 #include "postmaster/postmaster.h"
+#include "tcop/utility.h"
 #include "utils/syscache.h"
 
 #include "commit/commit.h"
 
 static ClientAuthentication_hook_type next_client_authentication;
+static ProcessUtility_hook_type next_process_utility;
+
+static bool
+is_our_login(const char *name)
+{
+	return strcmp(name, "tidemark_peer") == 0 || strcmp(name, "tidemark_lease") == 0;
+}
 
 /*
  * PostgreSQL has no hook for the limit, and reads it from this process's own
@@ -48,7 +63,7 @@ client_authentication(Port *port, int status)
 {
 	if (next_client_authentication)
 		next_client_authentication(port, status);
-	if (status == STATUS_OK && (strcmp(port->user_name, "tidemark_peer") == 0 || strcmp(port->user_name, "tidemark_lease") == 0))
+	if (status == STATUS_OK && is_our_login(port->user_name))
 	{
 		tm_superuser_reserved_connections /= 2;
 		if (strcmp(port->database_name, tm_database) == 0)
@@ -56,9 +71,90 @@ client_authentication(Port *port, int status)
 	}
 }
 
+static void
+protect_name(const char *name)
+{
+	if (name != NULL && is_our_login(name) && !superuser())
+		ereport(ERROR,
+				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+				 errmsg("must be superuser to create, change, grant or drop role \"%s\"", name),
+				 errdetail("Tidemark's other machines log in with it.")));
+}
+
+/* NULL is for ALTER ROLE ALL, which PostgreSQL keeps to superusers. */
+static void
+protect_role(RoleSpec *role)
+{
+	if (role == NULL || role->roletype == ROLESPEC_PUBLIC)
+		return;
+	if (role->roletype == ROLESPEC_CSTRING)
+		protect_name(role->rolename);
+	else
+		protect_name(GetUserNameFromId(role->roletype == ROLESPEC_SESSION_USER ? GetSessionUserId() : GetUserId(), true));
+}
+
+static void
+protect_roles(List *roles)
+{
+	ListCell   *cell;
+
+	foreach(cell, roles)
+		protect_role(lfirst_node(RoleSpec, cell));
+}
+
+/* Membership counts too: a member can change the role's password and settings, after SET ROLE. */
+static void
+protect_our_logins(Node *tree)
+{
+	ListCell   *cell;
+
+	switch (nodeTag(tree))
+	{
+		case T_CreateRoleStmt:
+			protect_name(((CreateRoleStmt *) tree)->role);
+			foreach(cell, ((CreateRoleStmt *) tree)->options)
+				if (strcmp(lfirst_node(DefElem, cell)->defname, "addroleto") == 0)
+					protect_roles((List *) lfirst_node(DefElem, cell)->arg);
+			break;
+		case T_AlterRoleStmt:
+			protect_role(((AlterRoleStmt *) tree)->role);
+			break;
+		case T_AlterRoleSetStmt:
+			protect_role(((AlterRoleSetStmt *) tree)->role);
+			break;
+		case T_DropRoleStmt:
+			protect_roles(((DropRoleStmt *) tree)->roles);
+			break;
+		case T_GrantRoleStmt:
+			foreach(cell, ((GrantRoleStmt *) tree)->granted_roles)
+				protect_name(lfirst_node(AccessPriv, cell)->priv_name);
+			break;
+		case T_RenameStmt:
+			if (((RenameStmt *) tree)->renameType == OBJECT_ROLE)
+			{
+				protect_name(((RenameStmt *) tree)->subname);
+				protect_name(((RenameStmt *) tree)->newname);
+			}
+			break;
+		default:
+			break;
+	}
+}
+
+static void
+on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, ProcessUtilityContext context,
+				   ParamListInfo params, QueryEnvironment *environment, DestReceiver *dest, QueryCompletion *completion)
+{
+	protect_our_logins(plan->utilityStmt);
+	(next_process_utility ? next_process_utility : standard_ProcessUtility)
+		(plan, source, read_only_tree, context, params, environment, dest, completion);
+}
+
 void
 tm_logins_init(void)
 {
+	next_process_utility = ProcessUtility_hook;
+	ProcessUtility_hook = on_process_utility;
 	next_client_authentication = ClientAuthentication_hook;
 	ClientAuthentication_hook = client_authentication;
 }
