@@ -289,8 +289,7 @@ record_text(TmStatement *statement)
 		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
 
 		put_member(json, "secret_sql",
-				   with_password(statement, helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword)"
-														" FROM pg_authid WHERE oid = $1", role)));
+				   with_password(statement, helper_text("SELECT tidemark.password_clause($1)", role)));
 	}
 	put_member(json, "bound", computed_bound(statement->tree));
 	if (tm_scripted_extension(statement->tree) != NULL)
