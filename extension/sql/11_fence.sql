@@ -70,6 +70,9 @@ BEGIN
         INSERT INTO tidemark.node (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, armed)
         VALUES (deployment, cluster, name, shard_pattern, excluded_schemas, side, reign, side = 'standby');
         IF side = 'primary' THEN
+            -- What is here is from before "tidemark remove". Nothing has kept it up with the schema since.
+            DELETE FROM tidemark.tables;
+            DELETE FROM tidemark.regroupings;
             PERFORM tidemark.raise_ceiling();
         END IF;
     ELSIF (n.deployment, n.cluster, n.name) IS DISTINCT FROM (deployment, cluster, name) THEN

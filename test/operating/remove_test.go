@@ -66,6 +66,7 @@ func TestInitAfterRemovalGoesOnWithTheLedger(t *testing.T) {
 	d.exits(4, "rebuild", "--yes")
 	west := d.Leaders("west")
 	d.exec(d.connect(west[0].Conninfo), `UPDATE shard_0000.accounts SET balance = balance + 1; CREATE TABLE shard_0000.meanwhile AS SELECT 1 AS a`)
+	d.exec(d.connect(west[0].Conninfo), `ALTER TABLE shard_0000.accounts ADD note text; ALTER TABLE shard_0001.accounts RENAME TO renamed`)
 	d.exec(d.connect(west[1].AdminConninfo), `DROP EXTENSION tidemark`) // the runbook's next step, on one node only
 
 	d.exits(4, "init", "--primary", "east")
