@@ -66,17 +66,23 @@ type meter struct {
 	rows, bytes    atomic.Int64
 }
 
+// spend counts bytes, and waits until the rate allows them. It is for a caller who holds no lock.
 func (m *meter) spend(ctx context.Context, bytes int) error {
+	m.charge(bytes)
+	return supervise.Pause(ctx, time.Until(m.due))
+}
+
+// charge counts bytes, and leaves the wait until m.due to the caller.
+func (m *meter) charge(bytes int) {
 	m.bytes.Add(int64(bytes))
 	if m.bytesPerSecond <= 0 {
-		return ctx.Err()
+		return
 	}
 	// Time spent on anything else earns only a short burst.
 	if earliest := time.Now().Add(-yieldEvery); m.due.Before(earliest) {
 		m.due = earliest
 	}
 	m.due = m.due.Add(time.Duration(int64(bytes) * int64(time.Second) / m.bytesPerSecond))
-	return supervise.Pause(ctx, time.Until(m.due))
 }
 
 // gauge counts the bytes of a delta that have been read.
@@ -200,7 +206,8 @@ func (r *reader) counting(ctx context.Context, back bool, work func(count func(s
 				if !back {
 					r.meter.rows.Add(images)
 				}
-				return cmp.Or(err, r.meter.spend(ctx, counted.size))
+				r.meter.charge(counted.size)
+				return cmp.Or(err, ctx.Err())
 			}
 			id, delta := change.TableID(id), change.Delta(bytes.Clone(flow.Head))
 			hashing.Go(func() error {
@@ -211,16 +218,42 @@ func (r *reader) counting(ctx context.Context, back bool, work func(count func(s
 				}
 				return r.tally.count(id, delta, back)
 			})
-			return r.meter.spend(ctx, len(delta))
+			r.meter.charge(len(delta))
+			return ctx.Err()
 		})
 	})
 	if hashErr := hashing.Wait(); err == nil {
 		err = hashErr
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.keepPace(ctx)
 }
 
+// yield is called between queries. It waits for as long as the rate asks, and fails if somebody is waiting for the reader.
 func (r *reader) yield(ctx context.Context) error {
+	if err := r.keepPace(ctx); err != nil {
+		return err
+	}
+	return r.giveWay(ctx)
+}
+
+// keepPace looks for waiters all through its pause. The twin chooses the rate, and so could make that pause as long as it liked.
+// For the same reason a reader never pauses inside a query, where its connection could not ask.
+func (r *reader) keepPace(ctx context.Context) error {
+	for r.meter.bytesPerSecond > 0 && time.Now().Before(r.meter.due) {
+		if err := supervise.Pause(ctx, min(time.Until(r.meter.due), yieldEvery)); err != nil {
+			return err
+		}
+		if err := r.giveWay(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) giveWay(ctx context.Context) error {
 	if time.Since(r.checked) < yieldEvery {
 		return nil
 	}
