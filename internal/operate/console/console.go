@@ -67,6 +67,7 @@ func (c *Console) Run(ctx context.Context) error {
 	var before *status.Survey
 	return supervise.Every(ctx, lookEvery, func(ctx context.Context) error {
 		survey := status.Take(ctx, c.from.Reloaded(), status.Patience)
+		redactSurvey(survey)
 		next := c.state() // the ledger and the handoffs stay on the page while etcd is away
 		next.Report = status.Diagnose(survey)
 		next.LeaseMillis, next.LateMillis = survey.Role.Lease.Milliseconds(), status.LateAfter(survey.Role).Milliseconds()
@@ -98,7 +99,7 @@ func (c *Console) readRecords(ctx context.Context, head fleet.Marker, into *stat
 		into.Points = chain(markers)
 	}
 	if handoffs, err := c.from.Store.Handoffs(ctx, shownHandoffs); err == nil {
-		into.Handoffs = handoffs
+		into.Handoffs = redactHandoffs(handoffs)
 	}
 }
 
