@@ -95,13 +95,15 @@ func (a *Agent) Run(ctx context.Context) error {
 	truetime.Register(server)
 	reign.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
-	pages.Handle("/primary", &health{server: a.server})
+	primaryPage := &health{server: a.server}
+	pages.Handle("/primary", primaryPage)
 	status := probe.New(a.transport, a.describe)
 	status.Register(server)
 	metrics.MountAgent(pages, a.config.Deployment, a.server, status)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return status.Run(ctx, a.store) })
+	group.Go(func() error { return primaryPage.letShutDown(ctx) })
 	group.Go(func() error { return a.time.Run(ctx) })
 	group.Go(func() error { return a.time.KeepTelling(ctx, a.server) })
 	group.Go(func() error { return transport.Serve(ctx, server, a.server.Listen) })

@@ -43,13 +43,19 @@ func (h *health) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// connect is for the holder of h.mu.
+func (h *health) connect(ctx context.Context) (err error) {
+	if h.conn == nil || h.conn.IsClosed() {
+		h.conn, err = database.Connect(ctx, h.server, "health")
+	}
+	return err
+}
+
 func (h *health) read(ctx context.Context) (state database.State, stall string, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.conn == nil || h.conn.IsClosed() {
-		if h.conn, err = database.Connect(ctx, h.server, "health"); err != nil {
-			return state, "", err
-		}
+	if err := h.connect(ctx); err != nil {
+		return state, "", err
 	}
 	state, err = database.ReadState(ctx, h.conn)
 	if err != nil {
