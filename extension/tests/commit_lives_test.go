@@ -13,9 +13,11 @@ func TestTheLastMarkOfALifeIsKnownAfterACrashAndAfterAPromotion(t *testing.T) {
 	life := commitAsk(t, admin, `SELECT tidemark.incarnation()`)
 	// With the ceiling's row locked, the last marks are in the log alone.
 	commitExpect(t, admin, `SELECT tidemark.set_time(tidemark.monotonic(), `+clockWall+`)`, "")
-	commitAwait(t, admin, `marked > 0 FROM tidemark.clock_ceiling`)
+	// The server has no slot, so it keeps only the segment that the base backup switched to.
+	switched := commitAsk(t, admin, `SELECT pg_current_wal_insert_lsn()`)
+	commitAwait(t, admin, `marked > 0 AND marked_by >= '`+switched+`' FROM tidemark.clock_ceiling`)
 	commitExpect(t, s.Connect("postgres"), `SET tidemark.internal = on; BEGIN; SELECT 1 FROM tidemark.clock_ceiling FOR UPDATE`, "1")
-	commitAwait(t, admin, `resolved > ceiling - 20000 AND ceiling = (SELECT ceiling FROM tidemark.clock_ceiling) FROM tidemark.state()`)
+	commitAwait(t, admin, `resolved = ceiling - ceiling % 20000 AND ceiling = (SELECT ceiling FROM tidemark.clock_ceiling) FROM tidemark.state()`)
 	last := commitAsk(t, admin, `SELECT resolved FROM tidemark.state()`)
 	commitAwait(t, admin, `flush_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication`)
 	s.Crash()
