@@ -8,6 +8,7 @@
 
 **The fix.** If it has to wait at all, it logs an empty record, and waits for that. Also, a `COMMIT` with parameters that comes to run in a failed transaction is now refused before it reads any catalog.
 
-**Test.** `TestWritesThatChangeNothingWaitAtPositionsOfTheirOwn` counts those records, so it needs no assertions. The second change has no test, and neither was run on a server with assertions.
+**Test.** `TestWritesThatChangeNothingWaitAtPositionsOfTheirOwn` counts those records, so it needs no assertions. `TestACommitWithParametersIsRefusedInAFailedSavepoint` shows the second. The load that had crashed
+PostgreSQL 15.18 with assertions was run there again, and passed.
 
 **Cost.** One small record and one flush for such a write, when the replica is behind.

@@ -9,6 +9,6 @@ inlined there, and parsing it ran a domain's check with Tidemark's rights. On Po
 
 **The fix.** In a session of ours every function that no superuser owns enters the gate, and none is inlined outside it. Our sessions and workers put `pg_temp` last.
 
-**Tests.** `TestEmptyingAnUnloggedTableLetsNoCodeWrite` and `TestATemporaryObjectHidesNothingFromOurSessions`. X17 itself was not run on 15.18.
+**Tests.** `TestEmptyingAnUnloggedTableLetsNoCodeWrite` and `TestATemporaryObjectHidesNothingFromOurSessions`. X17 was tried again on 15.18, and the role stayed what it was.
 
 **Cost.** An operator who writes with `tidemark.internal` on cannot have an application's trigger or function write too.

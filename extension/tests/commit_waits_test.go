@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -106,6 +108,37 @@ func TestWritesThatChangeNothingWaitAtPositionsOfTheirOwn(t *testing.T) {
 			t.Errorf("a write got %q", got)
 		}
 	}
+}
+
+// PostgreSQL binds no parameters in a failed transaction, but a portal can be older than the failure.
+func TestACommitWithParametersIsRefusedInAFailedSavepoint(t *testing.T) {
+	_, _, app := commitPrimary(t)
+	exchange := func(messages ...pgproto3.FrontendMessage) (code string) {
+		frontend := app.PgConn().Frontend()
+		for _, message := range messages {
+			frontend.Send(message)
+		}
+		frontend.Send(&pgproto3.Sync{})
+		pgtest.Must(t, frontend.Flush())
+		for {
+			reply, err := app.PgConn().ReceiveMessage(t.Context())
+			pgtest.Must(t, err)
+			switch reply := reply.(type) {
+			case *pgproto3.ErrorResponse:
+				code = reply.Code
+			case *pgproto3.ReadyForQuery:
+				return code
+			}
+		}
+	}
+	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1)`, "")
+	exchange(&pgproto3.Parse{Name: "end", Query: `COMMIT`, ParameterOIDs: []uint32{pgtype.Int8OID, pgtype.TextOID, pgtype.Int8OID}},
+		&pgproto3.Bind{DestinationPortal: "end", PreparedStatement: "end", Parameters: [][]byte{[]byte("0"), []byte("tidemark:n0:a"), []byte("1")}})
+	commitExpect(t, app, `SAVEPOINT s; SELECT 1 / 0`, "22012")
+	if code := exchange(&pgproto3.Execute{Portal: "end"}); code != "25P02" {
+		t.Errorf("the commit gave %q", code)
+	}
+	commitExpect(t, app, `ROLLBACK`, "", `SELECT count(*) FROM t`, "0")
 }
 
 func TestTheDatabasesConnectionLimitKeepsNoOtherMachineOut(t *testing.T) {

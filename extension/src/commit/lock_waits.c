@@ -311,9 +311,18 @@ explain_release(ErrorData *error)
 		next_emit_log(error);
 }
 
+/* The error has been reported by now.  If the wait ended by itself first, a later cancellation is the user's. */
+static void
+forget_release(XactEvent event, void *arg)
+{
+	if ((event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) && MyProcPort != NULL)
+		tm_flights[MyProcNumber].released_pid = 0;
+}
+
 void
 tm_lock_waits_init(void)
 {
+	RegisterXactCallback(forget_release, NULL);
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 	next_emit_log = emit_log_hook;
