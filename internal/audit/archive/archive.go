@@ -10,7 +10,12 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path"
+	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive/bucket"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -35,6 +40,8 @@ type Archive struct {
 	bucket bucket.Bucket
 	root   string
 	codec  codec
+	// seenHolds has the name of each hold that a listing has shown, until the hold is found to be gone.
+	seenHolds sync.Map
 }
 
 // Open does no I/O.
@@ -59,14 +66,31 @@ func New(b bucket.Bucket, deployment string) *Archive {
 func (a *Archive) Nodes(ctx context.Context) (nodes []fleet.NodeName, err error) {
 	entries, err := a.list(ctx, "nodes")
 	for _, e := range entries {
-		nodes = append(nodes, fleet.NodeName(e.Name))
+		if config.ValidName(e.Name) && e.Size == 0 {
+			nodes = append(nodes, fleet.NodeName(e.Name))
+		}
 	}
 	return nodes, err
 }
 
 func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, error) {
 	entries, err := a.bucket.List(ctx, path.Join(a.root, folder))
+	if errors.Is(err, syscall.ENOTDIR) && strings.HasPrefix(folder, "nodes/") {
+		return nil, nil // an empty stray file has passed for a node
+	}
 	return entries, unavailable("list", err)
+}
+
+// has asks for an object by name.
+func (a *Archive) has(ctx context.Context, key string) (bool, error) {
+	content, err := a.bucket.Get(ctx, path.Join(a.root, key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, unavailable("read from", err)
+	}
+	content.Close()
+	return true, nil
 }
 
 func (a *Archive) delete(ctx context.Context, key string) error {

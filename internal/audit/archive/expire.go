@@ -27,9 +27,11 @@ func (c *Catalog) Surplus(horizon fleet.Timestamp, holds []Hold) (bases []Base, 
 	}
 	var held []Run
 	for _, h := range holds {
-		if h.Earlier {
+		// If no base is listed for a hold, the listing may be short, so all that could lead to the point is kept.
+		b, found := c.BaseFor(h.Point.Number)
+		if h.Earlier || !found {
 			held = append(held, Run{To: h.Point})
-		} else if b, found := c.BaseFor(h.Point.Number); found {
+		} else {
 			held = append(held, Run{b.At, h.Point})
 		}
 	}
@@ -114,10 +116,19 @@ func (a *Archive) sweep(ctx context.Context, node fleet.NodeName, horizon fleet.
 	finished, err := a.bases(ctx, node, "bases")
 	for _, b := range attempts {
 		if err == nil && b.At.U < horizon && !slices.Contains(finished, b) {
-			err = a.DiscardParts(ctx, b)
+			err = a.discardIfUnfinished(ctx, b)
 		}
 	}
 	return err
+}
+
+// discardIfUnfinished asks for a base's manifest by name, because a listing may have left it out.
+func (a *Archive) discardIfUnfinished(ctx context.Context, b Base) error {
+	finished, err := a.has(ctx, b.Key())
+	if err != nil || finished {
+		return err
+	}
+	return a.DiscardParts(ctx, b)
 }
 
 // DiscardParts deletes the parts of a base that has no manifest.

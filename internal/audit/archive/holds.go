@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"time"
 
@@ -39,33 +41,66 @@ func (h Hold) Same(other Hold) bool { return h.key() == other.key() }
 // Lapsed reports whether the hold no longer counts.
 func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After(h.Until) }
 
+var holdName = regexp.MustCompile(`^[0-9]{20}-`)
+
 // Holds lists the holds, by sync point. One that cannot be read is an error, so that nothing expires on a guess.
 func (a *Archive) Holds(ctx context.Context) ([]Hold, error) {
+	var missing string
+	for {
+		holds, gone, err := a.readHolds(ctx)
+		switch {
+		case err != nil || gone == "":
+			return holds, err
+		case gone == missing:
+			return nil, damaged("holds/"+gone, "It is listed, and cannot be opened. Nothing expires while it is there.")
+		}
+		// A hold is renewed by placing another and releasing the first. The listing may have missed the other.
+		missing = gone
+	}
+}
+
+// readHolds gives up at the first hold that is listed and not there, and names it. A hold that an earlier listing has shown is asked
+// for by name, since a store's listing may leave something out.
+func (a *Archive) readHolds(ctx context.Context) (holds []Hold, gone string, err error) {
 	entries, err := a.list(ctx, "holds")
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	holds := []Hold{}
+	listed := map[string]bool{}
+	for name := range a.seenHolds.Range {
+		listed[name.(string)] = false
+	}
 	for _, e := range entries {
-		key := "holds/" + e.Name
+		if holdName.MatchString(e.Name) {
+			listed[e.Name] = true
+		}
+	}
+	holds = []Hold{}
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		key := "holds/" + name
 		content, err := a.bucket.Get(ctx, path.Join(a.root, key))
 		if errors.Is(err, fs.ErrNotExist) {
-			// A hold is renewed by placing another and releasing the first. The listing may have missed the other.
-			return a.Holds(ctx)
+			a.seenHolds.Delete(name)
+			if listed[name] {
+				return nil, name, nil
+			}
+			continue
 		} else if err != nil {
-			return nil, unavailable("read from", err)
+			return nil, "", unavailable("read from", err)
 		}
 		text, err := io.ReadAll(io.LimitReader(content, maxHoldBytes))
-		if content.Close(); err != nil {
-			return nil, unavailable("read from", err)
+		content.Close()
+		if err != nil {
+			return nil, "", unavailable("read from", err)
 		}
 		var h Hold
 		if json.Unmarshal(text, &h) != nil || h.key() != key {
-			return nil, damaged(key, "It is not a hold. Nothing expires while it is there.")
+			return nil, "", damaged(key, "It is not a hold. Nothing expires while it is there.")
 		}
+		a.seenHolds.Store(name, true)
 		holds = append(holds, h)
 	}
-	return holds, nil
+	return holds, "", nil
 }
 
 // Place stores a hold, and fails unless it is certain to be honoured.
