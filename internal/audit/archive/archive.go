@@ -37,6 +37,10 @@ const (
 
 // Archive is one deployment's. It is safe for concurrent use.
 type Archive struct {
+	// Scratch is the folder for the local files of the objects that Expire writes. It must be set before any use, or left empty
+	// for the system's.
+	Scratch string
+
 	bucket bucket.Bucket
 	root   string
 	codec  codec

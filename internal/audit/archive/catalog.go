@@ -40,7 +40,11 @@ func nodeKey(node fleet.NodeName, parts ...string) string {
 
 // Key is the segment's object.
 func (s Segment) Key() string {
-	return nodeKey(s.Node, "segments", fmt.Sprintf(segmentName, s.To.Number, s.From.Number, int64(s.To.U), int64(s.From.U)))
+	name := fmt.Sprintf(segmentName, s.To.Number, s.From.Number, int64(s.To.U), int64(s.From.U))
+	if s.Node == "" {
+		return path.Join(chainFolder, name)
+	}
+	return nodeKey(s.Node, "segments", name)
 }
 
 // Base is a snapshot of a node at one sync point.

@@ -71,6 +71,11 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 		}
 		bases, segments = c.Surplus(horizon, holds)
 	}
+	if len(segments) > 0 {
+		if err := a.keepChain(ctx, segments, holds); err != nil {
+			return 0, err
+		}
+	}
 	for _, b := range bases {
 		if err := a.delete(ctx, b.Key()); err != nil {
 			return deleted, err

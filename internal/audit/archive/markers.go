@@ -18,6 +18,7 @@ type View struct {
 	*Archive
 	Catalogs []*Catalog // by node
 	forks    []uint64   // the records that are stored by themselves
+	chain    *Catalog   // the markers that are kept for the sake of holds
 }
 
 // View lists every node.
@@ -39,6 +40,10 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 		v.forks, err = a.listForks(ctx)
 		return err
 	})
+	group.Go(func() (err error) {
+		v.chain, err = a.listChain(ctx)
+		return err
+	})
 	return v, group.Wait()
 }
 
@@ -47,7 +52,7 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	var best []fleet.Marker
 	var failure error
-	for _, c := range v.Catalogs {
+	for _, c := range append(slices.Clone(v.Catalogs), v.chain) {
 		markers, err := v.markersOf(ctx, c, from)
 		if err != nil {
 			failure = err

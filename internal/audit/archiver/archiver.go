@@ -212,6 +212,7 @@ func (a *Archiver) archive(ctx context.Context, role fleet.Role) (err error) {
 	if s.archive, err = archive.Open(a.config); err != nil {
 		return err
 	}
+	s.archive.Scratch = s.scratch
 	if err := os.MkdirAll(s.scratch, 0o700); err != nil {
 		return err
 	}

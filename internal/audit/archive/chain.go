@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// An auditor ties a held sync point to the ledger by the chain of markers from it to the newest. Those markers are in segments,
+// which expire. So expiry first copies the markers of each segment that follows a hold into the folder "chain". Such an object
+// is a Segment of no node, and has only the first block of one.
+
+const chainFolder = "chain"
+
+// listChain gives the folder's objects, as the catalog of no node.
+func (a *Archive) listChain(ctx context.Context) (*Catalog, error) {
+	entries, err := a.list(ctx, chainFolder)
+	c := &Catalog{}
+	for _, e := range entries {
+		if s, ok := parseSegment("", e.Name); ok {
+			c.Segments = append(c.Segments, s)
+		}
+	}
+	return c, err
+}
+
+// keepChain copies the markers that the holds need out of segments that are about to expire, and deletes the copies that no hold
+// needs any more.
+func (a *Archive) keepChain(ctx context.Context, expiring []Segment, holds []Hold) error {
+	var oldest uint64 = math.MaxUint64
+	for _, h := range holds {
+		if !h.Earlier { // that is a running restore's
+			oldest = min(oldest, h.Point.Number)
+		}
+	}
+	chain, err := a.listChain(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range chain.Segments[:chain.endingFrom(oldest)] {
+		if err := a.delete(ctx, s.Key()); err != nil {
+			return err
+		}
+	}
+	kept := chain.Runs()
+	for _, s := range expiring {
+		covers := func(r Run) bool { return r.Has(s.From.Number) && r.Has(s.To.Number) }
+		if s.To.Number <= oldest || slices.ContainsFunc(kept, covers) {
+			continue
+		}
+		// Another node's copy may be sound, and a damaged segment must not keep anything from expiring.
+		if err := a.copyMarkers(ctx, s); err != nil && !problem.Has(err, Damaged) {
+			return fmt.Errorf("could not keep the markers that follow a held sync point: %w", err)
+		}
+	}
+	return nil
+}
+
+func (a *Archive) copyMarkers(ctx context.Context, s Segment) error {
+	index, err := a.Index(ctx, s)
+	if err != nil {
+		return err
+	}
+	block := &wire.SegmentIndex{}
+	for _, m := range index.Markers {
+		block.Markers = append(block.Markers, wire.NewMarker(m))
+	}
+	w, err := a.Create(Segment{From: s.From, To: s.To}.Key(), a.Scratch)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if err := w.Block(block); err != nil {
+		return err
+	}
+	return w.Store(ctx)
+}
