@@ -74,6 +74,7 @@ An archive that has lost its newest objects looks sound by itself. So without et
 // awaitExpected completes what is expected of the archive, and lists it once it has reached that far, or the wait is over.
 // The newest sync points are always some seconds from being archived.
 func awaitExpected(ctx context.Context, cfg *config.Config, choice *restore.Choice, e *archive.Expected, wait time.Duration) (view *archive.View, err error) {
+	e.Retention = cfg.Retention.Archive
 	for _, node := range cfg.Clusters[0].Nodes {
 		e.Members = append(e.Members, node.Name)
 	}

@@ -20,6 +20,8 @@ type Expected struct {
 	// Members are the deployment's present nodes. They serve only to name one that is missing.
 	Members []fleet.NodeName
 	Holds   []Hold
+	// Retention is how long sync points must be kept, or 0 if that is not known.
+	Retention time.Duration
 }
 
 // Reaches reports whether every node of Through can be restored to it, by the objects' names.
@@ -60,6 +62,12 @@ func (k *checker) checkComplete(ctx context.Context, e Expected) error {
 		return err
 	}
 	for _, c := range k.Catalogs {
+		// Expiry measures back from the node's newest sync point, or from an earlier time.
+		if own := c.Span(); c.Horizon > 0 && c.Horizon > own.To.U-fleet.Timestamp(e.Retention.Microseconds()) {
+			detail := fmt.Sprintf("Its horizon, %v, refuses sync points that are within retention.archive. Unless that setting has been raised, "+
+				"no expiry wrote the file in its folder \"horizon\".", c.Horizon.Time().Format(time.RFC3339))
+			k.add(Finding{Node: c.Node, Detail: detail, First: own.From.Number, Last: own.To.Number})
+		}
 		// Expiry keeps the newest base backup at or below its horizon.
 		if c.Horizon > 0 && len(c.Bases) > 0 && c.Bases[0].At.U > c.Horizon {
 			first := c.Bases[0].At.Number

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,5 +65,20 @@ func TestStrayFilesAreIgnored(t *testing.T) {
 	must(t, os.Symlink("gone", filepath.Join(root, "d", Hold{Point: point(1), Name: "h"}.key())))
 	if _, err := a.Holds(t.Context()); !problem.Has(err, Damaged) {
 		t.Errorf("a hold that cannot be opened gave %v", err)
+	}
+}
+
+func TestAHorizonWithinRetentionIsAFinding(t *testing.T) {
+	t.Parallel()
+	for at, want := range map[int]bool{lastPoint - 20: false, lastPoint - 5: true} {
+		s, a := agedShelf()
+		s.add(nodeKey("n", "horizon", fmt.Sprintf(horizonName, int64(point(at).U))))
+		view, err := a.View(t.Context())
+		must(t, err)
+		audit, err := view.Check(t.Context(), Expected{Retention: 10 * time.Second}, nil)
+		must(t, err)
+		if got := strings.Contains(fmt.Sprint(audit), "Its horizon"); got != want {
+			t.Errorf("with the horizon at %d, the check found %v", at, audit)
+		}
 	}
 }
