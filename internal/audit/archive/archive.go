@@ -85,6 +85,17 @@ func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, erro
 	return entries, unavailable("list", err)
 }
 
+// Signpost is an empty object, by which an archive that is in use differs from an empty folder.
+const Signpost = "in-use"
+
+// PlaceSignpost is safe to repeat.
+func (a *Archive) PlaceSignpost(ctx context.Context) error {
+	return unavailable("write to", a.bucket.Put(ctx, path.Join(a.root, Signpost), strings.NewReader(""), 0))
+}
+
+// HasSignpost asks for it by name.
+func (a *Archive) HasSignpost(ctx context.Context) (bool, error) { return a.has(ctx, Signpost) }
+
 // has asks for an object by name.
 func (a *Archive) has(ctx context.Context, key string) (bool, error) {
 	content, err := a.bucket.Get(ctx, path.Join(a.root, key))

@@ -90,6 +90,9 @@ func (a *Archiver) Retention() history.Retention {
 			defer a.mu.Unlock()
 			return a.prunable
 		}
+	} else if fresh, err := a.config.Reload(); err == nil && fresh.Archive.URL != "" {
+		// The file has named an archive since this agent started. Its next life will need the history.
+		r.Archived = func() fleet.Timestamp { return 0 }
 	}
 	return r
 }

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -127,6 +128,9 @@ func (s *shift) catchUpWithLedger(ctx context.Context) error {
 
 // survey forgets what it knew of the archive, in case that has lost something that the node still has.
 func (s *shift) survey(ctx context.Context) (err error) {
+	if err := s.requireSameArchive(ctx); err != nil {
+		return err
+	}
 	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
 		return err
 	}
@@ -145,7 +149,13 @@ func (s *shift) survey(ctx context.Context) (err error) {
 func (s *shift) advance(ctx context.Context) error {
 	next := s.catalog.RunAround(s.cursor).To
 	if next == s.cursor {
+		if err := s.requireSameArchive(ctx); err != nil {
+			return err
+		}
 		segment, err := s.writeSegment(ctx, s.cursor)
+		if err == nil {
+			err = s.requireSameArchive(ctx) // the mount may have gone in between
+		}
 		if err != nil {
 			return err
 		} else if segment.To.Number != 0 {
@@ -171,7 +181,10 @@ func (s *shift) review(ctx context.Context) {
 	base, found := s.catalog.BaseFor(run.To.Number)
 	anchored := found && base.At.Number >= run.From.Number
 	standby := s.role.SideOf(s.server.Cluster) == fleet.Standby
-	if anchored || s.cursor.Number == 0 || !standby {
+	// A run ends where the node's history breaks, and a base snapshot reads back from the present. So one that is started for an
+	// earlier run lands in a later one, which needs no second.
+	overtaken := slices.ContainsFunc(s.catalog.Bases, func(b archive.Base) bool { return b.At.Number > run.To.Number })
+	if anchored || overtaken || s.cursor.Number == 0 || !standby {
 		s.gapSince = time.Time{}
 	} else if s.gapSince.IsZero() {
 		s.gapSince = time.Now()

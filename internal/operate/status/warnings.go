@@ -118,6 +118,11 @@ func (d *diagnosis) checkServer(name string, onStandby bool, s *wire.ProcessStat
 			break
 		}
 	}
+	// Every agent reports on its verification, so one with no chores at all has not answered.
+	archives := slices.ContainsFunc(s.GetChores(), func(c *wire.Chore) bool { return c.Name == wire.ChoreArchive })
+	if d.Config.Archive.URL != "" && len(s.GetChores()) > 0 && !archives {
+		d.warn("archive_behind", name, "an agent does not archive, since it was started without archive.url", "Give it this configuration, and restart it.")
+	}
 	for _, chore := range s.GetChores() {
 		if f := chore.Failure; f != nil && (onStandby || chore.Name != wire.ChoreVerify) {
 			d.warn(cmp.Or(f.Code, "failing"), name, chore.Name+": "+f.Fact, cmp.Or(f.Hint, "Read the agent's log."))

@@ -1,0 +1,73 @@
+package archiver
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// newShift is a standby's, with an archive in a folder and no server.
+func newShift(t *testing.T, folder string) *shift {
+	cfg := &config.Config{Deployment: "d", StateDir: t.TempDir(), Archive: config.Archive{URL: "file://" + folder}}
+	server := config.Server{Name: "west-n0", Cluster: "west", Node: "n0"}
+	pgtest.Must(t, os.Mkdir(filepath.Join(cfg.StateDir, "west-n0"), 0o700))
+	store, err := archive.Open(cfg)
+	pgtest.Must(t, err)
+	return &shift{Archiver: New(cfg, server, nil, slog.Default()), role: fleet.Role{Primary: "east", Standby: "west"}, archive: store}
+}
+
+func TestAnEmptyFolderDoesNotPassForTheArchive(t *testing.T) {
+	mount := t.TempDir()
+	s := newShift(t, mount)
+	pgtest.Must(t, s.survey(t.Context()))
+	away := filepath.Join(t.TempDir(), "away")
+	pgtest.Must(t, os.Rename(mount, away))
+	pgtest.Must(t, os.Mkdir(mount, 0o700))
+	if err := s.survey(t.Context()); !problem.Has(err, archive.Unavailable) {
+		t.Fatalf("with the mount gone, the listing gave %v", err)
+	}
+	pgtest.Must(t, os.Remove(mount))
+	pgtest.Must(t, os.Rename(away, mount))
+	pgtest.Must(t, s.survey(t.Context()))
+}
+
+func TestNoBaseIsTakenForARunThatALaterOneHasOvertaken(t *testing.T) {
+	s := newShift(t, t.TempDir())
+	s.catalog = &archive.Catalog{Bases: []archive.Base{{At: archive.Point{Number: 20, U: 200}}}}
+	s.cursor = archive.Point{Number: 10, U: 100}
+	s.config.Archive.RateMiB = 1
+	s.review(t.Context())
+	s.chores.Wait()
+	if s.choreDone != nil {
+		t.Error("a base snapshot was started")
+	}
+}
+
+func TestHistoryIsKeptOnceTheFileNamesAnArchive(t *testing.T) {
+	const text = `
+deployment: d
+etcd: [{name: etcd, site: north, client: "e:1", peer: "e:2"}]
+clusters:
+  - {name: east, coordinators: [{name: ec, address: "ec:1"}], nodes: [{name: n0, servers: [{name: e0, conninfo: "host=e0", address: "e0:1"}]}]}
+  - {name: west, coordinators: [{name: wc, address: "wc:1"}], nodes: [{name: n0, servers: [{name: w0, conninfo: "host=w0", address: "w0:1"}]}]}
+`
+	path := filepath.Join(t.TempDir(), "tidemark.yaml")
+	pgtest.Must(t, os.WriteFile(path, []byte(text), 0o600))
+	cfg, err := config.Load(path)
+	pgtest.Must(t, err)
+	a := New(cfg, config.Server{}, nil, slog.Default())
+	if a.Retention().Archived != nil {
+		t.Fatal("history waits for an archive that nobody has named")
+	}
+	pgtest.Must(t, os.WriteFile(path, []byte(text+"archive: {url: file:///mnt/archive}\n"), 0o600))
+	if archived := a.Retention().Archived; archived == nil || archived() != 0 {
+		t.Fatal("history may be pruned although it is not archived")
+	}
+}
