@@ -43,6 +43,7 @@ func (a *Agent) describe(ctx context.Context, status *wire.ProcessStatus) {
 	status.Chores = append(status.Chores, probe.Scanning(a.audits.Scans()))
 	if a.archiver.Enabled() {
 		archived := a.archiver.Progress()
-		status.Chores = append(status.Chores, &wire.Chore{Name: wire.ChoreArchive, Point: archived.Through.Number, Failure: probe.Failure(archived.Err)})
+		status.Chores = append(status.Chores, &wire.Chore{Name: wire.ChoreArchive, Point: archived.Through.Number, Failure: probe.Failure(archived.Err),
+			AwaitsBase: archived.AwaitsBase})
 	}
 }

@@ -105,6 +105,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	c.addFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
+	acceptUnarchived := cmd.Flags().Bool("accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	var acceptDamage, acceptDifferences bool
 	var holdFor time.Duration
 	var wish handoff.Wish
@@ -157,6 +158,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if err != nil {
 			return err
+		}
+		if !*acceptUnarchived && (kind == fleet.Switchover || wish.Point != 0 || !wish.At.IsZero()) {
+			if err := planner.RequireArchived(cmd.Context(), plan, kind, *deadline/6); err != nil {
+				return err
+			}
 		}
 		var damaged []string
 		if (!plan.Begun || plan.Target.Number != 0) && !plan.Needless && plan.Course == fleet.Across {

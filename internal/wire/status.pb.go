@@ -443,8 +443,10 @@ type Chore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The newest sync point that it has dealt with.
-	Point         uint64   `protobuf:"varint,2,opt,name=point,proto3" json:"point,omitempty"`
-	Failure       *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Point   uint64   `protobuf:"varint,2,opt,name=point,proto3" json:"point,omitempty"`
+	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// For the archive: the newest sync points need a base snapshot that is being taken, and that only a standby can take.
+	AwaitsBase    bool `protobuf:"varint,4,opt,name=awaits_base,json=awaitsBase,proto3" json:"awaits_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Chore) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Chore) GetAwaitsBase() bool {
+	if x != nil {
+		return x.AwaitsBase
+	}
+	return false
 }
 
 // Database is what the agent's server says. With a failure, only the shards are set, as they last were.
@@ -1336,11 +1345,13 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
-	"totalBytes\"a\n" +
+	"totalBytes\"\x82\x01\n" +
 	"\x05Chore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
-	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xe5\x06\n" +
+	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
+	"\vawaits_base\x18\x04 \x01(\bR\n" +
+	"awaitsBase\"\xe5\x06\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +

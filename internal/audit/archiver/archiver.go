@@ -66,6 +66,9 @@ type Progress struct {
 	Through, Newest archive.Point
 	// Base is the newest base snapshot.
 	Base archive.Point
+	// AwaitsBase says that the archive has had a base snapshot of the node, but that the newest sync points need another, which is
+	// being taken.
+	AwaitsBase bool
 	// Err says why the archive is failing or behind.
 	Err error
 
@@ -202,7 +205,11 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 		keeping.Wait()
 		return context.Cause(ctx)
 	}
-	defer a.update(func(p *Progress) { p.segmentErr, p.choreErr = nil, nil })
+	defer a.update(func(p *Progress) {
+		p.segmentErr = nil
+		p.choreErr = nil
+		p.AwaitsBase = false
+	})
 	return supervise.Retry(ctx, a.log, "archiving", func(ctx context.Context) error {
 		err := a.archive(ctx, role)
 		a.update(func(p *Progress) { p.segmentErr = err })

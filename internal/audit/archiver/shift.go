@@ -218,6 +218,7 @@ func (s *shift) review(ctx context.Context) {
 		prunable = min(prunable, s.baseAt.U)
 	}
 	s.update(func(p *Progress) {
+		p.AwaitsBase = found && !s.gapSince.IsZero() && s.baseAt.Number != 0
 		if s.prunable, p.segmentErr = prunable, nil; anchored {
 			p.Through, p.Base = run.To, base.At
 		}

@@ -1,0 +1,50 @@
+package handoff_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+)
+
+func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) {
+		shortLease(c)
+		c.Archive.RateMiB = 1
+	}})
+	ctx := t.Context()
+	succeeds := func(command string) func() bool {
+		return func() bool {
+			_, err := o.Output(ctx, strings.Fields(command)...)
+			return err == nil
+		}
+	}
+	isRefused := func(command string) func() bool {
+		return func() bool {
+			_, err := o.Output(ctx, strings.Fields(command)...)
+			return err != nil && strings.Contains(err.Error(), "--accept-unarchived")
+		}
+	}
+	pgtest.Eventually(t, "the first base snapshot is complete", succeeds("archive check"))
+
+	// A base snapshot of this table takes minutes.
+	pointAfter(t, o.Lab, "CREATE TABLE public.big AS SELECT n, repeat('x', 1000000) FROM generate_series(1, 200) n")
+	copies := o.timesLogged("agent:west-n0-a", "the copy is complete")
+	_, err := o.Output(ctx, "recopy", "--node", "n0", "--yes")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the copy ends", func() bool { return o.timesLogged("agent:west-n0-a", "the copy is complete") > copies })
+	earlier := pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int)")
+	pgtest.Eventually(t, "a switchover is refused", isRefused("switchover --dry-run --deadline 3s"))
+
+	folder := filepath.Join(filepath.Dir(o.ConfigPath()), "archive")
+	pgtest.Must(t, os.Rename(folder, folder+".away"))
+	pointAfter(t, o.Lab, "INSERT INTO public.notes VALUES (1)")
+	back := fmt.Sprint("failover --dry-run --deadline 3s --to west --point ", earlier)
+	pgtest.Eventually(t, "going back is refused", isRefused(back))
+	pgtest.Eventually(t, "the operator can go ahead", succeeds(back+" --accept-unarchived"))
+}

@@ -1,0 +1,16 @@
+# W3: a handoff made published sync points impossible to restore, and did not say so
+
+2027-01-05
+
+**How it showed.** `failover --point` with a full archive undid the later points before they were archived, and exited with 0 (W3). A switchover
+during the base snapshot that follows a new copy ended that snapshot, so nothing led to the points since the copy (A4).
+
+**The fix.** Both commands ask the standby's agents how their archiving stands, wait a little, and then refuse before anything has changed.
+`--accept-unarchived` goes ahead. It is apart from `--accept-loss`, which every failover to an earlier point needs in any case.
+
+**The test.** `TestAHandoffWaitsForTheArchiveOrAsks`.
+
+**The cost.** After a new copy or a fork, a switchover needs the flag until the base snapshot is complete. An agent's status has a new field.
+
+**What is left.** An archive that fails between the plan and the promotion still loses those points. And migrations that run while the new standby
+dumps its schema after a fork still move its base snapshot to a later point (A4b).
