@@ -4,7 +4,7 @@
 
 **How it showed.** A file in `horizon/` that named tomorrow made `restore` refuse fresh points, while `archive check` passed.
 
-**The fix.** `archive check` reports a horizon that lies within `retention.archive` of its node's newest sync point, since no expiry can have
+**The fix.** `archive check` reports a horizon that lies within `retention.archive`, since no expiry can have
 written it. An archiver does not believe such a horizon either: it would have stopped writing, and pruned its history.
 
 **The test.** `TestAHorizonWithinRetentionIsAFinding`.

@@ -62,8 +62,9 @@ func (k *checker) checkComplete(ctx context.Context, e Expected) error {
 		return err
 	}
 	for _, c := range k.Catalogs {
-		// Expiry measures back from the node's newest sync point, or from an earlier time.
-		if own := c.Span(); c.Horizon > 0 && c.Horizon > own.To.U-fleet.Timestamp(e.Retention.Microseconds()) {
+		// Expiry measures back from the time at which it runs, or from an earlier one. Its clock may be a little ahead of ours.
+		if time.Since(c.Horizon.Time()) < e.Retention-time.Minute {
+			own := c.Span()
 			detail := fmt.Sprintf("Its horizon, %v, refuses sync points that are within retention.archive. Unless that setting has been raised, "+
 				"no expiry wrote the file in its folder \"horizon\".", c.Horizon.Time().Format(time.RFC3339))
 			k.add(Finding{Node: c.Node, Detail: detail, First: own.From.Number, Last: own.To.Number})

@@ -70,15 +70,15 @@ func TestStrayFilesAreIgnored(t *testing.T) {
 
 func TestAHorizonWithinRetentionIsAFinding(t *testing.T) {
 	t.Parallel()
-	for at, want := range map[int]bool{lastPoint - 20: false, lastPoint - 5: true} {
+	for age, want := range map[time.Duration]bool{48 * time.Hour: false, time.Hour: true, -24 * time.Hour: true} {
 		s, a := agedShelf()
-		s.add(nodeKey("n", "horizon", fmt.Sprintf(horizonName, int64(point(at).U))))
+		s.add(nodeKey("n", "horizon", fmt.Sprintf(horizonName, time.Now().Add(-age).UnixMicro())))
 		view, err := a.View(t.Context())
 		must(t, err)
-		audit, err := view.Check(t.Context(), Expected{Retention: 10 * time.Second}, nil)
+		audit, err := view.Check(t.Context(), Expected{Retention: 24 * time.Hour}, nil)
 		must(t, err)
 		if got := strings.Contains(fmt.Sprint(audit), "Its horizon"); got != want {
-			t.Errorf("with the horizon at %d, the check found %v", at, audit)
+			t.Errorf("with a horizon %v ago, the check found %v", age, audit)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	pgtest.Eventually(t, "the first base snapshot is complete", succeeds("archive check"))
 
 	// A base snapshot of this table takes minutes.
-	pointAfter(t, o.Lab, "CREATE TABLE public.big AS SELECT n, repeat('x', 1000000) FROM generate_series(1, 200) n")
+	pointAfter(t, o.Lab, "CREATE TABLE public.big AS SELECT n, repeat('x', 1000000) FROM generate_series(1, 120) n")
 	copies := o.timesLogged("agent:west-n0-a", "the copy is complete")
 	_, err := o.Output(ctx, "recopy", "--node", "n0", "--yes")
 	pgtest.Must(t, err)
