@@ -11,7 +11,8 @@ while a member has no copy.
 **The fix.** The watermark records under which role record it rose, so `Standing.Latecomers` can name the members that it does not count.
 If one of those cannot take part, the move `leave out` has the others catch up without it (`fleet.Aim`). They stop at the watermark. Going
 further would be wrong: once the new node has a lease, it may hold half of a transfer, or a shard that another node has dropped. So the plan
-names what is given up, and needs `--accept-loss`.
+names what is given up, and needs `--accept-loss`. The handoff's record names the nodes that it has dropped, and `rejoin` lists their commits
+with the others', or fails if it cannot.
 
 **The tests.** `TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined`, and the transcripts `latecomer*`.
 

@@ -3,7 +3,8 @@
 -- which is NULL while the slot is being made.
 CREATE TABLE tidemark.slot_gap (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
-    through   bigint
+    through   bigint,
+    made      int NOT NULL DEFAULT 0 -- how often a slot has been made on this primary; the first time is its enrolment
 );
 INSERT INTO tidemark.slot_gap (through) VALUES (0);
 

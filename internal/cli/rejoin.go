@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -103,7 +105,7 @@ file each time. If it is stopped, the agents carry on.`,
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *deadline)
 		defer cancel()
-		return o.followRejoin(ctx, d, role, asked, *file, result)
+		return o.followRejoin(ctx, d, role, asked, *file, *discard, result)
 	}
 	return cmd
 }
@@ -130,7 +132,7 @@ func requireOpened(ctx context.Context, d *deployment, role fleet.Role) error {
 		WithHint(`"tidemark status" says what that node waits for. %s`, handoff.WaysOut(role))
 }
 
-func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Role, asked int64, file string, result rejoinResult) error {
+func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Role, asked int64, file string, discard bool, result rejoinResult) error {
 	started := time.Now()
 	step := func(name, format string, args ...any) {
 		fmt.Fprintf(o.commentary(), "  %6.2fs  %-9s  %s\n", time.Since(started).Seconds(), name, fmt.Sprintf(format, args...))
@@ -161,6 +163,24 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	nodes, err := admittedNodes(ctx, d, role, loser)
 	if err != nil {
 		return err
+	}
+	dropped, err := droppedNodes(ctx, d, loser, since, lostIn)
+	if err != nil {
+		return err
+	}
+	for _, name := range dropped {
+		node, err := saveDropped(ctx, d, loser, name, lostIn)
+		switch {
+		case err == nil:
+			step("retired", "%s was still being added. It keeps its rows, and the report has all its commits since it was enrolled", name)
+			nodes = append(nodes, node)
+		case discard:
+			result.Incomplete = append(result.Incomplete, name)
+		default:
+			return problem.New(rejoin.Unreported, "could not list the commits of %s, which the failover has retired: %w", name, err).
+				WithDetail("The other nodes follow. That one keeps its rows, and they exist nowhere else.").
+				WithHint(`Start its server in %s, keep it in the configuration, and run this again. For a report without it, add --discard-unreported.`, loser)
+		}
 	}
 	result.LostIn = lostIn
 	result.LostTransactions, err = o.saveLostWrites(file, func(w io.Writer) (int, error) {
@@ -195,6 +215,31 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 			fmt.Fprintln(w, `To see the lost transactions, run this again with "--lost-writes FILE".`)
 		}
 	})
+}
+
+// saveDropped has the report of a node that the failover has retired stored on that node, and says where to read it.
+func saveDropped(ctx context.Context, d *deployment, cluster fleet.ClusterName, name fleet.NodeName, lostIn fleet.Epoch) (config.Node, error) {
+	admitted, err := d.store.Admitted(ctx, d.config.Cluster(cluster))
+	if err != nil {
+		return config.Node{}, err
+	}
+	node := admitted.Node(name)
+	if len(node.Servers) == 0 {
+		return node, errors.New("the configuration does not list it")
+	}
+	env := lease.Env{Config: d.config, Store: d.store, Log: slog.New(slog.DiscardHandler)}
+	return node, rejoin.SaveDropped(ctx, env, node, lostIn)
+}
+
+// droppedNodes lists the nodes of a cluster that were retired by the failovers which began some reigns.
+func droppedNodes(ctx context.Context, d *deployment, cluster fleet.ClusterName, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
+	handoffs, err := d.store.Handoffs(ctx, 0)
+	for _, h := range handoffs {
+		if h.From == cluster && h.Epoch+1 >= since && h.Epoch+1 <= through {
+			names = append(names, h.Dropped...)
+		}
+	}
+	return names, err
 }
 
 // lastLoss gives the cluster whose report is wanted, and the reigns in which it was made. They are several if the failover was a way

@@ -39,7 +39,7 @@ func EnsureSlot(ctx context.Context, q Querier) (fleet.LSN, error) {
 	if err := q.QueryRow(ctx, `SELECT through IS NULL FROM tidemark.slot_gap`).Scan(&unclosed); err != nil || !unclosed {
 		return lsn, err
 	}
-	_, err = q.Exec(ctx, `UPDATE tidemark.slot_gap SET through = tidemark.clock()`)
+	_, err = q.Exec(ctx, `UPDATE tidemark.slot_gap SET through = tidemark.clock(), made = made + 1`)
 	return lsn, err
 }
 

@@ -40,6 +40,8 @@ type Handoff struct {
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// Secured is the secured watermark when a failover revoked the leases. It is noted when the catching up ends.
 	Secured Timestamp `json:"secured,omitempty"`
+	// Dropped are the nodes that a failover retired, because they were still being added.
+	Dropped []NodeName `json:"dropped,omitempty"`
 	// Course and Target are what the operator of a failover chose. Without a Target it promotes the last sync point.
 	Course Course `json:"course,omitempty"`
 	Target Marker `json:"target,omitzero"`

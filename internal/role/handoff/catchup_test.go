@@ -3,7 +3,10 @@ package handoff_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +62,10 @@ func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
 	// The new node could have had a share in this one, so it must not be promoted without that node.
 	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "INSERT INTO public.notes VALUES (2)"))
 
+	pgtest.Eventually(t, "the new node takes a write", func() bool {
+		return trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note") == nil
+	})
+
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	o.expectError("n1 is still being added", "failover --yes --to west")
 	o.expect("west", 2, "failover --yes --to west --accept-loss")
@@ -69,9 +76,13 @@ func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
 	if r := o.role(); !slices.Equal(r.Retired, []fleet.NodeName{"n1"}) {
 		t.Errorf("the members are %v, and %v are retired", r.Nodes, r.Retired)
 	}
-	for _, command := range [][]string{{"rejoin", "--yes"}, {"verify", "--deep"}, {"archive", "check"}} {
+	report := filepath.Join(t.TempDir(), "lost.jsonl")
+	for _, command := range [][]string{{"rejoin", "--yes", "--lost-writes", report}, {"verify", "--deep"}, {"archive", "check"}} {
 		_, err := o.Output(ctx, command...)
 		pgtest.Must(t, err)
+	}
+	if lost, err := os.ReadFile(report); !strings.Contains(string(lost), `"note":"on the new node"`) {
+		t.Errorf("the report lacks the retired node's row (%v): %s", err, lost)
 	}
 	if got := o.role().Base.Number; got <= uint64(point) {
 		t.Errorf("the failover promoted sync point %d", got)

@@ -283,6 +283,7 @@ func swap(s situation, m *store.Move) {
 	// A node that was still joining has no state at the base. It could never open, and would hold up every sync point.
 	for _, node := range s.Role.Uncovered(s.Head.Marker, s.Head.Under) {
 		*r = r.Abandon(node)
+		m.Handoff.Dropped = append(m.Handoff.Dropped, node)
 	}
 }
 
