@@ -6,7 +6,8 @@
 during the base snapshot that follows a new copy ended that snapshot, so nothing led to the points since the copy (A4).
 
 **The fix.** Both commands ask the standby's agents how their archiving stands, wait a little, and then refuse before anything has changed.
-`--accept-unarchived` goes ahead. It is apart from `--accept-loss`, which every failover to an earlier point needs in any case.
+`--accept-unarchived` goes ahead. It is apart from `--accept-loss`, which every failover to an earlier point needs in any case. An archiver
+also cleared its failure at each new attempt, before it had written anything, so that a single look could miss it. It no longer does.
 
 **The test.** `TestAHandoffWaitsForTheArchiveOrAsks`.
 

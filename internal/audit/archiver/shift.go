@@ -113,7 +113,13 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 		}
 	}
 	s.review(ctx)
+	s.noteWorking()
 	return nil
+}
+
+// noteWorking clears the last failure. Being able to list the archive is not enough for that, while a segment is still to be written.
+func (s *shift) noteWorking() {
+	s.update(func(p *Progress) { p.segmentErr = nil })
 }
 
 // catchUpWithLedger stores the markers that the session that has just ended did not live to hear of.
@@ -159,6 +165,7 @@ func (s *shift) advance(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if segment.To.Number != 0 {
+			s.noteWorking()
 			s.catalog.AddSegment(segment)
 			s.cursor = segment.To
 			return nil
@@ -219,7 +226,8 @@ func (s *shift) review(ctx context.Context) {
 	}
 	s.update(func(p *Progress) {
 		p.AwaitsBase = found && !s.gapSince.IsZero() && s.baseAt.Number != 0
-		if s.prunable, p.segmentErr = prunable, nil; anchored {
+		s.prunable = prunable
+		if anchored {
 			p.Through, p.Base = run.To, base.At
 		}
 	})
