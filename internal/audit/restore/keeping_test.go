@@ -154,7 +154,9 @@ func TestTheArchiveOutlivesLeadersAndCopies(t *testing.T) {
 	t.Log("the archive is lost, and the node writes what it still has")
 	pgtest.Must(t, s.Kill(ctx, "agent:west"))
 	pgtest.Must(t, os.Rename(filepath.Join(s.Dir, "archive"), filepath.Join(s.Dir, "lost")))
-	pgtest.Must(t, os.Mkdir(filepath.Join(s.Dir, "archive"), 0o755))
+	// The operator says that the empty folder is meant, and is not what a lost mount has left.
+	pgtest.Must(t, os.MkdirAll(filepath.Join(s.Dir, "archive", "lab"), 0o755))
+	pgtest.Must(t, os.WriteFile(filepath.Join(s.Dir, "archive", "lab", "in-use"), nil, 0o644))
 	pgtest.Must(t, s.Start(ctx, "agent:west"))
 	s.expect(s.note("into the new archive"), moments[len(moments)-1])
 }
