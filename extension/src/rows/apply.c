@@ -58,6 +58,7 @@ typedef struct Applier
 	Snapshot	snapshot;		/* sees none of this delta's own work */
 	CommandId	command;
 	int			insert_options;
+	bool		loading;		/* for a copy or a restore */
 	bool		unchecked;		/* new rows are not encoded again */
 	bool		emptied;		/* the old rows are gone, and the indexes come last */
 	bool		runs_code;		/* an index calls an application's function */
@@ -130,6 +131,8 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 		}
 		else if (old != NULL && is_unchanged(applier, i))
 			row.values[column->index] = old->values[column->index];
+		else if (applier->loading)
+			row.values[column->index] = tm_parse_loaded_value(column, applier->new_texts[i]);
 		else
 			row.values[column->index] = tm_parse_value(column, applier->new_texts[i]);
 	}
@@ -460,8 +463,9 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark apply", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
 	Relation	rel = tm_open_table(table_id, mode == TM_REPLACE ? AccessExclusiveLock : RowExclusiveLock);
-	int			options = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED ? TABLE_INSERT_SKIP_FSM : 0;
-	Applier		applier = {.rel = rel,.insert_options = options,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
+	bool		loading = mode == TM_LOAD || mode == TM_LOAD_UNCHECKED;
+	int			options = loading ? TABLE_INSERT_SKIP_FSM : 0;
+	Applier		applier = {.rel = rel,.insert_options = options,.loading = loading,.unchecked = mode == TM_LOAD_UNCHECKED,.per_table = memory};
 	NamedTable	named = {rel, table_id};
 	ErrorContextCallback context = {error_context_stack, name_table, &named};
 	int			gate = tm_gate_enter(rel->rd_rel->relowner);

@@ -10,6 +10,8 @@
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/typcache.h"
 
 #include "gate/gate.h"
 #include "rows/image.h"
@@ -212,4 +214,43 @@ tm_parse_value(TmColumn *column, TmBytes text)
 		(is_string_type(column->type) && !pg_verifymbstr(text.data, text.length, true)))
 		return PointerGetDatum(cstring_to_text_with_len(text.data, text.length));
 	return OidIsValid(column->checked_in) ? parse_in_gate(column, text) : parse_by_type(column, text);
+}
+
+/*
+ * For a copy and a restore, which fill tables in no particular order.  The check
+ * of a domain inside the value may look into a table that has no rows yet, or no
+ * longer has the one that it found.  The primary has accepted the value, so the
+ * checks are hidden from the input function, in this session's type cache.
+ */
+Datum
+tm_parse_loaded_value(TmColumn *column, TmBytes text)
+{
+	List	   *domains = NIL;
+	List	   *checks = NIL;
+	Datum		value;
+	ListCell   *cell;
+	ListCell   *check;
+
+	if (!OidIsValid(column->checked_in))
+		return tm_parse_value(column, text);
+	foreach(cell, tm_types_within(column->type))
+		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
+			domains = lappend(domains, lookup_type_cache(lfirst_oid(cell), TYPECACHE_DOMAIN_CONSTR_INFO));
+	foreach(cell, domains)
+		checks = lappend(checks, ((TypeCacheEntry *) lfirst(cell))->domainData);
+	PG_TRY();
+	{
+		foreach(cell, domains)
+			((TypeCacheEntry *) lfirst(cell))->domainData = NULL;
+		value = tm_parse_value(column, text);
+	}
+	PG_FINALLY();
+	{
+		/* An invalidation may have had them loaded again meanwhile. */
+		forboth(cell, domains, check, checks)
+			if (((TypeCacheEntry *) lfirst(cell))->domainData == NULL)
+				((TypeCacheEntry *) lfirst(cell))->domainData = lfirst(check);
+	}
+	PG_END_TRY();
+	return value;
 }

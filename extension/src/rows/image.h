@@ -122,6 +122,7 @@ extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
 extern char *tm_server_string(TmBytes text);
 extern bool tm_parse_integer(TmBytes text, int64 *result);
 extern Datum tm_parse_value(TmColumn *column, TmBytes text);
+extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
 
 /* extremes.c */
 extern bool tm_has_extremes(Oid type);

@@ -30,3 +30,18 @@ func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
 		})
 	}
 }
+
+// A restore stores rows with the same code.
+func TestACopyRunsNoCheckOfADomainInsideAValue(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE currencies AS SELECT 'EUR' AS code;
+		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT $1 IN (TABLE public.currencies)';
+		CREATE DOMAIN currency AS text CHECK (known(VALUE)); CREATE DOMAIN major AS currency; CREATE TYPE price AS (amount int, unit major);
+		CREATE TABLE merchants (accepts currency[], fee price); INSERT INTO merchants VALUES ('{EUR}', '(1,EUR)')`)
+	w.primary.Exec(`SET tidemark.internal = on; DELETE FROM currencies`) // so that no order of the tables would do
+	w.finish()
+	if got := w.ask(`SELECT m FROM public.merchants m`); got != `({EUR},"(1,EUR)")` {
+		t.Errorf("the copy has %s", got)
+	}
+}
