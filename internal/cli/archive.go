@@ -58,7 +58,7 @@ func archiveListCommand(o *options) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
 		Short:   "Show which sync points can be restored, and the holds",
-		Long:    `Show which sync points can be restored, and the holds. It reads only the objects' names; "archive check" reads the objects.`,
+		Long:    `Show which sync points can be restored, and the holds. It reads the objects' names and a few markers; "archive check" reads all the objects.`,
 		Example: "  tidemark archive list",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -74,7 +74,7 @@ func archiveListCommand(o *options) *cobra.Command {
 			for _, node := range cfg.Clusters[0].Nodes {
 				members = append(members, node.Name)
 			}
-			l := archiveListing{Restorable: view.Restorable(members), Horizon: view.Horizon(), Nodes: []archivedNode{}}
+			l := archiveListing{Restorable: view.Whole(cmd.Context(), view.Restorable(members)), Horizon: view.Horizon(), Nodes: []archivedNode{}}
 			if l.Holds, err = a.Holds(cmd.Context()); err != nil {
 				return err
 			}

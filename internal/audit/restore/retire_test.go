@@ -2,12 +2,16 @@ package restore_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
@@ -259,5 +263,33 @@ func TestAFailoverLeavesNoSyncPointOutOfTheArchive(t *testing.T) {
 	s.expect(noted, moment{role.Base, noted.notes})
 	if runs := s.restorable(); len(runs) != 1 || runs[0].From.Number != 1 || runs[0].To.Number != role.Base.Number {
 		t.Errorf("the archive has %v, and the failover went back to %d", runs, role.Base.Number)
+	}
+}
+
+func TestTheListLeavesOutWhatARetiredNodeDidNotArchive(t *testing.T) {
+	r := startRetiring(t, rig.Options{})
+	kept := r.archived()
+	r.writeThird(`DROP TABLE public.diary`)
+	lost := r.archived()
+	last := r.archived()
+	pgtest.Must(t, r.RetireNode(t.Context(), "n2"))
+	later := r.archived()
+
+	cfg, err := config.Load(r.ConfigPath())
+	pgtest.Must(t, err)
+	a, err := archive.Open(cfg)
+	pgtest.Must(t, err)
+	catalog, err := a.Catalog(t.Context(), "n2")
+	pgtest.Must(t, err)
+	for _, segment := range catalog.Segments {
+		if segment.To.Number >= lost.Number {
+			pgtest.Must(t, os.Remove(filepath.Join(strings.TrimPrefix(cfg.Archive.URL, "file://"), cfg.Deployment, segment.Key())))
+		}
+	}
+	runs := r.restorable()
+	for m, want := range map[uint64]bool{kept.Number: true, lost.Number: false, last.Number: false, later.Number: true} {
+		if listed := slices.ContainsFunc(runs, func(run archive.Run) bool { return run.Has(m) }); listed != want {
+			t.Errorf("sync point %d is listed: %v; the runs are %v", m, listed, runs)
+		}
 	}
 }
