@@ -7,7 +7,7 @@ and emptied the file. No command gave the report any more.
 
 The command reported on the present reign alone, and renamed its result over whatever the file held.
 
-After a switchover that lost nothing, it now gives the report of the last failover in etcd's list, and says so. Neither `rejoin` nor `lost-writes`
+After a switchover that lost nothing, it now gives the report of the last failover in etcd's list, and says so. None of `rejoin`, `lost-writes` and `unapplied`
 destroys a file that holds another report: that is renamed to `FILE.1`, or the next free number. `TestARepeatedRejoinKeepsItsReport` shows both.
 
 The cost: after a switch back, `lost_transactions` repeats the last failover's count. The new field `lost_in_epoch` tells the two apart.

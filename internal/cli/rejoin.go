@@ -319,14 +319,19 @@ func (o *options) saveLostWrites(file string, write func(io.Writer) (int, error)
 	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
 		return 0, err
 	}
-	aside, err := setAside(file, partial.Name())
+	return count, o.putInPlace(partial.Name(), file)
+}
+
+// putInPlace gives a finished report its name.
+func (o *options) putInPlace(partial, file string) error {
+	aside, err := setAside(file, partial)
 	if err != nil {
-		return 0, problem.New(problem.BadConfig, "cannot keep what %s holds now: %w", file, err).WithHint("Run this again with another file. The nodes keep the report.")
+		return problem.New(problem.BadConfig, "cannot keep what %s holds now: %w", file, err).WithHint("Run this again with another file. The nodes keep the report.")
 	}
 	if aside != "" {
 		fmt.Fprintf(o.commentary(), "%s held another report, which is now %s.\n", file, aside)
 	}
-	return count, os.Rename(partial.Name(), file)
+	return os.Rename(partial, file)
 }
 
 // admittedNodes gives the members of one cluster, each with only its admitted leader.

@@ -67,7 +67,7 @@ not complete: what never crossed the link is listed only by "tidemark rejoin", w
 		if result.File == "" {
 			result.File = fmt.Sprintf("unapplied-before-epoch-%d.jsonl", result.Epoch)
 		}
-		if err := d.collectUnapplied(cmd.Context(), failover.To, &result); err != nil {
+		if err := o.collectUnapplied(cmd.Context(), d, failover.To, &result); err != nil {
 			return err
 		}
 		return o.print(result, func(w io.Writer) {
@@ -92,15 +92,16 @@ func (d *deployment) findFailover(ctx context.Context, epoch fleet.Epoch) (fleet
 }
 
 // collectUnapplied writes the reports of all nodes that have one, and then fails if any has none.
-func (d *deployment) collectUnapplied(ctx context.Context, cluster fleet.ClusterName, result *unappliedResult) error {
+func (o *options) collectUnapplied(ctx context.Context, d *deployment, cluster fleet.ClusterName, result *unappliedResult) error {
 	role, err := d.store.Role(ctx)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(result.File, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	file, err := os.OpenFile(result.File+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return problem.New(problem.BadConfig, "cannot write the report: %w", err).WithHint("Give another file with --out.")
 	}
+	defer os.Remove(file.Name())
 	defer file.Close()
 	var failures []error
 	for _, node := range d.config.Cluster(cluster).Nodes {
@@ -108,11 +109,17 @@ func (d *deployment) collectUnapplied(ctx context.Context, cluster fleet.Cluster
 			failures = append(failures, d.copyUnapplied(ctx, node, result, file))
 		}
 	}
+	if err := file.Close(); err != nil {
+		return err
+	}
+	if err := o.putInPlace(file.Name(), result.File); err != nil {
+		return err
+	}
 	if err := errors.Join(failures...); err != nil {
 		return problem.New(problem.Unreachable, "could not collect every node's report, so %s has only those of %d", result.File, len(result.Nodes)).
 			WithDetail("%v", err).WithHint("An agent writes its report soon after the failover, once its server answers. Try again.")
 	}
-	return file.Close()
+	return nil
 }
 
 // copyUnapplied takes the report of the node's server that had received the most.
