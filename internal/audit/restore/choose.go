@@ -60,6 +60,11 @@ func (choice Choice) propose(ctx context.Context, hold func(fleet.Marker) error)
 	if err = hold(m); err == nil {
 		itineraries, err = retry(ctx, c, func(ctx context.Context, view *archive.View) ([]*archive.Itinerary, error) { return view.Fleet(ctx, m) })
 	}
+	// No history leads to the record of a fork, and a node that was copied again has none that starts from it.
+	if m.BackTo != 0 && problem.Has(err, archive.Gap) {
+		err = problem.New(archive.Gap, "cannot restore sync point %d by that number: it is the record of a failover to an earlier point", m.Number).
+			WithDetail("It has the rows and the checksum of sync point %d.", m.BackTo).WithHint("Pass --point %d.", m.BackTo)
+	}
 	return m, itineraries, confirmed, err
 }
 
