@@ -12,3 +12,7 @@ node gives up its books and again just before the drop, so it covers a copy, a r
 
 The cost is availability. Such a node is not copied, or refilled in a failover, until an operator has changed the column's type or dropped it.
 Local views, indexes and constraints hold no values, and still go with what they depend on.
+
+Two siblings were mended with it. A replayed `DROP` cascades on the standby, and could take such a column too. It now fails there, which stops sync
+points until an operator has saved the values (`TestAReplayedDropTakesNoValuesOfTheStandbysOwn`). And a refill, unlike a copy, dropped tables that
+Tidemark had not made. It now refuses as a copy does.

@@ -1,6 +1,9 @@
 package extension_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAStatementMayNameARoleThatOnlyThePrimaryHas(t *testing.T) {
 	w := startSchemaTwins(t)
@@ -12,4 +15,19 @@ func TestAStatementMayNameARoleThatOnlyThePrimaryHas(t *testing.T) {
 	w.ship()
 	w.expect(w.reader, "SELECT has_table_privilege('watcher', 's.payments', 'SELECT')", "true")
 	w.expect(w.reader, "SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_authid JOIN tidemark.local_roles ON role = oid WHERE NOT rolcanlogin", "keeper watcher")
+}
+
+func TestAReplayedDropTakesNoValuesOfTheStandbysOwn(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE DOMAIN amount AS numeric")
+	w.exec(w.applier, "CREATE SCHEMA scratch; CREATE TABLE scratch.filings (id int, amount s.amount); INSERT INTO scratch.filings VALUES (1, 10)",
+		"CREATE VIEW scratch.report AS SELECT NULL::s.amount")
+	w.exec(w.app, "DROP DOMAIN amount")
+	w.read()
+	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "scratch.filings") {
+		t.Fatalf("the standby gave %v", err)
+	}
+	w.exec(w.applier, "ALTER TABLE scratch.filings ALTER amount TYPE numeric")
+	w.ship()
+	w.expect(w.reader, "SELECT amount FROM scratch.filings", "10")
 }

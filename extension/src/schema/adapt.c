@@ -22,6 +22,7 @@
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parser.h"
+#include "storage/bufmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
@@ -314,6 +315,35 @@ adapt_alter_table(AlterTableStmt *alter, const char *bound)
 	foreach(cell, alter->cmds)
 		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_DropColumn)
 			lfirst_node(AlterTableCmd, cell)->behavior = DROP_CASCADE;
+}
+
+/*
+ * Is called as a replayed statement is about to drop a relation, or a column of
+ * one.  A drop cascades here, and may so reach a table of an excluded schema,
+ * whose values no other server has.  RequireNoLocalData is the same rule for a copy.
+ */
+void
+tm_check_local_values(Oid relid, int column)
+{
+	char		kind = get_rel_relkind(relid);
+	bool		holds_values = kind == RELKIND_COMPOSITE_TYPE && column != 0;
+
+	if (tm_object_scope(RelationRelationId, relid) != TM_LOCAL || get_rel_persistence(relid) == RELPERSISTENCE_TEMP)
+		return;
+	if (kind == RELKIND_RELATION)
+	{
+		Relation	rel = table_open(relid, NoLock);
+
+		holds_values = RelationGetNumberOfBlocks(rel) > 0;
+		table_close(rel, NoLock);
+	}
+	if (holds_values)
+		ereport(ERROR,
+				(errcode(ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST),
+				 errmsg("cannot drop %s, which is local to this server",
+						getObjectDescription(&(ObjectAddress) {RelationRelationId, relid, column}, false)),
+				 errdetail("It depends on what the primary has dropped, and this server may have the only copy of its values."),
+				 errhint("Here, with tidemark.internal on, give such a column a type that is not replicated, or save it and drop it.")));
 }
 
 /*

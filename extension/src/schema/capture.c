@@ -293,6 +293,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 			statement->altered = without(statement->altered, class, object);
 		}
 	}
+	if (is_replaying() && class == RelationRelationId && access == OAT_DROP)
+		tm_check_local_values(object, column);
 	if (is_replaying() && class == RelationRelationId && column != 0 && (access == OAT_POST_CREATE || access == OAT_DROP))
 		tm_allow_new_shape(object, access == OAT_DROP);
 	if (change == NULL)

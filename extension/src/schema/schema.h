@@ -232,6 +232,7 @@ extern List *tm_adapt_statement(Node *tree, const char *bound);
 extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_trust_foreign_keys(Node *tree);
 extern bool tm_family_has_rows(Oid relid);
+extern void tm_check_local_values(Oid relid, int column);
 extern void tm_clear_table(Oid relid);
 extern void tm_purge_dead_rows(Node *tree);
 

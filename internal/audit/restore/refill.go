@@ -45,6 +45,9 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		return err
 	}
 	if n.stage == StageDone || !n.continues(n.record, "") {
+		if err := seed.MayRefill(ctx, conn, server); err != nil {
+			return err
+		}
 		if err := Prove(ctx, a, it); err != nil {
 			return err
 		}

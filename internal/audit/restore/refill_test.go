@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -61,6 +62,12 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 			t.Errorf("after the rejoin %s has\n%s, not\n%s", server.Name, got, want[node])
 		}
 	}
+
+	t.Log("both nodes were copied again, so the fork's record can be restored only as the point that it names")
+	s.archived()
+	role, err := s.openEtcd().Role(t.Context())
+	pgtest.Must(t, err)
+	s.fails(noSuchPoint, fmt.Sprint("--point ", point.Number), "restore --point", role.Base.Number, s.into(), "--wait 1s")
 }
 
 const currencyLookup = `
@@ -113,7 +120,17 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 		t.Fatal("the node has given up its rows or its books")
 	}
 
+	t.Log("nor does it drop a table that only this server has")
+	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `CREATE TABLE public.mine AS SELECT 1 AS id`))
 	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `CREATE COLLATION pg_catalog.passing FROM "C"`))
+	pgtest.Eventually(t, "the failover names the table", func() bool {
+		code, said := s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
+		if code == 0 {
+			t.Fatal("the node was refilled")
+		}
+		return strings.Contains(said, "public.mine")
+	})
+	pgtest.Must(t, trial.Exec(t.Context(), west.AdminConninfo, `SET tidemark.internal = on`, `DROP TABLE public.mine`))
 	s.run(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
 	if got := ask[string](s, west, described); got != want {
 		t.Fatalf("the new primary has\n%s, not\n%s", got, want)

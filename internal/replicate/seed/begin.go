@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -20,27 +21,43 @@ func (c *copier) mayCopy(ctx context.Context, s state) error {
 		return nil // it was checked when this copy began
 	}
 	var tracked bool
-	var foreign []string
-	// A replica has unlogged tables and materialized views with no identity, so those count only on a new node.
-	if err := c.Conn.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM tidemark.tables), ARRAY(
-			SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-			WHERE `+replicatedSchema+` AND (c.relkind = 'r' AND c.relpersistence = 'p' OR $1 AND c.relkind IN ('r', 'm'))
-			  AND c.oid NOT IN (SELECT relid FROM tidemark.tables)
-			  AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')
-			ORDER BY 1 LIMIT 5)`, s.stage == stageNone).Scan(&tracked, &foreign); err != nil {
+	if err := c.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.tables)`).Scan(&tracked); err != nil {
 		return err
 	}
 	if tracked && s.stage != stageClear && !s.wanted {
 		return problem.New(problem.Refused, "cannot copy into server %q: it holds rows of an earlier reign, and no record of them", c.Server.Name).
 			WithHint(`If it was the primary, run "tidemark rejoin". To give its rows up, run "tidemark recopy --node %s".`, c.Server.Node)
 	}
-	if len(foreign) > 0 {
-		return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", c.Server.Name).
-			WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
-			WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
+	// A replica has unlogged tables and materialized views with no identity, so those count only on a new node.
+	if err := requireNoForeignTables(ctx, c.Conn, c.Server, s.stage == stageNone); err != nil {
+		return err
 	}
 	return RequireNoLocalData(ctx, c.Conn)
+}
+
+// MayRefill refuses if a refill would destroy rows that the archive never had, by the rules for a copy.
+func MayRefill(ctx context.Context, q database.Querier, server config.Server) error {
+	s, err := readState(ctx, q)
+	if err != nil || s.stage != stageNone && s.stage != stageDone {
+		return err // the tables of a copy that is under way have no identities yet
+	}
+	return requireNoForeignTables(ctx, q, server, false)
+}
+
+func requireNoForeignTables(ctx context.Context, q database.Querier, server config.Server, unloggedToo bool) error {
+	var foreign []string
+	if err := q.QueryRow(ctx, `
+		SELECT ARRAY(
+			SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+			WHERE `+replicatedSchema+` AND (c.relkind = 'r' AND c.relpersistence = 'p' OR $1 AND c.relkind IN ('r', 'm'))
+			  AND c.oid NOT IN (SELECT relid FROM tidemark.tables)
+			  AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')
+			ORDER BY 1 LIMIT 5)`, unloggedToo).Scan(&foreign); err != nil || len(foreign) == 0 {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", server.Name).
+		WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
+		WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
 }
 
 // begin drops the replicated schemas, and stores the plan of a new copy.
