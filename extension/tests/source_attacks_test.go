@@ -149,3 +149,13 @@ func TestASequencesBoundsMayLeaveItsOldPositionOutside(t *testing.T) {
 		`SELECT setval('t_raised_seq', 500); ALTER TABLE t ALTER raised SET MINVALUE 100 SET START 100`)
 	w.expect(w.reader, `SELECT last_value FROM s.kept`, "70")
 }
+
+func TestANameThatARegprocShowsCannotBeOverloaded(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE FUNCTION notify(int) RETURNS int RETURN 1; CREATE FUNCTION other(int) RETURNS int RETURN 1`,
+		`CREATE OPERATOR ### (FUNCTION = other, RIGHTARG = int); CREATE TABLE hooks (handlers regproc[], sign regoper); INSERT INTO hooks VALUES ('{notify}', '###')`)
+	w.replicates(`CREATE FUNCTION other(text) RETURNS int RETURN 2`)
+	w.refuses(w.app, `CREATE FUNCTION notify(text) RETURNS int RETURN 2`)
+	w.refuses(w.app, `CREATE OPERATOR ### (FUNCTION = other, RIGHTARG = text)`)
+	w.replicates(`DELETE FROM hooks`, `CREATE FUNCTION notify(text) RETURNS int RETURN 2`)
+}

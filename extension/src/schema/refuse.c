@@ -15,6 +15,9 @@
 #include "catalog/pg_depend.h"
 #include "catalog/pg_extension.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "commands/extension.h"
 #include "commands/trigger.h"
 #include "miscadmin.h"
@@ -151,6 +154,22 @@ tm_check_foreign_key(Oid referring, Oid referred)
 	}
 }
 
+/* Has the statement made an object of this class with the name of another in its schema?  "sql" lists those that have the name of $1. */
+static bool
+overloads(TmStatement *statement, Oid class, const char *sql)
+{
+	ListCell   *cell;
+
+	foreach(cell, statement->created)
+	{
+		ObjectAddress *address = lfirst(cell);
+
+		if (address->classId == class && list_length(tm_query_oids(sql, address->objectId)) > 1)
+			return true;
+	}
+	return false;
+}
+
 /* Settles the statement's scope, now that its objects are visible. */
 void
 tm_check_after(TmStatement *statement)
@@ -198,4 +217,10 @@ tm_check_after(TmStatement *statement)
 	tm_check_nested(statement);
 	if (IsA(statement->tree, AlterDomainStmt) && ((AlterDomainStmt *) statement->tree)->subtype == 'C')
 		tm_admit_holders_of(typenameTypeId(NULL, makeTypeNameFromNameList(((AlterDomainStmt *) statement->tree)->typeName)));
+	if (overloads(statement, ProcedureRelationId,
+				  "SELECT ARRAY(SELECT b.oid FROM pg_proc a JOIN pg_proc b USING (proname, pronamespace) WHERE a.oid = $1)"))
+		tm_admit_holders_of(REGPROCOID);
+	if (overloads(statement, OperatorRelationId,
+				  "SELECT ARRAY(SELECT b.oid FROM pg_operator a JOIN pg_operator b USING (oprname, oprnamespace) WHERE a.oid = $1)"))
+		tm_admit_holders_of(REGOPEROID);
 }

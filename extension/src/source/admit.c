@@ -424,20 +424,26 @@ tidemark_admit_pages(PG_FUNCTION_ARGS)
 	PG_RETURN_VOID();
 }
 
-/* A check that is NOT VALID spares the old values in a column of the domain, but not those inside another type. */
+/*
+ * Looks again at the stored values of a type, after a statement that may have
+ * made some unreadable.  A check that is NOT VALID spares the old values in a
+ * column of its domain, but not those inside another type.  A regproc or a
+ * regoper cannot be read once its name has been overloaded.
+ */
 void
-tm_admit_holders_of(Oid domain)
+tm_admit_holders_of(Oid type)
 {
 	ListCell   *cell;
 
-	foreach(cell, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", domain))
+	foreach(cell, type == REGPROCOID || type == REGOPEROID ? tm_query_oids("SELECT tidemark.tables_showing_names($1)", REGCLASSOID) :
+			tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", type))
 	{
 		Relation	rel = try_relation_open(lfirst_oid(cell), AccessShareLock);
 		TmLayout   *layout = rel ? tm_layout(rel) : NULL;
 		bool		holds = false;
 
 		for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
-			holds |= list_member_oid(tm_types_within(layout->columns[i].type), domain);
+			holds |= list_member_oid(tm_types_within(layout->columns[i].type), type);
 		if (rel != NULL)
 			relation_close(rel, AccessShareLock);
 		if (holds)

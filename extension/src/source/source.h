@@ -47,7 +47,7 @@ extern void tm_admit_built_index(Oid index);
 extern void tm_admit_rebuilt_indexes(Oid relid);	/* those of a table, if this transaction has rewritten it */
 
 /* Checks every row that has a value of this domain inside an array, a range or a composite value. */
-extern void tm_admit_holders_of(Oid domain);
+extern void tm_admit_holders_of(Oid type);
 
 /* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
 #define TM_SAMPLE_ROWS 100
