@@ -26,7 +26,7 @@ CREATE TABLE tidemark.kept_passwords (
     password text,
     current  boolean NOT NULL -- false if the node had fallen behind, and may have missed a change to it
 );
-CREATE TABLE tidemark.kept_mappings (mapping text PRIMARY KEY, options text[]);
+CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); -- of user mappings and foreign servers
 
 -- The roles for which a refill had no password that is known to be current, with the one that it left them. For as long as that
 -- has not been changed, a copy does not let it replace the twin's, which may be the only right one.

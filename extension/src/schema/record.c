@@ -20,6 +20,7 @@
 #include "catalog/pg_type.h"
 #include "catalog/pg_user_mapping.h"
 #include "commands/tablespace.h"
+#include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "parser/parser.h"
 #include "storage/lmgr.h"
@@ -462,6 +463,57 @@ catch_up_with_build(TmStatement *statement, Oid index)
 	}
 }
 
+/* As in tidemark.user_mapping_sql. */
+static bool
+is_secret_option(const char *name)
+{
+	static const char *const parts[] = {"pass", "pwd", "secret", "token", "credential"};
+	char	   *lower = lowered(name);
+
+	for (int i = 0; i < lengthof(parts); i++)
+		if (strstr(lower, parts[i]) != NULL)
+			return strcmp(name, "password_required") != 0;
+	return false;
+}
+
+/* CREATE SERVER or ALTER SERVER less its secret options, for history.  NULL for any other statement, or one that has none. */
+static char *
+server_without_secrets(Node *tree)
+{
+	CreateForeignServerStmt *create = IsA(tree, CreateForeignServerStmt) ? (CreateForeignServerStmt *) tree : NULL;
+	AlterForeignServerStmt *alter = IsA(tree, AlterForeignServerStmt) ? (AlterForeignServerStmt *) tree : NULL;
+	List	   *options = create ? create->options : alter ? alter->options : NIL;
+	int			kept = 0;
+	ForeignServer *server;
+	StringInfoData sql;
+	ListCell   *cell;
+
+	if (options == NIL)
+		return NULL;
+	server = GetForeignServerByName(create ? create->servername : alter->servername, false);
+	initStringInfo(&sql);
+	appendStringInfo(&sql, "%s %s", create ? "CREATE SERVER IF NOT EXISTS" : "ALTER SERVER", quote_identifier(server->servername));
+	if (create && server->servertype != NULL)
+		appendStringInfo(&sql, " TYPE %s", quote_literal_cstr(server->servertype));
+	appendStringInfo(&sql, " VERSION %s", server->serverversion ? quote_literal_cstr(server->serverversion) : "NULL");
+	if (create)
+		appendStringInfo(&sql, " FOREIGN DATA WRAPPER %s", quote_identifier(create->fdwname));
+	foreach(cell, options)
+	{
+		DefElem    *option = lfirst(cell);
+
+		if (is_secret_option(option->defname))
+			continue;
+		appendStringInfo(&sql, "%s%s%s", kept++ == 0 ? " OPTIONS (" : ", ",
+						 option->defaction == DEFELEM_SET ? "SET " : option->defaction == DEFELEM_DROP ? "DROP " : "", quote_identifier(option->defname));
+		if (option->defaction != DEFELEM_DROP)
+			appendStringInfo(&sql, " %s", quote_literal_cstr(strVal(option->arg)));
+	}
+	if (kept > 0)
+		appendStringInfoChar(&sql, ')');
+	return kept < list_length(options) ? sql.data : NULL;
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -487,6 +539,13 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	if (IsA(tree, CreateUserMappingStmt) || IsA(tree, AlterUserMappingStmt))
 	{
 		statement->records = record_user_mapping(statement);
+		return;
+	}
+	if (server_without_secrets(tree) != NULL)
+	{
+		json = begin_record(server_without_secrets(tree), statement->environment);
+		put_member(json, "secret_sql", statement->sql);
+		statement->records = list_make1(json);
 		return;
 	}
 	if (IsA(tree, ExplainStmt))

@@ -22,12 +22,14 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	s.archived() // the roles below are not in the base snapshot
 	const secrets = `
 		SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) || coalesce(
-		       (SELECT string_agg(o, ' ' ORDER BY o) FROM pg_user_mapping, unnest(umoptions) o), '')
+		       (SELECT string_agg(o, ' ' ORDER BY o) FROM (SELECT umoptions FROM pg_user_mapping UNION ALL SELECT srvoptions FROM pg_foreign_server) l, unnest(umoptions) o), '')
 		FROM pg_authid WHERE rolname IN ('ledger', 'app')`
 	for node := range 2 {
 		s.asSuperuser(node, `CREATE ROLE ledger LOGIN PASSWORD 'first'`, `ALTER ROLE app PASSWORD 'rotated'`, `SET ROLE ledger`, `ALTER ROLE ledger PASSWORD 'second'`)
 	}
-	s.asSuperuser(0, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`, `CREATE SERVER far FOREIGN DATA WRAPPER nowhere`,
+	s.asSuperuser(0, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`, 
+		`CREATE SERVER far TYPE 'odd' FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', password 'first')`,
+		`ALTER SERVER far OPTIONS (SET password 'second')`, `ALTER SERVER far VERSION '2' OPTIONS (SET host 'b', token 'third', port '1')`,
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
 	want := []string{ask[string](s, s.Leaders("east")[0], secrets), ask[string](s, s.Leaders("east")[1], secrets)}
 	const superuser = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'postgres'`
@@ -40,6 +42,10 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	s.run(nil, "restore --point", point.Number, into)
 	if got := ask[string](s, s.target(), superuser); got != auditors {
 		t.Errorf("the restore changed the target's superuser's password to %s", got)
+	}
+
+	if got := ask[string](s, s.target(), `SELECT concat_ws(' ', srvtype, srvversion, srvoptions) FROM pg_foreign_server`); got != "odd 2 {host=b,port=1}" {
+		t.Errorf("the archive has the foreign server as %s", got)
 	}
 
 	t.Log("n0 is refilled because its schema has changed since the point, and n1 because it has lost its disk")

@@ -12,20 +12,26 @@ const secretNames = `pass|pwd|secret|token|credential`
 
 var secretOption = regexp.MustCompile(`(?i)` + secretNames)
 
-// RemoveMappingSecrets takes passwords and the like out of the steps that create user mappings, for a schema that is
+// RemoveMappingSecrets takes passwords and the like out of the steps that create user mappings and foreign servers, for a schema that is
 // kept where auditors can read it.
 func RemoveMappingSecrets(steps []*wire.CopyStep) {
 	const start, separator, end = " OPTIONS (\n    ", ",\n    ", "\n);"
 	for _, step := range steps {
-		if step.Kind != "USER MAPPING" {
+		if step.Kind != "USER MAPPING" && step.Kind != "SERVER" {
 			continue
 		}
 		at := clauseAt(step.Sql, start)
 		if at < 0 {
 			continue
 		}
+		options := step.Sql[at+len(start):]
+		var following string // a server's step goes on to set its owner
+		if closed := clauseAt(options, end); closed >= 0 {
+			following = options[closed+len(end):]
+			options = options[:closed]
+		}
 		var kept []string
-		for rest := strings.TrimSuffix(step.Sql[at+len(start):], end); rest != ""; {
+		for rest := options; rest != ""; {
 			option := rest
 			rest = ""
 			if next := clauseAt(option, separator); next >= 0 {
@@ -37,9 +43,9 @@ func RemoveMappingSecrets(steps []*wire.CopyStep) {
 			}
 		}
 		if len(kept) == 0 {
-			step.Sql = step.Sql[:at] + ";"
+			step.Sql = step.Sql[:at] + ";" + following
 		} else {
-			step.Sql = step.Sql[:at] + start + strings.Join(kept, separator) + end
+			step.Sql = step.Sql[:at] + start + strings.Join(kept, separator) + end + following
 		}
 	}
 }

@@ -9,35 +9,44 @@ import (
 // doubtfulPassword is a condition on pg_authid r. See tidemark.doubtful_passwords.
 const doubtfulPassword = `EXISTS (SELECT FROM tidemark.doubtful_passwords d WHERE d.role = r.oid AND d.password IS NOT DISTINCT FROM r.rolpassword)`
 
-// QueueKeepSecrets sets aside the passwords of a node's roles and user mappings before a refill to u, which drops many of both and
+// QueueKeepSecrets sets aside the passwords of a node's roles, user mappings and foreign servers before a refill to u, which drops many of them and
 // makes them again from an archive that has no secrets. What an unfinished refill has set aside stays as it is.
 func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 	// A node that still has its books has dropped nothing yet.
 	statements.Queue(`DELETE FROM tidemark.kept_passwords WHERE EXISTS (SELECT FROM tidemark.batches)`)
-	statements.Queue(`DELETE FROM tidemark.kept_mappings WHERE EXISTS (SELECT FROM tidemark.batches)`)
+	statements.Queue(`DELETE FROM tidemark.kept_options WHERE EXISTS (SELECT FROM tidemark.batches)`)
 	statements.Queue(`
 		INSERT INTO tidemark.kept_passwords
 		SELECT rolname, rolpassword, EXISTS (SELECT FROM tidemark.batches WHERE u >= $1) AND NOT `+doubtfulPassword+` FROM pg_authid r
 		ON CONFLICT DO NOTHING`, int64(u))
-	statements.Queue(`INSERT INTO tidemark.kept_mappings SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
+	statements.Queue(`INSERT INTO tidemark.kept_options SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
+	statements.Queue(`INSERT INTO tidemark.kept_options SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server ON CONFLICT DO NOTHING`)
 }
 
-// QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each role and user mapping of the same name that
+// QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each object of the same name that
 // lacks it. The catalogs are written directly, so that no secret is in the text of a statement.
 func QueueReturnSecrets(statements *pgx.Batch) {
 	statements.Queue(`UPDATE pg_authid SET rolpassword = password FROM tidemark.kept_passwords WHERE role = rolname AND rolpassword IS NULL AND password IS NOT NULL`)
 	statements.Queue(`
-		UPDATE pg_user_mapping m SET umoptions = nullif(m.umoptions || ARRAY(
-			SELECT option FROM unnest(k.options) option, split_part(option, '=', 1) name
-			WHERE name ~* $1 AND name <> 'password_required' AND name NOT IN (SELECT option_name FROM pg_options_to_table(m.umoptions))), '{}')
-		FROM tidemark.kept_mappings k WHERE k.mapping = tidemark.user_mapping_name(m.oid)`, secretNames)
+		UPDATE pg_user_mapping m SET umoptions = `+withKeptSecrets("m.umoptions")+`
+		FROM tidemark.kept_options k WHERE k.object = tidemark.user_mapping_name(m.oid)`, secretNames)
+	statements.Queue(`
+		UPDATE pg_foreign_server s SET srvoptions = `+withKeptSecrets("s.srvoptions")+`
+		FROM tidemark.kept_options k WHERE k.object = 'SERVER ' || s.srvname`, secretNames)
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
 	statements.Queue(`
 		INSERT INTO tidemark.doubtful_passwords
 		SELECT oid, rolpassword FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
-	statements.Queue(`DELETE FROM tidemark.kept_mappings`)
+	statements.Queue(`DELETE FROM tidemark.kept_options`)
+}
+
+// withKeptSecrets is an expression for a column of options, plus those of tidemark.kept_options k that it lacks and whose names match $1.
+func withKeptSecrets(column string) string {
+	return `nullif(` + column + ` || ARRAY(
+		SELECT option FROM unnest(k.options) option, split_part(option, '=', 1) name
+		WHERE name ~* $1 AND name <> 'password_required' AND name NOT IN (SELECT option_name FROM pg_options_to_table(` + column + `))), '{}')`
 }
 
 // forgetSecrets is for a copy, which brings the primary's own.
-const forgetSecrets = `DELETE FROM tidemark.kept_passwords; DELETE FROM tidemark.kept_mappings; DELETE FROM tidemark.doubtful_passwords`
+const forgetSecrets = `DELETE FROM tidemark.kept_passwords; DELETE FROM tidemark.kept_options; DELETE FROM tidemark.doubtful_passwords`
