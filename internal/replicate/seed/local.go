@@ -14,6 +14,8 @@ const LocalData problem.Code = "local_data"
 // reachedLocalData follows pg_depend as DROP ... CASCADE does, from all that a copy drops. An object takes with it whatever depends on
 // it, and also the whole of which it is an internal part, as an expression takes its generated column. It lists the local tables and
 // columns that would go, unless the table has never had a row. An attribute of a composite type counts, since other tables store it.
+//
+// It takes no lock on a table, as pg_relation_size would. A prepared batch may hold one until the copy has begun.
 const reachedLocalData = `
 	WITH RECURSIVE dropped (class, object, part) AS (
 		SELECT tableoid, oid, 0 FROM pg_namespace n WHERE ` + replicatedSchema + `
@@ -31,7 +33,7 @@ const reachedLocalData = `
 		SELECT pg_describe_object(class, object, part)
 		FROM dropped JOIN pg_class c ON (c.tableoid, c.oid) = (class, object) JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[])
-		  AND CASE relkind WHEN 'r' THEN pg_relation_size(c.oid) > 0 ELSE relkind = 'c' AND part > 0 END
+		  AND CASE relkind WHEN 'r' THEN (pg_stat_file(pg_relation_filepath(c.oid), true)).size > 0 ELSE relkind = 'c' AND part > 0 END
 		ORDER BY 1 LIMIT 10)`
 
 // RequireNoLocalData fails if dropping the replicated schemas would take values of an excluded schema with them.

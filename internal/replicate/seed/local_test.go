@@ -43,6 +43,19 @@ func TestACopyDestroysNoValueOfAnExcludedSchema(t *testing.T) {
 		}
 	}
 
+	// A prepared batch keeps its locks until the copy rolls it back, which comes after this check.
+	local(`CREATE TABLE "Local".filings AS SELECT 1::public.amount`)
+	_, err := w.admin.Exec(t.Context(), `BEGIN; LOCK public.payments, "Local".filings; PREPARE TRANSACTION 'locks'`)
+	pgtest.Must(t, err)
+	impatient, _ := w.takeTerm()
+	_, err = impatient.Exec(t.Context(), `SET lock_timeout = '30s'`)
+	pgtest.Must(t, err)
+	if err := seed.RequireNoLocalData(t.Context(), impatient); !problem.Has(err, seed.LocalData) {
+		t.Fatalf("beside a prepared batch the check gave %v", err)
+	}
+	_, err = w.admin.Exec(t.Context(), `ROLLBACK PREPARED 'locks'`)
+	pgtest.Must(t, err)
+
 	// These lose no value.
 	local(`CREATE TABLE "Local".filings (id int REFERENCES public.payments DEFAULT public.twice(1) CHECK (public.twice(id) > 0));
 		CREATE INDEX ON "Local".filings (public.twice(id)); CREATE VIEW "Local".report AS TABLE public.payments; INSERT INTO "Local".filings VALUES (1)`)
