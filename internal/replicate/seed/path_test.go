@@ -35,11 +35,10 @@ func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
 func TestACopyRunsNoCheckOfADomainInsideAValue(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `
-		CREATE TABLE currencies AS SELECT 'EUR' AS code;
-		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT $1 IN (TABLE public.currencies)';
+		CREATE TABLE currencies AS SELECT 'EUR' AS code, current_setting('port') AS port; -- so the standby finds no row, in any order of the tables
+		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT ($1, current_setting(''port'')) IN (TABLE public.currencies)';
 		CREATE DOMAIN currency AS text CHECK (known(VALUE)); CREATE DOMAIN major AS currency; CREATE TYPE price AS (amount int, unit major);
 		CREATE TABLE merchants (accepts currency[], fee price); INSERT INTO merchants VALUES ('{EUR}', '(1,EUR)')`)
-	w.primary.Exec(`SET tidemark.internal = on; DELETE FROM currencies`) // so that no order of the tables would do
 	w.finish()
 	if got := w.ask(`SELECT m FROM public.merchants m`); got != `({EUR},"(1,EUR)")` {
 		t.Errorf("the copy has %s", got)
