@@ -27,7 +27,7 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	for node := range 2 {
 		s.asSuperuser(node, `CREATE ROLE ledger LOGIN PASSWORD 'first'`, `ALTER ROLE app PASSWORD 'rotated'`, `SET ROLE ledger`, `ALTER ROLE ledger PASSWORD 'second'`)
 	}
-	s.asSuperuser(0, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`, 
+	s.asSuperuser(0, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
 		`CREATE SERVER far TYPE 'odd' FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', password 'first')`,
 		`ALTER SERVER far OPTIONS (SET password 'second')`, `ALTER SERVER far VERSION '2' OPTIONS (SET host 'b', token 'third', port '1')`,
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
