@@ -15,6 +15,6 @@ where need be. That destroys commits which no report lists, so it needs the new 
 assume that consent (M6), and now needs the flag too if a node's log falls short. Without `--to`, the command is a repeat only if the primary is alive.
 
 **The tests.** `TestThePrimaryIsLostJustAfterASwitchover`, `TestThePrimaryIsLostBeforeTheOldOneHasRejoined`, which goes back twice, and
-`TestThePrimaryIsLostInTheMiddleOfARejoin`.
+`TestThePrimaryIsLostInTheMiddleOfARejoin`. `TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists` has the consent.
 
 **The cost.** One more field, `discard`, in the records of the role and of a handoff. A repeated failover without `--to` watches the leases for about a second.

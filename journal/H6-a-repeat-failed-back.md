@@ -7,7 +7,7 @@ old primary, and lost every commit since the cut.
 
 **The cause.** Whether the new primary was well was judged by the age of the last sync point, which says more about the standby.
 
-**The fix.** A primary that renews any lease is well. A command without `--to` that names a point from before the reign is refused likewise,
+**The fix.** A primary that renews any lease within a whole lease is well. A command without `--to` that names a point from before the reign is refused likewise,
 since it may be a repeat whose record a rebuild has lost.
 
 **The test.** `TestOnlyTheSameCommandIsARepeatOfAFailover`, with a standby that lags.

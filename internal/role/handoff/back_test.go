@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -18,7 +21,7 @@ const countNotes = "SELECT count(*) FROM public.notes"
 func withNotes(t *testing.T, nodes int) operator {
 	o := start(t, rig.Options{Nodes: nodes, Shards: nodes, Tune: shortLease})
 	for node := range nodes {
-		o.awaitWrite("east", node, "CREATE TABLE public.notes AS SELECT 'published' AS note")
+		o.awaitWrite("east", node, "CREATE TABLE IF NOT EXISTS public.notes AS SELECT 'published' AS note")
 	}
 	for node := range nodes {
 		pgtest.Eventually(t, "the standby has the table", func() bool {
@@ -27,6 +30,12 @@ func withNotes(t *testing.T, nodes int) operator {
 	}
 	o.awaitPoint("east")
 	return o
+}
+
+// note has a node commit one row. A commit that outlives its lease gets no answer, so the statement must be safe to repeat.
+func (o operator) note(cluster string, node int, text string) {
+	o.t.Helper()
+	o.awaitWrite(cluster, node, fmt.Sprintf("INSERT INTO public.notes SELECT '%[1]s' WHERE NOT EXISTS (SELECT FROM public.notes WHERE note = '%[1]s')", text))
 }
 
 // expectRejoin checks how many lost transactions a rejoin lists, and that it needs no copy.
@@ -42,12 +51,12 @@ func (o operator) loseEast() {
 	t := o.t
 	pgtest.Must(t, o.Kill(t.Context(), "agent:east"))
 	for node := range o.Leaders("east") {
-		o.awaitWrite("east", node, "INSERT INTO public.notes VALUES ('east')")
+		o.note("east", node, "east")
 	}
 	pgtest.Must(t, o.Kill(t.Context(), "east"))
 	o.insist("failover --yes --to west")
 	for node := range o.Leaders("west") {
-		o.awaitWrite("west", node, "INSERT INTO public.notes VALUES ('west')")
+		o.note("west", node, "west")
 	}
 }
 
@@ -55,6 +64,9 @@ func (o operator) loseEast() {
 func (o operator) swapRegions(back, lost string) {
 	t := o.t
 	pgtest.Must(t, o.Start(t.Context(), back))
+	pgtest.Eventually(t, "every member of etcd answers", func() bool {
+		return !slices.ContainsFunc(o.store.Members(t.Context()), func(m store.MemberHealth) bool { return m.Err != nil })
+	})
 	pgtest.Must(t, o.Kill(t.Context(), lost))
 	o.awaitQuorum()
 }
@@ -71,7 +83,7 @@ func TestThePrimaryIsLostJustAfterASwitchover(t *testing.T) {
 	ctx := t.Context()
 	blocker := o.blockOpening("east", 0) // it keeps a node from stepping down too
 	o.insist("switchover --yes --to west")
-	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES ('west')")
+	o.note("west", 0, "west")
 	pgtest.Must(t, o.Kill(ctx, "west", "agent:east"))
 	pgtest.Must(t, blocker.Close(ctx))
 	pgtest.Must(t, o.Start(ctx, "agent:east"))
@@ -79,7 +91,7 @@ func TestThePrimaryIsLostJustAfterASwitchover(t *testing.T) {
 
 	o.expectError("--accept-loss", "failover --yes --to east")
 	o.expect("east", int(o.role().Epoch)+1, "failover --yes --accept-loss --to east")
-	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east')")
+	o.note("east", 0, "east")
 	pgtest.Must(t, o.Start(ctx, "west"))
 	o.expectRejoin("east", "1")
 	if rows := o.ask("west", 0, countNotes); rows != 2 {
@@ -102,7 +114,7 @@ func TestThePrimaryIsLostBeforeTheOldOneHasRejoined(t *testing.T) {
 	}
 
 	t.Log("the same again, the other way")
-	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east again')")
+	o.note("east", 0, "east again")
 	o.swapRegions("west", "east")
 	o.expect("west", 4, "failover --yes --accept-loss --to west")
 	pgtest.Must(t, o.Start(ctx, "east"))
@@ -152,7 +164,7 @@ func TestAPrimaryThatIsForcedBackCanBeFollowed(t *testing.T) {
 			pgtest.Must(t, o.Kill(ctx, "west", "witness"))
 			pgtest.Must(t, o.Start(ctx, "east"))
 			o.insist(command)
-			o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES ('east again')")
+			o.note("east", 0, "east again")
 			pgtest.Must(t, o.Start(ctx, "west", "witness"))
 			pgtest.Eventually(t, "status leads to a rejoin", func() bool {
 				screen, _ := o.Tidemark(ctx, "status").Output() // it exits with a failure, since the deployment is not healthy
@@ -176,7 +188,7 @@ func TestPreparedMigrationsDoNotBlockTheWayBack(t *testing.T) {
 	o := withNotes(t, 4)
 	ctx := t.Context()
 	for node := range 3 {
-		o.awaitWrite("east", node, "CREATE SEQUENCE public.ids AS int")
+		o.awaitWrite("east", node, "CREATE SEQUENCE IF NOT EXISTS public.ids AS int")
 	}
 	o.awaitPoint("east")
 	// With no agents nothing is resolved, and the coordinators renew the leases.
@@ -215,7 +227,7 @@ func TestTheReportsHaveEveryReignSinceTheLastSyncPoint(t *testing.T) {
 	}
 	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
 	awaitEpoch("failover --to west", 2)
-	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES ('first attempt')")
+	o.note("west", 0, "first attempt")
 
 	t.Log("a rebuild uses up an epoch, and the failover is started again")
 	pgtest.Must(t, o.Start(ctx, "server:east"))
@@ -231,4 +243,45 @@ func TestTheReportsHaveEveryReignSinceTheLastSyncPoint(t *testing.T) {
 	lost := filepath.Join(t.TempDir(), "lost.jsonl")
 	o.insist("rejoin --yes --lost-writes " + lost)
 	expectListed(lost)
+}
+
+func TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	earlier := o.head().Number
+	pgtest.Eventually(t, "the archive has the point", func() bool {
+		_, err := o.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(earlier))
+		return err == nil
+	})
+	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:west-n1"))
+	awaitReign := func(command string, reign fleet.Epoch) {
+		pgtest.Eventually(t, "the clusters are swapped", func() bool {
+			_, _ = o.Output(ctx, strings.Fields(command+" --yes --accept-loss --deadline 1s")...) // it waits for n1 in vain
+			return o.role().Reign == reign
+		})
+	}
+	awaitReign("failover --to west", 2)
+	o.note("west", 0, "only here")
+	pgtest.Eventually(t, "the slot is dropped", func() bool {
+		return trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SELECT pg_drop_replication_slot('tidemark')") == nil
+	})
+
+	again := fmt.Sprint("failover --to west --point ", earlier)
+	awaitReign(again, 3)
+	pgtest.Eventually(t, "n0 asks", func() bool {
+		opened, _ := o.store.Reports(ctx, o.role().Epoch, store.Opened)
+		if len(opened.Missing([]fleet.NodeName{"n0"})) == 0 {
+			t.Fatal("n0 has opened, so its commit is gone")
+		}
+		return opened["n0"].Obstacle != nil && strings.Contains(opened["n0"].Obstacle.Hint, "--discard-unreported")
+	})
+	if rows := o.ask("west", 0, countNotes); rows != 2 {
+		t.Fatalf("n0 has %d rows", rows)
+	}
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	o.insist(again + " --yes --accept-loss --discard-unreported")
+	if rows := o.ask("west", 0, countNotes); rows != 1 {
+		t.Fatalf("n0 has %d rows", rows)
+	}
+	o.expectError("incomplete for n0", "lost-writes "+filepath.Join(t.TempDir(), "undone.jsonl"))
 }

@@ -100,6 +100,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 		return plan, err
 	}
 	// A consent to discard that the first command did not give takes a new failover.
+	p.mayBeRepeat = role.Diverged && wish.To == ""
 	repeated := role.Diverged && wish.repeats(began.Handoff) && !(len(unopened) > 0 && wish.Discard && !role.Discard)
 	switch stuck := len(unopened) > 0; {
 	case stuck && wish.To == role.Standby:
@@ -208,7 +209,7 @@ func (p Planner) feelPulse(ctx context.Context, plan *Plan) error {
 // To wait for more would only leave less time for the question.
 func (p Planner) watchPulse(ctx context.Context, plan *Plan, strong func(lease.Pulse) bool) (err error) {
 	role := plan.Role
-	enough := func(p lease.Pulse) bool { return strong(p) || p.Watched >= role.Lease/2 }
+	enough := func(pulse lease.Pulse) bool { return strong(pulse) || pulse.Watched >= role.Lease/2 && !p.mayBeRepeat }
 	if !p.silence.QuietSince.IsZero() && !p.silence.Alive() {
 		plan.Pulse = p.silence
 	} else if plan.Pulse, err = lease.Watch(ctx, p.Store, role, inFlight, enough); err != nil {

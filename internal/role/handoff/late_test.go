@@ -66,7 +66,7 @@ func (o operator) insist(command string) {
 func TestALateYesDoesNotUndoWhatHasHappenedSince(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 2, Shards: 2, Tune: shortLease})
 	ctx := t.Context()
-	o.awaitWrite("east", 0, "CREATE TABLE public.notes (id int)")
+	o.awaitWrite("east", 0, "CREATE TABLE IF NOT EXISTS public.notes (id int PRIMARY KEY)")
 	o.awaitPoint("east")
 	point := o.head().Number
 
@@ -74,7 +74,7 @@ func TestALateYesDoesNotUndoWhatHasHappenedSince(t *testing.T) {
 	pgtest.Must(t, o.Kill(ctx, "server:east"))
 	sayYes := o.leaveOpen(fmt.Sprint("failover --to west --accept-loss --point ", point))
 	pgtest.Must(t, o.Start(ctx, "server:east"))
-	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES (1)")
+	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES (1) ON CONFLICT DO NOTHING")
 	sayYes("has come back")
 	o.awaitPoint("east")
 
@@ -87,7 +87,7 @@ func TestALateYesDoesNotUndoWhatHasHappenedSince(t *testing.T) {
 	sayYes = o.leaveOpen(fmt.Sprint("failover --to west --accept-loss --point ", point))
 	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
 	o.insist("rejoin --yes")
-	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES (2)")
+	o.awaitWrite("west", 0, "INSERT INTO public.notes VALUES (2) ON CONFLICT DO NOTHING")
 	o.awaitPoint("west")
 	sayYes("(refused)")
 	if rows := o.ask("west", 0, "SELECT count(*) FROM public.notes"); rows != 2 || o.role().Epoch != 2 {
@@ -114,7 +114,7 @@ func TestALateYesDoesNotReportAnOldSwitchover(t *testing.T) {
 }
 
 func TestOnlyTheSameCommandIsARepeatOfAFailover(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: shortLease})
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
 	const yes = "failover --yes --accept-loss"
 	o.awaitPoint("east")
 	first := o.head().U.Time().Format(time.RFC3339Nano)

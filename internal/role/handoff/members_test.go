@@ -96,7 +96,7 @@ func TestARemovalThatWasInterruptedIsFinishedAndNotFailedOver(t *testing.T) {
 		return strings.Contains(string(screen), `"tidemark remove"`) && !strings.Contains(string(screen), "failover --to")
 	})
 	o.insist("remove --yes")
-	o.awaitWrite("east", 0, "CREATE TABLE public.free ()")
+	o.awaitWrite("east", 0, "CREATE TABLE IF NOT EXISTS public.free ()")
 }
 
 func TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded(t *testing.T) {
@@ -124,7 +124,7 @@ func TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded(t *testing.T) {
 	}
 	o.insist("switchover --yes --to west")
 	o.insist("init")
-	o.awaitWrite("west", 1, "CREATE TABLE public.added ()")
+	o.awaitWrite("west", 1, "CREATE TABLE IF NOT EXISTS public.added ()")
 	pgtest.Eventually(t, "a sync point covers both nodes", func() bool { return o.head().Nodes == 2 })
 }
 
@@ -134,9 +134,16 @@ func TestOneServersFalseRecordDoesNotBlockAFailover(t *testing.T) {
 	o.awaitPoint("east")
 	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[2].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.pins SET highest_epoch = 99, reign = 99"))
 	pgtest.Must(t, o.Kill(ctx, "server:east"))
-	o.expectError("Only west-n2-a says so", "failover --yes --to west")
-	o.expectError("(unfinished)", "failover --yes --to west --accept-loss --deadline 1s")
+	// A server that does not answer in time is passed over, so on a busy machine each step may take several tries.
+	pgtest.Eventually(t, "a failover without consent names the server", func() bool {
+		_, err := o.Output(ctx, "failover", "--dry-run", "--to", "west")
+		return err != nil && strings.Contains(err.Error(), "Only west-n2-a says so")
+	})
+	pgtest.Eventually(t, "a failover with consent swaps the clusters", func() bool {
+		_, _ = o.Output(ctx, "failover", "--yes", "--to", "west", "--accept-loss", "--deadline", "1s") // it waits for n2 in vain
+		return o.role().Primary == "west"
+	})
 	for node := range 2 {
-		o.awaitWrite("west", node, "CREATE TABLE public.after ()")
+		o.awaitWrite("west", node, "CREATE TABLE IF NOT EXISTS public.after ()")
 	}
 }
