@@ -15,3 +15,5 @@ falls back, but never in clear.
 
 **What it cost.** A wrong password for a narrow role is now an error, where the superuser's used to hide it. A deployment that has no narrow roles and
 authenticates in clear, as by LDAP, must say `require_auth=password` in its conninfos.
+
+An attack found that the narrow attempt itself could carry the superuser's password, with `PGPASSWORD` or a line for every user. That is now never sent in clear either.

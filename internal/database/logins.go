@@ -30,13 +30,21 @@ func connectNarrowly(ctx context.Context, server config.Server, purpose string) 
 		delete(settings.RuntimeParams, superusersOnly)
 	}
 	settings.RuntimeParams["tidemark.announce_fence"] = "off"
+	own, err := Settings(server, purpose)
+	if err != nil {
+		return nil, err
+	}
+	// As with PGPASSWORD, or a line of the password file that matches every user.
+	if settings.Password == own.Password {
+		keepFromClear(settings)
+	}
 	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err == nil {
 		return conn, nil
 	}
 	const invalidAuthorization, noPrivilege = "28", "42501"
 	if code := ServerError(err).Code; strings.HasPrefix(code, invalidAuthorization) || code == noPrivilege {
-		if conn := connectInstead(ctx, server, purpose, settings.Password); conn != nil {
+		if conn := connectInstead(ctx, own, settings.Password); conn != nil {
 			return conn, nil
 		}
 	}
@@ -48,19 +56,23 @@ func connectNarrowly(ctx context.Context, server config.Server, purpose string) 
 // Whoever answers at that address may have turned the role away on purpose, to be offered the superuser's password. And a
 // password file that matches every host offers that of this machine's own node. So a machine that has been given a password for
 // the narrow role never offers another. One that has not been given any never sends the superuser's in clear.
-func connectInstead(ctx context.Context, server config.Server, purpose, narrowPassword string) *pgx.Conn {
-	settings, err := Settings(server, purpose)
-	if err != nil || narrowPassword != "" && settings.Password != narrowPassword {
+func connectInstead(ctx context.Context, own *pgx.ConnConfig, narrowPassword string) *pgx.Conn {
+	if narrowPassword != "" && own.Password != narrowPassword {
 		return nil
 	}
-	if settings.RequireAuth == "" && settings.Password != narrowPassword {
-		settings.RequireAuth = "!password"
-	}
-	conn, err := pgx.ConnectConfig(ctx, settings)
+	keepFromClear(own)
+	conn, err := pgx.ConnectConfig(ctx, own)
 	if err != nil {
 		return nil
 	}
 	return conn
+}
+
+// keepFromClear refuses a server that asks for the password in clear, unless the conninfo says which methods it accepts.
+func keepFromClear(settings *pgx.ConnConfig) {
+	if settings.RequireAuth == "" && settings.Password != "" {
+		settings.RequireAuth = "!password"
+	}
 }
 
 // withUser changes the conninfo's text, because the password file is searched while that is parsed.

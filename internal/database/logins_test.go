@@ -45,6 +45,7 @@ func TestAServerThatTurnsANarrowRoleAwayIsNotToldTheSuperusersPassword(t *testin
 	for passwords, want := range map[string][]string{
 		"*:*:*:tidemark:secret\n*:*:*:tidemark_peer:shared\n": {"tidemark_peer:shared"},
 		"*:*:*:tidemark:secret\n":                             {"tidemark_peer:", "tidemark:"},
+		"*:*:*:*:secret\n":                                    {"tidemark_peer:"},
 	} {
 		file := filepath.Join(t.TempDir(), "pgpass")
 		pgtest.Must(t, os.WriteFile(file, []byte(passwords), 0o600))
