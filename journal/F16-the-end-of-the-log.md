@@ -18,6 +18,9 @@ sound disk is not refused.
 
 **What it cost.** One more read of etcd when a primary's server is admitted, and a short read of WAL at its start.
 
+An attack found that a life which was admitted and never had a lease hid the loss, since the short disk knew nothing of it. The last life with a lease now stands in for such a one
+(`TestALifeThatHadNoLeaseDoesNotHideThatADiskLacksAPublishedPoint`). That can refuse a sound disk, but only after two lives in a row have ended before their first lease.
+
 ## K5 cannot be mended here
 
 In K5 the link is cut, a commit is acknowledged, and the disk goes back to just before it. Compare the run in which the server crashed at that earlier

@@ -17,3 +17,7 @@ take a lost one out of the configuration. The same rule covers a leader that ret
 **The test.** `TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode`.
 
 **What it cost.** A standby node with replicas, all of whose disks are lost, is not copied again until all its listed servers answer.
+
+An attack found a sibling: a standby's replica that was restored from an old backup ended its recovery on a later timeline, and deposed the leader that held every sync point. A
+standby's server that lacks the ledger's head now falls under the same rule, except that a silent server is not waited for once the candidate has a synchronous replica
+(`TestAStaleServerDoesNotReplaceTheStandbysLeader`).

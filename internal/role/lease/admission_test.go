@@ -124,6 +124,49 @@ func TestADiskThatLacksAPublishedPointGetsNoLeaseWhateverItsAge(t *testing.T) {
 	n.expectRefusalOfSnapshot()
 }
 
+func TestALifeThatHadNoLeaseDoesNotHideThatADiskLacksAPublishedPoint(t *testing.T) {
+	n := startOneNode(t, 0)
+	ctx := t.Context()
+	pgtest.Must(t, n.SnapshotDisk(ctx, "server:east"))
+	n.awaitPoint("east-n0-a")
+	pgtest.Must(t, n.Kill(ctx, "agent:east", "coordinator:all"))
+	role, err := n.etcd.Role(ctx)
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "another life is admitted", func() bool {
+		incumbent, err := n.etcd.Incumbent(ctx, role, "east", "n0")
+		pgtest.Must(t, err)
+		next := incumbent.Leader
+		next.Incarnation = "1"
+		leader, err := n.etcd.Replace(ctx, role, "east", "n0", incumbent, next)
+		return err == nil && leader.Is(next)
+	})
+	n.expectRefusalOfSnapshot()
+}
+
+// A replica that is restored from an old backup ends its recovery by itself, on a later timeline.
+func TestAStaleServerDoesNotReplaceTheStandbysLeader(t *testing.T) {
+	n := startOneNode(t, 1)
+	n.exec("west-n0-b", "ALTER SYSTEM SET primary_conninfo = ''", "SELECT pg_reload_conf()")
+	pgtest.Eventually(t, "the replica has left", func() bool { return n.is("west-n0-b", "NOT EXISTS (SELECT FROM pg_stat_wal_receiver)") })
+	n.doWithoutReplicas("west-n0-a")
+	n.awaitPoint("east-n0-a")
+	n.exec("west-n0-b", "SELECT pg_promote(true, 120)")
+	n.doWithoutReplicas("west-n0-b")
+	expectRefusal := func(words string) {
+		pgtest.Eventually(t, "the agent says that the leader "+words, func() bool {
+			if n.says("west-n0-b", "admitted as") {
+				t.Fatal("the stale server was admitted")
+			}
+			return n.says("west-n0-b", words)
+		})
+	}
+	expectRefusal("has the node's data")
+	pgtest.Must(t, n.Kill(t.Context(), "server:west-n0-a"))
+	expectRefusal("may have the node's data")
+	pgtest.Must(t, n.Start(t.Context(), "server:west-n0-a"))
+	n.awaitPoint("east-n0-a")
+}
+
 func TestAnEmptyServerIsNotTakenInWhileAnotherMayHoldItsNode(t *testing.T) {
 	n := startOneNode(t, 1)
 	ctx := t.Context()

@@ -148,7 +148,12 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 		return err
 	}
 	if incumbent.System != "" && incumbent.System != me.System {
-		return requireNoneHolds(me.Server, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
+		return requireNoneHolds(me.Server, foreign, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
+	}
+	if candidate.Side == fleet.Standby && incumbent.Server != "" && incumbent.Server != me.Server && env.Server.Login == "" {
+		if err := requireNotStale(ctx, env, q); err != nil {
+			return err
+		}
 	}
 	if incumbent.Ceiling == 0 {
 		return nil

@@ -46,8 +46,11 @@ func lacksShipped(ctx context.Context, env Env, q database.Querier, role fleet.R
 		slices.Contains(now.Role.Uncovered(now.Head.Marker, now.Head.Under), env.Server.Node) {
 		return "", nil // nothing is known to have come from this node in this reign
 	}
-	// A life that is not on the disk has shipped nothing if it had no lease, and Lacks has refused the disk if it had one.
 	lastMark, found, err := lastMarkOf(ctx, q, incumbent.Leader)
+	if err == nil && !found {
+		// The incumbent's first write never reached this disk, so the last life that had a lease has to stand in for it.
+		lastMark, found, err = lastMarkOf(ctx, q, incumbent.Leased)
+	}
 	if err != nil || !found || lastMark >= now.Secured.Through {
 		return "", err
 	}

@@ -25,6 +25,8 @@ type other struct {
 	replica bool
 	// enrolled is asked only with the superuser's login.
 	enrolled bool
+	// applied is the U of its newest batch as a standby. It too needs the superuser's login.
+	applied fleet.Timestamp
 }
 
 // askOthers asks every server of the node but env.Server, all at once.
@@ -53,7 +55,7 @@ func askOther(ctx context.Context, server config.Server) other {
 		SELECT system_identifier::text, pg_is_in_recovery(), EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark')
 		FROM pg_control_system()`).Scan(&o.system, &o.replica, &hasExtension)
 	if err == nil && hasExtension && server.Login == "" {
-		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node)`).Scan(&o.enrolled)
+		err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.node), coalesce(max(u), 0) FROM tidemark.batches`).Scan(&o.enrolled, &o.applied)
 	}
 	o.answers = err == nil
 	return o
@@ -63,19 +65,48 @@ func askOther(ctx context.Context, server config.Server) other {
 // empties the spools of all the node's servers. But a machine that has a new disk often comes up with a fresh PostgreSQL
 // before it is made a replica, so every other server must first show that it has nothing to lose.
 func MayStartEmpty(ctx context.Context, env Env) error {
-	return requireNoneHolds(env.Server.Name, askOthers(ctx, env), func(o other) bool { return o.enrolled })
+	return requireNoneHolds(env.Server.Name, foreign, askOthers(ctx, env), func(o other) bool { return o.enrolled })
 }
 
-// requireNoneHolds refuses a server that shares no past with its node, while another server holds the node's data or may.
-func requireNoneHolds(candidate fleet.ServerName, others []other, holds func(other) bool) error {
-	const refusal = "cannot admit server %q: it is not a copy of its node, and server %q %s"
+// requireNotStale refuses a standby's server that lacks the ledger's head while another server of its node holds it, or may.
+// A later timeline proves nothing: a replica that is restored from an old backup begins one by itself.
+func requireNotStale(ctx context.Context, env Env, q database.Querier) error {
+	head, err := env.Store.Head(ctx)
+	if err != nil {
+		return err
+	}
+	var current, followed bool
+	err = q.QueryRow(ctx, `
+		SELECT $1 <= coalesce(max(u), 0) OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = $2),
+		       EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')
+		FROM tidemark.batches`, int64(head.U), history.HeldName(head.U)).Scan(&current, &followed)
+	if err != nil || current {
+		return err
+	}
+	others := askOthers(ctx, env)
+	if followed { // the failover tool has settled on it, so a silent server is not waited for
+		others = slices.DeleteFunc(others, func(o other) bool { return !o.answers })
+	}
+	// A leader counts whatever it shows, since its newest batch may be prepared and so not yet be visible.
+	return requireNoneHolds(env.Server.Name, stale, others, func(o other) bool { return o.applied >= head.U || o.applied > 0 && !o.replica && !followed })
+}
+
+// What is wrong with a server that another may be better than.
+const (
+	foreign = "it is not a copy of its node"
+	stale   = "it lacks the newest sync point"
+)
+
+// requireNoneHolds refuses a server that lacks its node's data, while another server holds that or may.
+func requireNoneHolds(candidate fleet.ServerName, flaw string, others []other, holds func(other) bool) error {
+	const refusal = "cannot admit server %q: %s, and server %q %s"
 	if i := slices.IndexFunc(others, func(o other) bool { return o.answers && holds(o) }); i >= 0 {
-		return problem.New(Deposed, refusal, candidate, others[i].name, "has the node's data").
+		return problem.New(Deposed, refusal, candidate, flaw, others[i].name, "has the node's data").
 			WithHint("Make this server a replica of the node's leader, with a base backup. If the node has no leader, promote a replica first. " +
 				"To give that data up instead, make the other servers replicas of this one.")
 	}
 	if i := slices.IndexFunc(others, func(o other) bool { return !o.answers }); i >= 0 {
-		return problem.New(Deposed, refusal, candidate, others[i].name, "may have the node's data, but does not answer").
+		return problem.New(Deposed, refusal, candidate, flaw, others[i].name, "may have the node's data, but does not answer").
 			WithHint("Start that server. If its disk is lost for good, make it a replica of this one, or take it out of the configuration.")
 	}
 	return nil
