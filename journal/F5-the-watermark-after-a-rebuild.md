@@ -15,3 +15,6 @@ needs `--accept-loss`, both in its plan and at its second fence.
 
 **The cost.** If the standby's processes have all restarted since the primary was lost, the bound is the time of that restart, and a
 failover asks for consent although it may lose nothing. The role record and a process's status have new fields.
+
+**The review.** An attempt to break the fix found that a failover which refills a node, and so does not catch up, still did not ask. It does now
+(`TestAFailoverThatCannotCatchUpAsksToo`).

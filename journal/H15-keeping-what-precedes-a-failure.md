@@ -13,3 +13,5 @@ by halving. Until then the standby keeps trying the whole batch, so that whoever
 
 **The cost.** Such a failover takes longer: each step restarts the sessions, and a minute of backlog takes up to 12 steps. It may pass its
 deadline for as long as sync points keep coming. A node's report has two new fields.
+
+**The review.** It held with failing statements on two nodes, amid restarts of agents and coordinators.

@@ -18,3 +18,6 @@ with the others', or fails if it cannot.
 
 **The cost.** A failover while a node is being added always needs consent. The role record and the watermark's record have new fields.
 `model/handoff.pml` does not have the new move, which does not change when the second fence may close.
+
+**The review.** An attempt to break the fix found that a failover which refills another node retired the new one without asking. It asks now
+(`TestAFailoverThatCannotCatchUpAsksToo`).

@@ -27,3 +27,5 @@ These are all the places where a standby's agent gives up tables or frames:
 
 **The cost.** One write to etcd for each withdrawal, and a new field in an agent's greeting. A lost slot while a node is being added may need
 `tidemark recopy`.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

@@ -16,3 +16,5 @@ standby also stores each fork that it has been told of, and does not copy over i
 
 **The cost.** A new table and two new columns. If a standby's last cut is from the instant after a restart, before the server knew the time, and
 the slot is then lost, the copy waits for `tidemark recopy` although nothing has forked.
+
+**The review.** It held with the standby's agent down until the slot had overflowed and the primary had restarted twice.

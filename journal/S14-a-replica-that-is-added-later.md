@@ -13,3 +13,5 @@ The peers count from the same moment as the leadership, so there is no instant a
 **The test.** `TestAReplicaThatIsAddedLaterGetsASpool`.
 
 **The cost.** One read of the file each second.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

@@ -16,3 +16,5 @@ a node lacks before its deadline.
 **The test.** `TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied`.
 
 **The cost.** Nothing. A dry run's `ways` can have the new source `spool`.
+
+**The review.** It held in a forced failover too.

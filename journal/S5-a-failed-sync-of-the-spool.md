@@ -14,3 +14,5 @@ and syncs again. Only a record that no longer reads back is given up. A read tha
 **The tests.** `TestAFailedSyncDeletesNothingThatCanBeRead`, `TestWhatAFailedSyncHasLostIsNotCalledDurable`, `TestOneFailedReadIsNotDamage`.
 
 **The cost.** After a failed sync, the spool takes no frames while a file is written again.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

@@ -11,3 +11,5 @@ as sums do, so the tags are spilled instead. Each takes 28 bytes, which is less 
 **The test.** `TestOpenIntervalsTakeLessRoomThanTheirLog`.
 
 **The cost.** Nothing.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

@@ -18,3 +18,5 @@ itself back to the hole, and receives them again. A new session offers what fill
 
 **The cost.** The primary reads a shed transaction from its log a second time. A disk that is smaller than `agent.spool_mib` still cannot take a
 backlog after a copy, since all that fits has been made durable.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

@@ -11,3 +11,5 @@ runs, which readers take apart again. Its memory is bounded as before. A large s
 **The tests.** `TestASpoolIsNotFullWhileItHasRoom`. `TestNoFaultRepeatsOrLosesACommit` now also runs with an index of eight entries.
 
 **The cost.** Damage to one frame of a run counts from the start of that run, which is at most 64 KiB earlier at the default size.
+
+**The review.** A reviewer read the fix in search of a way to break it, and found none.

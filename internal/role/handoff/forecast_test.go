@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
 )
 
 func TestAFailoverAsksWhenARebuildHasLostTheSecuredWatermark(t *testing.T) {
@@ -24,6 +25,27 @@ func TestAFailoverAsksWhenARebuildHasLostTheSecuredWatermark(t *testing.T) {
 	} {
 		if why := test.forecast.shortOfLostWatermark(test.role); (why != "") != test.want {
 			t.Errorf("%s: got %q", name, why)
+		}
+	}
+}
+
+// A node has to be refilled at the head, so the failover has a target, and nothing that etcd knows to be secured lies above it.
+func TestAFailoverThatCannotCatchUpAsksToo(t *testing.T) {
+	head := fleet.Marker{Number: 7, U: 100, Nodes: 1}
+	alone := fleet.Role{Nodes: []fleet.NodeName{"a"}, Revision: 1}
+	rebuilt := alone
+	rebuilt.LostWatermark = 200
+	for name, test := range map[string]struct {
+		role fleet.Role
+		want int
+	}{
+		"nothing else has happened": {alone, 0},
+		"etcd has been rebuilt":     {rebuilt, 1},
+		"a node is being added":     {alone.Add("b"), 1},
+	} {
+		now := store.Standing{Role: test.role, Head: store.Tip{Marker: head}, Secured: store.Secured{Through: head.U}}
+		if losses := lossesAt(head, fleet.Across, now); len(losses) != test.want {
+			t.Errorf("%s: the losses are %q", name, losses)
 		}
 	}
 }

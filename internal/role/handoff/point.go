@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -136,12 +137,30 @@ func (ws Ways) needRefill() bool {
 // countLoss says what a chosen point gives up of the commits that had crossed the link.
 func (p Planner) countLoss(ctx context.Context, plan *Plan) error {
 	now, err := p.Store.Standing(ctx, plan.Role.Epoch)
-	if err != nil || now.Secured.Through <= plan.Target.U {
-		return err
+	if err == nil {
+		plan.Losses = append(plan.Losses, lossesAt(plan.Target, plan.Course, now)...)
 	}
-	plan.Losses = append(plan.Losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %d published sync points.",
-		Describe(plan.Target), now.Secured.Through.Sub(plan.Target.U).Round(time.Millisecond), now.Head.Number-plan.Target.Number))
-	return nil
+	return err
+}
+
+// lossesAt is for a failover that promotes a point without catching up. foresee has the same for one that does catch up.
+func lossesAt(target fleet.Marker, course fleet.Course, now store.Standing) (losses []string) {
+	if now.Secured.Through > target.U {
+		losses = append(losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %d published sync points.",
+			Describe(target), now.Secured.Through.Sub(target.U).Round(time.Millisecond), now.Head.Number-target.Number))
+	}
+	if course != fleet.Across {
+		return losses
+	}
+	if lost := now.Role.LostWatermark; lost > max(now.Secured.Through, target.U) {
+		losses = append(losses, fmt.Sprintf("The secured watermark was lost with etcd, and may have been up to %v above that sync point. "+
+			"This failover cannot catch up, so it may leave secured changes behind.", lost.Sub(target.U).Round(time.Millisecond)))
+	}
+	if joining := now.Role.Uncovered(now.Head.Marker, now.Head.Under); len(joining) > 0 {
+		losses = append(losses, fmt.Sprintf("%s is still being added, and would be retired with all that it holds. "+
+			"The other nodes would give up all that they have received since it joined.", NameNodes(joining)))
+	}
+	return losses
 }
 
 // wanted finds the sync point that the operator named, or else gives the head.
