@@ -12,7 +12,7 @@ promoted replica with no slot, for a slot that had to be dropped, and for a twin
 such an end, and is older than that start, is not in its log. It makes that check before any word of a gap, and before it drops a slot. The
 standby also stores each fork that it has been told of, and does not copy over it unasked until the twin has sent a later cut.
 
-**The test.** `TestATwinThatHasLostCommitsAndItsSlotIsNotCopiedFrom`.
+**The tests.** `TestAForkIsToldFromAGapWithoutReadingTheLog`, `TestATwinThatHasLostCommitsAndItsSlotIsNotCopiedFrom`.
 
 **The cost.** A new table and two new columns. If a standby's last cut is from the instant after a restart, before the server knew the time, and
 the slot is then lost, the copy waits for `tidemark recopy` although nothing has forked.
