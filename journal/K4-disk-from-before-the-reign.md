@@ -12,3 +12,6 @@ disk stops the rejoin with `unreported_writes`. With consent it is always copied
 incomplete. It says so of an empty disk too. `TestAnOldDiskOfTheFormerPrimaryIsCopiedAgainOrStopsTheRejoin` shows it.
 
 The cost: such a rejoin needs `--discard-unreported`.
+
+The first version asked etcd once for each epoch in between. A rebuild skips about a thousand, so a rejoin after a forced failover took minutes, and the
+scenario `interrupted-force` failed. It is now one request (`TestADiskIsJudgedInTimeHoweverManyEpochsHavePassed`).

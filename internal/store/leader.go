@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -89,6 +90,25 @@ func (s *Store) Incumbent(ctx context.Context, role fleet.Role, cluster fleet.Cl
 	}
 	in.ceilingRevision, err = decodeReply(reply, 1, &in.Ceiling)
 	return in, err
+}
+
+// LeasedBetween reports whether a node had a lease in a reign that lies strictly between two others. It makes one request, since a
+// rebuild skips many numbers.
+func (s *Store) LeasedBetween(ctx context.Context, after, before fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) (bool, error) {
+	if after+1 >= before {
+		return false, nil
+	}
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.epochPrefix(after+1), clientv3.WithRange(s.epochPrefix(before)), clientv3.WithKeysOnly())})
+	if err != nil {
+		return false, err
+	}
+	for _, kv := range reply.Responses[0].GetResponseRange().GetKvs() {
+		key := string(kv.Key)
+		if reign, _ := epochOfKey(strings.TrimPrefix(key, s.prefix)); key == s.ceilingKey(reign, cluster, node) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // Replace makes next the node's leader if the incumbent is still as it was read, and has renewed no lease since. It

@@ -85,19 +85,23 @@ func (f *follower) firstStageOfStandby(ctx context.Context, o lease.Observation)
 
 // olderDisk says why the server's disk is not the one with which the node last took writes, or is empty if nothing shows that.
 func (f *follower) olderDisk(ctx context.Context, o lease.Observation) (string, error) {
-	earlier := f.role
-	for earlier.Reign = f.role.Reign - 1; earlier.Reign >= max(o.Reign, 1); earlier.Reign-- {
-		incumbent, err := f.Store.Incumbent(ctx, earlier, f.Server.Cluster, f.Server.Node)
-		switch {
-		case err != nil:
-			return "", err
-		case incumbent.Ceiling != 0 && earlier.Reign > o.Reign:
-			return "its disk is from before the last reign in which it took writes", nil
-		case earlier.Reign == o.Reign && o.Side == fleet.Primary:
-			return lease.Lacks(ctx, f.conn, o, incumbent)
-		}
+	later, err := f.Store.LeasedBetween(ctx, o.Reign, f.role.Reign, f.Server.Cluster, f.Server.Node)
+	if err != nil {
+		return "", err
 	}
-	return "", nil
+	if later {
+		return "its disk is from before the last reign in which it took writes", nil
+	}
+	if o.Side != fleet.Primary {
+		return "", nil
+	}
+	own := f.role
+	own.Reign = o.Reign
+	incumbent, err := f.Store.Incumbent(ctx, own, f.Server.Cluster, f.Server.Node)
+	if err != nil {
+		return "", err
+	}
+	return lease.Lacks(ctx, f.conn, o, incumbent)
 }
 
 // silence makes sure that the old primary's log has all that it will ever commit, and gives the stage that follows.
