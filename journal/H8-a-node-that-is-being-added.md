@@ -21,3 +21,5 @@ with the others', or fails if it cannot.
 
 **The review.** An attempt to break the fix found that a failover which refills another node retired the new one without asking. It asks now
 (`TestAFailoverThatCannotCatchUpAsksToo`).
+Reading then showed that the way back to the old primary left such a node retired, with its shards and its halves of transfers. It is now a
+member again (`Role.Dropped`, `TestTheWayBackReturnsANodeThatTheFailoverHadRetired`).

@@ -164,7 +164,7 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	if err != nil {
 		return err
 	}
-	dropped, err := droppedNodes(ctx, d, loser, since, lostIn)
+	dropped, err := droppedNodes(ctx, d, role, loser, since, lostIn)
 	if err != nil {
 		return err
 	}
@@ -232,14 +232,19 @@ func saveDropped(ctx context.Context, d *deployment, cluster fleet.ClusterName, 
 }
 
 // droppedNodes lists the nodes of a cluster that were retired by the failovers which began some reigns.
-func droppedNodes(ctx context.Context, d *deployment, cluster fleet.ClusterName, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
+func droppedNodes(ctx context.Context, d *deployment, role fleet.Role, cluster fleet.ClusterName, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
+	if through == role.Reign {
+		names = slices.Clone(role.Dropped) // a rebuild loses the records of handoffs
+	}
 	handoffs, err := d.store.Handoffs(ctx, 0)
 	for _, h := range handoffs {
 		if h.From == cluster && h.Epoch+1 >= since && h.Epoch+1 <= through {
 			names = append(names, h.Dropped...)
 		}
 	}
-	return names, err
+	names = slices.DeleteFunc(names, func(n fleet.NodeName) bool { return slices.Contains(role.Nodes, n) }) // reinstated since
+	slices.Sort(names)
+	return slices.Compact(names), err
 }
 
 // lastLoss gives the cluster whose report is wanted, and the reigns in which it was made. They are several if the failover was a way

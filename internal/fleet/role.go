@@ -69,6 +69,9 @@ type Role struct {
 	AddedAfter map[NodeName]int64 `json:"added_after,omitempty"`
 	// Retired are the former members. They commit nothing more, and their names are not used again.
 	Retired []NodeName `json:"retired,omitempty"`
+	// Dropped are those of them that the reign's failover retired while they were being added. Their servers in Standby still hold
+	// all that they committed, so the way back to that cluster makes them members again.
+	Dropped []NodeName `json:"dropped,omitempty"`
 	// Keepers has, for each of those that sync points have covered, the cluster that was the standby when it left. That
 	// cluster's servers hold its last history, whatever handoffs have come since.
 	Keepers map[NodeName]ClusterName `json:"keepers,omitempty"`
@@ -134,6 +137,15 @@ func (r Role) Abandon(node NodeName) Role {
 	r.Retired, r.AddedAfter = append(slices.Clone(r.Retired), node), maps.Clone(r.AddedAfter)
 	delete(r.AddedAfter, node)
 	return r
+}
+
+// Reinstate gives the record with some abandoned nodes as members again. They count as just added.
+func (r Role) Reinstate(nodes []NodeName) Role {
+	if len(nodes) == 0 {
+		return r
+	}
+	r.Retired = slices.DeleteFunc(slices.Clone(r.Retired), func(n NodeName) bool { return slices.Contains(nodes, n) })
+	return r.Add(nodes...)
 }
 
 // Uncovered lists the members that were added after the ledger's head was published, under the record of this revision.

@@ -103,6 +103,9 @@ func (p Planner) waysBack(ctx context.Context, role fleet.Role) (Ways, error) {
 		return nil, err
 	}
 	defer s.close()
+	if err := s.addDropped(ctx, role); err != nil {
+		return nil, err
+	}
 	ways := make(Ways, len(s.nodes))
 	reigns := make([]fleet.Epoch, len(s.nodes))
 	var asking sync.WaitGroup
@@ -132,8 +135,25 @@ func (p Planner) waysBack(ctx context.Context, role fleet.Role) (Ways, error) {
 	return ways, nil
 }
 
+// addDropped has the scout ask the nodes that the way back would reinstate, too.
+func (s *scout) addDropped(ctx context.Context, role fleet.Role) error {
+	for _, name := range role.Dropped {
+		leader, err := s.Store.Leader(ctx, role.Standby, name)
+		if err != nil {
+			return err
+		}
+		node := s.Config.Cluster(role.Standby).Node(name)
+		node.Name = name // the configuration may not list it any more
+		s.nodes = append(s.nodes, &scouted{node: node, leader: leader.Server})
+	}
+	return nil
+}
+
 // whyNotBack is empty if the node is fit for the course Back. It notes the reign that the node is in.
 func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role, inReign *fleet.Epoch) (string, error) {
+	if len(n.node.Servers) == 0 && slices.Contains(role.Dropped, n.node.Name) {
+		return "it was retired, and has been taken out of the configuration", nil
+	}
 	if s.connect(ctx, n) != nil {
 		return "", fmt.Errorf("its server does not answer")
 	}

@@ -41,13 +41,10 @@ func (o operator) secure(cluster string, statements ...string) {
 	})
 }
 
-func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+// addNodeThatIsNeverCopied adds n1, whose twin is cut off, and commits a row on it.
+func (o operator) addNodeThatIsNeverCopied() {
+	t := o.t
 	ctx := t.Context()
-	point := pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
-	o.lock("west", "public.notes", "SHARE")
-	o.secure("east", "INSERT INTO public.notes VALUES (1)")
-
 	pgtest.Must(t, o.Partition(ctx, "west-n1"))
 	adding, giveUp := context.WithCancel(ctx)
 	added := make(chan error, 1)
@@ -59,12 +56,21 @@ func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
 	if giveUp(); <-added == nil {
 		t.Fatal("a sync point covers the new node")
 	}
-	// The new node could have had a share in this one, so it must not be promoted without that node.
-	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "INSERT INTO public.notes VALUES (2)"))
-
 	pgtest.Eventually(t, "the new node takes a write", func() bool {
 		return trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note") == nil
 	})
+}
+
+func TestAFailoverKeepsWhatWasSecuredBeforeANodeJoined(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	ctx := t.Context()
+	point := pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
+	o.lock("west", "public.notes", "SHARE")
+	o.secure("east", "INSERT INTO public.notes VALUES (1)")
+
+	o.addNodeThatIsNeverCopied()
+	// The new node could have had a share in this one, so it must not be promoted without that node.
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "INSERT INTO public.notes VALUES (2)"))
 
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	o.expectError("n1 is still being added", "failover --yes --to west")
@@ -129,5 +135,30 @@ func TestAForcedFailoverAsksWhenASpoolIsLostToo(t *testing.T) {
 	pgtest.Must(t, err)
 	if !takesWrites(t, o.Lab, "west") {
 		t.Error("west takes no writes")
+	}
+}
+
+// The old primary goes on with all its commits, so it needs the node that was being added: that may hold a shard, or half of a transfer.
+func TestTheWayBackReturnsANodeThatTheFailoverHadRetired(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	ctx := t.Context()
+	o.addNodeThatIsNeverCopied()
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.expect("west", 2, "failover --yes --to west --accept-loss")
+	pgtest.Must(t, o.Kill(ctx, "west"))
+	pgtest.Must(t, o.Heal(ctx))
+	pgtest.Must(t, o.Start(ctx, "east"))
+
+	o.expect("east", 3, "failover --yes --to east --accept-loss")
+	if r := o.role(); !slices.Contains(r.Nodes, "n1") || len(r.Retired) > 0 {
+		t.Fatalf("the members are %v, and %v are retired", r.Nodes, r.Retired)
+	}
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "INSERT INTO public.late VALUES ('again')"))
+	pgtest.Must(t, o.Start(ctx, "west"))
+	_, err := o.Output(ctx, "rejoin", "--yes")
+	pgtest.Must(t, err)
+	o.awaitPoint("east")
+	if rows := o.ask("west", 1, "SELECT count(*) FROM public.late"); rows != 2 {
+		t.Errorf("the node's twin has %d rows", rows)
 	}
 }

@@ -285,6 +285,13 @@ func swap(s situation, m *store.Move) {
 		*r = r.Abandon(node)
 		m.Handoff.Dropped = append(m.Handoff.Dropped, node)
 	}
+	switch s.Handoff.Course {
+	case fleet.Back:
+		*r = r.Reinstate(s.Role.Dropped)
+		r.Dropped = m.Handoff.Dropped
+	case fleet.Across:
+		r.Dropped = m.Handoff.Dropped
+	}
 }
 
 // NameNodes names a few nodes, and counts the rest.
