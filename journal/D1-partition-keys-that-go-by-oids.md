@@ -15,3 +15,5 @@ field of a composite key. `doctor` and `init` refuse one that exists. `TestSchem
 This refuses something that stock PostgreSQL allows. Sending each row to the standby's own partition would not do: partitions are tables that can be
 read, indexed and detached by name, so their contents must be equal. `pg_dump` has the same trouble with these tables. A list of the labels does the
 same job, and is allowed.
+
+An attack hid the hash in a function of the application's. The bodies of a key's functions, and of those that they name, are now searched for it. A hash of the label's text is allowed.

@@ -11,3 +11,5 @@ changed or dropped the same object, and what it creates on the primary becomes a
 local tables, is as welcome as before. `TestSchemaEventTriggerMayNotChangeTheSchemaInsideAScript` shows it.
 
 It costs an operator with such a trigger two more statements, to disable and enable it.
+
+An attack, by reading alone, found nothing more.

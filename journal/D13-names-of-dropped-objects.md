@@ -11,3 +11,7 @@ delete or update the rows first. `TestARowMayNotOutliveTheObjectThatItNames` sho
 
 This refuses something that stock PostgreSQL allows, though the value that it leaves is of no use there either, and `pg_dump` does not preserve it. A table
 that is to remember dropped objects needs a column of type `text` or `oid`.
+
+An attack found that an object can also go without a `DROP`. `ALTER TABLE` takes a column's sequence or view along, and is now checked in the same way. An
+index gets another OID in the course of ordinary maintenance, so a `regclass` may not name one at all. The attack also showed a cost that remains: any role that
+can create a table can keep another from dropping an object, by naming it in a row. The error gives that table and its schema.

@@ -15,3 +15,5 @@ The tests are in `extension/tests/schema_strays_test.go`, with `TestASwitchoverL
 
 It costs a lookup at commit for each new relation, and one join of `pg_class` in each look that `status` takes at a primary. Writes to a table that was
 made behind Tidemark's back now fail with `0A000`, where they used to be lost.
+
+An attack tried other forms of `EXPLAIN`, savepoints and maintenance, and stored no row in such a table. It can still be deleted from and altered. Altering it stops the stream until the copy that it needs anyway.

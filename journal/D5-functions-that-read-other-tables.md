@@ -13,3 +13,5 @@ names that a body calls, and takes any `FROM`, `TABLE` or `EXECUTE`, or any othe
 
 It costs the standby a round trip and a commit each time that the log passes between such a table and another. Other tables cost nothing more. A function
 that reads the very table of its index still sees the rows of one chunk in no order.
+
+An attack reached the reading function through an operator, so `tidemark.bodies_reached` follows operators and casts too.

@@ -12,3 +12,5 @@ table that stores a type which loses a field, and refuses the time before. `rows
 `TestSchemaPastOfANameThatPassesToOrFromAPartitionedTable` and `TestSchemaPastOfATypeThatLostAField` show it.
 
 It costs the standby a read of its former definitions for each table that is renamed or attached.
+
+An attack got the same wrong answer by swapping the names of two fields, so a renamed field now counts as a lost one.

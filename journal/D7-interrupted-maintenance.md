@@ -14,3 +14,5 @@ logs one now counts as a write.
 `TestAnIndexThatInterruptedMaintenanceMadeValidReachesTheStandby` and `TestAFencedPrimaryMakesNoIndexValid` show it.
 
 It costs one read of `pg_index` for each table that these statements rebuild.
+
+An attack found ordinary maintenance unharmed.

@@ -15,3 +15,5 @@ because their exact text would be one that no auditor could get from PostgreSQL.
 
 Three more differences remain, for types that are not tried at all because they are common or an extension's: the sign of a NaN, an empty array that has one
 dimension, and the digits of a `seg` beyond those that it prints.
+
+An attack found `xml` sound, and that `&&` and `ts_rewrite` can give a `tsquery` that is refused. The hint says to cast it to text and back.

@@ -17,3 +17,5 @@ collation libraries are not compared, since they differ for a while in every upg
 
 It costs a format: the manifest's `encoding` has become `locale`, so an archive from before cannot be restored, and the plan of a copy has a new field.
 A node can no longer be restored into UTF-8 unless it was in UTF-8.
+
+An attack, by reading alone, found nothing more.

@@ -13,4 +13,4 @@ through the names, comments and definitions of a database that is not in UTF-8, 
 `TestACharacterWithTwoCodesKeepsItsCode` and `TestSchemaTextThatUTF8CannotCarryIsRefused` show it.
 
 Outside UTF-8 it costs a second conversion of each value that is not ASCII, and the image of a value with such a character has changed. A comment with
-such bytes that is made later in an excluded schema still makes `pg_dump` fail, and so a later copy, with an error that shows the bytes.
+such text is refused on a local object too, because `pg_dump` reads all comments. An attack, by reading alone, found nothing more.

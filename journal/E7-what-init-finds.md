@@ -16,3 +16,5 @@ switchover asks for the two kinds that hold data, since a server that ran withou
 
 It costs a database with any of these its enrolment, until the operator has done what the error names. That includes one that keeps large objects
 which nobody needs on the standby. They belong to no schema, so there is no way to exclude them.
+
+An attack, by reading alone, found nothing more.

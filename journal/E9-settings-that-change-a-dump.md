@@ -9,3 +9,5 @@ print some defaults for a copy, left those and the styles of dates, intervals an
 could swap the day and the month of an inherited column's default. All of these are now fixed in both kinds of session.
 
 `TestASchemaIsPrintedAlikeWhateverTheServersSettings` shows it. It costs nothing.
+
+An attack, by reading alone, found nothing more.

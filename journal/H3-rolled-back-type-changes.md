@@ -16,3 +16,5 @@ the types of its columns and expressions, since its own descriptor may name only
 `TestSchemaBatchThatChangedAnIndexedTypeIsRolledBack` shows five ways, and checks each index with `amcheck`.
 
 It costs one rebuild on the standby of each index that holds the changed type. Such a statement already sends those tables twice.
+
+An attack, by reading the kinds of index and of type, found nothing more.

@@ -16,3 +16,5 @@ another time zone. If no reading gives the tree, the statement is refused. The v
 `TestSchemaStatementIsReadAsThePrimaryReadIt` and `TestSchemaSettingFromCurrentHasThePrimarysValue` show it.
 
 It costs a second parse of those statements, and two optional members in the record of a schema change.
+
+An attack with backslashes in eight kinds of statement, and with empty and quoted lists, found nothing more.

@@ -42,6 +42,8 @@ func TestSchemaTextThatUTF8CannotCarryIsRefused(t *testing.T) {
 				w.refuses(connectTo(t, s.Conninfo("postgres")+" client_encoding="+encoding+" dbname="+name), comment)
 			}
 
+			w.refuses(connectTo(t, s.Conninfo("postgres")+" dbname=books client_encoding="+encoding), "CREATE TEMP TABLE own (); COMMENT ON TABLE own IS '"+text+"'")
+
 			conn := connectTo(t, s.Conninfo("postgres")+" client_encoding=UTF8 dbname=books")
 			obstacles := func(want int) {
 				t.Helper()

@@ -162,4 +162,6 @@ func TestSchemaPastOfATypeThatLostAField(t *testing.T) {
 	w.cannotShowAt("s.t", first, "55000")
 	w.cannotShowAt("s.part", first, "55000")
 	w.showsAt("s.t", last, `("{""(2,)""}")`)
+	w.replicates("ALTER TYPE price RENAME ATTRIBUTE fee TO old_fee; ALTER TYPE price RENAME ATTRIBUTE tax TO fee")
+	w.cannotShowAt("s.t", last, "55000")
 }

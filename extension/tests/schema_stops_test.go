@@ -88,12 +88,15 @@ func TestSchemaClusterMarksTheIndexesOfPartitionsAndViews(t *testing.T) {
 func TestSchemaPartitionKeyThatGoesByOIDsIsRefused(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TYPE mood AS ENUM ('a', 'z'); CREATE DOMAIN feeling AS mood; CREATE TYPE pair AS (i int);
-		CREATE TABLE shape (i int, m mood, f feeling, ms mood[], r regclass, p pair)`)
+		CREATE TABLE shape (i int, m mood, f feeling, ms mood[], r regclass, p pair);
+		CREATE FUNCTION label(mood) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text';
+		CREATE FUNCTION digest(mood) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT hashenum($1)';
+		CREATE FUNCTION bucket(mood) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT s.digest($1) & 1'`)
 	const create = "CREATE TABLE t (LIKE shape) PARTITION BY "
-	for _, key := range []string{"HASH (m)", "HASH (i, f)", "HASH (ms)", "HASH ((ms[1]))", "HASH (r)", "RANGE (r)", "RANGE (hashenum(m))", "LIST ((r::int % 4))"} {
+	for _, key := range []string{"HASH (m)", "HASH (i, f)", "HASH (ms)", "HASH ((ms[1]))", "HASH (r)", "RANGE (r)", "RANGE (hashenum(m))", "LIST ((r::int % 4))", "LIST (bucket(m))"} {
 		w.refuses(w.app, create+key)
 	}
-	for _, key := range []string{"LIST (m)", "RANGE (m)", "LIST (r)", "HASH ((m = 'a'))", "RANGE (hashint4(i))"} {
+	for _, key := range []string{"LIST (m)", "RANGE (m)", "LIST (r)", "HASH ((m = 'a'))", "RANGE (hashint4(i))", "HASH (label(m))", "RANGE (hashtext(label(m)))"} {
 		w.replicates(create+key, "DROP TABLE t")
 	}
 	w.replicates(create+"HASH (p)", "CREATE TABLE part PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0)")

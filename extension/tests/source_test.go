@@ -173,4 +173,11 @@ func TestARowMayNotOutliveTheObjectThatItNames(t *testing.T) {
 		w.refuses(w.admin, sql)
 	}
 	w.replicates("DELETE FROM loads; DROP TABLE staging")
+
+	w.replicates(`CREATE TABLE t (id serial PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY, shown int); CREATE VIEW v AS SELECT shown FROM t;
+		INSERT INTO loads VALUES ('t_id_seq'), ('t_n_seq'), ('v')`)
+	for _, sql := range []string{"ALTER TABLE t DROP id", "ALTER TABLE t ALTER n DROP IDENTITY", "ALTER TABLE t DROP shown CASCADE", "INSERT INTO loads VALUES ('t_pkey')"} {
+		w.refuses(w.app, sql)
+	}
+	w.replicates("DELETE FROM loads WHERE target <> 'v'::regclass; ALTER TABLE t DROP id, DROP n")
 }

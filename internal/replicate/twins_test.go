@@ -160,7 +160,9 @@ func TestAFunctionFindsTheRowsThatCameBeforeItsOwn(t *testing.T) {
 	t.Parallel()
 	w := newTwins(t, `CREATE TABLE merchants (id int PRIMARY KEY, country text);
 		CREATE FUNCTION "Look up"(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT country FROM public.merchants WHERE id = $1';
-		CREATE FUNCTION country_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Look up"($1); END';
+		CREATE FUNCTION ask(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public."Look up"($1); END';
+		CREATE OPERATOR @@@ (RIGHTARG = int, FUNCTION = ask);
+		CREATE FUNCTION country_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN OPERATOR(public.@@@) $1; END';
 		CREATE TABLE payments (id int PRIMARY KEY, merchant int); CREATE INDEX ON payments (country_of(merchant));
 		CREATE DOMAIN merchant AS int CHECK (country_of(VALUE) IS NOT NULL); CREATE TABLE groups (members merchant[])`)
 	w.startAgent("east-n0")

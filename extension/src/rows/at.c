@@ -138,7 +138,7 @@ find_members(Reading *reading)
 			any_newer = true;
 	}
 	if (tm_last_regrouping(reading->relid) > reading->u)
-		cannot_show(reading, "Since then a partition or child has come or gone, a name has passed to another table or column, or a stored type has lost a field.");
+		cannot_show(reading, "Since then a partition or child has come or gone, a name has passed to another table or column, or a stored type has lost or renamed a field.");
 	if (relids == NIL && any_newer)
 		cannot_show(reading, "It did not exist then.");
 	return relids;

@@ -296,7 +296,10 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (is_replaying() && class == RelationRelationId && access == OAT_DROP)
 		tm_check_local_values(object, column);
 	if (is_replaying() && class == RelationRelationId && column != 0 && (access == OAT_POST_CREATE || access == OAT_DROP))
-		tm_allow_new_shape(object, access == OAT_DROP);
+		tm_allow_new_shape(object);
+	if (is_replaying() && class == RelationRelationId && column != 0 &&
+		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(statement->tree, RenameStmt))))
+		tm_note_lost_field(object);
 	if (change == NULL)
 		return;
 

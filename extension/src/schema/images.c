@@ -44,6 +44,7 @@
 
 #include "rows/image.h"
 #include "schema/schema.h"
+#include "source/source.h"
 #include "tidemark.h"
 
 /* What turns the deltas of a scan into messages. */
@@ -463,11 +464,38 @@ before_named_object_goes(TmChange *change, Oid class, Oid object)
 		default:
 			return;
 	}
-	if (types == NIL || tm_object_scope(class, object) == TM_LOCAL)
+	if (tm_object_scope(class, object) == TM_LOCAL)
+		return;
+
+	/* ALTER TABLE takes these along with a column or a constraint.  The other relations that it drops, no row can name. */
+	if (class == ProcedureRelationId || (class == RelationRelationId && get_rel_relkind(object) != RELKIND_RELATION &&
+										 get_rel_relkind(object) != RELKIND_TOASTVALUE && get_rel_relkind(object) != RELKIND_INDEX &&
+										 get_rel_relkind(object) != RELKIND_PARTITIONED_INDEX))
+		change->drops_named_object = true;
+	if (types == NIL)
 		return;
 	change->naming_types = NIL;
 	foreach(cell, types)
 		empty_showing_names(change, lfirst_oid(cell));
+}
+
+/* At the end of a change: refuses it if a row still names what it dropped.  The tables in "checked" need no look. */
+void
+tm_check_names_of_dropped(TmChange *change, List *checked)
+{
+	ListCell   *cell;
+
+	if (!change->drops_named_object)
+		return;
+	foreach(cell, tm_query_oids("SELECT tidemark.tables_showing_names($1)", REGCLASSOID))
+	{
+		Oid			relid = lfirst_oid(cell);
+
+		if (list_member_oid(checked, relid) || !has_logged_rows(change, relid))
+			continue;
+		LockRelationOid(relid, ShareLock);
+		tm_admit_table(relid, PG_INT64_MAX);
+	}
 }
 
 /* Empties what the parse tree shows that the statement will alter. */

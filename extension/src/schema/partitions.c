@@ -51,19 +51,30 @@ goes_by_oid(Oid type, bool is_hashed)
 	return false;
 }
 
-/* Does an expression compute with a column's OID?  "is_hashed" is set below a call such as hashenum(). */
 static bool
-computes_with_oid(Node *node, void *is_hashed)
+may_hash(Oid function)
 {
-	bool		hashes = *(bool *) is_hashed;
+	if (function < FirstNormalObjectId)
+		return strstr(get_func_name(function), "hash") != NULL;
+	return tm_query("SELECT max(body) FROM tidemark.bodies_reached($1) WHERE body ~* 'hash(enum|_array|_record|_range|_multirange|_partition)'",
+					true, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(function)}) != 0;
+}
+
+/* Does an expression compute with a column's OID, or hash an enum? */
+static bool
+computes_with_oid(Node *node, void *unused)
+{
+	ListCell   *cell;
 
 	if (node == NULL)
 		return false;
 	if (IsA(node, Var))
-		return goes_by_oid(exprType(node), hashes);
-	if (IsA(node, FuncExpr) && ((FuncExpr *) node)->funcid < FirstNormalObjectId)
-		hashes |= strncmp(get_func_name(((FuncExpr *) node)->funcid), "hash", 4) == 0;
-	return expression_tree_walker(node, computes_with_oid, &hashes);
+		return goes_by_oid(exprType(node), false);
+	if (IsA(node, FuncExpr))
+		foreach(cell, ((FuncExpr *) node)->args)
+			if (goes_by_oid(exprType(lfirst(cell)), true) && may_hash(((FuncExpr *) node)->funcid))
+				return true;
+	return expression_tree_walker(node, computes_with_oid, NULL);
 }
 
 /* The relation cache's copy of the key is simplified, which runs the application's functions.  So this reads the catalog. */
@@ -75,8 +86,7 @@ key_goes_by_oids(Oid relid)
 	bool		is_plain;
 	Datum		stored = SysCacheGetAttr(PARTRELID, tuple, Anum_pg_partitioned_table_partexprs, &is_plain);
 	List	   *expressions = is_plain ? NIL : stringToNode(TextDatumGetCString(stored));
-	bool		is_hashed = false;
-	bool		differs = computes_with_oid((Node *) expressions, &is_hashed);
+	bool		differs = computes_with_oid((Node *) expressions, NULL);
 	int			next = 0;
 
 	/* A list asks only which values are equal, and its bounds are replayed by name. */

@@ -303,8 +303,8 @@ record_text(TmStatement *statement)
 }
 
 /* A change travels in UTF-8. */
-static const char *
-as_utf8(const char *json)
+const char *
+tm_require_utf8(const char *json)
 {
 	const char *utf8 = tm_exact_utf8(json);
 
@@ -333,7 +333,7 @@ tm_note_of_role_change(TmStatement *statement)
 	}
 	json = begin_record(sql ? sql : statement->sql, statement->environment);
 	put_member(json, "password_of", role);
-	(void) as_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
+	(void) tm_require_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
 	return psprintf("{%s}", json->data);
 }
 
@@ -781,7 +781,7 @@ log_records(TmChange *change, List *records, List **filled)
 
 	initStringInfo(&message);
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
-	appendStringInfoString(&message, as_utf8(json.data));
+	appendStringInfoString(&message, tm_require_utf8(json.data));
 	tm_log_message(&message);
 }
 
@@ -822,6 +822,7 @@ tm_log_change(TmChange *change)
 		log_records(change, records, &filled);
 	else if (change->retired != NIL)
 		elog(ERROR, "a table lost its identity in a statement that is not replicated");
+	tm_check_names_of_dropped(change, filled);
 	foreach(cell, filled)
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
 		{

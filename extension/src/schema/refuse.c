@@ -58,6 +58,9 @@ tm_check_before(TmStatement *statement)
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
 	tm_check_extension_members(tree);
+	/* pg_dump reads every comment in UTF-8, even a local object's, so no copy could be made. */
+	if (IsA(tree, CommentStmt))
+		(void) tm_require_utf8(statement->sql);
 	if (allowSystemTableMods)
 		foreach(cell, tm_target_relations(tree))
 			tm_check_system_relation(RangeVarGetRelid(lfirst(cell), NoLock, true));

@@ -155,7 +155,7 @@ tm_allow_new_label(AlterEnumStmt *alter)
 
 /* Call this when a composite type, a table or a view gains or loses a column. */
 void
-tm_allow_new_shape(Oid relid, bool loses)
+tm_allow_new_shape(Oid relid)
 {
 	Oid			type = get_rel_type_id(relid);
 	MemoryContext caller;
@@ -163,16 +163,28 @@ tm_allow_new_shape(Oid relid, bool loses)
 	watch_deltas();
 	caller = MemoryContextSwitchTo(TopTransactionContext);
 	reshaped_types = list_append_unique_oid(reshaped_types, type);
-	if (loses)
-		narrowed_types = list_append_unique_oid(narrowed_types, type);
+	MemoryContextSwitchTo(caller);
+}
+
+/* Call this when it loses a column, or a column loses its name. */
+void
+tm_note_lost_field(Oid relid)
+{
+	Oid			type = get_rel_type_id(relid);
+	MemoryContext caller;
+
+	watch_deltas();
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	narrowed_types = list_append_unique_oid(narrowed_types, type);
 	MemoryContextSwitchTo(caller);
 }
 
 /*
  * The text of a composite value gives its fields by position.  Once one has been
  * dropped and another added, a value from history would fit the type again, in
- * the wrong places.  So tidemark.at is told to refuse the time before batch u for
- * each table that stores a type which has just lost a field.
+ * the wrong places.  The same goes for a name that passes to another field.  So
+ * tidemark.at is told to refuse the time before batch u for each table that
+ * stores a type which has just lost a field, or a field's name.
  */
 void
 tm_hide_past_of_narrowed_types(int64 u)

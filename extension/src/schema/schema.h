@@ -94,6 +94,7 @@ typedef struct TmChange
 	List	   *naming_types;	/* whose tables are to be emptied as soon as something is dropped */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
+	bool		drops_named_object; /* one that a regclass or its kin could name */
 	bool		broken;			/* part of it was rolled back */
 	bool		logged;
 } TmChange;
@@ -208,6 +209,7 @@ extern void tm_touch(TmChange *change, Oid relid);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
 extern void tm_images_before_truncate(TmChange *change, Oid relid);
+extern void tm_check_names_of_dropped(TmChange *change, List *checked);
 extern void tm_images_after(TmChange *change, TmStatement *statement);
 extern void tm_log_rows(Oid relid, bool remove);
 extern void tm_log_message(StringInfo content);
@@ -221,6 +223,7 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 /* record.c */
 extern char *tm_describe_environment(TmStatement *statement);
 extern void tm_note_concurrent_build(TmStatement *statement);
+extern const char *tm_require_utf8(const char *json);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
@@ -238,7 +241,8 @@ extern void tm_purge_dead_rows(Node *tree);
 
 /* retyped.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
-extern void tm_allow_new_shape(Oid relid, bool loses);
+extern void tm_allow_new_shape(Oid relid);
+extern void tm_note_lost_field(Oid relid);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 
 /* query.c */

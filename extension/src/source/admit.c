@@ -132,11 +132,19 @@ tm_begin_admission(Relation rel)
 	return admission;
 }
 
-/* Such a value is written as its OID, which on the standby can be that of any other object, now or later. */
+/*
+ * Such a value is written as its OID, which on the standby can be that of any
+ * other object, now or later.  An index counts as gone already: REINDEX
+ * CONCURRENTLY and a change of type give it another OID.
+ */
 static bool
 is_gone(Oid class, Oid object)
 {
-	return object >= FirstNormalObjectId && !SearchSysCacheExists1(get_object_catcache_oid(class), ObjectIdGetDatum(object));
+	if (object < FirstNormalObjectId)
+		return false;
+	if (class == RelationRelationId && (get_rel_relkind(object) == RELKIND_INDEX || get_rel_relkind(object) == RELKIND_PARTITIONED_INDEX))
+		return true;
+	return !SearchSysCacheExists1(get_object_catcache_oid(class), ObjectIdGetDatum(object));
 }
 
 /* Does the value name anything that the standby lacks, or has under another name? */
@@ -215,7 +223,8 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 	const char *failure;
 
 	if (names_local_object(column->type, value))
-		tm_refuse_row(rel, psprintf("Column \"%s\" names an object that the standby does not have.", name),
+		tm_refuse_row(rel, psprintf("Column \"%s\" names an index, or an object that the standby does not have. The table is in schema \"%s\".",
+									name, get_namespace_name(RelationGetNamespace(rel))),
 					  "Temporary objects, TOAST tables and excluded schemas are not replicated, and a row may not outlive the object that it names. "
 					  "Delete or update such rows first, or store the name as text.");
 
@@ -226,7 +235,7 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 	failure = try_round_trip(rel, column, value);
 	if (failure != NULL)
 		tm_refuse_row(rel, psprintf("The standby could not read column \"%s\" back from its text: %s.", name, failure),
-					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator.");
+					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator. Cast a tsquery to text and back.");
 }
 
 /* A row is encoded to learn its size only if the most that its values could grow to is over the limit. */

@@ -18,22 +18,17 @@ const lookupTables = `
 	                    WHERE typtype = 'b' AND typcategory <> 'A')`
 
 // readerTables finds the tables whose rows are stored with the help of a function that may read other tables: one in an index, or in
-// the check of a domain. The catalogs do not say what a body reads or calls, so this goes by its words, and errs towards yes.
+// the check of a domain. The catalogs do not say what a body reads, so this goes by its words, and errs towards yes.
 const readerTables = `
-	WITH RECURSIVE used (class, object, function) AS (
+	WITH used (class, object, function) AS (
 	    SELECT d.classid, d.objid, coalesce(o.oprcode::oid, d.refobjid)
 	    FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (d.refclassid, d.refobjid)
 	    WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND d.refobjid >= 16384
 	      AND (d.classid = 'pg_class'::regclass OR d.classid = 'pg_constraint'::regclass AND d.objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))
-	), body (root, language, text) AS (
-	    SELECT function, prolang, coalesce(pg_get_function_sqlbody(oid), prosrc) FROM used JOIN pg_proc ON oid = function
-	    UNION
-	    SELECT root, prolang, coalesce(pg_get_function_sqlbody(oid), prosrc)
-	    FROM body, regexp_matches(text, '(?:"([^"]+)"|([[:alnum:]_$]+))\s*\(', 'g') call
-	    JOIN pg_proc ON proname = coalesce(call[1], lower(call[2]))::name AND oid >= 16384
 	), reading AS (
-	    SELECT DISTINCT class, object FROM used JOIN body ON root = function JOIN pg_language l ON l.oid = language
-	    WHERE lanname NOT IN ('c', 'internal') AND (lanname NOT IN ('sql', 'plpgsql') OR text ~* '\m(from|table|execute)\M')
+	    SELECT class, object FROM used WHERE function IN (
+	        SELECT function FROM (SELECT DISTINCT function FROM used) each_once, tidemark.bodies_reached(function)
+	        WHERE language NOT IN ('c', 'internal') AND (language NOT IN ('sql', 'plpgsql') OR body ~* '\m(from|table|execute)\M'))
 	)
 	SELECT id FROM tidemark.tables WHERE relid::oid = ANY (
 	    ARRAY(SELECT indrelid FROM reading JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object) ||
