@@ -9,7 +9,7 @@ The member cannot tell: with that disk, it must start without its peers, as it w
 the old disk has the old mark. And the check that refuses a minority of the members was switched off for good in such an etcd.
 
 So the primary's servers remember. Each renewal through an etcd that was founded by force counts its voters. A server notes it once it has seen more
-than one, and takes no lease from one alone after that, until the next rebuild. When the founder hears a peer that has a vote it knows nothing of, it
+than one, and takes no lease from one alone after that, until the next rebuild. When the founder finds that [its history is not the majority's](F15-processes-start-afresh-without-end.md), it
 gives up its disk and joins again. Before, it stayed a second etcd for good.
 
 A server that was down from before the second member joined has not noted it. It has no lease to prolong, though, so it must ask the standby first.

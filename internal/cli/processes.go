@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/witness"
@@ -42,14 +43,27 @@ func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.
 // restartOnRebuild starts the program again, under the same process id, once etcd has been rebuilt. Agents and coordinators
 // compare etcd's revisions in many places, and none that they remember means anything afterwards. Both may be killed at any
 // moment, so nothing need be shut down first.
-func (o *options) restartOnRebuild(ctx context.Context, replaced <-chan struct{}) {
-	select {
-	case <-ctx.Done():
-		return
-	case <-replaced:
-	}
+func (o *options) restartOnRebuild(ctx context.Context, etcd *store.Store) {
+	etcd.Inherit(os.Getenv(bondVariable))
+	replaced := etcd.Replaced()
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-replaced:
+			o.startAfresh(etcd.Bond())
+		}
+	}()
+}
+
+// bondVariable carries store.Bond from one life of a process to the next.
+const bondVariable = "TIDEMARK_ETCD_BOND"
+
+func (o *options) startAfresh(bond string) {
 	o.log.Warn("etcd has been rebuilt, so this process starts afresh")
 	program, err := os.Executable()
+	if err == nil {
+		err = os.Setenv(bondVariable, bond)
+	}
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
@@ -73,7 +87,7 @@ func agentCommand(o *options) *cobra.Command {
 			return err
 		}
 		defer d.close()
-		go o.restartOnRebuild(ctx, d.store.Replaced())
+		o.restartOnRebuild(ctx, d.store)
 		return agent.New(cfg, server, d.store, d.transport, o.log).Run(ctx)
 	})
 }
@@ -94,7 +108,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return err
 		}
 		defer d.close()
-		go o.restartOnRebuild(ctx, d.store.Replaced())
+		o.restartOnRebuild(ctx, d.store)
 		// Its work is many tiny wake-ups. With more threads than this, they mostly spin in search of the next.
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -64,6 +65,32 @@ func (b *binding) hear(cluster uint64, identity fleet.Identity) (replaced bool) 
 		b.replaced = make(chan struct{})
 	}
 	return replaced
+}
+
+// isPast reports whether an identity is known to have been replaced.
+func (b *binding) isPast(identity fleet.Identity) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return identity.Since != 0 && identity.Since < b.since
+}
+
+// Bond describes the etcd that this Store keeps to, for a process that is about to start afresh.
+func (s *Store) Bond() string {
+	s.bound.mu.Lock()
+	defer s.bound.mu.Unlock()
+	return fmt.Sprintf("%x %d", s.bound.cluster, s.bound.since)
+}
+
+// Inherit takes over the Bond of the process that came before, if there was one. It must be called before the Store is used.
+//
+// A member that is cut off, or belongs to an old etcd, shows an earlier identity for as long as it likes. If it is the nearest, a
+// new process would hear that first and the later one next, and so start afresh without end.
+func (s *Store) Inherit(bond string) {
+	var cluster uint64
+	var since fleet.Epoch
+	if _, err := fmt.Sscanf(bond, "%x %d", &cluster, &since); err == nil {
+		s.bound.hear(cluster, fleet.Identity{Since: since})
+	}
 }
 
 // Replaced is closed when etcd has next been rebuilt. Watches go on by themselves with the new contents, but every revision

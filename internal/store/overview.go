@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
@@ -83,6 +85,14 @@ type MemberHealth struct {
 	Err error
 }
 
+// ErrMemberLostDisk is the answer of a member whose disk is old or empty. It waits for a quorum of the others to take it in again.
+var ErrMemberLostDisk = status.Error(codes.Unavailable, "this member of etcd has an old or empty disk, and has not joined the others yet")
+
+// LostDisk reports whether the member has given that answer.
+func (m MemberHealth) LostDisk() bool {
+	return m.Err != nil && status.Convert(m.Err).Message() == status.Convert(ErrMemberLostDisk).Message()
+}
+
 // Members asks every member by itself, and waits for all of them.
 func (s *Store) Members(ctx context.Context) []MemberHealth {
 	all := make([]MemberHealth, len(s.members))
@@ -90,9 +100,9 @@ func (s *Store) Members(ctx context.Context) []MemberHealth {
 	for i, m := range s.members {
 		go func() {
 			// Client.Status would make a new connection each time.
-			status, err := pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(clientv3.WithRequireLeader(ctx), &pb.StatusRequest{})
+			reply, err := pb.NewMaintenanceClient(m.client.ActiveConnection()).Status(clientv3.WithRequireLeader(ctx), &pb.StatusRequest{})
 			if all[i] = (MemberHealth{Name: m.Name, Site: m.Site, Err: err}); err == nil {
-				all[i].Version = status.Version
+				all[i].Version = reply.Version
 			}
 			done <- struct{}{}
 		}()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
 // rewatchAfter paces a watch whose member keeps failing.
@@ -43,7 +45,7 @@ func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {
 	for _, m := range s.members {
 		go func() {
 			for ctx.Err() == nil {
-				watchMember(ctx, m.client, key, offer)
+				s.watchMember(ctx, m.client, key, offer)
 				select {
 				case <-ctx.Done():
 				case <-time.After(rewatchAfter):
@@ -53,19 +55,24 @@ func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {
 	}
 }
 
-func watchMember(ctx context.Context, c *clientv3.Client, key string, offer offerFunc) {
+func (s *Store) watchMember(ctx context.Context, c *clientv3.Client, key string, offer offerFunc) {
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	getCtx, cancelGet := context.WithTimeout(ctx, requestTimeout)
 	defer cancelGet()
-	now, err := c.Get(getCtx, key)
+	now, err := c.Txn(getCtx).Then(clientv3.OpGet(key), clientv3.OpGet(s.identityKey())).Commit()
 	if err != nil {
 		return
 	}
-	if len(now.Kvs) == 0 {
+	// A member whose history has parted from the others' may have higher revisions, which would hide all that they say.
+	var identity fleet.Identity
+	if _, err := decodeReply(now, 1, &identity); err != nil || s.bound.isPast(identity) {
+		return
+	}
+	if kvs := now.Responses[0].GetResponseRange().GetKvs(); len(kvs) == 0 {
 		offer(now.Header.Revision, 0, nil)
 	} else {
-		offer(now.Header.Revision, now.Kvs[0].ModRevision, now.Kvs[0].Value)
+		offer(now.Header.Revision, kvs[0].ModRevision, kvs[0].Value)
 	}
 	for reply := range c.Watch(ctx, key, clientv3.WithRev(now.Header.Revision+1)) {
 		if len(reply.Events) > 0 && reply.Header.ClusterId != now.Header.ClusterId {

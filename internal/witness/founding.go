@@ -48,12 +48,9 @@ func (f founding) after(other founding) bool {
 // errStartAgain ends one life of a member. The next looks at its disk and its peers afresh.
 var errStartAgain = errors.New("the member has to start again")
 
-// errOutgrown is errStartAgain for a founder that runs from a disk of the time when it was alone. It could not tell at its start,
-// since it had to do without its peers.
-var errOutgrown = fmt.Errorf("the etcd that the member founded has gone on without it: %w", errStartAgain)
-
-// outgrownAfter is how long a founder may take to learn that a peer has been given a vote.
-const outgrownAfter = 5 * time.Second
+// errOutdated is errStartAgain for a member that finds out only while it runs that its data is not its etcd's. Its next life gives
+// that data up, once a quorum of the others has taken it in again.
+var errOutdated = fmt.Errorf("etcd has gone on without this member: %w", errStartAgain)
 
 // Found implements wire.WitnessServer. It only records the order, which watchStanding then acts on.
 func (s service) Found(_ context.Context, r *wire.FoundRequest) (*wire.FoundReply, error) {
@@ -69,9 +66,8 @@ func (s service) Found(_ context.Context, r *wire.FoundRequest) (*wire.FoundRepl
 }
 
 // watchStanding ends this life of the member once an operator has had it found a new etcd. While etcd runs, it also ends it
-// if a peer belongs to a later founding, has this member at another address, or has a vote that this member knows nothing of.
+// if a peer belongs to a later founding, or has this member at another address.
 func (m *process) watchStanding(ctx context.Context, began counts) error {
-	agreedAt := time.Now() // the last time at which no peer contradicted that this member is alone
 	return supervise.Every(ctx, pulseEvery/2, func(context.Context) error {
 		now := m.pulses.read()
 		if now.Alone && now.Founding != began.Founding {
@@ -85,11 +81,6 @@ func (m *process) watchStanding(ctx context.Context, began counts) error {
 			return other.ID != etcd.MemberID() && !other.IsLearner
 		}) {
 			return m.pulses.change(func(c *counts) { c.Alone = false })
-		}
-		if in := m.others.countedIn.Load(); !now.Alone || m.serving.Load() == nil || in == nil || *in != now.Founding {
-			agreedAt = time.Now()
-		} else if time.Since(agreedAt) > outgrownAfter {
-			return errOutgrown
 		}
 		return nil
 	})

@@ -44,8 +44,6 @@ type peers struct {
 	// ownURL is where this member takes Raft's messages. moved says that etcd sends them elsewhere.
 	ownURL string
 	moved  atomic.Bool
-	// countedIn is the last founding of which a peer with a vote has said that this member belongs to it.
-	countedIn atomic.Pointer[founding]
 
 	mu     sync.Mutex
 	newest founding // that any of them has told of
@@ -98,9 +96,6 @@ func (p *peers) pulse(ctx context.Context, conn *grpc.ClientConn, count uint64) 
 	theirs := foundingOf(reply.GetFounding())
 	if theirs.after(p.newest) {
 		p.newest = theirs
-	}
-	if reply.GetMemberId() != 0 {
-		p.countedIn.Store(&theirs)
 	}
 	if url := reply.GetPeerUrl(); url != "" && theirs == p.newest {
 		p.moved.Store(url != p.ownURL)

@@ -2,7 +2,11 @@ package witness
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -31,6 +36,14 @@ type service struct {
 
 // errStarting makes a client try another member.
 var errStarting = status.Error(codes.Unavailable, "this member of etcd has not joined the others yet")
+
+// turnAway is the answer of a member that does not serve yet. If it has no data that counts, "tidemark status" is to know.
+func (s service) turnAway() error {
+	if _, err := os.Stat(filepath.Join(s.dir, "member")); errors.Is(err, fs.ErrNotExist) || s.outdated.Load() {
+		return store.ErrMemberLostDisk
+	}
+	return errStarting
+}
 
 // configured reads the file again, because the member may have moved since this one started.
 func (s service) configured(name string) (config.EtcdMember, error) {

@@ -37,17 +37,17 @@ import (
 // etcd is not started before the other members have confirmed that its disk is the latest. If it is not, the member is
 // replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright.
 func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
-	for outgrown := false; ; {
-		err := live(ctx, cfg, member, replace, outgrown, log)
+	for outdated := false; ; {
+		err := live(ctx, cfg, member, replace, outdated, log)
 		if !errors.Is(err, errStartAgain) {
 			return err
 		}
 		replace = false
-		outgrown = errors.Is(err, errOutgrown)
+		outdated = errors.Is(err, errOutdated)
 	}
 }
 
-func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace, outgrown bool, log *slog.Logger) error {
+func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace, outdated bool, log *slog.Logger) error {
 	t, err := transport.New(cfg, member.Name)
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 	if !cfg.TLS.Disabled {
 		options = append(options, guard{cfg, t, serving, &costs{}, log}.options()...)
 	}
-	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace || outgrown}
+	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace || outdated}
 	m.serving = serving
 	group, groupCtx := errgroup.WithContext(ctx)
 	began := disk.read()
@@ -105,7 +105,7 @@ type process struct {
 
 func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	// Members that start together must answer each other before any of them can run etcd.
-	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return errStarting }))...)
+	lobby := grpc.NewServer(append(slices.Clone(m.options), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return m.turnAway() }))...)
 	wire.RegisterWitnessServer(lobby, m.service)
 	defer lobby.Stop()
 	lobbyClosed := make(chan struct{})
@@ -150,6 +150,20 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	}
 
 	m.serving.Store(etcd.Server)
+	// It reads etcd's files, so it must end before they are closed.
+	watching, stopWatching := context.WithCancel(ctx)
+	watched := make(chan struct{})
+	defer func() {
+		stopWatching()
+		<-watched
+	}()
+	group.Go(func() error {
+		defer close(watched)
+		if err := m.watchHistory(watching, etcd.Server); errors.Is(err, errOutdated) {
+			return err
+		}
+		return nil
+	})
 	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
 	wire.RegisterWitnessServer(clients, running)
 	truetime.Register(clients)

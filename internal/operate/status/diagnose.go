@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -201,6 +202,10 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 	case d.EtcdErr != nil && d.isLate():
 		if p := problem.From(d.EtcdErr); p != nil && p.Code != problem.Unreachable {
 			return publish("etcd", string(p.Code), p.Error(), p.Hint)
+		}
+		if lost := d.lostDisks(); 2*len(lost) >= len(d.Etcd) && len(lost) > 0 && d.Role.Epoch != 0 {
+			return publish("etcd", "no_quorum", "etcd has no quorum, and its members "+strings.Join(lost, " and ")+" have old or empty disks",
+				`No quorum is left that could take them in again. Unless you can give them their own disks back, run "tidemark rebuild".`)
 		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
 			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out. If a majority is gone for good, see docs/runbooks/lost-etcd.md.")

@@ -65,6 +65,8 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 			s.Agents["east-n3"].Status.Database.Failure = &wire.Failure{Code: "not_enrolled"}
 		}, "HANDOFF STUCK", "tidemark rejoin"},
 		"a coordinator sees an emptied etcd": {stall, func(s *Survey) { replaceMembers(s, 2) }, "STALE ETCD", "no_quorum"},
+		"two members have lost their disks":  {stall, func(s *Survey) { loseDisks(s, 2) }, `run "tidemark rebuild"`, "STALE ETCD"},
+		"one member can be taken in again":   {stall, func(s *Survey) { loseDisks(s, 1) }, "no_quorum", "tidemark rebuild"},
 		"one foreign member is not that":     {stall, func(s *Survey) { replaceMembers(s, 1) }, "no_quorum", "STALE ETCD"},
 	} {
 		s := dense(c.age)
@@ -74,5 +76,12 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 		if !strings.Contains(screen.String(), c.says) || strings.Contains(screen.String(), c.never) {
 			t.Errorf("%s: want %q and not %q in\n%s", name, c.says, c.never, &screen)
 		}
+	}
+}
+
+func loseDisks(s *Survey, members int) {
+	s.EtcdErr = problem.New(problem.Unreachable, "could not reach a quorum of etcd")
+	for i := range members {
+		s.Etcd[i].Err = store.ErrMemberLostDisk
 	}
 }

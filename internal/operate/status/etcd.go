@@ -55,6 +55,16 @@ func (s *Survey) etcdIsAnother() bool {
 	return foreign > len(s.Etcd)/2
 }
 
+// lostDisks names the members of etcd that say that their disks are old or empty.
+func (s *Survey) lostDisks() (names []string) {
+	for _, member := range s.Etcd {
+		if member.LostDisk() {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // crossCheck sets Contradiction. A server that answered after etcd did is ahead of it as a matter of course, so only a
 // reading of etcd that began after all answers counts.
 func (s *Survey) crossCheck(ctx context.Context, from *store.Store, patience time.Duration) {

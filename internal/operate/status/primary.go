@@ -195,7 +195,8 @@ func (d *diagnosis) regionHoldup() (Holdup, bool) {
 
 // unrenewedFor is the time watched, or longer if the clocks say so.
 func (d *diagnosis) unrenewedFor() time.Duration {
-	if d.Pulse.Last.Ceiling == 0 {
+	// A rebuild stores a ceiling that is no time at all for a node whose last renewal it does not know.
+	if d.Pulse.Last.Ceiling <= 1 {
 		return d.Pulse.Watched
 	}
 	return max(d.Pulse.Watched, d.At.Sub(d.Pulse.Last.Ceiling.Time()))
