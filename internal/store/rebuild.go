@@ -21,6 +21,8 @@ type Contents struct {
 	// Handoffs are put beside the finished ones that etcd still has.
 	Handoffs   []fleet.Handoff
 	Incumbents []NodeIncumbent
+	// Quarantine has the damaged tables of the standby.
+	Quarantine []DamagedTable
 	// At is the present time, if the identity was not drawn just now. The vigil begins with it.
 	At fleet.Timestamp
 }
@@ -78,6 +80,13 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 		if in.Ceiling != 0 {
 			puts = append(puts, put(s.ceilingKey(in.Reign, in.Cluster, in.Node), in.Ceiling))
 		}
+		if in.Leased.Server != "" {
+			puts = append(puts, put(s.leasedKey(in.Reign, in.Cluster, in.Node), in.Leased))
+		}
+	}
+	damaged := map[fleet.NodeName][]DamagedTable{}
+	for _, table := range c.Quarantine {
+		damaged[table.Node] = append(damaged[table.Node], table)
 	}
 	last := []clientv3.Op{put(s.identityKey(), c.Role.Identity), put(s.roleKey(), c.Role), clientv3.OpDelete(s.removalKey())}
 	last = append(last, put(s.vigilKey(OperatorsVigil), max(c.At, c.Role.Identity.At)))
@@ -86,7 +95,11 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 	}
 	// A comparison fails for a second copy of a request too, so only the final reading says how it went.
 	ours := []clientv3.Cmp{unchanged(s.roleKey(), 0), clientv3.Compare(clientv3.Value(mark), "=", string(put(mark, c.Role.Identity).ValueBytes()))}
-	for _, ops := range append(slices.Collect(slices.Chunk(puts, maxOps)), last) {
+	steps := slices.Collect(slices.Chunk(puts, maxOps))
+	for node, tables := range damaged { // one list may be as large as a request can be
+		steps = append(steps, []clientv3.Op{put(s.quarantinePrefix(c.Role.Reign)+string(node), tables)})
+	}
+	for _, ops := range append(steps, last) {
 		if _, err := s.txn(ctx, ours, ops); err != nil {
 			return fleet.Role{}, err
 		}

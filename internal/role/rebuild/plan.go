@@ -337,8 +337,9 @@ func (e evidence) contents(role fleet.Role) store.Contents {
 		c.Markers = append(c.Markers, head)
 	}
 	for _, node := range role.Nodes {
-		c.Incumbents = append(c.Incumbents, e.incumbent(role, role.Primary, node, head), e.incumbent(role, role.Standby, node, head))
+		c.Incumbents = append(c.Incumbents, e.keepKnown(e.incumbent(role, role.Primary, node, head)), e.keepKnown(e.incumbent(role, role.Standby, node, head)))
 	}
+	c.Quarantine = e.quarantine(role)
 	return c
 }
 
@@ -363,7 +364,7 @@ func (e evidence) incumbent(role fleet.Role, cluster fleet.ClusterName, node fle
 	case !found && slices.Contains(role.Added, node) && head.Nodes < len(role.Nodes):
 		in.Ceiling = 1 // the head may not cover it, so its own disk need not have come that far
 	case head.Epoch >= role.Reign:
-		in.Ceiling = head.U
+		in.Ceiling = max(head.U, e.received(role))
 	case !r.enrolled || r.state.Epoch >= role.Reign:
 		in.Ceiling = max(r.state.Vouched, 1) // it may have acknowledged commits, so it must not be refilled at the base
 	}

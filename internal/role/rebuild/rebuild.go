@@ -279,6 +279,9 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	if slices.ContainsFunc(e.servers, func(r record) bool { return r.role.Version().Outdates(role) }) {
 		return e, changed()
 	}
+	if err := b.readRefusals(ctx, &e); err != nil {
+		return e, err
+	}
 	if !slices.ContainsFunc(e.servers, func(r record) bool { return r.Cluster == role.Standby && r.pins.Point > 0 }) {
 		e.readArchive(ctx, b.Config)
 	}

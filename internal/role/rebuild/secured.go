@@ -22,10 +22,16 @@ type securing struct {
 	// through is the most that it has passed on as secured since it started, uptime ago.
 	through fleet.Timestamp
 	uptime  time.Duration
+	// spooled is the newest cut on an agent's disk.
+	spooled fleet.Timestamp
 }
 
 func securingOf(status *wire.ProcessStatus) securing {
-	return securing{fleet.Timestamp(status.GetMostSecured()), time.Duration(status.GetUptimeMs()) * time.Millisecond}
+	return securing{
+		through: fleet.Timestamp(status.GetMostSecured()),
+		uptime:  time.Duration(status.GetUptimeMs()) * time.Millisecond,
+		spooled: fleet.Timestamp(status.GetApplying().GetSpooled()),
+	}
 }
 
 // askAgents gives what the agents remember that answer as soon as a coordinator must.

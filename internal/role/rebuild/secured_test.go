@@ -11,7 +11,7 @@ import (
 func TestARebuildBoundsTheLostWatermark(t *testing.T) {
 	now := time.Unix(10_000, 0)
 	ago := func(d time.Duration) fleet.Timestamp { return fleet.TimestampAt(now.Add(-d)) }
-	old := func(through time.Duration) securing { return securing{ago(through), time.Hour} }
+	old := func(through time.Duration) securing { return securing{through: ago(through), uptime: time.Hour} }
 	restarted, silent := securing{uptime: 5 * time.Second}, securing{}
 	role := fleet.Role{Standby: "west", Nodes: []fleet.NodeName{"a", "b"}}
 	for name, c := range map[string]struct {

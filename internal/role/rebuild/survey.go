@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -47,6 +48,9 @@ type evidence struct {
 	agents map[fleet.ServerName]securing
 	// promote is Rebuilder.Promote.
 	promote fleet.ClusterName
+	// incumbents and damaged are what etcd has against the servers' disks and tables. See readRefusals.
+	incumbents []store.NodeIncumbent
+	damaged    []store.DamagedTable
 }
 
 // recollection is what one coordinator's process remembers. It is empty if that did not answer.
@@ -67,6 +71,7 @@ type record struct {
 	pins    database.Pins
 	role    fleet.Role // the pinned record, or zero
 	markers []fleet.Marker
+	damaged []store.DamagedTable // in quarantine, on a standby
 
 	// These are a leader's.
 	state   lease.Observation
@@ -203,6 +208,12 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 		return err
 	}
 	r.markers = dropStrays(r.markers, r.pins.Point)
+	rows, _ := conn.Query(ctx, `
+		SELECT $1::text, q.shard, q.name, q.found FROM tidemark.quarantine q JOIN tidemark.node n USING (reign)
+		WHERE q.damaged = $2 AND n.side = 'standby'`, r.Node, verify.InStandby)
+	if r.damaged, err = pgx.CollectRows(rows, pgx.RowToStructByPos[store.DamagedTable]); err != nil {
+		return err
+	}
 	if !r.leader {
 		return nil
 	}
