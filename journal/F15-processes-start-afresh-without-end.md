@@ -13,6 +13,10 @@ A process now hands the etcd that it has found to its next life, which takes no 
 peers once a second (`internal/witness/parted.go`). Of two linearizable reads the later never has the lower revision. A member for which that fails
 against a majority, three times in a row, gives up its data and is added again. etcd's own check for corruption was no use: it stops all writes.
 
+That was not enough. Such a member's higher revisions hid the others' news from every watch, so a watch now passes over a member with an earlier identity.
+And Raft sometimes ends one of the three with a panic, which leaves one word against another. So a rebuild compares the members too. It makes a new etcd
+if they have parted, or if etcd has gone back and a member is silent.
+
 `TestAProcessStartsAfreshOnlyOnceForARebuild`, `TestAMemberKnowsItsHistoryFromThatOfTheMajority` and
 `TestAFounderThatReturnsWithADiskFromWhenItWasAloneJoinsTheOthers` show it.
 

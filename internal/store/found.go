@@ -14,14 +14,15 @@ import (
 )
 
 // ChooseFounder names a member that could be made into a new etcd. It prefers those that are at none of the lost sites.
-func (s *Store) ChooseFounder(ctx context.Context, lostSites []string) (string, error) {
+// A member that has a quorum refuses, unless parted says that the members may have different histories.
+func (s *Store) ChooseFounder(ctx context.Context, lostSites []string, parted bool) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	failures := make([]error, len(s.members))
 	var all sync.WaitGroup
 	for i, m := range s.members {
 		all.Go(func() {
-			if _, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{DryRun: true}); err != nil {
+			if _, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{DryRun: true, Parted: parted}); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", m.Name, wire.FromStatus(err))
 			}
 		})
@@ -41,11 +42,11 @@ func (s *Store) ChooseFounder(ctx context.Context, lostSites []string) (string, 
 
 // Found has a member give up its data, and start a new etcd of which it is the only member. It does so by starting
 // again, which can cut off its answer: after an error that is wire.Unanswered, the order may have been taken.
-func (s *Store) Found(ctx context.Context, name string) error {
+func (s *Store) Found(ctx context.Context, name string, parted bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*requestTimeout)
 	defer cancel()
 	m := s.members[slices.IndexFunc(s.members, func(m member) bool { return m.Name == name })]
-	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{})
+	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{Parted: parted})
 	return wire.FromStatus(err)
 }
 
@@ -55,4 +56,26 @@ func (s *Store) IsMinority(ctx context.Context) (bool, error) {
 		list, err := c.MemberList(ctx)
 		return err == nil && 2*len(list.Members) <= len(s.members), err
 	})
+}
+
+// CompareMembers reads through each member in turn, twice. Of two linearizable reads the later never has the lower revision, so the
+// members have parted if one does. whole says that every member answered.
+func (s *Store) CompareMembers(ctx context.Context) (parted, whole bool) {
+	var last int64
+	silent := map[string]bool{}
+	for _, m := range slices.Concat(s.members, s.members) {
+		if silent[m.Name] {
+			continue
+		}
+		call, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), requestTimeout)
+		reply, err := m.client.Txn(call).Then(clientv3.OpGet(s.identityKey())).Commit()
+		cancel()
+		if err != nil {
+			silent[m.Name] = true
+			continue
+		}
+		parted = parted || reply.Header.Revision < last
+		last = reply.Header.Revision
+	}
+	return parted, len(silent) == 0
 }

@@ -21,6 +21,8 @@ type Contents struct {
 	// Handoffs are put beside the finished ones that etcd still has.
 	Handoffs   []fleet.Handoff
 	Incumbents []NodeIncumbent
+	// LastPoints are those of retired nodes, for an etcd that does not have them.
+	LastPoints map[fleet.NodeName]fleet.Marker
 	// Quarantine has the damaged tables of the standby.
 	Quarantine []DamagedTable
 	// At is the present time, if the identity was not drawn just now. The vigil begins with it.
@@ -72,6 +74,9 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 	}
 	for _, h := range c.Handoffs {
 		puts = append(puts, put(s.handoffKey(h.Epoch), h))
+	}
+	for node, m := range c.LastPoints {
+		puts = append(puts, put(s.lastPointKey(node), m))
 	}
 	for _, in := range c.Incumbents {
 		if in.Server != "" {

@@ -212,7 +212,9 @@ func (x *Founding) GetForced() bool {
 type FoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only say whether it would be done.
-	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Do it although the member has a quorum, because the members may not have the same history.
+	Parted        bool `protobuf:"varint,2,opt,name=parted,proto3" json:"parted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (*FoundRequest) Descriptor() ([]byte, []int) {
 func (x *FoundRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
+	}
+	return false
+}
+
+func (x *FoundRequest) GetParted() bool {
+	if x != nil {
+		return x.Parted
 	}
 	return false
 }
@@ -528,9 +537,10 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\bFounding\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06forced\x18\x03 \x01(\bR\x06forced\"'\n" +
+	"\x06forced\x18\x03 \x01(\bR\x06forced\"?\n" +
 	"\fFoundRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\f\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06parted\x18\x02 \x01(\bR\x06parted\"\f\n" +
 	"\n" +
 	"FoundReply\"$\n" +
 	"\n" +

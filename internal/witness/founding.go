@@ -54,7 +54,7 @@ var errOutdated = fmt.Errorf("etcd has gone on without this member: %w", errStar
 
 // Found implements wire.WitnessServer. It only records the order, which watchStanding then acts on.
 func (s service) Found(_ context.Context, r *wire.FoundRequest) (*wire.FoundReply, error) {
-	if s.etcd != nil && s.etcd.Leader() != 0 {
+	if s.etcd != nil && s.etcd.Leader() != 0 && !r.Parted {
 		return nil, wire.ToStatus(problem.New(problem.Refused, "cannot start a new etcd on this member: it has a quorum").
 			WithHint("Run the command from a place that reaches that quorum."))
 	}

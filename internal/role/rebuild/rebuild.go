@@ -6,7 +6,7 @@
 //  2. fences each of them with that record in a new epoch and with a new identity. From then on no other etcd, however old
 //     or new, can give them a lease, promote them or roll them back.
 //  3. waits, if some do not answer, until those cannot resume their leases without the others' consent.
-//  4. makes etcd anew from one member, if it has no quorum.
+//  4. makes etcd anew from one member, if it has no quorum or its members may have different histories.
 //  5. writes the records, with a gap in the numbers of the sync points.
 //
 // It can be interrupted anywhere and run again. model/rebuild.pml checks these steps.
@@ -83,7 +83,7 @@ func (b Rebuilder) Plan(ctx context.Context) (Plan, error) {
 	}
 	plan, err := e.plan(b.Without)
 	if err == nil && plan.NoQuorum {
-		_, err = b.Store.ChooseFounder(ctx, b.Without)
+		_, err = b.Store.ChooseFounder(ctx, b.Without, false)
 	}
 	return plan, err
 }
@@ -137,8 +137,16 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 		return Result{}, err
 	}
 	etcd := b.Store
+	parted := after.quorum && b.mayHaveParted(ctx, before)
+	if parted {
+		if after.handoffs, err = b.Store.Handoffs(ctx, 0); err != nil {
+			return Result{}, err
+		}
+		after.quorum = false
+		after.etcd.Role.Revision = 0
+	}
 	if !after.quorum {
-		if etcd, err = b.found(ctx); err != nil {
+		if etcd, err = b.found(ctx, parted); err != nil {
 			return Result{}, err
 		}
 		defer etcd.Close()
@@ -318,14 +326,29 @@ func commitHeld(ctx context.Context, server config.Server, u fleet.Timestamp) er
 	return err
 }
 
+// mayHaveParted reports whether etcd has to be made anew although it has a quorum. A quorum that has gone back does not take the
+// other members with it. One that knew more keeps its own history, and Raft does not notice. So a member that is silent then may not
+// return as it is. Nothing can be done about an etcd that is not ours.
+func (b Rebuilder) mayHaveParted(ctx context.Context, before evidence) bool {
+	parted, whole := b.Store.CompareMembers(ctx)
+	wentBack := before.etcd.Role.Epoch != 0 && slices.ContainsFunc(before.servers, func(r record) bool {
+		return r.pins.Point > before.etcd.Head.Number && r.pins.Point >= before.etcd.Role.FirstNumber || r.pins.Role.Reign > before.etcd.Role.Reign
+	})
+	if !parted && (whole || !wentBack) {
+		return false
+	}
+	_, err := b.Store.ChooseFounder(ctx, b.Without, true)
+	return err == nil
+}
+
 // found gives a way to the new etcd. b.Store may be bound to the old one.
-func (b Rebuilder) found(ctx context.Context) (*store.Store, error) {
-	founder, err := b.Store.ChooseFounder(ctx, b.Without)
+func (b Rebuilder) found(ctx context.Context, parted bool) (*store.Store, error) {
+	founder, err := b.Store.ChooseFounder(ctx, b.Without, parted)
 	if err != nil {
 		return nil, err
 	}
 	b.Say("making a new etcd on member %s; the others join it when they can", founder)
-	unanswered, ordered := b.Store.Found(ctx, founder), time.Now()
+	unanswered, ordered := b.Store.Found(ctx, founder, parted), time.Now()
 	if unanswered != nil && !wire.Unanswered(unanswered) {
 		return nil, unanswered
 	}
@@ -348,7 +371,7 @@ func (b Rebuilder) found(ctx context.Context) (*store.Store, error) {
 		}
 		etcd.Close()
 		if unanswered != nil && time.Since(ordered) > orderAgainAfter {
-			unanswered, ordered = b.Store.Found(ctx, founder), time.Now() // one that has a quorum by now refuses
+			unanswered, ordered = b.Store.Found(ctx, founder, parted), time.Now() // one that has a quorum by now refuses
 		}
 	}
 	return nil, problem.New(problem.Unreachable, "could not reach the new etcd on member %q", founder).WithHint("Read that member's log, and run this again.")
@@ -366,6 +389,8 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 		}
 	}
 	contents := e.contents(role)
+	contents.LastPoints = e.etcd.LastPoints
+	contents.Handoffs = slices.DeleteFunc(e.handoffs, func(h fleet.Handoff) bool { return !h.Over() })
 	if len(contents.Markers) > 0 {
 		result.Head = contents.Markers[len(contents.Markers)-1]
 	}
@@ -375,7 +400,8 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 			return result, err
 		}
 		if kept.Handoff.Step() != fleet.Done {
-			contents.Handoffs = []fleet.Handoff{beginning(role, b.Transport.Who().Name, e.now)}
+			contents.Handoffs = slices.DeleteFunc(contents.Handoffs, func(h fleet.Handoff) bool { return h.Epoch == role.Reign-1 })
+			contents.Handoffs = append(contents.Handoffs, beginning(role, b.Transport.Who().Name, e.now))
 		}
 	}
 	b.Say("writing the records")

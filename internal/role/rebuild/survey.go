@@ -48,6 +48,8 @@ type evidence struct {
 	agents map[fleet.ServerName]securing
 	// promote is Rebuilder.Promote.
 	promote fleet.ClusterName
+	// handoffs are those of an etcd that is replaced although it has a quorum.
+	handoffs []fleet.Handoff
 	// incumbents and damaged are what etcd has against the servers' disks and tables. See readRefusals.
 	incumbents []store.NodeIncumbent
 	damaged    []store.DamagedTable
