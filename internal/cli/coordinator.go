@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +21,7 @@ import (
 )
 
 // showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs.
-func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock) {
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, log *slog.Logger) {
 	var newest atomic.Pointer[wire.Marker]
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
@@ -28,6 +30,7 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		status.Secured = int64(c.Secured(service.Role().Reign))
 		status.MostSecured = int64(c.MostSecured())
 	})
+	service.StorePoints(filepath.Join(d.config.StateDir, self.Name, "points"), log)
 	service.Register(server)
 	pages := http.NewServeMux()
 	observe := metrics.MountCoordinator(pages, d.sources(), self, service)

@@ -117,12 +117,13 @@ func coordinatorCommand(o *options) *cobra.Command {
 		clock := truetime.New(cfg, d.transport)
 		c.Keys = d.transport.Keyring()
 		c.Config = cfg
+		c.Transport = d.transport
 		c.Now = func() time.Time { now, _ := clock.Now(); return now }
 		server := d.transport.NewServer()
 		truetime.Register(server)
 		c.Register(server)
 		group, ctx := errgroup.WithContext(ctx)
-		d.showCoordinator(ctx, group, server, self, c, clock)
+		d.showCoordinator(ctx, group, server, self, c, clock, o.log)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
 		group.Go(func() error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,4 +83,9 @@ func (s *Store) votersIfUnbroken(ctx context.Context, m member, role fleet.Role,
 		return 0
 	}
 	return voters
+}
+
+// ConnectedSince reports whether this Store has made a connection to some member at or after a time.
+func (s *Store) ConnectedSince(t time.Time) bool {
+	return slices.ContainsFunc(s.members, func(m member) bool { return m.connected.newest.Load() != nil && !m.connected.allBefore(t) })
 }

@@ -105,6 +105,8 @@ type ProcessStatus struct {
 	RecentPoints []*Marker `protobuf:"bytes,60,rep,name=recent_points,json=recentPoints,proto3" json:"recent_points,omitempty"`
 	// The last markers that it has sent to etcd, whatever became of them. They are given with recent_points.
 	ProposedPoints []*Marker `protobuf:"bytes,61,rep,name=proposed_points,json=proposedPoints,proto3" json:"proposed_points,omitempty"`
+	// The newest sync point that etcd has shown it, or an earlier process on its disk.
+	OverheardPoint *Marker `protobuf:"bytes,62,opt,name=overheard_point,json=overheardPoint,proto3" json:"overheard_point,omitempty"`
 	// The secured watermark that it last stored in etcd, in the reign of its role record, or 0. Callers use it while etcd is away.
 	Secured       int64 `protobuf:"varint,30,opt,name=secured,proto3" json:"secured,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,6 +300,13 @@ func (x *ProcessStatus) GetRecentPoints() []*Marker {
 func (x *ProcessStatus) GetProposedPoints() []*Marker {
 	if x != nil {
 		return x.ProposedPoints
+	}
+	return nil
+}
+
+func (x *ProcessStatus) GetOverheardPoint() *Marker {
+	if x != nil {
+		return x.OverheardPoint
 	}
 	return nil
 }
@@ -1300,7 +1309,7 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/status.proto\x12\vtidemark.v1\x1a\x1binternal/wire/barrier.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xfd\b\n" +
+	"\x12with_recent_points\x18\x01 \x01(\bR\x10withRecentPoints\"\xbb\t\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\fR\x04role\x12#\n" +
@@ -1330,7 +1339,8 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"publishing\x18\r \x01(\bR\n" +
 	"publishing\x128\n" +
 	"\rrecent_points\x18< \x03(\v2\x13.tidemark.v1.MarkerR\frecentPoints\x12<\n" +
-	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12\x18\n" +
+	"\x0fproposed_points\x18= \x03(\v2\x13.tidemark.v1.MarkerR\x0eproposedPoints\x12<\n" +
+	"\x0foverheard_point\x18> \x01(\v2\x13.tidemark.v1.MarkerR\x0eoverheardPoint\x12\x18\n" +
 	"\asecured\x18\x1e \x01(\x03R\asecured\x1a@\n" +
 	"\x12WrongClocksMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1481,25 +1491,26 @@ var file_internal_wire_status_proto_depIdxs = []int32{
 	2,  // 9: tidemark.v1.ProcessStatus.lease_failure:type_name -> tidemark.v1.Failure
 	13, // 10: tidemark.v1.ProcessStatus.recent_points:type_name -> tidemark.v1.Marker
 	13, // 11: tidemark.v1.ProcessStatus.proposed_points:type_name -> tidemark.v1.Marker
-	2,  // 12: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
-	2,  // 13: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
-	7,  // 14: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
-	7,  // 15: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
-	7,  // 16: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
-	7,  // 17: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
-	6,  // 18: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
-	2,  // 19: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
-	2,  // 20: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
-	10, // 21: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
-	12, // 22: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
-	2,  // 23: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
-	0,  // 24: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
-	1,  // 25: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	13, // 12: tidemark.v1.ProcessStatus.overheard_point:type_name -> tidemark.v1.Marker
+	2,  // 13: tidemark.v1.Chore.failure:type_name -> tidemark.v1.Failure
+	2,  // 14: tidemark.v1.Database.failure:type_name -> tidemark.v1.Failure
+	7,  // 15: tidemark.v1.Database.prepared:type_name -> tidemark.v1.Hold
+	7,  // 16: tidemark.v1.Database.blocker:type_name -> tidemark.v1.Hold
+	7,  // 17: tidemark.v1.Database.applier:type_name -> tidemark.v1.Hold
+	7,  // 18: tidemark.v1.Database.oldest_writer:type_name -> tidemark.v1.Hold
+	6,  // 19: tidemark.v1.Database.pins:type_name -> tidemark.v1.Pins
+	2,  // 20: tidemark.v1.Shipping.failure:type_name -> tidemark.v1.Failure
+	2,  // 21: tidemark.v1.Applying.failure:type_name -> tidemark.v1.Failure
+	10, // 22: tidemark.v1.Applying.copy:type_name -> tidemark.v1.Copy
+	12, // 23: tidemark.v1.Applying.changes:type_name -> tidemark.v1.Applying.ChangesEntry
+	2,  // 24: tidemark.v1.Copy.last_failure:type_name -> tidemark.v1.Failure
+	0,  // 25: tidemark.v1.Status.Describe:input_type -> tidemark.v1.StatusRequest
+	1,  // 26: tidemark.v1.Status.Describe:output_type -> tidemark.v1.ProcessStatus
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_status_proto_init() }

@@ -1,24 +1,62 @@
 package probe
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// keptPoints is well above the number that can be published and not yet stored by any node.
-const keptPoints = 128
+const (
+	// keptPoints is well above the number that can be published and not yet stored by any node.
+	keptPoints = 128
+	// A file has keptPoints slots, which are used in turn. Each is one sector, so that a torn write spoils no other. It holds the
+	// CRC-32 of the rest of the slot, a serial number of 8 bytes, a length of 2, and a wire.Marker.
+	slotBytes  = 512
+	slotHeader = 4 + 8 + 2
+)
 
-// recentPoints remembers the last markers that etcd has shown to this process, or that this process has sent to it.
+// recentPoints remembers the last markers that etcd has shown to a coordinator, or that the coordinator has sent to it.
 //
 // When etcd dies, its last few may have reached those who follow the ledger, while the coordinator that published them never
-// got its answer, and so told no node. A rebuild takes them from here.
+// got its answer, and so told no node. A rebuild takes them from here. They are kept in a file too, since whatever ends etcd
+// may end the coordinator with it.
 type recentPoints struct {
 	mu     sync.Mutex
 	points []*wire.Marker
+
+	writing sync.Mutex // guards the rest
+	dir     string
+	file    *os.File // nil if there is none
+	serial  uint64   // of the last slot that was written
+	log     *slog.Logger
+}
+
+// StorePoints has the service keep its recent markers in a folder, and takes up those that an earlier process left there. It must be
+// called before the service is used. If the folder cannot be written, sync points go on without it.
+func (s *Service) StorePoints(dir string, log *slog.Logger) {
+	for name, points := range map[string]*recentPoints{"overheard": &s.recent, "proposed": &s.proposed} {
+		points.dir = dir
+		points.log = log
+		if err := points.open(filepath.Join(dir, name)); err != nil {
+			points.giveUpFile(err)
+			return
+		}
+	}
 }
 
 // KeepRecentPoints follows the ledger until ctx ends.
@@ -28,18 +66,31 @@ func (s *Service) KeepRecentPoints(ctx context.Context, from *store.Store) error
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case m := <-markers:
-			s.recent.add(m)
+			if m.Number != 0 {
+				s.recent.add(m, false)
+			}
 		}
 	}
 }
 
 // NoteProposal must be told of a marker before etcd is, so that nobody can learn of a sync point that this process does not know.
-func (s *Service) NoteProposal(m fleet.Marker) { s.proposed.add(m) }
+// It returns once the marker is durable.
+func (s *Service) NoteProposal(m fleet.Marker) { s.proposed.add(m, true) }
 
-func (r *recentPoints) add(m fleet.Marker) {
+func (r *recentPoints) add(m fleet.Marker, durably bool) {
+	message := wire.NewMarker(m)
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], wire.NewMarker(m))
+	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], message)
+	r.mu.Unlock()
+
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if r.file == nil {
+		return
+	}
+	if err := r.write(message, durably); err != nil {
+		r.giveUpFile(err)
+	}
 }
 
 // list may share its array with later calls, since points are only ever appended.
@@ -47,4 +98,83 @@ func (r *recentPoints) list() []*wire.Marker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.points
+}
+
+// newest is nil if there is none. It goes by D, which unlike the numbers never begins again in a new deployment.
+func (r *recentPoints) newest() *wire.Marker {
+	points := r.list()
+	if len(points) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(points, func(a, b *wire.Marker) int { return cmp.Or(cmp.Compare(a.D, b.D), cmp.Compare(a.Number, b.Number)) })
+}
+
+func (r *recentPoints) open(path string) (err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if r.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	text := make([]byte, keptPoints*slotBytes)
+	if _, err := r.file.ReadAt(text, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	r.points, r.serial = parseSlots(text)
+	// With all of its blocks in place, the file needs no more room later.
+	if _, err := r.file.WriteAt(text, 0); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.file.Sync(), dir.Sync(), dir.Close())
+}
+
+// parseSlots gives the markers in the order in which they were written, and the last serial number. It passes over damaged slots.
+func parseSlots(text []byte) (points []*wire.Marker, last uint64) {
+	serials := map[*wire.Marker]uint64{}
+	for slot := range slices.Chunk(text, slotBytes) {
+		if len(slot) < slotBytes || binary.BigEndian.Uint32(slot) != crc32.ChecksumIEEE(slot[4:]) {
+			continue
+		}
+		end, m := slotHeader+int(binary.BigEndian.Uint16(slot[12:])), new(wire.Marker)
+		if end <= slotBytes && proto.Unmarshal(slot[slotHeader:end], m) == nil {
+			serials[m] = binary.BigEndian.Uint64(slot[4:])
+			points = append(points, m)
+			last = max(last, serials[m])
+		}
+	}
+	slices.SortFunc(points, func(a, b *wire.Marker) int { return cmp.Compare(serials[a], serials[b]) })
+	return points, last
+}
+
+func (r *recentPoints) write(m *wire.Marker, durably bool) error {
+	text, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	r.serial++
+	slot := make([]byte, slotBytes)
+	binary.BigEndian.PutUint64(slot[4:], r.serial)
+	binary.BigEndian.PutUint16(slot[12:], uint16(copy(slot[slotHeader:], text)))
+	binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[4:]))
+	if _, err := r.file.WriteAt(slot, int64(r.serial%keptPoints)*slotBytes); err != nil || !durably {
+		return err
+	}
+	return unix.Fdatasync(int(r.file.Fd()))
+}
+
+// giveUpFile removes the folder's files. A rebuild takes a coordinator's proposals for all that it made since the first marker that it
+// overheard, so the next process must not find either list if one has a hole.
+func (r *recentPoints) giveUpFile(cause error) {
+	r.log.Warn("could not store the last sync points, so a rebuild may lack them if this process is lost together with etcd", "error", cause)
+	if r.file != nil {
+		_ = r.file.Close()
+		r.file = nil
+	}
+	for _, name := range []string{"overheard", "proposed"} {
+		_ = os.Remove(filepath.Join(r.dir, name))
+	}
 }

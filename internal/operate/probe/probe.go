@@ -73,6 +73,7 @@ func (s *Service) Describe(ctx context.Context, request *wire.StatusRequest) (*w
 	if expires := s.transport.Expires(); !expires.IsZero() {
 		status.CertificateExpiresUnix = expires.Unix()
 	}
+	status.OverheardPoint = s.recent.newest()
 	if request.GetWithRecentPoints() {
 		status.RecentPoints, status.ProposedPoints = s.recent.list(), s.proposed.list()
 	}

@@ -40,6 +40,11 @@ func (s *Survey) contradiction() string {
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", name)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.Coordinators)) {
+		if seen := s.Coordinators[name].Status.GetOverheardPoint().Value(); s.Role.Epoch != 0 && s.Role.HasForgotten(seen, s.Head) {
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s has seen %d", s.Head.Number, name, seen.Number)
+		}
+	}
 	return ""
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -94,10 +95,17 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 		return plan, last, halfRemoved()
 	}
 	// etcd is read after the servers, so it is behind them only if it has gone back.
+	overheard := make(chan coordinator.Overheard, 1)
+	coordinators := p.Config.Cluster(plan.Role.Standby).Coordinators
+	go func() { overheard <- coordinator.NewestOverheard(ctx, p.Transport, coordinators) }()
 	standby := p.Config.Cluster(plan.Role.Standby).Servers()
 	known := database.PinsOf(ctx, standby)
+	seen := <-overheard
 	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
 	if err != nil {
+		return plan, last, err
+	}
+	if err := seen.Check(previous.Role, previous.Head.Marker); err != nil {
 		return plan, last, err
 	}
 	if plan.dissent, err = judgePins(standby, known, previous); err != nil {

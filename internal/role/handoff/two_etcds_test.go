@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
+	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
 // East is cut off and deposed, and its processes live on with their memory of its last lease. Seconds later it reaches an etcd
@@ -125,4 +127,42 @@ func TestLateNewsOfAFailoverMakesNoSecondPrimary(t *testing.T) {
 		}
 		return strings.Contains(lab.LogTail("agent-"+lab.Leaders("west")[0].Name, 1<<20), "lease_lapsed")
 	})
+}
+
+// The standby's only server has lost its disk, so only the coordinators know of the lost sync points. They restart too.
+func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
+	pgtest.Must(t, lab.SnapshotEtcd(ctx))
+	lost := pointAfter(t, lab, "CREATE TABLE public.after_snapshot (id int PRIMARY KEY)")
+	pointAfter(t, lab, "INSERT INTO public.after_snapshot VALUES (1)")
+	west := lab.Leaders("west")[0].AdminConninfo
+	describe := fmt.Sprintf("SELECT coalesce(max(u || ' ' || d), '') FROM tidemark.sync_points WHERE number = %d", lost)
+	published, err := trial.Ask[string](ctx, west, describe)
+	pgtest.Must(t, err)
+	notRepeated := func() {
+		if now, _ := trial.Ask[string](ctx, west, describe); now != "" && now != published {
+			t.Fatalf("sync point %d was %q, and is now %q", lost, published, now)
+		}
+	}
+
+	pgtest.Must(t, lab.Kill(ctx, "agent:west", "coordinator:all"))
+	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west"))
+	pgtest.Must(t, lab.Mend(ctx))
+	coordinators, err := lab.Select("coordinator:west")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the coordinator refuses to publish, and status advises a rebuild", func() bool {
+		notRepeated()
+		said, _ := lab.Output(ctx, "status")
+		return strings.Contains(string(said), "tidemark rebuild") && slices.ContainsFunc(coordinators, func(p topology.Process) bool {
+			return strings.Contains(lab.LogTail(p.ID(), 1<<20), "has seen sync point")
+		})
+	})
+	pgtest.Eventually(t, "a rebuild succeeds", func() bool {
+		_, err := lab.Output(ctx, "rebuild", "--yes")
+		return err == nil
+	})
+	pointAfter(t, lab, "INSERT INTO public.after_snapshot VALUES (2)")
+	notRepeated()
 }

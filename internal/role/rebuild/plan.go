@@ -135,6 +135,11 @@ func (e evidence) finding() string {
 	if r, found := e.promotedUnseen(e.etcd.Role); found {
 		return fmt.Sprintf("%s is in reign %d, of which etcd knows nothing", r.Name, r.state.Reign)
 	}
+	for _, c := range e.coordinators {
+		if i := slices.IndexFunc(c.overheard, func(m fleet.Marker) bool { return e.etcd.Role.HasForgotten(m, e.etcd.Head) }); i >= 0 {
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, and a coordinator of %s has seen %d", e.etcd.Head.Number, c.cluster, c.overheard[i].Number)
+		}
+	}
 	return ""
 }
 
@@ -260,7 +265,7 @@ func (e evidence) onlyProposalAfter(role fleet.Role, m fleet.Marker) (only fleet
 	return only, found && held && only.Follows(m) && only.Epoch >= role.Reign
 }
 
-// ranBefore reports whether the process was there before m was published. The first marker that it overheard proves nothing: that
+// ranBefore reports whether the process, or an earlier one on its disk, was there before m was published. The first marker that it overheard proves nothing: that
 // was the head when it started, perhaps of an etcd that had gone back.
 func (c recollection) ranBefore(m fleet.Marker) bool {
 	for i := 1; i < len(c.overheard); i++ {

@@ -55,7 +55,7 @@ type evidence struct {
 	damaged    []store.DamagedTable
 }
 
-// recollection is what one coordinator's process remembers. It is empty if that did not answer.
+// recollection is what one coordinator remembers. It is empty if that did not answer.
 type recollection struct {
 	cluster fleet.ClusterName
 	// overheard it saw in etcd, in this order. proposed it sent there, and may or may not have been published.

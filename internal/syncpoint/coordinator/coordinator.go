@@ -27,7 +27,7 @@ type Coordinator struct {
 	wire.UnimplementedBarrierServer
 	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
 	OnPublish func(fleet.Marker)
-	// OnPropose is told of each marker before it is first sent to the ledger, under the same rules.
+	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
 	OnPropose func(fleet.Marker)
 	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
 	Now func() time.Time
@@ -35,12 +35,16 @@ type Coordinator struct {
 	Keys *identity.Keyring
 	// Config, if it is set, leads to the servers in which the agents at the barrier must be at work.
 	Config *config.Config
+	// Transport, if it is set, leads to the other coordinators in Config, which can tell that the ledger has gone back.
+	Transport *transport.Transport
 
 	self  config.Coordinator
 	store *store.Store
 	log   *slog.Logger
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
+
+	ledgerChecked time.Time // when checkedHead last asked the coordinators
 
 	mostSecured    highest       // see MostSecured
 	securedStreams atomic.Uint64 // counts the calls of Secure
@@ -76,7 +80,7 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 	if _, err := c.store.LastPoints(ctx, authority.Role); err != nil {
 		return err
 	}
-	head, err := c.store.HeadUnder(ctx, authority)
+	head, err := c.checkedHead(ctx, authority)
 	if err == nil {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

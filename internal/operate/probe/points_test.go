@@ -1,0 +1,52 @@
+package probe
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestProposalsOutliveTheirProcess(t *testing.T) {
+	dir := t.TempDir()
+	start := func() *Service {
+		s := New(nil, nil)
+		s.StorePoints(dir, slog.New(slog.DiscardHandler))
+		return s
+	}
+	var m fleet.Marker
+	for range 2 {
+		s := start()
+		for range keptPoints - 20 {
+			m = m.Next(1, m.U+1, 1, fleet.Digest{1}, time.Now())
+			s.NoteProposal(m)
+		}
+	}
+	kept := start().proposed.list()
+	if len(kept) != keptPoints || kept[len(kept)-1].Value().Hash() != m.Hash() {
+		t.Fatalf("%d proposals are left", len(kept))
+	}
+	for i := 1; i < len(kept); i++ {
+		if !kept[i].Value().Follows(kept[i-1].Value()) {
+			t.Fatalf("%v comes after %v", kept[i], kept[i-1])
+		}
+	}
+
+	path := filepath.Join(dir, "proposed")
+	text, err := os.ReadFile(path)
+	pgtest.Must(t, err)
+	text[slotHeader]++
+	pgtest.Must(t, os.WriteFile(path, text, 0o600))
+	if kept := start().proposed.list(); len(kept) != keptPoints-1 {
+		t.Errorf("with one slot damaged, %d proposals are left", len(kept))
+	}
+}
+
+func FuzzParseSlots(f *testing.F) {
+	f.Add(make([]byte, slotBytes+1))
+	f.Fuzz(func(_ *testing.T, text []byte) { parseSlots(text) })
+}

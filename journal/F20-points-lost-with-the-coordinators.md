@@ -1,0 +1,14 @@
+# F20: A published sync point was lost when etcd, the coordinators and the standby's servers went together
+
+2027-01-05
+
+A follower of the ledger had seen a sync point. After all those processes were killed and etcd was lost, the rebuild left it in the gap, although every node had its batch.
+
+Servers store markers late and unsynced. The only other copy was in the memory of the coordinators.
+
+A coordinator now writes each marker to a small file in its folder of `state_dir`, and syncs it, before it sends the marker to etcd. It keeps those that it overhears
+in a second file, unsynced. A new process takes both up, so the rebuild's rule for a proposal that has no rival now holds across restarts.
+
+`TestProposalsOutliveTheirProcess` shows it.
+
+It costs one synced write of a sector in the age of every sync point, and 128 KiB of disk for each coordinator. If that cannot be written, the coordinator warns and goes on without it.
