@@ -14,6 +14,11 @@ import (
 // differ in rate by 5%, which is a hundred times what NTP may slew.
 func Outlast(lease time.Duration) time.Duration { return lease + lease/20 }
 
+// A server starts with its clock at its last ceiling, up to a second ahead of the other nodes', and the clock stands there until the
+// time has caught up. A commit meanwhile would be ordered after later ones on other nodes. clockRunsOn is more than a standing clock
+// gains by its readings alone.
+const clockRunsOn = 10 * time.Millisecond
+
 // Withheld is the code for a lease that the rules do not allow just now. It is no fault.
 const Withheld problem.Code = "lease_withheld"
 
@@ -91,6 +96,8 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 		return withhold("it is still the %s of reign %d", o.Side, o.Reign)
 	case o.Ceiling == 0:
 		return withhold("its first write has not reached its replica")
+	case o.BootCeiling != 0 && o.Clock.Sub(o.BootCeiling) < clockRunsOn:
+		return withhold("its clock is still ahead after its start")
 	case r.rival.Revision != 0 && now.Before(r.rivalEnds):
 		return withhold("the lease of %q may not have ended", r.rival.Server)
 	}
