@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -159,10 +160,18 @@ func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 			return strings.Contains(lab.LogTail(p.ID(), 1<<20), "has seen sync point")
 		})
 	})
+	var rebuilt struct {
+		FirstNumber uint64 `json:"first_number"`
+	}
 	pgtest.Eventually(t, "a rebuild succeeds", func() bool {
-		_, err := lab.Output(ctx, "rebuild", "--yes")
-		return err == nil
+		said, err := lab.Output(ctx, "rebuild", "--yes", "--json")
+		return err == nil && json.Unmarshal(said, &rebuilt) == nil
 	})
 	pointAfter(t, lab, "INSERT INTO public.after_snapshot VALUES (2)")
 	notRepeated()
+
+	// The rebuild skips a thousand numbers beyond all that can have been used.
+	if _, err := lab.Output(ctx, "verify", "--point", fmt.Sprint(rebuilt.FirstNumber-1)); err == nil || !strings.Contains(err.Error(), "skipped") {
+		t.Errorf("a number in the gap is verified with: %v", err)
+	}
 }
