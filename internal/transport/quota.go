@@ -25,6 +25,8 @@ const (
 	maxHeaders       = 16 << 10
 	maxStreams       = 1024 // on one connection
 	handshakeTimeout = 10 * time.Second
+	// maxHandshakes is for connections that have not shown a certificate yet. Each takes a file descriptor.
+	maxHandshakes = 1024
 )
 
 // These bound what one viewer or one agent can take of a server, over all of its connections. The other roles are trusted
@@ -39,8 +41,25 @@ const (
 type quotas struct {
 	maxCalls int32
 
-	mu       sync.Mutex
-	accounts map[identity.Identity]*account
+	mu        sync.Mutex
+	accounts  map[identity.Identity]*account
+	strangers []net.Conn // in their handshake, oldest first
+}
+
+// greet counts a connection until done is called. It makes room by closing the oldest, since an honest handshake is soon over.
+func (q *quotas) greet(conn net.Conn) (done func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.strangers) == maxHandshakes {
+		q.strangers[0].Close()
+		q.strangers = slices.Delete(q.strangers, 0, 1)
+	}
+	q.strangers = append(q.strangers, conn)
+	return func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.strangers = slices.DeleteFunc(q.strangers, func(other net.Conn) bool { return other == conn })
+	}
 }
 
 type account struct {
@@ -149,7 +168,9 @@ type meteredCredentials struct {
 // ServerHandshake makes room for a connection by closing the holder's oldest. After a partition the old ones are dead, and
 // refusing the new one would keep an honest caller out until they had timed out.
 func (m meteredCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	done := m.quotas.greet(raw)
 	conn, info, err := m.TransportCredentials.ServerHandshake(raw)
+	done()
 	a := m.quotas.of(info)
 	if err != nil || a == nil {
 		return conn, info, err

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -70,12 +71,9 @@ func (c *costs) pay(ctx context.Context, caller identity.Identity, request any) 
 			WithHint("Use an operator's certificate, with --as.")
 	}
 	a := c.of(caller)
-	if changes := writes(request); len(changes) > 0 {
-		stored := 0
-		for _, c := range changes {
-			stored += len(c.key) + len(c.value)
-		}
-		if err := errors.Join(a.writing.Wait(ctx), a.storing.WaitN(ctx, stored)); err != nil {
+	// Raft's log takes the whole request, with its comparisons and reads.
+	if message, ok := request.(proto.Message); ok && (len(writes(request)) > 0 || nests(request)) {
+		if err := errors.Join(a.writing.Wait(ctx), a.storing.WaitN(ctx, proto.Size(message))); err != nil {
 			return nil, err
 		}
 	}
@@ -88,6 +86,14 @@ func (c *costs) pay(ctx context.Context, caller identity.Identity, request any) 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// nests reports whether a request is a transaction that holds anything but reads, such as another. etcd sends that through Raft even if it writes nothing.
+func nests(request any) bool {
+	txn, _ := request.(*pb.TxnRequest)
+	return slices.ContainsFunc(slices.Concat(txn.GetSuccess(), txn.GetFailure()), func(op *pb.RequestOp) bool {
+		return op.GetRequestRange() == nil
+	})
 }
 
 func weigh(request any) (operations, scans int) {

@@ -7,17 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -127,6 +130,21 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
 	}
 	defer etcd.Close()
+	// Work that reads etcd's files must end before they are closed.
+	reading, stopReading := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stopReading()
+	beside := func(work func(context.Context) error) {
+		readers.Add(1)
+		group.Go(func() error {
+			defer readers.Done()
+			if err := work(reading); reading.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
 	m.started.Store(true)
 	running := m.service
 	running.etcd = etcd.Server
@@ -145,25 +163,17 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 			return err
 		}
 	})
+	// etcd's own server for these pages would take any number of connections, and keep them for good.
+	pages := http.NewServeMux()
+	etcdhttp.HandleMetrics(pages)
+	etcdhttp.HandleHealth(etcd.GetLogger(), pages, etcd.Server)
+	beside(func(ctx context.Context) error { return transport.ServeHTTP(ctx, pages, m.member.HTTP) })
 	if err := m.catchUp(ctx, etcd.Server); err != nil {
 		return err
 	}
 
 	m.serving.Store(etcd.Server)
-	// It reads etcd's files, so it must end before they are closed.
-	watching, stopWatching := context.WithCancel(ctx)
-	watched := make(chan struct{})
-	defer func() {
-		stopWatching()
-		<-watched
-	}()
-	group.Go(func() error {
-		defer close(watched)
-		if err := m.watchHistory(watching, etcd.Server); errors.Is(err, errOutdated) {
-			return err
-		}
-		return nil
-	})
+	beside(func(ctx context.Context) error { return m.watchHistory(ctx, etcd.Server) })
 	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
 	wire.RegisterWitnessServer(clients, running)
 	truetime.Register(clients)
@@ -270,9 +280,6 @@ func configure(cfg *config.Config, member config.EtcdMember) (*embed.Config, err
 	s.Name, s.Dir = member.Name, filepath.Join(cfg.StateDir, member.Name, "etcd")
 	s.ListenClientUrls, s.AdvertiseClientUrls = nil, at(member.Client)
 	s.ListenPeerUrls, s.AdvertisePeerUrls = at(member.ListenPeer), at(member.Peer)
-	if member.HTTP != "" {
-		s.ListenMetricsUrls = []url.URL{{Scheme: "http", Host: member.HTTP}}
-	}
 	s.InitialCluster, s.InitialClusterToken = strings.Join(peers, ","), "tidemark-"+cfg.Deployment
 	// Every sync point is a revision, so old ones must go all the time.
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModePeriodic, "30s"
