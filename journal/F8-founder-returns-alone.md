@@ -10,7 +10,8 @@ the old disk has the old mark. And the check that refuses a minority of the memb
 
 So the primary's servers remember. Each renewal through an etcd that was founded by force counts its voters. A server notes it once it has seen more
 than one, and takes no lease from one alone after that, until the next rebuild. When the founder finds that [its history is not the majority's](F15-processes-start-afresh-without-end.md), it
-gives up its disk and joins again. Before, it stayed a second etcd for good.
+gives up its disk and joins again. Until then it takes no messages of Raft. Its longer log
+would end the others' leader with a panic, as our test showed once it had the founder take some writes.
 
 A server that was down from before the second member joined has not noted it. It has no lease to prolong, though, so it must ask the standby first.
 

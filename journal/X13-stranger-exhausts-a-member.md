@@ -9,6 +9,8 @@ etcd's own server answered there, and it has no bounds. The other `http` address
 A member now serves etcd's pages through the same bounded server as the other processes. The addresses for clients had the like, for the 10 s of
 a handshake, and now keep at most 1,024 connections that have shown no certificate.
 
-Raft's own address is still etcd's, which takes no listener of ours. It drops an idle connection after 5 s, but does not bound their number.
+etcd takes no listener of ours for Raft, and bounds nothing there either. It now listens on the loopback interface, behind a door that passes on at most 128 connections of one host.
 
-`TestAStrangerCannotKeepAConnectionToAMembersPages` and `TestStrangersCannotHoldEveryDescriptor` show it. It costs nothing.
+`TestAStrangerCannotKeepAConnectionToAMembersPages`, `TestStrangersCannotHoldEveryDescriptor` and `TestOneHostGetsOnlySoManyConnectionsToRaft` show it.
+
+It costs one more copy of each message of Raft within the member's machine.

@@ -199,7 +199,9 @@ func TestAFounderThatReturnsWithADiskFromWhenItWasAloneJoinsTheOthers(t *testing
 	pgtest.Must(t, os.RemoveAll(r.dir(founder)))
 	pgtest.Must(t, os.Rename(old, r.dir(founder)))
 	r.start(founder)
-	r.expect(founder, "alone")
+	for range 50 { // as the renewals of leases would
+		r.put(founder, "alone again")
+	}
 	for _, i := range others {
 		r.start(i)
 	}

@@ -46,6 +46,20 @@ func TestAStrangerCannotKeepAConnectionToAMembersPages(t *testing.T) {
 	}
 }
 
+func TestOneHostGetsOnlySoManyConnectionsToRaft(t *testing.T) {
+	var d door
+	for range maxPeerConnectionsPerHost {
+		d.enter("stranger")
+	}
+	if d.enter("stranger") || !d.enter("member") {
+		t.Errorf("the hosts have %v", d.byHost)
+	}
+	d.leave("stranger")
+	if !d.enter("stranger") {
+		t.Error("a connection that has ended still counts")
+	}
+}
+
 // Each request is most of a caller's allowance, so the second would have to wait for longer than its deadline.
 func TestAllThatGoesThroughRaftIsCharged(t *testing.T) {
 	large := []*pb.Compare{{Key: []byte(strings.Repeat("k", storedBurst-100))}}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -124,11 +125,25 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
-	etcd, err := embed.StartEtcd(m.settings)
-	if err != nil {
+	cannotStart := func(err error) error {
 		return problem.New(problem.BadConfig, "cannot start etcd member %q: %w", m.member.Name, err).
 			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
 	}
+	peerListener, err := net.Listen("tcp", m.member.ListenPeer)
+	if err != nil {
+		return cannotStart(err)
+	}
+	defer peerListener.Close()
+	etcd, err := embed.StartEtcd(m.settings)
+	if err != nil {
+		return cannotStart(err)
+	}
+	// The door outlasts etcd, which hands its leadership over as it closes.
+	raft := &door{inner: etcd.Peers[0].Addr().String(), isOpen: func() bool {
+		return !m.pulses.read().Alone || len(etcd.Server.Cluster().Members()) > 1
+	}}
+	doorOpen, shutDoor := context.WithCancel(context.WithoutCancel(ctx))
+	defer shutDoor()
 	defer etcd.Close()
 	// Work that reads etcd's files must end before they are closed.
 	reading, stopReading := context.WithCancel(ctx)
@@ -150,6 +165,10 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	running.etcd = etcd.Server
 	// First of all, since an election takes only two round trips and a synced write.
 	cut := m.shun(running, lag)
+	group.Go(func() error {
+		raft.serve(doorOpen, peerListener)
+		return nil
+	})
 	group.Go(func() error { return m.overcome(ctx, running, lag, cut) })
 	group.Go(func() error { return m.others.keepBeating(ctx, m.pulses) })
 	group.Go(func() error {
@@ -279,7 +298,7 @@ func configure(cfg *config.Config, member config.EtcdMember) (*embed.Config, err
 	}
 	s.Name, s.Dir = member.Name, filepath.Join(cfg.StateDir, member.Name, "etcd")
 	s.ListenClientUrls, s.AdvertiseClientUrls = nil, at(member.Client)
-	s.ListenPeerUrls, s.AdvertisePeerUrls = at(member.ListenPeer), at(member.Peer)
+	s.ListenPeerUrls, s.AdvertisePeerUrls = at("127.0.0.1:0"), at(member.Peer) // see door
 	s.InitialCluster, s.InitialClusterToken = strings.Join(peers, ","), "tidemark-"+cfg.Deployment
 	// Every sync point is a revision, so old ones must go all the time.
 	s.AutoCompactionMode, s.AutoCompactionRetention = embed.CompactorModePeriodic, "30s"

@@ -1,0 +1,110 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// etcd takes no listener of ours for Raft. So it listens on the loopback interface, and a door at the member's own address passes
+// connections on. TLS goes through untouched. The door does two things that etcd does not:
+//
+//   - It bounds the connections, so that a stranger cannot take the member's file descriptors.
+//   - It stays shut while the member is alone in its etcd. A founder with a disk from that time would otherwise answer the leader
+//     of the members that have joined since, and name entries that the leader lacks. That ends the leader with a panic.
+
+const (
+	// An honest member needs about ten connections.
+	maxPeerConnections        = 512
+	maxPeerConnectionsPerHost = 128
+	// acceptAgainAfter paces a listener that fails, as it does while the process has no descriptor left.
+	acceptAgainAfter = 100 * time.Millisecond
+)
+
+type door struct {
+	inner  string // etcd's own address
+	isOpen func() bool
+
+	mu     sync.Mutex
+	all    int
+	byHost map[string]int
+}
+
+// serve returns when ctx has ended, and the listener and every connection are closed.
+func (d *door) serve(ctx context.Context, listener net.Listener) {
+	var passing sync.WaitGroup
+	defer passing.Wait()
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			_ = supervise.Pause(ctx, acceptAgainAfter)
+			continue
+		}
+		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		if !d.isOpen() || !d.enter(host) {
+			conn.Close()
+			continue
+		}
+		passing.Go(func() {
+			defer d.leave(host)
+			d.pass(ctx, conn)
+		})
+	}
+}
+
+func (d *door) enter(host string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.all >= maxPeerConnections || d.byHost[host] >= maxPeerConnectionsPerHost {
+		return false
+	}
+	if d.byHost == nil {
+		d.byHost = map[string]int{}
+	}
+	d.all++
+	d.byHost[host]++
+	return true
+}
+
+func (d *door) leave(host string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.all--
+	d.byHost[host]--
+	if d.byHost[host] == 0 {
+		delete(d.byHost, host)
+	}
+}
+
+// pass copies both ways until either end closes. etcd closes a connection that is idle.
+func (d *door) pass(ctx context.Context, outer net.Conn) {
+	defer outer.Close()
+	inner, err := new(net.Dialer).DialContext(ctx, "tcp", d.inner)
+	if err != nil {
+		return
+	}
+	end := func() {
+		outer.Close()
+		inner.Close()
+	}
+	defer context.AfterFunc(ctx, end)()
+	var copying sync.WaitGroup
+	for _, way := range [][2]net.Conn{{outer, inner}, {inner, outer}} {
+		copying.Go(func() {
+			defer end()
+			// With the bare connections, each way would take two more descriptors for a pipe.
+			_, _ = io.Copy(struct{ io.Writer }{way[0]}, struct{ io.Reader }{way[1]})
+		})
+	}
+	copying.Wait()
+}
