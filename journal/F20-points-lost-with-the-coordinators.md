@@ -9,6 +9,6 @@ Servers store markers late and unsynced. The only other copy was in the memory o
 A coordinator now writes each marker to a small file in its folder of `state_dir`, and syncs it, before it sends the marker to etcd. It keeps those that it overhears
 in a second file, unsynced. A new process takes both up, so the rebuild's rule for a proposal that has no rival now holds across restarts.
 
-`TestProposalsOutliveTheirProcess` shows it.
+`TestProposalsOutliveTheirProcess` shows it. The scenarios `old-etcd` and `etcd-majority` restarted the coordinators to make them forget, and now empty their disks.
 
 It costs one synced write of a sector in the age of every sync point, and 128 KiB of disk for each coordinator. If that cannot be written, the coordinator warns and goes on without it.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +17,7 @@ import (
 
 const shortLease, defaultLease = 3 * time.Second, 6 * time.Second
 
-// reconnectWithin is how long the primary's processes may take to find a member of etcd that has begun to listen again.
+// reconnectWithin is how long the primary's processes may take to find a member of etcd that has begun to serve again.
 const reconnectWithin = 2 * time.Second
 
 func rebuildScenarios() []Scenario {
@@ -206,8 +204,8 @@ func etcdSomePointsOld(ctx context.Context, r *Run) error {
 	if err := r.Lab.RollBackEtcd(ctx); err != nil {
 		return err
 	}
-	// Processes that start afresh remember nothing that could warn them.
-	if err := r.Lab.Restart(ctx, "coordinator:all", "agent:"+r.Standby()); err != nil {
+	// Processes that start afresh, and coordinators with empty disks, remember nothing that could warn them.
+	if err := errors.Join(r.Lab.EmptyDisk(ctx, "coordinator:all"), r.Lab.Restart(ctx, "agent:"+r.Standby())); err != nil {
 		return err
 	}
 	return r.noticeAndRebuild(ctx)
@@ -332,16 +330,16 @@ func interruptedForce(ctx context.Context, r *Run) error {
 }
 
 // standbyAndWitnessLost leaves only the primary's own records, which have none of the ledger. Its coordinators remember the last
-// sync points, unless they are restarted.
-func standbyAndWitnessLost(restartCoordinators bool) func(context.Context, *Run) error {
+// sync points, unless they lose their disks.
+func standbyAndWitnessLost(coordinatorsForget bool) func(context.Context, *Run) error {
 	return func(ctx context.Context, r *Run) error {
 		primary, standby := r.Primary(), r.Standby()
 		r.Fault("etcd-majority", "of "+standby+" and the witness")
 		if err := errors.Join(r.Lab.Kill(ctx, standby), r.Lab.EmptyDisk(ctx, "etcd:"+topology.Witness)); err != nil {
 			return err
 		}
-		if restartCoordinators {
-			if err := r.Lab.Restart(ctx, "coordinator:"+primary); err != nil {
+		if coordinatorsForget {
+			if err := r.Lab.EmptyDisk(ctx, "coordinator:"+primary); err != nil {
 				return err
 			}
 		}
@@ -352,7 +350,7 @@ func standbyAndWitnessLost(restartCoordinators bool) func(context.Context, *Run)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.rebuildIfGapHoldsPoints(ctx, gap, restartCoordinators)); err != nil {
+		if err := errors.Join(r.expectCommits(ctx), r.Mend(ctx), r.rebuildIfGapHoldsPoints(ctx, gap, coordinatorsForget)); err != nil {
 			return err
 		}
 		return r.awaitWholeEtcd(ctx)
@@ -419,21 +417,27 @@ func lapsedLeases(ctx context.Context, r *Run) error {
 }
 
 // restartEtcdWithoutStandby restarts a member that the quorum depends on, and waits for the primary's next leases. If the member
-// is back only after the last ones have ended, it might have been restored, so the operator may be asked. It must be for this reason.
+// is back only after the last ones have ended, it might have been restored, so the operator may be asked.
 // If it is back in time, nobody may be asked.
 func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, lease time.Duration) error {
-	primary := r.Primary()
+	primary, served := r.Primary(), r.timesServed(member)
 	asked := time.Now()
 	left, err := trial.Ask[int64](ctx, r.pickLeader(primary).AdminConninfo, `SELECT lease_ms::bigint FROM tidemark.state()`)
 	if err = errors.Join(err, r.Lab.Restart(ctx, member)); err != nil {
 		return err
 	}
 	restarted := time.Now()
-	if err := r.awaitListening(ctx, member); err != nil {
+	// It listens sooner, but only to its peers.
+	if err := trial.Until(ctx, trial.Patience, func(context.Context) error {
+		if r.timesServed(member) == served {
+			return fmt.Errorf("%s does not serve clients", member)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
 	spare := time.Until(asked.Add(time.Duration(left) * time.Millisecond))
-	r.Logf("%s listens again, with %v of a lease left", member, spare.Round(time.Millisecond))
+	r.Logf("%s serves again, with %v of a lease left", member, spare.Round(time.Millisecond))
 	return trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		renewed := fmt.Sprintf(`SELECT writable AND lease_ms > %d FROM tidemark.state()`, (lease - time.Since(restarted)).Milliseconds())
 		if !slices.ContainsFunc(r.Lab.Leaders(primary), func(s rig.Server) bool {
@@ -443,10 +447,10 @@ func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, leas
 			return nil
 		}
 		var seen struct {
-			HoldingBack []struct{ Cause string } `json:"holding_back"`
+			HoldingBack []struct{ Code string } `json:"holding_back"`
 		}
 		_ = r.Tidemark(ctx, primary, &seen, "status") // it exits with a failure, since the standby is away
-		if strings.Contains(fmt.Sprint(seen), "etcd may have been restarted") {
+		if strings.Contains(fmt.Sprint(seen), "lease_lapsed") {
 			if spare > reconnectWithin {
 				return fmt.Errorf("%s asks for an operator, although %s was back with %v of a lease left", primary, member, spare)
 			}
@@ -459,22 +463,15 @@ func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, leas
 	})
 }
 
-// awaitListening waits until the members of etcd that a target names take connections.
-func (r *Run) awaitListening(ctx context.Context, target string) error {
-	processes, err := r.Lab.Select(target)
+// timesServed counts how often the members of etcd that a target names have begun to serve clients.
+func (r *Run) timesServed(target string) (times int) {
+	processes, _ := r.Lab.Select(target)
 	for _, p := range processes {
-		if p.Kind != topology.Etcd {
-			continue
+		if p.Kind == topology.Etcd {
+			times += strings.Count(r.Lab.LogTail(p.ID(), 1<<24), "serving clients")
 		}
-		err = errors.Join(err, trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(p.Host, strconv.Itoa(p.Port)))
-			if err != nil {
-				return err
-			}
-			return conn.Close()
-		}))
 	}
-	return err
+	return times
 }
 
 func (r *Run) awaitWritable(ctx context.Context, cluster string) error {
