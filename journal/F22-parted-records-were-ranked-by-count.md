@@ -16,4 +16,6 @@ Role records were ranked by their epochs, which the two sides had counted apart.
 `TestOnlyAFollowerOfTheSameEtcdConsentsToALease`, `TestAServerThatHasTakenWritesAcceptsNoEarlierReign`, `TestAnOperatorDecidesBetweenRecordsThatHaveParted` and
 `TestAForcedFailoverOutranksAPrimaryThatWasRebuiltByItself` show one point each. `model/rebuild.pml` shows it with `WITHOUT_LINEAGE`.
 
+A rejoin looked at each earlier epoch in turn, which then took two minutes. It now reads them in one request.
+
 It costs a column in `tidemark.pins`, two fields of an agent's status, and epochs above 500 after a forced failover.
