@@ -17,3 +17,6 @@ was done for a handoff that is under way. Any restart of the standby's processes
 
 It costs about one small write a second in etcd, and a read a second from each of those processes. If the primary is lost and etcd is without a quorum for
 over 20 s, as when the witness is brought back late, the failover needs `--force`. It then keeps the old etcd, and takes no longer than any other.
+
+An attack on this fix found no way round it while the operator's word is true. If the two sites return during the rebuild's wait, behind a cut link, a failover there is
+not refused. The command and the runbook say that they must stay down until it has finished.

@@ -14,3 +14,5 @@ a record now fails too if a rebuild came first, where it used to go on as if it 
 `TestFencingWipesOutNothingThatTheSurveyMissed` shows it on one server, and `model/rebuild.pml` with `WITHOUT_FENCE_COMPARE`.
 
 It costs a few round trips in a rebuild.
+
+A review of this fix, by reading, found nothing.

@@ -19,3 +19,5 @@ Role records were ranked by their epochs, which the two sides had counted apart.
 A rejoin looked at each earlier epoch in turn, which then took two minutes. It now reads them in one request.
 
 It costs a column in `tidemark.pins`, two fields of an agent's status, and epochs above 500 after a forced failover.
+
+A review of this fix, by reading, found nothing.

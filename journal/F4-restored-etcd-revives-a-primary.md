@@ -20,3 +20,7 @@ both pass while the request waits. The leases of servers that have drained for a
 It costs availability after two faults. While a node of the standby is down, a restart of etcd's quorum that outlasts the leases, about 5 s, now
 needs `tidemark unfence`. So does a restart of the primary's whole region, for which one answering node used to be enough. The scenarios
 `lapsed-leases` and `forced-failover` had promised that a restart of the witness never needs that. They now allow it only if the member was late.
+
+An attack on this fix found that a standby's leader which had been replaced could consent for its node. A leader now speaks for silent servers only while
+it has its synchronous replica (`TestALeaderThatMayHaveBeenReplacedDoesNotConsentForItsNode`). It also found that a new node, which takes writes before its
+first lease, counted as proof that the primary held one. It no longer does.

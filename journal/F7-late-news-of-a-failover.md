@@ -13,3 +13,5 @@ judges the last note by the time after etcd has answered. So a freeze at any poi
 `TestLateNewsOfAFailoverMakesNoSecondPrimary` shows it on a lab, and `model/rebuild.pml` with `WITHOUT_DATING`.
 
 It costs nothing beyond the vigil. A failover now also survives a quick restart of all of the standby's processes, which used to end in `unfence`.
+
+A review found that a suspended machine would have kept its vigil, since Go's monotonic clock stops meanwhile. Notes now age by `CLOCK_BOOTTIME`. That has no test.

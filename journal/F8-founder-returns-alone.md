@@ -19,3 +19,5 @@ A server that was down from before the second member joined has not noted it. It
 shows the first with `WITHOUT_JOINING`.
 
 It costs a column in `tidemark.pins`, and after a forced rebuild one more request to the nearest member in each renewal.
+
+A review of this fix, by reading, found nothing.

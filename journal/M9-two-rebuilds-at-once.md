@@ -10,3 +10,5 @@ Storing a record on a server did nothing, in silence, if the server had one that
 if the primary gets no lease, and then exits with 4. If each has fenced some servers, both fail, and a third run mends it.
 
 `TestFencingWipesOutNothingThatTheSurveyMissed` shows it, with "another rebuild of the same epoch". It costs nothing.
+
+A review of this fix, by reading, found nothing.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -25,20 +26,30 @@ type testimony struct {
 	denied    fleet.ServerName        // by this server, which does, or takes writes
 }
 
-// hear adds what the agent of one server of the standby says of that server.
-func (t *testimony) hear(role fleet.Role, node fleet.NodeName, server fleet.ServerName, db *wire.Database) {
-	switch known := db.GetPins().Version(); {
-	case known.Epoch == 0: // a server with a new disk knows nothing
-	case db.GetPins().Outdates(role), db.GetWritable() && db.GetLeaseMs() > 0 && slices.Contains(role.Nodes, node):
-		t.denied = server
-	case known.Identity != role.Identity.ID: // it may still get leases from another etcd
-	case !db.GetReplica():
-		if t.confirmed == nil {
-			t.confirmed = map[fleet.NodeName]bool{}
+// hear adds what the agents of one node of the standby say of their servers. A server that is silent has no entry.
+//
+// A leader that was replaced is out of recovery too, and knows nothing of what its successor has done. A restored etcd may still name
+// it. So a leader speaks for servers that are silent only while it has its synchronous replica, which no successor can then have had.
+func (t *testimony) hear(role fleet.Role, node config.Node, answers map[fleet.ServerName]*wire.Database) {
+	allAnswer := !slices.ContainsFunc(node.Servers, func(s config.Server) bool { return answers[s.Name] == nil || answers[s.Name].Failure != nil })
+	for _, server := range node.Servers {
+		db := answers[server.Name]
+		switch known := db.GetPins().Version(); {
+		case known.Epoch == 0: // it is silent, or has a new disk and knows nothing
+		case db.Pins.Outdates(role), holdsLease(db) && slices.Contains(role.Nodes, node.Name):
+			t.denied = server.Name
+		case known.Identity != role.Identity.ID: // it may still get leases from another etcd
+		case !db.Replica && (allAnswer || !db.LacksReplica):
+			if t.confirmed == nil {
+				t.confirmed = map[fleet.NodeName]bool{}
+			}
+			t.confirmed[node.Name] = true
 		}
-		t.confirmed[node] = true
 	}
 }
+
+// holdsLease is false for a server that takes writes only because it has never had a lease, and so is not fenced yet.
+func holdsLease(db *wire.Database) bool { return db.GetWritable() && db.GetLeaseMs() > 0 }
 
 // askStandby waits for all of the standby's agents, and not only for a majority: the one that answers last may be the only
 // one that has opened a new epoch.
@@ -47,7 +58,9 @@ func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) 
 	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for _, server := range env.Config.Cluster(role.Standby).Servers() {
+	standby := env.Config.Cluster(role.Standby)
+	answers := map[fleet.ServerName]*wire.Database{}
+	for _, server := range standby.Servers() {
 		all.Go(func() {
 			conn, err := env.Transport.Shared(server.Address)
 			if err != nil {
@@ -59,10 +72,13 @@ func askStandby(ctx context.Context, env Env, role fleet.Role) (said testimony) 
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			said.hear(role, server.Node, server.Name, status.GetDatabase())
+			answers[server.Name] = status.GetDatabase()
 		})
 	}
 	all.Wait()
+	for _, node := range standby.Nodes {
+		said.hear(role, node, answers)
+	}
 	return said
 }
 
@@ -99,7 +115,7 @@ func writesNow(ctx context.Context, agent wire.StatusClient, role fleet.Role) bo
 	for first := int64(0); ; {
 		status, err := agent.Describe(ctx, &wire.StatusRequest{})
 		db := status.GetDatabase()
-		if err != nil || !db.GetWritable() || db.GetPins().Version() != role.Version() {
+		if err != nil || !holdsLease(db) || db.GetPins().Version() != role.Version() {
 			return false
 		}
 		first = cmp.Or(first, db.Clock)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -27,7 +28,7 @@ func (l *looks) Describe(context.Context, *wire.StatusRequest, ...grpc.CallOptio
 
 func TestALookFromBeforeTheQuestionDoesNotShowThatANodeWrites(t *testing.T) {
 	look := func(clock int64, writable bool) *wire.Database {
-		return &wire.Database{Clock: clock, Writable: writable}
+		return &wire.Database{Clock: clock, Writable: writable, LeaseMs: 1}
 	}
 	for name, c := range map[string]struct {
 		answers []*wire.Database
@@ -35,6 +36,7 @@ func TestALookFromBeforeTheQuestionDoesNotShowThatANodeWrites(t *testing.T) {
 	}{
 		"it still writes":           {[]*wire.Database{look(1, true), look(1, true), look(2, true)}, true},
 		"its lease has ended since": {[]*wire.Database{look(1, true), look(2, false)}, false},
+		"it has never had a lease":  {[]*wire.Database{{Clock: 1, Writable: true}, {Clock: 2, Writable: true}}, false},
 		"it takes no other look":    {[]*wire.Database{look(1, true), look(1, true)}, false},
 	} {
 		if got := writesNow(t.Context(), &looks{left: c.answers}, fleet.Role{}); got != c.want {
@@ -60,8 +62,30 @@ func TestOnlyAFollowerOfTheSameEtcdConsentsToALease(t *testing.T) {
 		"the fenced primary of a later reign": {&wire.Database{Pins: promoted}, false, true},
 	} {
 		var said testimony
-		said.hear(role, "n0", "west-n0", c.db)
+		said.hear(role, config.Node{Name: "n0", Servers: []config.Server{{Name: "a"}}}, map[fleet.ServerName]*wire.Database{"a": c.db})
 		if said.confirmed["n0"] != c.confirms || (said.denied != "") != c.denies {
+			t.Errorf("%s: heard %+v", name, said)
+		}
+	}
+}
+
+func TestALeaderThatMayHaveBeenReplacedDoesNotConsentForItsNode(t *testing.T) {
+	role := fleet.Role{Epoch: 1, Reign: 1, Identity: fleet.Identity{ID: "etcd", Since: 1}}
+	node := config.Node{Name: "n0", Servers: []config.Server{{Name: "a"}, {Name: "b"}}}
+	pins := &wire.Pins{Identity: "etcd", IdentitySince: 1, HighestEpoch: 1, Reign: 1}
+	followed, alone := &wire.Database{Pins: pins}, &wire.Database{Pins: pins, LacksReplica: true}
+	for name, c := range map[string]struct {
+		a, b *wire.Database
+		want bool
+	}{
+		"it has its replica, whose agent is silent": {followed, nil, true},
+		"it has none, and the other is silent":      {alone, nil, false},
+		"the other's agent cannot ask its server":   {alone, &wire.Database{Failure: &wire.Failure{}}, false},
+		"the other knows no more":                   {alone, &wire.Database{Pins: pins, Replica: true}, true},
+	} {
+		var said testimony
+		said.hear(role, node, map[fleet.ServerName]*wire.Database{"a": c.a, "b": c.b})
+		if said.confirmed["n0"] != c.want {
 			t.Errorf("%s: heard %+v", name, said)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -44,7 +46,7 @@ func Watched(role fleet.Role, notes []fleet.Timestamp, now time.Time) bool {
 // mayBegin reports whether a server may get its first lease of a reign without a word from the standby.
 func (m *Memory) mayBegin(ctx context.Context, env Env, role fleet.Role) (bool, error) {
 	m.mu.Lock()
-	watched := time.Now().Before(m.watchedUntil)
+	watched := sinceBoot() < m.watchedUntil
 	m.mu.Unlock()
 	if byInit := role.Reign == 1 || role.Reign == role.Identity.Since && !role.Diverged; byInit || watched {
 		return true, nil
@@ -60,21 +62,30 @@ func (m *Memory) readVigil(ctx context.Context, env Env, role fleet.Role) (lasts
 	if err != nil {
 		return false, 0, err
 	}
-	answered := time.Now()
+	answered := sinceBoot()
 	left = vigilLeft(role, notes, timeOfDay(env))
 	return m.hearVigil(slices.Max(append(notes, 0)), left, answered), left, nil
 }
 
-// hearVigil lets a note age on the monotonic clock once it has been read, so that a step of the wall clocks does not end the vigil.
+// hearVigil lets a note age by sinceBoot once it has been read, so that a step of the wall clocks does not end the vigil.
 // That is no proof if etcd has gone back to earlier notes.
-func (m *Memory) hearVigil(newest fleet.Timestamp, left time.Duration, now time.Time) (lasts bool) {
+func (m *Memory) hearVigil(newest fleet.Timestamp, left, now time.Duration) (lasts bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if until := now.Add(left); until.After(m.watchedUntil) || newest < m.newestNote {
+	if until := now + left; until > m.watchedUntil || newest < m.newestNote {
 		m.watchedUntil = until
 	}
 	m.newestNote = newest
-	return now.Before(m.watchedUntil)
+	return now < m.watchedUntil
+}
+
+// sinceBoot reads a monotonic clock that, unlike Go's, goes on while the machine is suspended.
+func sinceBoot() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
+		panic(err) // every Linux since 2.6.39 has it
+	}
+	return time.Duration(now.Nano())
 }
 
 func timeOfDay(env Env) time.Time {

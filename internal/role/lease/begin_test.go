@@ -40,7 +40,7 @@ func TestOnlyARecentRenewalBeginsTheVigilAgain(t *testing.T) {
 }
 
 func TestAStepOfTheWallClocksDoesNotEndTheVigil(t *testing.T) {
-	now := time.Now()
+	now := sinceBoot()
 	for name, c := range map[string]struct {
 		newest fleet.Timestamp
 		later  time.Duration
@@ -52,7 +52,7 @@ func TestAStepOfTheWallClocksDoesNotEndTheVigil(t *testing.T) {
 	} {
 		var m Memory
 		m.hearVigil(100, 24*time.Second, now)
-		if got := m.hearVigil(c.newest, 0, now.Add(c.later)); got != c.want {
+		if got := m.hearVigil(c.newest, 0, now+c.later); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

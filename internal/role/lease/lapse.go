@@ -55,7 +55,7 @@ type Memory struct {
 	// etcd had allowed one, and decides whether the server gets it.
 	hope, proof verdict
 	// watchedUntil is how long the notes of the vigil that this process has read hold, and newestNote the last of them. See mayBegin.
-	watchedUntil time.Time
+	watchedUntil time.Duration // by sinceBoot
 	newestNote   fleet.Timestamp
 }
 
