@@ -59,10 +59,14 @@ func (g guard) options() []grpc.ServerOption {
 			if err != nil {
 				return wire.ToStatus(err)
 			}
-			if !caller.Role.IsTrustedInFull() {
-				stream = &boundedWatches{ServerStream: stream}
+			if caller.Role.IsTrustedInFull() || call.FullMethod != pb.Watch_Watch_FullMethodName {
+				return handle(service, stream)
 			}
-			return handle(service, stream)
+			etcd := g.etcd.Load()
+			if etcd == nil {
+				return errStarting
+			}
+			return serveWatches(etcd, stream, g.costs.of(caller).unsent)
 		}),
 	}
 }

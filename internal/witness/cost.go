@@ -5,11 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark-db/tidemark/internal/identity"
@@ -25,12 +24,11 @@ const (
 	maxOperations = 32 // in one transaction: comparisons and operations, in both branches and at any depth
 	maxScans      = 4  // those of them that cover a range of keys
 	maxScanning   = 2  // requests with such a range that run at once; the others wait
-	maxWatches    = 64 // on one stream
 
 	// Each write is a round of Raft, however small it is.
 	writesPerSecond = 256
 	writesBurst     = 1024
-	// What is stored stays until it is compacted, and every watch from an old revision takes a copy of it into memory.
+	// What is stored stays until it is compacted, and a watch from an old revision has it read into memory for a moment.
 	storedPerSecond = 32 << 10
 	storedBurst     = maxRequest
 )
@@ -45,6 +43,7 @@ type allowance struct {
 	scanning chan struct{}
 	writing  *rate.Limiter
 	storing  *rate.Limiter
+	unsent   *semaphore.Weighted // bytes of replies to watches
 }
 
 func (c *costs) of(caller identity.Identity) *allowance {
@@ -54,7 +53,12 @@ func (c *costs) of(caller identity.Identity) *allowance {
 		c.byHolder = map[identity.Identity]*allowance{}
 	}
 	if c.byHolder[caller] == nil {
-		c.byHolder[caller] = &allowance{make(chan struct{}, maxScanning), rate.NewLimiter(writesPerSecond, writesBurst), rate.NewLimiter(storedPerSecond, storedBurst)}
+		c.byHolder[caller] = &allowance{
+			scanning: make(chan struct{}, maxScanning),
+			writing:  rate.NewLimiter(writesPerSecond, writesBurst),
+			storing:  rate.NewLimiter(storedPerSecond, storedBurst),
+			unsent:   semaphore.NewWeighted(maxUnsentBytes),
+		}
 	}
 	return c.byHolder[caller]
 }
@@ -118,28 +122,4 @@ func weigh(request any) (operations, scans int) {
 		}
 	}
 	return operations, scans
-}
-
-// boundedWatches ends a stream on which too many watches are open.
-type boundedWatches struct {
-	grpc.ServerStream
-	open atomic.Int32
-}
-
-func (w *boundedWatches) RecvMsg(message any) error {
-	if err := w.ServerStream.RecvMsg(message); err != nil {
-		return err
-	}
-	if r, ok := message.(*pb.WatchRequest); ok && r.GetCreateRequest() != nil && w.open.Add(1) > maxWatches {
-		return problem.New(problem.Forbidden, "cannot open over %d watches on one stream", maxWatches).WithHint("Use an operator's certificate, with --as.")
-	}
-	return nil
-}
-
-// SendMsg counts a watch as closed when etcd says so. One that etcd has given up on is not: it may be cancelled again.
-func (w *boundedWatches) SendMsg(message any) error {
-	if r, ok := message.(*pb.WatchResponse); ok && r.Canceled && r.CompactRevision == 0 {
-		w.open.Add(-1)
-	}
-	return w.ServerStream.SendMsg(message)
 }

@@ -16,6 +16,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -61,7 +62,9 @@ func presenting(t *testing.T, file string) *tls.Config {
 }
 
 func rawClient(t *testing.T, cfg *config.Config, security *tls.Config) *clientv3.Client {
-	c, err := clientv3.New(clientv3.Config{Endpoints: []string{cfg.Etcd[0].Client}, TLS: security, Logger: zap.NewNop()})
+	// Left to itself, gRPC widens its window up to 16 MiB. A reply that is never read then waits in the client, and not in etcd.
+	window := grpc.WithStaticStreamWindowSize(transport.SmallWindow)
+	c, err := clientv3.New(clientv3.Config{Endpoints: []string{cfg.Etcd[0].Client}, TLS: security, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{window}})
 	pgtest.Must(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c
@@ -97,7 +100,11 @@ func TestEtcdEnforcesRoles(t *testing.T) {
 			if seen := <-s.WatchRole(ctx); seen.Primary != "east" {
 				t.Errorf("%s sees %+v", name, seen)
 			}
-			_, swap := s.SwapRole(ctx, fleet.Role{Epoch: 2, Primary: "west", Revision: role.Revision})
+			var swap error
+			pgtest.Eventually(t, "etcd has answered "+name, func() bool {
+				_, swap = s.SwapRole(ctx, fleet.Role{Epoch: 2, Primary: "west", Revision: role.Revision})
+				return !problem.Has(swap, problem.Unreachable)
+			})
 			attempts := map[string]error{"swap": swap}
 			for what, op := range map[string]clientv3.Op{
 				"put":          clientv3.OpPut(roleKey, "{}"),
