@@ -114,3 +114,25 @@ func TestOneMachinesRecordsDoNotDecideARebuild(t *testing.T) {
 	d.tidemark("rebuild", "--yes", "--without", "west-n0-a")
 	d.await("east is still the primary", func(r *status.Report) bool { return r.Primary == "east" && r.Epoch > 1 })
 }
+
+func TestAStolenKeyIsNotBelievedWhileItsServerRefusesTheCoordinator(t *testing.T) {
+	d := start(t)
+	ctx := t.Context()
+	d.awaitPoint()
+	th := d.steal()
+	d.exec(d.connect(d.Leaders("west")[0].AdminConninfo), `SET tidemark.internal = on; UPDATE pg_authid SET rolcanlogin = false`)
+	// The thief keeps reading, so that it has the primary's word for every target.
+	feed := th.openFeed(ctx)
+	var word *wire.Word
+	err := th.claimToApply([]byte("a guess"), func(u int64) *wire.Word {
+		for word.GetThrough() < u {
+			frame, err := feed.Recv()
+			must(t, err)
+			word = frame.Word
+		}
+		return word
+	})
+	if !strings.Contains(fmt.Sprint(err), "cannot accept reports") {
+		t.Errorf("passing on the primary's word with nothing applied gave: %v", err)
+	}
+}

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -12,18 +11,15 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-const (
-	presenceTimeout      = 10 * time.Second
-	invalidAuthorization = "28" // a class of SQLSTATEs
-)
+const presenceTimeout = 10 * time.Second
 
 // requirePresence asks a node's servers whether the agent that told us a secret is at work in one of them.
 //
 // Whoever has only an agent's TLS key could otherwise take the twin's stream, pass on the primary's word, and report as
 // applied what is in no table. It is asked once a session, beside the session's own start, so it delays no sync point.
 //
-// A leader that is down, slow or full vouches for nobody: a thief can wait for that, or bring it about. Only if the servers turn
-// the coordinator's login away is the agent believed, so that a wrong password does not stop replication.
+// A leader that is down, slow or full, or that turns the coordinator's login away, vouches for nobody: a thief can wait for
+// that, or bring it about.
 func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, secret []byte) error {
 	if c.Config == nil {
 		return nil
@@ -53,24 +49,19 @@ func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, 
 		go func() { answers <- ask(server) }()
 	}
 	var failures []error
-	denied, turnedAway := false, false
+	denied := false
 	for range servers {
 		a := <-answers
 		if a.present && a.leader {
 			return nil
 		}
 		denied = denied || a.err == nil && a.leader
-		turnedAway = turnedAway || strings.HasPrefix(database.ServerError(a.err).Code, invalidAuthorization)
 		failures = append(failures, a.err)
 	}
 	err = errors.Join(failures...)
-	switch {
-	case !denied && turnedAway:
-		c.log.Warn("could not log in to a node's leader to ask whether its agent is the one at the barrier", "node", name, "error", err)
-		return nil
-	case !denied && err != nil:
+	if !denied && err != nil {
 		return problem.New(problem.Unreachable, "cannot accept reports for node %q: its leader cannot be asked who sends them: %w", name, err).
-			WithHint("This passes by itself after a restart. If it does not, let coordinator %q connect to that node's servers.", c.self.Name)
+			WithHint("This passes by itself after a restart. If it does not, let coordinator %q log in to that node's servers as %s.", c.self.Name, database.LeaseLogin)
 	}
 	return problem.New(problem.Forbidden, "cannot accept reports for node %q: their sender is not at work in its leader", name).
 		WithHint("This passes by itself after a leader move. If it does not, the key of this node's agent may be in other hands.")
