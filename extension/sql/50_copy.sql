@@ -116,7 +116,17 @@ END $$;
 -- neither changes nor drops them, and a verification does not compare them. Enrolment fills it, and an operator may add to it.
 CREATE TABLE tidemark.local_roles (role regrole PRIMARY KEY);
 
--- Those, the superuser that initdb made, and the roles that Tidemark's processes log in with.
+-- The roles that this server knows to be the replicated database's: a primary had them at enrolment, or they came with a copy or with
+-- a schema change. A copy drops such a role if the primary lacks it. Any other may be somebody's work on this server alone.
+CREATE TABLE tidemark.replicated_roles (role oid PRIMARY KEY);
+
+-- It also forgets the roles that were dropped, so that the table does not grow and an OID that is used again means nothing.
+CREATE FUNCTION tidemark.note_replicated_roles(names text[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM tidemark.replicated_roles WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role);
+    INSERT INTO tidemark.replicated_roles SELECT oid FROM pg_authid WHERE rolname = ANY (names) EXCEPT TABLE tidemark.replicated_roles;
+$$;
+
+-- The local roles, the superuser that initdb made, and the roles that Tidemark's processes log in with.
 CREATE FUNCTION tidemark.own_roles() RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT oid FROM pg_authid
     WHERE oid = 10 OR rolname IN (session_user, 'tidemark_peer', 'tidemark_lease') OR oid IN (SELECT role FROM tidemark.local_roles)
@@ -125,7 +135,8 @@ $$;
 -- Takes the roles that a server has before it is copied into for its own. On a primary most are the applications', so only
 -- those that may replicate are.
 CREATE FUNCTION tidemark.note_local_roles(side text) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE oid >= 16384 AND (side = 'standby' OR rolreplication) ON CONFLICT DO NOTHING
+    INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE oid >= 16384 AND (side = 'standby' OR rolreplication) ON CONFLICT DO NOTHING;
+    SELECT tidemark.note_replicated_roles(ARRAY(SELECT rolname::text FROM pg_authid WHERE oid >= 16384 AND oid NOT IN (SELECT tidemark.own_roles())));
 $$;
 
 -- Those of tidemark.local_roles whose names occur in a text, or NULL.
@@ -160,5 +171,5 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
-    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages,
+    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
     tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

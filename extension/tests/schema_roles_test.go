@@ -38,6 +38,10 @@ func TestSchemaRolesAndPasswords(t *testing.T) {
 	}
 	w.replicates()
 	w.expect(w.reader, schemaRoles, w.text(w.admin, schemaRoles))
+	// Both sides know that a later copy may drop these, whichever of them is then the standby.
+	for _, conn := range []*pgx.Conn{w.admin, w.reader} {
+		w.expect(conn, "SELECT string_agg(role::regrole::text, ' ' ORDER BY role::regrole::text) FROM tidemark.replicated_roles WHERE role <> 'app'::regrole", "ann both_sides readers rob")
+	}
 	w.expect(w.reader, "SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND encode(delta, 'escape') ~ 'SCRAM|hunter2'", "0")
 
 	w.exec(w.applier, "CREATE TABLE scratch.notes (); ALTER TABLE scratch.notes OWNER TO ann")

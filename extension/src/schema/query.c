@@ -12,6 +12,7 @@
 #include "catalog/pg_type.h"
 #include "executor/spi.h"
 #include "miscadmin.h"
+#include "utils/builtins.h"
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 
@@ -91,6 +92,15 @@ tm_query_oids(const char *sql, Oid argument)
 	TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(argument)}};
 
 	return tm_oids_of(tm_query(sql, true, 1, args));
+}
+
+/* Lets a later copy drop this role, if the primary no longer has it by then. */
+void
+tm_note_replicated_role(const char *name)
+{
+	TmArgument	args[] = {{TEXTOID, CStringGetTextDatum(name)}};
+
+	(void) tm_query("SELECT NULL::text FROM tidemark.note_replicated_roles(ARRAY[$1])", false, 1, args);
 }
 
 /* The classes of a list of object addresses, or else their OIDs. */

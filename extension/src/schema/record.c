@@ -524,6 +524,9 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	StringInfo	json;
 	ListCell   *cell;
 
+	if (IsA(tree, CreateRoleStmt))
+		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
+
 	/* The query is not run again: its rows follow as inserts. */
 	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
 	{

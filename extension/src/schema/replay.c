@@ -269,6 +269,8 @@ run_as_role(JsonbContainer *record, bool purge)
 	PG_END_TRY();
 	tm_gate_leave(gate);
 	AtEOXact_GUC(false, level);
+	if (IsA(tree, CreateRoleStmt))
+		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
 
 	return created;
 }

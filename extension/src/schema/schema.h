@@ -256,6 +256,7 @@ extern bool tm_in_helper;
 extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *args);
 extern List *tm_oids_of(Datum array);
 extern List *tm_query_oids(const char *sql, Oid argument);
+extern void tm_note_replicated_role(const char *name);
 extern TmArgument tm_address_array(List *addresses, bool classes);
 
 #endif							/* TIDEMARK_SCHEMA_H */

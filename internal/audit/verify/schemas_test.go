@@ -89,15 +89,19 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	_, err = s.Output(t.Context(), "switchover", "--dry-run")
 	pgtest.Must(t, err)
 
+	// The standby gets this role through the stream, and never hears that it was dropped.
+	admin(`CREATE ROLE leaver LOGIN`)
+	admin(`SET tidemark.internal = on; DROP ROLE leaver`)
+	s.fresh()
 	s.tamper(`
 		CREATE OR REPLACE FUNCTION earth() RETURNS float8 RETURN 1; ALTER TABLE keyed DISABLE TRIGGER ALL;
 		DROP MATERIALIZED VIEW totals; CREATE VIEW totals AS SELECT; DROP INDEX by_cents; ALTER TABLE accounts ALTER cents SET DEFAULT 1;
 		GRANT DELETE ON accounts TO clerk; ALTER POLICY p ON t USING (true); CREATE OR REPLACE FUNCTION g() RETURNS text RETURN 'other';
-		CREATE ROLE leaver LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
+		CREATE ROLE unlisted LOGIN; ALTER ROLE clerk PASSWORD 'old'; ALTER ROLE readers BYPASSRLS; GRANT pg_read_all_data TO clerk;
 		ALTER ROLE clerk SET work_mem = '1GB'; GRANT SET ON PARAMETER log_statement TO clerk`)
 	s.expectObjects(
 		"roles: membership clerk in pg_read_all_data", "roles: password clerk", "roles: privilege SET on the parameter log_statement of clerk",
-		"roles: role leaver", "roles: role readers", "roles: setting work_mem for clerk",
+		"roles: role leaver", "roles: role readers", "roles: role unlisted", "roles: setting work_mem for clerk",
 		"schema: accounts", "schema: acl public.TABLE accounts", "schema: extension function public.earth()", "schema: function public.g()", "schema: index public.by_cents",
 		"schema: key triggers public.keyed", "schema: materialized view public.totals", "schema: policy public.t p", "schema: view public.totals")
 
@@ -107,5 +111,11 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 		return ask[bool](s, "west", `SELECT stage = 'done' AND wanted_in IS NULL FROM tidemark.copy`)
 	})
 	s.fresh()
+	// The copy leaves the role that was made on the standby to its maker.
+	s.expectObjects("roles: role unlisted")
+	if ask[bool](s, "west", `SELECT rolcanlogin FROM pg_roles WHERE rolname = 'unlisted'`) {
+		t.Error("a role that the primary lacks can still log in")
+	}
+	s.tamper(`DROP ROLE unlisted`)
 	s.expectObjects()
 }

@@ -168,6 +168,27 @@ func TestAServersOwnRolesSurviveACopy(t *testing.T) {
 	}
 }
 
+func TestACopyDropsOnlyRolesThatWereThePrimarys(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE copied LOGIN; CREATE ROLE readers; CREATE ROLE app`)
+	w.finish()
+	w.onStandby(`
+		CREATE ROLE unlisted LOGIN CREATEDB PASSWORD 'its own' IN ROLE readers, pg_monitor ROLE app; COMMENT ON ROLE unlisted IS 'ours';
+		ALTER ROLE unlisted SET jit = off; GRANT EXECUTE ON FUNCTION pg_ls_dir(text) TO unlisted; CREATE ROLE bare LOGIN`)
+	w.primary.Exec(`DROP ROLE copied`)
+	for range 2 { // the first copy must not take them for the primary's
+		w.recopy()
+		if got := w.ask(`SELECT array_agg((rolname, rolcanlogin) ORDER BY rolname) FROM pg_authid WHERE oid >= 16384`); got != `{"(app,f)","(bare,f)","(readers,f)","(unlisted,f)"}` {
+			t.Fatalf("the standby's roles are %s", got)
+		}
+		if got := w.ask(`SELECT (rolcreatedb, EXISTS (SELECT FROM pg_auth_members WHERE r.oid IN (roleid, member)), rolpassword IS NOT NULL, shobj_description(oid, 'pg_authid'),
+			has_function_privilege(oid, 'pg_ls_dir(text)', 'EXECUTE'), (SELECT setconfig FROM pg_db_role_setting WHERE setrole = r.oid))
+			FROM pg_authid r WHERE rolname = 'unlisted'`); got != "(f,f,t,ours,t,{jit=off})" {
+			t.Errorf("the role is left with %s", got)
+		}
+	}
+}
+
 func TestAFailedCopyLetsGoOfItsSnapshot(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `CREATE SCHEMA "Local"; CREATE DOMAIN "Local".missing AS int; CREATE TABLE t AS SELECT 1 n`)

@@ -47,12 +47,26 @@ const keptRoles = `
 	SELECT ARRAY(SELECT rolname::text FROM pg_authid
 	             WHERE rolname ~ '^pg_' OR oid IN (SELECT tidemark.own_roles()) OR $1::jsonb -> 'own' ? rolname)`
 
+// strayRoles are those that are not kept ($2), that the primary lacks, and that are not known ever to have been the primary's. Somebody may
+// have made them here. With each comes the SQL that gives back what a copy takes from it.
+const strayRoles = `
+	SELECT rolname::text, format('ALTER ROLE %I %s', rolname,
+		(SELECT string_agg(CASE WHEN has THEN '' ELSE 'NO' END || word, ' ')
+		 FROM unnest(ARRAY[rolcanlogin, rolsuper, rolcreaterole, rolcreatedb, rolreplication, rolbypassrls],
+		             '{LOGIN,SUPERUSER,CREATEROLE,CREATEDB,REPLICATION,BYPASSRLS}'::text[]) a (has, word)))
+		|| (SELECT coalesce(string_agg(format('; GRANT %s TO %s%s', roleid::regrole, member::regrole, CASE WHEN admin_option THEN ' WITH ADMIN OPTION' END), ''), '')
+		    FROM pg_auth_members WHERE r.oid IN (roleid, member))
+	FROM pg_authid r
+	WHERE rolname <> ALL ($2::text[]) AND oid NOT IN (TABLE tidemark.replicated_roles)
+	  AND rolname NOT IN (SELECT jsonb_array_elements($1::jsonb -> 'roles') ->> 'rolname')`
+
 // roleStatements turns the JSON in $1 into statements that first take away all that the roles here have, apart from the
 // kept ones in $2, and then give them what the primary's have. A role that comes with no word on its password, as in the
 // archive, keeps the one that it has. So does one whose password the primary could not get back in a refill.
 //
-// A role that the primary lacks is dropped. If it owns something that is local to this server it cannot be, and is left
-// with no way to log in, no members and no attributes.
+// A role that the primary has dropped is dropped. If it owns something that is local to this server it cannot be, and is left
+// with no way to log in, no members and no attributes. The strays in $3 lose their login, their memberships and their attributes,
+// in case the primary did drop them, and keep the rest: their passwords, settings and privileges.
 const roleStatements = `
 	WITH wanted AS (
 		SELECT r.*, role ->> 'comment' AS comment, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
@@ -62,7 +76,8 @@ const roleStatements = `
 		LEFT JOIN pg_authid l USING (rolname)
 		WHERE rolname <> ALL ($2::text[])
 	), replaced AS (
-		SELECT oid, rolname, rolname NOT IN (SELECT rolname FROM wanted) AS surplus FROM pg_authid WHERE rolname <> ALL ($2::text[])
+		SELECT oid, rolname, rolname NOT IN (SELECT rolname FROM wanted) AS surplus, rolname = ANY ($3::text[]) AS stray
+		FROM pg_authid WHERE rolname <> ALL ($2::text[])
 	)
 	SELECT statement FROM (
 		SELECT 1, format('%s ROLE %I %s CONNECTION LIMIT %s PASSWORD %L %s; COMMENT ON ROLE %2$I IS %7$L',
@@ -86,7 +101,7 @@ const roleStatements = `
 		FROM pg_shdepend JOIN replaced r ON r.oid = refobjid JOIN (VALUES
 			('pg_class'::regclass, 'TABLE'), ('pg_proc', 'ROUTINE'), ('pg_type', 'TYPE'), ('pg_namespace', 'SCHEMA'), ('pg_language', 'LANGUAGE'),
 			('pg_database', 'DATABASE'), ('pg_parameter_acl', 'PARAMETER')) k (class, word) ON class = classid, pg_identify_object(classid, objid, 0)
-		WHERE deptype = 'a' AND dbid IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND CASE word
+		WHERE deptype = 'a' AND NOT stray AND dbid IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND CASE word
 			WHEN 'DATABASE' THEN identity = quote_ident(current_database())
 			WHEN 'PARAMETER' THEN true
 			ELSE objid < 16384 END
@@ -108,7 +123,11 @@ const roleStatements = `
 			EXCEPTION WHEN dependent_objects_still_exist THEN
 				ALTER ROLE %1$I NOLOGIN NOSUPERUSER NOCREATEROLE NOCREATEDB NOREPLICATION NOBYPASSRLS PASSWORD NULL;
 			END $$, rolname))
-		FROM replaced WHERE surplus
+		FROM replaced WHERE surplus AND NOT stray
+		UNION ALL
+		SELECT 7, format('ALTER ROLE %I NOLOGIN NOSUPERUSER NOCREATEROLE NOCREATEDB NOREPLICATION NOBYPASSRLS', rolname) FROM replaced WHERE stray
+		UNION ALL
+		SELECT 8, format('SELECT tidemark.note_replicated_roles(%L)', ARRAY(SELECT rolname FROM wanted))
 	) statements (rank, statement) ORDER BY rank`
 
 // The settings are written straight to the catalog. ALTER ROLE would have each value parsed again, by rules that differ with
@@ -116,7 +135,8 @@ const roleStatements = `
 const (
 	forgetSettings = `
 		DELETE FROM pg_db_role_setting
-		WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND pg_get_userbyid(setrole) <> ALL ($1::text[])`
+		WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND pg_get_userbyid(setrole) <> ALL ($1::text[])
+		  AND (setrole = 0 OR setrole IN (TABLE tidemark.replicated_roles))`
 	storeSettings = `
 		INSERT INTO pg_db_role_setting
 		SELECT CASE WHEN here THEN (SELECT oid FROM pg_database WHERE datname = current_database()) ELSE 0 END, coalesce(r.oid, 0), config
@@ -126,22 +146,24 @@ const (
 
 // copyRoles makes this server's roles like the primary's. The replicated schemas must have been dropped.
 func (c *copier) copyRoles(ctx context.Context, tx pgx.Tx, roles []byte) error {
-	var kept, surplus []string
+	var kept []string
 	statements := &pgx.Batch{}
 	statements.Queue(`SET LOCAL TimeZone = UTC`)
 	statements.Queue(adoptRoles, string(roles))
 	statements.Queue(keptRoles, string(roles)).QueryRow(func(row pgx.Row) error { return row.Scan(&kept) })
 	err := tx.SendBatch(ctx, statements).Close()
+	strays := []string{}
 	if err == nil {
-		err = tx.QueryRow(ctx, `
-			SELECT ARRAY(SELECT rolname::text FROM pg_authid WHERE rolname <> ALL ($2::text[])
-			             EXCEPT SELECT jsonb_array_elements($1::jsonb -> 'roles') ->> 'rolname')`, string(roles), kept).Scan(&surplus)
-	}
-	if len(surplus) > 0 {
-		c.Log.Warn("dropping the roles that the primary lacks and that are not in tidemark.local_roles", "roles", surplus)
+		var name, undo string
+		rows, _ := tx.Query(ctx, strayRoles, string(roles), kept)
+		_, err = pgx.ForEachRow(rows, []any{&name, &undo}, func() error {
+			strays = append(strays, name)
+			c.Log.Warn("disabling a role that the primary lacks: drop it, or add it to tidemark.local_roles and enable it again", "role", name, "enable_with", undo)
+			return nil
+		})
 	}
 	if err == nil {
-		err = runGenerated(ctx, tx, roleStatements, string(roles), kept)
+		err = runGenerated(ctx, tx, roleStatements, string(roles), kept, strays)
 	}
 	if err == nil {
 		err = copySettings(ctx, tx, roles, kept)
