@@ -160,6 +160,20 @@ func (s *story) report(ids ...int) *LossReport {
 	return &s.Losses[0]
 }
 
+// halfFold has a fork's report give the two legs of a transfer at different timestamps: one from a log, and one in a batch.
+func (s *story) halfFold() []LostTransaction {
+	s.fork(true)
+	report := s.report(cross, lost)
+	whole := report.Lines[0]
+	report.Lines = []LostTransaction{
+		{Timestamp: whole.Timestamp, Moves: whole.Moves[:1], Entries: whole.Entries[:1]},
+		{Timestamp: 200, Folded: true, Moves: whole.Moves[1:], Entries: whole.Entries[1:]},
+		report.Lines[1],
+	}
+	report.Count = len(report.Lines)
+	return report.Lines
+}
+
 // judge goes through a folder, as a real run does.
 func (s *story) judge(t *testing.T) Verdict {
 	t.Helper()
@@ -285,6 +299,12 @@ func TestEachRuleCanFail(t *testing.T) {
 				s.Listings[i].Points[1].Checksum = "b"
 			}
 		}, []Rule{WrongHandover}},
+		"one leg of a transfer is in a batch":       {func(s *story) { s.halfFold() }, nil},
+		"the later leg is in no batch":              {func(s *story) { s.halfFold()[1].Folded = false }, []Rule{WrongReport}},
+		"the exact leg has another timestamp":       {func(s *story) { s.halfFold()[0].Timestamp++ }, []Rule{WrongReport}},
+		"the exact leg lacks its balance":           {func(s *story) { s.halfFold()[0].Moves = nil }, []Rule{WrongReport}},
+		"the exact leg has the other's balance":     {func(s *story) { l := s.halfFold(); l[0].Moves, l[1].Moves = l[1].Moves, l[0].Moves }, []Rule{WrongReport}},
+		"the two legs are in different batches":     {func(s *story) { s.halfFold()[0].Folded = true }, []Rule{WrongReport}},
 		"an ordinary report folds its transactions": {func(s *story) { s.report(lost).Lines[0].Folded = true }, []Rule{WrongReport}},
 
 		"a stray write meets the new primary": {func(s *story) { s.Strays = []Stray{{"west", "west-n0-a", 390, 400}} }, nil},

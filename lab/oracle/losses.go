@@ -121,6 +121,9 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 	}
 	moves, entries, stamps := map[stamped]bool{}, map[LostEntry]int{}, map[int64]int64{}
 	folded := map[int64]bool{} // by timestamp
+	// After a fork, a node whose twin lost its history reports from its log, while the others report batches. A transfer across
+	// the two has one leg at its own timestamp, and the other in a later batch. Each leg is held to the rules for its kind.
+	halfFolded := map[int64]int64{} // the account of the leg in a batch, by transfer
 	for i, line := range report.Lines {
 		if line.Folded {
 			folded[line.Timestamp] = true
@@ -142,13 +145,18 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 		}
 		for _, entry := range line.Entries {
 			id := payments.TransferOf(entry.ID)
-			if _, known := b.index[id]; !known {
+			entries[entry]++
+			other, listed := stamps[id]
+			switch _, known := b.index[id]; {
+			case !known:
 				wrong("has %+v, which no client sent", entry)
-			} else if other, ok := stamps[id]; ok && other != line.Timestamp {
+			case !listed:
+				stamps[id] = line.Timestamp
+			case other < line.Timestamp && line.Folded && !folded[other]:
+				halfFolded[id] = entry.Account
+			case other != line.Timestamp:
 				wrong("has transfer %d at both %d and %d", id, other, line.Timestamp)
 			}
-			entries[entry]++
-			stamps[id] = line.Timestamp
 		}
 	}
 	for i := range b.transfers {
@@ -162,7 +170,11 @@ func (b *book) judgeLosses(report LossReport, handoffs []Handoff) {
 			continue
 		}
 		b.verdict.Tried["lost_transfers"]++
-		whole := folded[stamp] || moves[stamped{stamp, Move{t.Debit, -t.Amount}}] && moves[stamped{stamp, Move{t.Credit, t.Amount}}]
+		debited, credited := moves[stamped{stamp, Move{t.Debit, -t.Amount}}], moves[stamped{stamp, Move{t.Credit, t.Amount}}]
+		whole := folded[stamp] || debited && credited
+		if account, split := halfFolded[t.ID]; split {
+			whole = debited == (account == t.Credit) && credited == (account == t.Debit)
+		}
 		for _, entry := range t.Entries() {
 			whole = whole && entries[LostEntry{entry.ID, entry.Account, entry.Amount}] == 1
 		}

@@ -52,7 +52,7 @@ type Receiver struct {
 	peers    map[fleet.ServerName]spool.Holding
 	checked  bool          // a session has set the spool's lineage since this server became the leader
 	overlap  *wire.Overlap // of that lineage's copy
-	confirm  fleet.LSN     // the twin may forget the commits before this
+	confirm  holdback      // says which commits the twin may forget
 	refusals chan error    // to the session that is following, if one is
 	paused   bool          // a copy is using the twin's slot, and will replace the spool
 	disowned bool          // the server has no tables for the frames to lead on from
@@ -184,7 +184,8 @@ func (r *Receiver) enterReign(role fleet.Role) error {
 	if held == 0 || held >= role.Reign && !retired {
 		return nil
 	}
-	r.checked, r.confirm = false, 0
+	r.checked = false
+	r.confirm.forget()
 	if role.Diverged && role.Primary == r.server.Cluster && held < role.Reign {
 		return r.spool.MoveTo(UnappliedSpool(r.config, r.server, role.Reign))
 	}
@@ -277,7 +278,7 @@ type attachment struct {
 }
 
 // attach is for a session whose node has been rolled back to a position that is final.
-func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Position, offered func()) (*attachment, error) {
+func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Position, rules holdRules, offered func()) (*attachment, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if role.Reign < r.reign {
@@ -295,7 +296,11 @@ func (r *Receiver) attach(role fleet.Role, overlap *wire.Overlap, at fleet.Posit
 	}
 	r.checked = true
 	r.overlap = overlap
-	r.confirm = 0
+	if before.Lineage != a.lineage {
+		r.confirm.forget()
+	}
+	r.confirm.resume(at.U)
+	r.confirm.holdRules = rules
 	r.paused = false
 	r.disowned = false
 	r.refusals = make(chan error, 1)
@@ -313,7 +318,7 @@ func (a *attachment) release(at fleet.Position, confirm bool) {
 	}
 	r.spool.Release(a.lineage, at)
 	if confirm {
-		r.confirm = at.Resume
+		r.confirm.add(at)
 	}
 }
 
@@ -321,7 +326,7 @@ func (a *attachment) release(at fleet.Position, confirm bool) {
 func (r *Receiver) confirmable() fleet.LSN {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.confirm
+	return r.confirm.confirmable()
 }
 
 // pause leaves the twin's slot to a copy, until the next attach. The spool does not count as secured meanwhile.
@@ -346,7 +351,7 @@ func (r *Receiver) discard() {
 	defer r.mu.Unlock()
 	r.checked = true
 	r.disowned = true
-	r.confirm = 0
+	r.confirm.forget()
 	if r.spool.Holding().Reign != 0 {
 		r.spool.Release(spool.Lineage{}, fleet.Position{})
 		r.hangUp()

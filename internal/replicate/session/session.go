@@ -233,8 +233,12 @@ func (s *session) follow(ctx context.Context) error {
 	if err := s.requireSpoolUsable(ctx, state.U); err != nil {
 		return err
 	}
+	rules, err := s.readHoldRules(ctx)
+	if err != nil {
+		return err
+	}
 	limits := s.Config.Agent
-	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, seat.wake)
+	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fl
 		if s.definitions, err = presentDefinitions(ctx, tx); err != nil {
 			return err
 		}
-		found, err := f.readLog(ctx, 0, func(r *change.Record) error { return s.list(ctx, r) })
+		_, found, err := f.readLog(ctx, 0, func(r *change.Record) error { return s.list(ctx, r) })
 		if err != nil {
 			return err
 		}

@@ -50,7 +50,7 @@ func (f *follower) save(ctx context.Context, base history.State, known progress)
 		}
 		s.u = max(above, floor) + 1
 		var unsaved error
-		found, err := f.readLog(ctx, above, func(r *change.Record) error {
+		first, found, err := f.readLog(ctx, above, func(r *change.Record) error {
 			unsaved = s.add(ctx, r)
 			return unsaved
 		})
@@ -70,13 +70,17 @@ func (f *follower) save(ctx context.Context, base history.State, known progress)
 		if err := s.addRoleChanges(ctx); err != nil {
 			return next, err
 		}
+		logHasAll, err := f.logReachesFork(ctx, tx, above, first)
+		if err != nil {
+			return next, err
+		}
 		skips, err := slotSkips(ctx, tx, above)
 		switch {
 		case err != nil:
 			return next, err
 		case known.incomplete:
 			next = doubt(known.recopy)
-		case !twinHadAll:
+		case !twinHadAll && !logHasAll:
 			// A scan could not settle this, since it does not see a function, a privilege, or a row that came and went.
 			next = doubt(fmt.Sprintf("its twin's history does not lead back to sync point %d", f.role.Origin().Number))
 		case skips:
@@ -92,6 +96,19 @@ func (f *follower) save(ctx context.Context, base history.State, known progress)
 		return f.giveUp(ctx, unread)
 	}
 	return err
+}
+
+// logReachesFork reports whether the node's own log, which was read for the commits above a timestamp, has all that a fork gave up.
+// first is the time of the first record in that log.
+//
+// A stream moves the slot only to where the log resumes after some cut. The record at that place is a commit above the cut, or the mark
+// that closed it. So the cut lies at or below first, and the slot has passed no commit above that.
+func (f *follower) logReachesFork(ctx context.Context, q database.Querier, above, first fleet.Timestamp) (bool, error) {
+	if !f.role.Forked() || above != f.role.Fork.To.U {
+		return false, nil
+	}
+	led, err := lastLed(ctx, q)
+	return above > led.baseU && first != 0 && first <= above, err
 }
 
 // slotSkips reports whether the slot is known to have passed commits that may lie above a timestamp.

@@ -144,7 +144,7 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 // committedBeyondBase checks a seal against the log. Only a session that passes the fence could have broken it. With no
 // slot left, the seal has to do.
 func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err error) {
-	_, err = f.readLog(ctx, f.role.Base.U, func(*change.Record) error {
+	_, _, err = f.readLog(ctx, f.role.Base.U, func(*change.Record) error {
 		beyond = true
 		return nil
 	})
@@ -152,28 +152,31 @@ func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err er
 }
 
 // readLog visits every change that was committed above a timestamp, in log order, without moving the slot. It is false if
-// there is no slot, or one that would skip commits.
-func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(*change.Record) error) (found bool, err error) {
+// there is no slot, or one that would skip commits. first is the time of the first commit or mark that the slot shows.
+func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(*change.Record) error) (first fleet.Timestamp, found bool, err error) {
 	conn, err := database.Connect(ctx, f.Server, "rejoin")
 	if err != nil {
-		return false, err
+		return 0, false, err
 	}
 	defer database.Close(conn)
 	if slot, err := database.SlotPosition(ctx, conn); slot == 0 {
-		return false, err
+		return 0, false, err
 	}
 	if err := database.FreeSlot(ctx, conn); err != nil {
-		return false, err
+		return 0, false, err
 	}
 	led, err := lastLed(ctx, conn)
 	if err != nil {
-		return false, err
+		return 0, false, err
 	}
 	// Unlike a stream, this knows where the log ends.
 	var message []byte
 	rows, _ := conn.Query(ctx, `SELECT data FROM pg_logical_slot_peek_binary_changes($1, NULL, NULL, 'format', '1')`, database.SlotName)
 	_, err = pgx.ForEachRow(rows, []any{&message}, func() error {
 		return change.EachRecord(message, func(r *change.Record) error {
+			if first == 0 {
+				first = max(r.Commit.Timestamp, r.Mark.Resolved)
+			}
 			if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
 				return nil
 			}
@@ -181,9 +184,9 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 		})
 	})
 	if database.ServerError(err).Code == database.SlotAhead {
-		return false, nil
+		return 0, false, nil
 	}
-	return true, err
+	return first, true, err
 }
 
 // lead is the last reign in which the node was the primary.
