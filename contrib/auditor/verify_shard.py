@@ -74,11 +74,11 @@ def image(ids, values):
 
 def table_digest(images):
     """Takes pairs of an image and how often it counts. Gives the digest and the number of rows."""
-    lanes, rows = [0] * 1024, 0
+    lanes, rows = [0] * 256, 0
     for row, n in images:
-        lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<1024H", blake3(row, 2048)))]
+        lanes = [lane + n * part for lane, part in zip(lanes, struct.unpack("<256Q", blake3(row, 2048)))]
         rows += n
-    return blake3(struct.pack("<1024H", *(lane % 65536 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
+    return blake3(struct.pack("<256Q", *(lane % 2**64 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
 
 
 def roll_up(level, parts):

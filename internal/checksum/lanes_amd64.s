@@ -24,12 +24,12 @@ loop:              \
 TEXT ·addLanes(SB), NOSPLIT, $0-16
 	MOVQ dst+0(FP), DI
 	MOVQ src+8(FP), SI
-	ALL_LANES(PADDW)
+	ALL_LANES(PADDQ)
 	RET
 
 // func subtractLanes(dst, src *lanes)
 TEXT ·subtractLanes(SB), NOSPLIT, $0-16
 	MOVQ dst+0(FP), DI
 	MOVQ src+8(FP), SI
-	ALL_LANES(PSUBW)
+	ALL_LANES(PSUBQ)
 	RET

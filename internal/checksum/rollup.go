@@ -37,7 +37,7 @@ func RollUp(level Level, parts []Part) fleet.Digest {
 	return blake3.Sum256(b)
 }
 
-// Tag is a small projection of a Sum: its first eight lanes and its count of rows. The primary sends one for every table
+// Tag is a small projection of a Sum: its first two lanes and its count of rows. The primary sends one for every table
 // that changes in an interval, so size matters.
 //
 // Tags add up as their Sums do. So the standby can check a batch of any run of intervals, whichever streams brought them. A
@@ -56,8 +56,8 @@ func (s *Sum) Tag() (t Tag) {
 // Plus gives the tag of the changes of both t and other.
 func (t Tag) Plus(other Tag) Tag {
 	le := binary.LittleEndian
-	for i := 0; i < tagLaneBytes; i += 2 {
-		le.PutUint16(t[i:], le.Uint16(t[i:])+le.Uint16(other[i:]))
+	for i := 0; i < tagLaneBytes; i += 8 {
+		le.PutUint64(t[i:], le.Uint64(t[i:])+le.Uint64(other[i:]))
 	}
 	le.PutUint32(t[tagLaneBytes:], le.Uint32(t[tagLaneBytes:])+le.Uint32(other[tagLaneBytes:]))
 	return t

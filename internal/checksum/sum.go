@@ -15,13 +15,13 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// lanes is 1,024 little-endian 16-bit integers.
+// lanes is 256 little-endian 64-bit integers.
 type lanes [2048]byte
 
 // Sum is the LtHash of a multiset of row images, and their count. The zero Sum is an empty table.
 //
-// Each image is stretched by BLAKE3 to 1,024 lanes of 16 bits, which are added lane by lane. The count is kept because
-// 65,536 copies of one row add up to zero. A Sum may also be a difference between two tables, with a negative count.
+// Each image is stretched by BLAKE3 to 256 lanes of 64 bits, which are added lane by lane. The lanes are that wide because 2^n
+// copies of any row add up to zero in lanes of n bits. A Sum may also be a difference between two tables, with a negative count.
 type Sum struct {
 	lanes lanes
 	Rows  int64

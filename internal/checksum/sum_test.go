@@ -14,13 +14,13 @@ import (
 func TestSumMatchesItsDefinition(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var got Sum
-		var want [1024]uint16
+		var want [256]uint64
 		for _, size := range rapid.SliceOf(rapid.IntRange(0, 3000)).Draw(t, "sizes") {
 			image := append(change.Image{}, rapid.SliceOfN(rapid.Byte(), size, size).Draw(t, "image")...)
-			sign := uint16(1)
+			sign := uint64(1)
 			if rapid.Bool().Draw(t, "delete") {
 				got.Change(change.Pair{Old: image})
-				sign = 0xffff
+				sign = -sign
 			} else {
 				got.Change(change.Pair{New: image})
 			}
@@ -28,11 +28,11 @@ func TestSumMatchesItsDefinition(t *testing.T) {
 			hasher.Write(image)
 			stretched := hasher.Sum(nil)
 			for i := range want {
-				want[i] += sign * binary.LittleEndian.Uint16(stretched[2*i:])
+				want[i] += sign * binary.LittleEndian.Uint64(stretched[8*i:])
 			}
 		}
 		for i, lane := range want {
-			if binary.LittleEndian.Uint16(got.lanes[2*i:]) != lane {
+			if binary.LittleEndian.Uint64(got.lanes[8*i:]) != lane {
 				t.Fatalf("lane %d differs", i)
 			}
 		}
@@ -61,5 +61,18 @@ func BenchmarkDigest(b *testing.B) {
 	var s Sum
 	for b.Loop() {
 		s.Digest()
+	}
+}
+
+func TestManyEqualRowsDoNotHashLikeOthers(t *testing.T) {
+	var fee, free Sum
+	fee.Change(change.Pair{New: change.Image("25")})
+	free.Change(change.Pair{New: change.Image("0")})
+	for doublings := 1; doublings <= 48; doublings++ {
+		fee.Add(&fee)
+		free.Add(&free)
+		if fee.Digest() == free.Digest() || fee.Tag() == free.Tag() {
+			t.Fatalf("2^%d equal rows hash alike, whatever their value", doublings)
+		}
 	}
 }

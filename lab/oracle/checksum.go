@@ -19,7 +19,7 @@ import (
 type digest = [32]byte
 
 type tableSum struct {
-	lanes [1024]uint16
+	lanes [256]uint64
 	rows  uint64
 }
 
@@ -42,7 +42,7 @@ func (t *tableSum) addImage(image []byte) {
 	hasher.Write(image)
 	hasher.Sum(stretched[:0])
 	for i := range t.lanes {
-		t.lanes[i] += binary.LittleEndian.Uint16(stretched[2*i:])
+		t.lanes[i] += binary.LittleEndian.Uint64(stretched[8*i:])
 	}
 	t.rows++
 }
@@ -50,7 +50,7 @@ func (t *tableSum) addImage(image []byte) {
 func (t *tableSum) digest() digest {
 	var text []byte
 	for _, lane := range t.lanes {
-		text = binary.LittleEndian.AppendUint16(text, lane)
+		text = binary.LittleEndian.AppendUint64(text, lane)
 	}
 	return blake3.Sum256(binary.BigEndian.AppendUint64(text, t.rows))
 }

@@ -426,12 +426,12 @@ func TestChecksumOfTheReferencePage(t *testing.T) {
 	ledger.add()
 	shard := rollUp("schema", map[string]digest{"accounts": accounts.digest(), "ledger": ledger.digest()})
 	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
-	if got, want := hex.EncodeToString(fleet[:]), "56a4b4a3091a3b8f34c482d62227c0b95565020cc5b3c92661fdce7375c9aef2"; got != want {
+	if got, want := hex.EncodeToString(fleet[:]), "c4bbc5680e1fc2bd81856b44761742fc5e9e2a66483965819ee8b6ab2b3aa8c4"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	first := Point{Number: 1, Epoch: 1, U: 1799051496000000, D: 1799051496100000, Checksum: hex.EncodeToString(fleet[:])}
 	got := markerHash(first, Link{Time: first.D, Nodes: 2, Previous: strings.Repeat("0", 64)})
-	if want := "382256d465d9e599f99ce7066a221cd5f0ef2f32d806f06db0e96c11dab35d74"; got != want {
+	if want := "e1862f5ea18eac6d7425df320cddfc50736e9fd98229c8680324711dd278809d"; got != want {
 		t.Errorf("got the marker %s, want %s", got, want)
 	}
 }
