@@ -159,6 +159,13 @@ func (w *schemaTwins) publish() int64 {
 // compare checks that both sides have the same schema, rows and identities.
 func (w *schemaTwins) compare() {
 	w.t.Helper()
+	// Proofs and restores go by the definitions that the stream carried, so a statement must send each one that it changes.
+	w.expect(w.reader, `
+		SELECT coalesce(string_agg(sent::text, E'\n'), 'none is stale') FROM (
+			SELECT DISTINCT ON (d->>'id') d FROM tidemark.history, jsonb_array_elements(convert_from(delta, 'UTF8')::jsonb->'defined') d
+			WHERE table_id = 0 ORDER BY d->>'id', u DESC, step DESC) latest (sent)
+		JOIN tidemark.definitions() present ON present->'id' = sent->'id'
+		WHERE sent - 'splittable' <> present - 'splittable'`, "none is stale")
 	var sides [2][]string
 	for i, conn := range []*pgx.Conn{w.admin, w.reader} {
 		lines, err := migrate.Describe(w.t.Context(), conn, "", schemaExcluded)

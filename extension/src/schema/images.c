@@ -630,6 +630,9 @@ tm_images_after(TmChange *change, TmStatement *statement)
 	bool		moves = IsA(statement->tree, RenameStmt) || IsA(statement->tree, AlterObjectSchemaStmt);
 	ListCell   *cell;
 
+	/* The first half of a concurrent detach takes a partition from its parents, and PostgreSQL calls no hook for that. */
+	if (IsA(statement->tree, AlterTableStmt) && tm_is_concurrent(statement->tree))
+		touch_all(change, find_all_inheritors(RangeVarGetRelid(tm_partition_command(statement->tree)->name, NoLock, false), NoLock, NULL));
 	foreach(cell, list_concat_copy(statement->created, statement->altered))
 	{
 		ObjectAddress *address = lfirst(cell);
