@@ -20,7 +20,8 @@ builds such an index without the check if it must, and warns. On the way we foun
 **A subscription's rows (D35).** They are found in the WAL before the worker commits, as those of `COPY` are. No hook marks the start of a transaction, so the
 position is noted when the worker asks its connection for a message.
 
-**Rows from before `init` (D36).** Checking every row in `init` would read the database twice. The primary checks each piece as the copy reads it, and names
+**Rows from before `init` (D36).** `init` reads all the rows of the tables whose types or indexes allow a bad one, in pieces and with no writer waiting, and names the row
+(`TestInitRefusesABadRowWhereverItLies`). Any table can hold a row that is too long, and looking for those would read the database twice. So the primary also checks each piece as the copy reads it, and names
 the row's `ctid`. Deleting a row that is too long would itself have stopped the stream, so the decoder writes a stand-in for an image that has no text, which
 the agent leaves out because the copy saw that change.
 

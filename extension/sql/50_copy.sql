@@ -50,6 +50,12 @@ CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint)
 -- Fails, naming the row, if these pages hold one that the primary would refuse today. It may be older than Tidemark.
 CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint) RETURNS void
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_admit_pages';
+
+-- Could a row of this table be refused for anything but its size?
+CREATE FUNCTION tidemark.inspects_every_row(regclass) RETURNS boolean
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_inspects_every_row';
+REVOKE ALL ON FUNCTION tidemark.inspects_every_row FROM PUBLIC;
+
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
 

@@ -22,7 +22,9 @@ func TestTheCopyNamesABadRowAndGoesOnOnceItIsMended(t *testing.T) {
 		CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
 		ALTER DATABASE postgres SET TimeZone = 'UTC'; SET TimeZone = 'Asia/Tokyo';
 		CREATE TABLE days (at timestamptz); INSERT INTO days VALUES ('2027-01-01 23:00'), ('2027-01-02 01:00');
-		CREATE UNIQUE INDEX ON days (public.day(at))`)
+		CREATE UNIQUE INDEX ON days (public.day(at))`,
+		// With a slot the server counts as one that has passed the check of its rows in init, which would refuse most of these.
+		`SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')`)
 	primary := w.connect(w.server("east", w.primary))
 	stops := func(words ...string) {
 		t.Helper()

@@ -40,6 +40,9 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 	if err == nil && state.Side == fleet.Primary {
 		err = trackAll(ctx, conn)
 	}
+	if err == nil && state.Side == fleet.Primary {
+		err = checkOldRows(ctx, conn, server)
+	}
 	if err == nil {
 		// A slot that is made anew here lies beyond the twin's position, so the gap is still found.
 		_, err = database.EnsureSlot(ctx, conn)
