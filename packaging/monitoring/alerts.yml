@@ -81,6 +81,15 @@ groups:
           summary: "{{ $labels.server }} is a leader of the primary, and has no lease"
           runbook: fenced-primary.md
 
+      # Such an agent cannot say that its server refuses writes, and sync points may stay fresh. So no other alert need fire.
+      - alert: TidemarkAgentShutOut
+        expr: max by (deployment, code) (tidemark_warnings{code=~"table_locked|no_connections|login_refused"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "An agent is shut out of its server by {{ $labels.code }}. If that is a leader of the primary, it may have lost its lease"
+          runbook: fenced-primary.md
+
       - alert: TidemarkDiverged
         expr: max by (deployment, node, shard) (tidemark_failing{code="diverged"})
         labels: {severity: critical}
@@ -160,6 +169,15 @@ groups:
         annotations:
           summary: "{{ $labels.work }} keeps failing on {{ $labels.server }}: {{ $labels.code }}"
           runbook: ../reference/errors.md
+
+      # Sync points go on while a new node is copied, so nothing else would show that its copy has stopped.
+      - alert: TidemarkCopyStuck
+        expr: max by (deployment, server) (changes(tidemark_copy_progress_ratio[5m]) == bool 0 and tidemark_copy_progress_ratio) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The copy on {{ $labels.server }} has made no progress for half an hour"
+          runbook: stalled-sync-points.md
 
       - alert: TidemarkShardOwnedTwice
         expr: max by (deployment) (tidemark_warnings{code="shard_owned_twice"})

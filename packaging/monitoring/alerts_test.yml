@@ -130,6 +130,7 @@ tests:
       - {series: 'tidemark_etcd_members_up{deployment="d"}', values: 2x70}
       - {series: 'up{job="tidemark"}', values: 0x70}
       - {series: 'tidemark_warnings{deployment="d",code="shard_owned_twice"}', values: 1x70}
+      - {series: 'tidemark_warnings{deployment="d",code="table_locked"}', values: 1x70}
       - {series: 'tidemark_wrong_clock{deployment="d",clock="e"}', values: 1x70}
       - {series: 'tidemark_warnings{deployment="d",code="clock_ahead"}', values: 1x70}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{deployment="d"}', values: 90000x70}
@@ -138,6 +139,7 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="TidemarkPrimaryRefusesWrites"}', value: 1}
+          - {labels: '{alertname="TidemarkAgentShutOut"}', value: 1}
           - {labels: '{alertname="TidemarkDiverged"}', value: 1}
           - {labels: '{alertname="TidemarkStandbyUnwatched"}', value: 1}
           - {labels: '{alertname="TidemarkSlotNearItsLimit"}', value: 1}
@@ -148,3 +150,15 @@ tests:
           - {labels: '{alertname="TidemarkWrongClock"}', value: 1}
           - {labels: '{alertname="TidemarkTimestampsAhead"}', value: 1}
           - {labels: '{alertname="TidemarkCertificateExpiring"}', value: 1}
+
+  - name: a copy that stands still is named, and one that moves or has ended is not
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_copy_progress_ratio{deployment="d",server="stuck",step="rows"}', values: 0.5x60}
+      - {series: 'tidemark_copy_progress_ratio{deployment="d",server="moving",step="rows"}', values: 0+0.01x60}
+      - {series: 'tidemark_copy_progress_ratio{deployment="d",server="ended",step="rows"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: count by (server) (ALERTS{alertname="TidemarkCopyStuck", alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{server="stuck"}', value: 1}

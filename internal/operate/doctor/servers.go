@@ -130,6 +130,8 @@ func (c serverCheck) checkExtension() {
 	}
 	if c.writeStall != "" {
 		c.fail(Extension, "the server refuses writes, because "+c.writeStall, "Mend that, with tidemark.internal on. Writes then resume by themselves.")
+	} else if strings.HasSuffix(c.markStall, "IPC/SyncRep") {
+		c.fail(Extension, "commits are waiting for a synchronous replica", "Start or resume a replica of this node, or make a new one.")
 	} else if c.markStall != "" {
 		c.warn(Extension, "sync points are held back, because "+c.markStall, "Look at that process. A worker of Tidemark's that is ended starts again.")
 	}

@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,6 +24,13 @@ const (
 	giveUpAfter = 10 * time.Second
 )
 
+// NoReplica is the code for a leader whose commits wait for a synchronous replica.
+const NoReplica problem.Code = "no_replica"
+
+// TableLocked is the code for a server on which one of the extension's tables cannot be read. If its description has an epoch,
+// that and whether it is writable are known all the same.
+const TableLocked problem.Code = "table_locked"
+
 // Server looks into an agent's PostgreSQL server, on one connection. It is safe for concurrent use.
 type Server struct {
 	server config.Server
@@ -38,6 +46,8 @@ type look struct {
 	began  time.Time
 	done   chan struct{}
 	result *wire.Database // set before done is closed
+	// alone is set as soon as the server has said that it needs a synchronous replica and has none.
+	alone atomic.Bool
 }
 
 // NewServer connects when it is first asked.
@@ -55,7 +65,11 @@ func (s *Server) Describe(ctx context.Context, status *wire.ProcessStatus) {
 	s.mu.Lock()
 	shards, dataDir := s.shards, s.dataDir
 	s.mu.Unlock()
-	if status.Database == nil {
+	if status.Database == nil && l.alone.Load() {
+		status.Database = &wire.Database{Shards: shards, LacksReplica: true, Failure: Failure(
+			problem.New(NoReplica, "the server is up, but commits nothing until it has a synchronous replica").
+				WithHint("Start a replica of this node, or make a new one. That loses nothing, so do not fail over."))}
+	} else if status.Database == nil {
 		status.Database = &wire.Database{Shards: shards, Failure: Failure(
 			problem.New(problem.Unreachable, "server %q has not answered for %v", s.server.Name, time.Since(l.began).Round(100*time.Millisecond)).
 				WithHint("Check whether it is paused or overloaded, or its disk is stuck."))}
@@ -76,14 +90,14 @@ func (s *Server) join() *look {
 		defer close(l.done)
 		ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 		defer cancel()
-		result, dataDir, err := s.query(ctx)
+		result, dataDir, err := s.query(ctx, l)
 		if err != nil && s.conn != nil && s.conn.IsClosed() { // the server may have restarted since the last look
-			result, dataDir, err = s.query(ctx)
+			result, dataDir, err = s.query(ctx, l)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if err != nil {
-			result = &wire.Database{Shards: s.shards, Failure: Failure(err)}
+			result = &wire.Database{Shards: s.shards, Failure: Failure(err), Writable: result.GetWritable(), Epoch: result.GetEpoch(), LeaseMs: result.GetLeaseMs()}
 		}
 		if dataDir != "" {
 			s.dataDir = dataDir
@@ -92,6 +106,12 @@ func (s *Server) join() *look {
 	}()
 	return l
 }
+
+// aloneSQL is asked first and by itself. A leader that has had no replica since it started or was promoted cannot commit its
+// clock's first ceiling, and tidemark.state() waits for that longer than patience. It must not be taken for a server that is down.
+const aloneSQL = `
+SELECT current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery()
+   AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))`
 
 // describeSQL gives a wire.Database. It reads pg_locks, which is costly, only when something has been waiting.
 const describeSQL = `
@@ -145,7 +165,7 @@ SELECT json_build_object(
 ), current_setting('data_directory')
 FROM log, tidemark.state() s LEFT JOIN pg_replication_slots slot ON slot.slot_name = $1`
 
-func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir string, err error) {
+func (s *Server) query(ctx context.Context, l *look) (result *wire.Database, dataDir string, err error) {
 	if s.conn == nil || s.conn.IsClosed() {
 		if s.conn, err = database.Connect(ctx, s.server, "status"); err != nil {
 			return nil, "", err
@@ -154,6 +174,11 @@ func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir stri
 			return nil, "", err
 		}
 	}
+	var alone bool
+	if err := s.conn.QueryRow(ctx, aloneSQL).Scan(&alone); err != nil {
+		return nil, "", err
+	}
+	l.alone.Store(alone)
 	var text []byte
 	err = s.conn.QueryRow(ctx, describeSQL, database.SlotName).Scan(&text, &dataDir)
 	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
@@ -161,7 +186,7 @@ func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir stri
 		err = problem.New(database.NotEnrolled, "server %q is not enrolled", s.server.Name).WithHint(`Run "tidemark init".`)
 	}
 	if database.ServerError(err).Code == "55P03" { // the lock timeout
-		err = s.nameLockHolder(ctx, err)
+		return s.readLease(ctx), dataDir, s.nameLockHolder(ctx, err)
 	}
 	if err != nil {
 		return nil, dataDir, err
@@ -170,21 +195,34 @@ func (s *Server) query(ctx context.Context) (result *wire.Database, dataDir stri
 	return result, dataDir, protojson.Unmarshal(text, result)
 }
 
+// readLease gives what a leader knows without its tables, or else nil. The subquery keeps a replica from waiting for the lock again.
+func (s *Server) readLease(ctx context.Context) *wire.Database {
+	db := &wire.Database{}
+	if s.conn.QueryRow(ctx, `SELECT writable, epoch, lease_ms FROM tidemark.state() WHERE (SELECT NOT pg_is_in_recovery())`).Scan(&db.Writable, &db.Epoch, &db.LeaseMs) != nil {
+		return nil
+	}
+	return db
+}
+
 // nameLockHolder explains a look that could not read the extension's tables. The renewal of a lease cannot read them either.
 func (s *Server) nameLockHolder(ctx context.Context, timeout error) error {
 	var table string
 	var pid *int
+	var replayed bool
 	if s.conn.QueryRow(ctx, `
-		SELECT c.oid::regclass::text, l.pid FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+		SELECT c.oid::regclass::text, l.pid, pg_is_in_recovery() FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
 		WHERE l.mode = 'AccessExclusiveLock' AND c.relnamespace = 'tidemark'::regnamespace
-		  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) ORDER BY l.granted DESC LIMIT 1`).Scan(&table, &pid) != nil {
+		  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) ORDER BY l.granted DESC LIMIT 1`).Scan(&table, &pid, &replayed) != nil {
 		return timeout
 	}
-	const code problem.Code = "table_locked"
+	if replayed { // No session of a replica can take such a lock.
+		return problem.New(TableLocked, "the replica has replayed its leader's lock on %s", table).
+			WithHint("End the transaction that holds it on the node's leader.")
+	}
 	if pid == nil {
-		return problem.New(code, "a prepared transaction holds a lock on %s", table).
+		return problem.New(TableLocked, "a prepared transaction holds a lock on %s", table).
 			WithHint("Find it in pg_prepared_xacts, and end it with tidemark.internal on.")
 	}
-	return problem.New(code, "pid %d holds, or is first in line for, a lock on %s", *pid, table).
+	return problem.New(TableLocked, "pid %d holds, or is first in line for, a lock on %s", *pid, table).
 		WithHint("End that transaction on %s: SELECT pg_terminate_backend(%d).", s.server.Name, *pid)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -214,6 +215,10 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 	case d.Role.Phase == fleet.Revoked:
 		return publish("", "handoff", fmt.Sprintf("epoch %d is closed, for a handoff to %s", d.Role.Epoch, d.Role.Standby),
 			`"tidemark handoffs" shows its step. Running the same command again follows it, and names the nodes that it waits for.`)
+	case len(d.Unopened) > 0:
+		return publish("", "handoff", fmt.Sprintf("%s of %s has not opened since the failover", handoff.NameNodes(d.Unopened), d.Role.Primary),
+			fmt.Sprintf("Start its server and its agent, if they are down. Leave %s as it is until then, since it may be the only whole copy. "+
+				`If the node is gone for good, see "The failover is stuck" in docs/runbooks/region-loss.md.`, d.Role.Standby))
 	case d.awaitsRejoin():
 		return publish("", "awaiting_rejoin", fmt.Sprintf("%s has not rejoined since the failover", d.Role.Standby), `When it is back, run "tidemark rejoin".`)
 	case d.report.Coordinator == "":

@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,22 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 		"a failed statement stops the catching up": {stall, func(s *Survey) {
 			s.Secured, s.Agents["west-n3"].Status.Applying.Failure = fleet.Timestamp(ago(0)), &wire.Failure{Code: "schema_change_failed"}
 		}, "cannot apply that until", "would first apply"},
+		"and does so when the primary is lost": {stall, func(s *Survey) {
+			losePrimary(s, context.DeadlineExceeded)
+			s.Secured, s.Agents["west-n3"].Status.Applying.Failure = fleet.Timestamp(ago(0)), &wire.Failure{Code: "diverged"}
+		}, "cannot apply that until node n3 is mended [diverged]", "would first apply"},
+		"a promoted standby cannot start without a replica": {stall, func(s *Survey) {
+			standby := s.Agents["west-n3"].Status
+			standby.Applying.Stage, standby.Database.LacksReplica = "starting", true
+		}, "[no_replica]", "link_down"},
+		"a primary without one commits nothing": {stall, func(s *Survey) {
+			s.Agents["west-n3"].Status.Applying.Received, s.Agents["east-n3"].Status.Database.LacksReplica = ago(stall), true
+		}, "its shards commit nothing", "lost-node.md"},
+		"equal causes share a warning": {0, func(s *Survey) {
+			for name, port := range map[fleet.ServerName]string{"east-n3": "4001", "east-n4": "4002"} {
+				s.Agents[name] = Answer{At: now, Err: errors.New("read tcp 10.0.0.1:" + port + "->10.0.0.2:7000: read: connection reset by peer")}
+			}
+		}, "connection reset by peer: east-n3, east-n4", "read tcp"},
 		"a primary without etcd knows no sync point": {stall, func(s *Survey) {
 			s.EtcdErr, s.Head = context.DeadlineExceeded, fleet.Marker{}
 		}, "is not known", "No sync point yet"},
@@ -64,6 +81,18 @@ func TestTheScreenLeadsToTheRightAction(t *testing.T) {
 			s.Role.Epoch++
 			s.Agents["east-n3"].Status.Database.Failure = &wire.Failure{Code: "not_enrolled"}
 		}, "HANDOFF STUCK", "tidemark rejoin"},
+		"and the node that it waits for is away": {stall, func(s *Survey) {
+			handOver(s)
+			s.Role.Diverged, s.Role.Reign, s.Unopened = true, s.Role.Epoch, []fleet.NodeName{"n3"}
+			s.Role.Epoch++
+			s.Agents["east-n3"] = silent
+		}, "n3 of east has not opened", "tidemark rejoin"},
+		"a lock has cost a node its lease": {0, func(s *Survey) {
+			s.Agents["east-n3"].Status.Database = &wire.Database{Epoch: 1, Failure: &wire.Failure{Code: "table_locked", Fact: "pid 7 holds a lock"}}
+		}, "FENCED", "not heard from"},
+		"and has not yet": {0, func(s *Survey) {
+			s.Agents["east-n3"].Status.Database = &wire.Database{Epoch: 1, Writable: true, Failure: &wire.Failure{Code: "table_locked", Fact: "pid 7 holds a lock"}}
+		}, "pid 7 holds a lock", "FENCED"},
 		"a coordinator sees an emptied etcd": {stall, func(s *Survey) { replaceMembers(s, 2) }, "STALE ETCD", "no_quorum"},
 		"two members have lost their disks":  {stall, func(s *Survey) { loseDisks(s, 2) }, `run "tidemark rebuild"`, "STALE ETCD"},
 		"one member can be taken in again":   {stall, func(s *Survey) { loseDisks(s, 1) }, "no_quorum", "tidemark rebuild"},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
@@ -161,6 +162,8 @@ func (p pair) slow() (Holdup, bool) {
 		return p.applying(), true
 	case a.GetFailure() != nil && !p.passing(a.Failure):
 		return p.failed(p.standby, StageApply, a.Failure), true
+	case stage != session.Streaming && p.standby.database().GetLacksReplica():
+		return p.lacksReplica(p.standby, StageApply), true
 	case stage == session.Settling:
 		return p.holdup(p.standby, StageApply, "settling", "it is returning to the last sync point after a restart; "+lastErrors(p.standby),
 			"That takes about as long as it took to apply what lies beyond that point."), true
@@ -211,8 +214,11 @@ func (p pair) lacksReplica(s side, stage Stage) Holdup {
 	if len(s.replicas) > 0 {
 		cause += fmt.Sprintf(", and %s does not confirm them", strings.Join(s.replicas, " or "))
 	}
-	return p.holdup(s, stage, "no_replica", cause,
-		"Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup.")
+	hint := "Start or resume a replica of this node. If it runs and cannot follow, its log says why: after a new or an old disk of its leader, it needs a new base backup."
+	if stage == StageMark {
+		hint += " Until then its shards commit nothing."
+	}
+	return p.holdup(s, stage, string(probe.NoReplica), cause, hint)
 }
 
 // upstream follows the stream back to the first stage that is behind.
@@ -268,7 +274,7 @@ func (p pair) describe(r *Report) Node {
 		RetainedWALBytes: db.GetRetainedWalBytes(), SpoolBytes: a.GetSpoolBytes(), Copy: p.copy(), Release: p.standby.Status.GetRelease(),
 	}
 	n.Secured = fleet.Timestamp(a.GetSecured())
-	if db != nil && db.Failure == nil {
+	if db != nil && (db.Failure == nil || db.Failure.Code == string(probe.TableLocked) && db.Epoch != 0) {
 		n.Writable = &db.Writable
 	}
 	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return h.Node == p.name }) {

@@ -240,7 +240,8 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 			holdups = append(holdups, h)
 		} else if f.GetCode() == string(rejoin.Unreported) && d.Role.Phase == fleet.Open {
 			holdups = append(holdups, p.failed(p.primary, StageMark, f))
-		} else if d.Role.Phase == fleet.Open && slices.Contains(d.Unopened, p.name) && p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
+		} else if d.Role.Phase == fleet.Open && d.Role.Epoch != d.Role.Reign && slices.Contains(d.Unopened, p.name) &&
+			p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
 			// The archive is no help, since the rebuilt etcd cannot tell that the node never took writes.
 			holdups = append(holdups, p.holdup(p.primary, StageMark, string(reign.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",
 				"Give it back its disk, or a replica that holds the point. Or else: "+handoff.WaysOut(d.Role)))

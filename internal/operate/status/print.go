@@ -11,9 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
-
-	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 )
 
 // These bounds keep a report to 24 lines for a fleet of any size, with one thing wrong or with everything.
@@ -77,8 +74,8 @@ func (r *Report) printFacts(w io.Writer) {
 
 // catchUpOutlook says what a failover could do with the spools. It promises no time while a node cannot pass some change.
 func (r *Report) catchUpOutlook() string {
-	if slices.ContainsFunc(r.HoldingBack, func(h Holdup) bool { return apply.Stops(problem.Code(h.Code)) }) {
-		return "a failover cannot apply that until the fault below is mended"
+	if r.stopped.Code != "" {
+		return fmt.Sprintf("a failover cannot apply that until node %s is mended [%s]", r.stopped.Node, r.stopped.Code)
 	}
 	return "a failover would first apply that, in about " + span(max(millis(r.CatchUpMillis), time.Second))
 }

@@ -63,6 +63,8 @@ type Report struct {
 	SecuredAgeMillis int64           `json:"secured_age_ms"`
 	// CatchUpMillis is about how long a failover would spend applying what is in the spools.
 	CatchUpMillis int64 `json:"catch_up_ms"`
+	// stopped is a node that cannot pass some change, with the code for why. HoldingBack leaves it out when a region is lost.
+	stopped Holdup
 	// Hearsay says that etcd did not answer, so the fields above are what the processes last heard.
 	Hearsay     bool      `json:"hearsay,omitempty"`
 	HoldingBack []Holdup  `json:"holding_back"`

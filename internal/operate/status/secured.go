@@ -31,6 +31,9 @@ func (d *diagnosis) describeSecured() {
 	for _, p := range d.pairs {
 		a := p.progress()
 		r.CatchUpMillis = max(r.CatchUpMillis, a.GetCatchUpMs())
+		if f := a.GetFailure(); apply.Stops(problem.Code(f.GetCode())) {
+			r.stopped = p.failed(p.standby, StageApply, f)
+		}
 		if d.Role.Phase != fleet.Open || r.SecuredAge() <= unsharedAfter {
 			continue
 		}

@@ -65,7 +65,7 @@ type Survey struct {
 	OwnClockError time.Duration
 	// Contradiction says how a server knows more than etcd does, if one does.
 	Contradiction string
-	// Unopened are the nodes of the primary that have not opened since a failover. It is known only if a rebuild has followed that.
+	// Unopened are the nodes of the primary that have not opened since a failover.
 	Unopened []fleet.NodeName
 
 	// Pulse is what etcd showed of the primary's leases. It is nil if a server's answer made that needless, or without etcd.
@@ -245,10 +245,10 @@ func (s *Survey) readEtcd(ctx context.Context, from *store.Store, heard <-chan s
 	}
 }
 
-// findUnopened asks what a rejoin would ask. After a rebuild, a node that has lost its disk says only that it is not enrolled, and
-// not that the failover is stuck on it.
+// findUnopened asks what a rejoin would ask. A node that is away cannot say that the failover waits for it. Nor does one that has
+// lost its disk, after a rebuild: it says only that it is not enrolled.
 func (s *Survey) findUnopened(ctx context.Context, from *store.Store, patience time.Duration) {
-	if s.EtcdErr != nil || s.Role.Epoch == s.Role.Reign || !s.Role.AwaitsRejoin(s.Head) {
+	if s.EtcdErr != nil || !s.Role.AwaitsRejoin(s.Head) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -297,8 +297,11 @@ func Reason(err error) string {
 	if code := grpcstatus.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded) {
 		return "no answer in time"
 	}
-	if strings.Contains(text, "connection refused") {
-		return "connection refused"
+	// The addresses are left out, so that one warning can name all who fail in the same way.
+	for _, cause := range []string{"connection refused", "connection reset by peer"} {
+		if strings.Contains(text, cause) {
+			return cause
+		}
 	}
 	for _, lead := range []string{"handshake failed: ", "remote error: ", "desc = "} {
 		if i := strings.LastIndex(text, lead); i >= 0 {
