@@ -11,7 +11,7 @@ names that a body calls, and takes any `FROM`, `TABLE` or `EXECUTE`, or any othe
 
 `TestAFunctionFindsTheRowsThatCameBeforeItsOwn` shows both.
 
-It costs the standby a round trip and a commit each time that the log passes between such a table and another. Other tables cost nothing more. A function
-that reads the very table of its index still sees the rows of one chunk in no order.
+It costs the standby a round trip and a commit each time that the log passes between such a table and another. Other tables cost nothing more. If a function
+names the very table of its index, that table's rows are applied one by one, at that cost each.
 
 An attack reached the reading function through an operator, so `tidemark.bodies_reached` follows operators and casts too.

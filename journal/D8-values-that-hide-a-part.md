@@ -14,6 +14,7 @@ It costs a format: the image of an `xml` column is its cast to `text`, in `verif
 because their exact text would be one that no auditor could get from PostgreSQL.
 
 Three more differences remain, for types that are not tried at all because they are common or an extension's: the sign of a NaN, an empty array that has one
-dimension, and the digits of a `seg` beyond those that it prints.
+dimension, and the digits of a `seg` beyond those that it prints. PostgreSQL takes all NaNs for equal, and on x86 plain arithmetic gives one with a sign, so
+refusing those would stop ordinary work.
 
 An attack found `xml` sound, and that `&&` and `ts_rewrite` can give a `tsquery` that is refused. The hint says to cast it to text and back.

@@ -164,7 +164,10 @@ func TestAFunctionFindsTheRowsThatCameBeforeItsOwn(t *testing.T) {
 		CREATE OPERATOR @@@ (RIGHTARG = int, FUNCTION = ask);
 		CREATE FUNCTION country_of(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN OPERATOR(public.@@@) $1; END';
 		CREATE TABLE payments (id int PRIMARY KEY, merchant int); CREATE INDEX ON payments (country_of(merchant));
-		CREATE DOMAIN merchant AS int CHECK (country_of(VALUE) IS NOT NULL); CREATE TABLE groups (members merchant[])`)
+		CREATE DOMAIN merchant AS int CHECK (country_of(VALUE) IS NOT NULL); CREATE TABLE groups (members merchant[]);
+		CREATE TABLE tree (id int PRIMARY KEY, parent int, root text);
+		CREATE FUNCTION root_of(int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT root FROM public.tree WHERE id = $1';
+		CREATE INDEX ON tree (root_of(parent))`)
 	w.startAgent("east-n0")
 	w.startAgent("west-n0")
 	pgtest.Eventually(t, "init succeeds, which needs etcd to be up", func() bool { return w.command("init", "--primary", "east").Run() == nil })
@@ -177,6 +180,13 @@ func TestAFunctionFindsTheRowsThatCameBeforeItsOwn(t *testing.T) {
 	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM payments WHERE country_of(merchant) = 'DE'`).Scan(&found))
 	if found != 100 {
 		t.Fatalf("the standby's index has %d of 100 rows", found)
+	}
+
+	// Within one table, the rows would be stored in the order of their keys.
+	w.pointAfter(w.commit(`INSERT INTO tree VALUES (9000, NULL, 'oak'); INSERT INTO tree SELECT generate_series(1, 300), 9000`))
+	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM tree WHERE root_of(parent) = 'oak'`).Scan(&found))
+	if found != 300 {
+		t.Fatalf("the standby's index has %d of 300 rows", found)
 	}
 	w.pointAfter(w.commit(`INSERT INTO merchants VALUES (2, 'IT'); INSERT INTO groups SELECT '{2}' FROM generate_series(1, 100); DELETE FROM merchants WHERE id = 2`))
 }

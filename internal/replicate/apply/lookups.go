@@ -13,30 +13,36 @@ import (
 const lookupTables = `
 	WITH members AS (SELECT refobjid AS extension, classid, objid FROM pg_depend
 	                 WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e')
-	SELECT id FROM members JOIN tidemark.tables ON classid = 'pg_class'::regclass AND objid = relid
+	SELECT id, true FROM members JOIN tidemark.tables ON classid = 'pg_class'::regclass AND objid = relid
 	WHERE extension IN (SELECT extension FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
 	                    WHERE typtype = 'b' AND typcategory <> 'A')`
 
 // readerTables finds the tables whose rows are stored with the help of a function that may read other tables: one in an index, or in
 // the check of a domain. The catalogs do not say what a body reads, so this goes by its words, and errs towards yes.
+// The second column says whether it may read that very table.
 const readerTables = `
 	WITH used (class, object, function) AS (
 	    SELECT d.classid, d.objid, coalesce(o.oprcode::oid, d.refobjid)
 	    FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (d.refclassid, d.refobjid)
 	    WHERE d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND d.refobjid >= 16384
 	      AND (d.classid = 'pg_class'::regclass OR d.classid = 'pg_constraint'::regclass AND d.objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))
-	), reading AS (
-	    SELECT class, object FROM used WHERE function IN (
-	        SELECT function FROM (SELECT DISTINCT function FROM used) each_once, tidemark.bodies_reached(function)
-	        WHERE language NOT IN ('c', 'internal') AND (language NOT IN ('sql', 'plpgsql') OR body ~* '\m(from|table|execute)\M'))
+	), reader (function, bodies) AS (
+	    SELECT function, lower(string_agg(body, ' ')) FROM (SELECT DISTINCT function FROM used) each_once, tidemark.bodies_reached(function)
+	    WHERE language NOT IN ('c', 'internal') AND (language NOT IN ('sql', 'plpgsql') OR body ~* '\m(from|table|execute)\M') GROUP BY function
+	), reading (relid, bodies) AS (
+	    SELECT indrelid, bodies FROM used JOIN reader USING (function) JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object
+	    UNION ALL
+	    SELECT unnest(tidemark.tables_using(ARRAY[contypid])), bodies
+	    FROM used JOIN reader USING (function) JOIN pg_constraint c ON (c.tableoid, c.oid) = (class, object)
 	)
-	SELECT id FROM tidemark.tables WHERE relid::oid = ANY (
-	    ARRAY(SELECT indrelid FROM reading JOIN pg_index ON class = 'pg_class'::regclass AND indexrelid = object) ||
-	    tidemark.tables_using(ARRAY(SELECT contypid FROM reading JOIN pg_constraint c ON (c.tableoid, c.oid) = (class, object))))`
+	SELECT id, bool_or(EXISTS (
+	    SELECT FROM pg_class WHERE oid = ANY (t.relid::oid || parents) AND bodies ~ ('(^|\W)' || regexp_replace(lower(relname), '\W', '.', 'g') || '($|\W)')))
+	FROM reading JOIN tidemark.tables t ON t.relid = reading.relid GROUP BY id`
 
 // addRow folds a row into the chunk. The tables of one chunk are applied in no order. So a row that was stored in a lookup
 // table ends the chunk before a row of any other table, which may need it. And a table of readerTables has its chunks to itself,
-// so that its functions find the other tables as they were at that place in the log.
+// so that its functions find the other tables as they were at that place in the log. If they read that very table, each of
+// its rows is a chunk.
 func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair) error {
 	if b.lookups == nil {
 		if err := b.findLookups(ctx); err != nil {
@@ -44,8 +50,8 @@ func (b *batch) addRow(ctx context.Context, table change.TableID, p change.Pair)
 		}
 	}
 	isLookup := len(b.lookups) > 0 && b.lookups[table]
-	isReader := len(b.readers) > 0 && b.readers[table]
-	mixesWithReader := (isReader || b.chunk.isOfReader) && len(b.chunk.tables) > 0 && b.chunk.tables[table] == nil
+	readsItself, isReader := b.readers[table]
+	mixesWithReader := (isReader || b.chunk.isOfReader) && len(b.chunk.tables) > 0 && (b.chunk.tables[table] == nil || readsItself)
 	if b.chunk.storesLookups && !isLookup || mixesWithReader {
 		if err := b.flush(ctx); err != nil {
 			return err
@@ -71,9 +77,10 @@ func (b *batch) findLookups(ctx context.Context) (err error) {
 func (b *batch) findTables(ctx context.Context, sql string) (map[change.TableID]bool, error) {
 	found := map[change.TableID]bool{}
 	var id int64
+	var value bool
 	rows, _ := b.conn.Query(ctx, sql)
-	_, err := pgx.ForEachRow(rows, []any{&id}, func() error {
-		found[change.TableID(id)] = true
+	_, err := pgx.ForEachRow(rows, []any{&id, &value}, func() error {
+		found[change.TableID(id)] = value
 		return nil
 	})
 	return found, err
