@@ -162,13 +162,14 @@ func TestAnIndexThatInterruptedMaintenanceMadeValidReachesTheStandby(t *testing.
 		t.Run(maintenance, func(t *testing.T) {
 			w := startSchemaTwins(t)
 			w.replicates("CREATE TABLE t (i int); INSERT INTO t VALUES (0); CREATE TABLE later (i int PRIMARY KEY)")
-			w.fails(w.app, "CREATE INDEX CONCURRENTLY once ON t ((1 / i))", "22012")
-			w.replicates("UPDATE t SET i = 1", "VACUUM t")
+			reader := w.primary.Connect("app")
+			w.exec(reader, "BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
+			w.interrupts("CREATE INDEX CONCURRENTLY once ON t (i)")
+			w.exec(reader, "COMMIT")
 			held := "later"
 			if strings.Contains(maintenance, "CONCURRENTLY") {
 				held = "t"
 			}
-			reader := w.primary.Connect("app")
 			w.exec(reader, "BEGIN; LOCK "+held+" IN ACCESS SHARE MODE", "EXPLAIN SELECT FROM later WHERE i = 1")
 			w.interrupts(maintenance)
 			w.exec(reader, "COMMIT")
