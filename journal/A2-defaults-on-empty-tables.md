@@ -9,4 +9,5 @@ In a restore the column is now added with `DEFAULT NULL`, and a second statement
 (`extension/src/schema/restoring.c`). The same goes for a default that comes from the column's domain. The rows bring their own values.
 `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild` shows it. It cost nothing.
 
-Left as it was: a column that is merged with one that a child table already has. Its default is still evaluated.
+An attack found that a column which is merged with a child's own was still evaluated. The default is now set on just the tables that get the column.
+Left as it was: a column that one statement drops and adds again, in a table that has children.

@@ -16,3 +16,6 @@ Local views, indexes and constraints hold no values, and still go with what they
 Two siblings were mended with it. A replayed `DROP` cascades on the standby, and could take such a column too. It now fails there, which stops sync
 points until an operator has saved the values (`TestAReplayedDropTakesNoValuesOfTheStandbysOwn`). And a refill, unlike a copy, dropped tables that
 Tidemark had not made. It now refuses as a copy does.
+
+An attack showed that a local materialized view over a replicated table is dropped like any other view. That stays: its rows are derived from the
+replicated ones, and refusing would keep every standby that has such a report from being copied or refilled.

@@ -31,3 +31,18 @@ CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); --
 -- The roles for which a refill had no password that is known to be current, with the one that it left them. For as long as that
 -- has not been changed, a copy does not let it replace the twin's, which may be the only right one.
 CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text);
+
+-- Files the passwords that have just been set aside under the names that their roles had at u, as far as history shows.
+CREATE FUNCTION tidemark.rename_kept_passwords(u bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    change jsonb;
+BEGIN
+    FOR change IN
+        SELECT convert_from(delta, 'UTF8')::jsonb FROM tidemark.history h
+        WHERE h.u > $1 AND CASE WHEN table_id = 0 THEN position('"role_was"'::bytea IN delta) > 0 END ORDER BY h.u DESC, step DESC
+    LOOP
+        DELETE FROM tidemark.kept_passwords WHERE role = change->>'role_was'; -- a later role has taken the name
+        UPDATE tidemark.kept_passwords SET role = change->>'role_was' WHERE role = change->>'role_is';
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.rename_kept_passwords FROM PUBLIC;

@@ -292,6 +292,11 @@ record_text(TmStatement *statement)
 		put_member(json, "secret_sql",
 				   with_password(statement, helper_text("SELECT tidemark.password_clause($1)", role)));
 	}
+	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
+	{
+		put_member(json, "role_was", ((RenameStmt *) statement->tree)->subname);
+		put_member(json, "role_is", ((RenameStmt *) statement->tree)->newname);
+	}
 	put_member(json, "bound", computed_bound(statement->tree));
 	if (tm_scripted_extension(statement->tree) != NULL)
 	{

@@ -192,7 +192,7 @@ static List *
 run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 {
 	List	   *created = NIL;
-	Node	   *defaults = NULL;
+	List	   *defaults = NIL;
 	ListCell   *cell;
 
 	if (restoring)
@@ -204,8 +204,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 		return NIL;
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
-	if (defaults != NULL)
-		(void) run_tree(defaults, sql, NULL);
+	foreach(cell, defaults)
+		(void) run_tree(lfirst(cell), sql, NULL);
 	return created;
 }
 

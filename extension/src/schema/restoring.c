@@ -62,17 +62,32 @@ has_command(AlterTableStmt *alter, AlterTableType type, const char *column)
 	return false;
 }
 
-/* Does the column go to the table and to all that inherit from it?  A child that has one of that name keeps its own default. */
-static bool
-is_new_everywhere(AlterTableStmt *alter, Oid relid, const char *column)
+/*
+ * The tables that will get the column from this statement.  A child that has one
+ * of that name already keeps its own default.  If none has, the statement's own
+ * name stands for all of them.
+ */
+static List *
+receivers(AlterTableStmt *alter, Oid relid, const char *column)
 {
+	List	   *family = find_all_inheritors(relid, AccessExclusiveLock, NULL);
+	List	   *names = NIL;
 	bool		replaced = has_command(alter, AT_DropColumn, column);
 	ListCell   *cell;
 
-	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
-		if (get_attnum(lfirst_oid(cell), column) != InvalidAttrNumber && !(replaced && lfirst_oid(cell) == relid))
-			return false;
-	return true;
+	/* Either it is passed over, or it is not known which children will lose theirs first. */
+	if (get_attnum(relid, column) != InvalidAttrNumber)
+		return replaced && list_length(family) == 1 ? list_make1(copyObject(alter->relation)) : NIL;
+	foreach(cell, family)
+	{
+		Oid			member = lfirst_oid(cell);
+		RangeVar   *name = makeRangeVar(get_namespace_name(get_rel_namespace(member)), get_rel_name(member), -1);
+
+		name->inh = false;
+		if (get_attnum(member, column) == InvalidAttrNumber)
+			names = lappend(names, name);
+	}
+	return list_length(names) == list_length(family) ? list_make1(copyObject(alter->relation)) : names;
 }
 
 /* Does an earlier command add a column of this name, so that this one is passed over? */
@@ -137,37 +152,46 @@ take_default(ColumnDef *column)
  * ADD COLUMN evaluates the default once, for the rows that the table has, even
  * if it has none.  A default that looks something up would fail on the empty
  * tables.  SET DEFAULT evaluates nothing.  So this takes the defaults out of the
- * statement, and gives a second one that sets them, or NULL.
+ * statement, and gives the statements that set them afterwards.
  */
-Node *
+List *
 tm_postpone_defaults(Node *tree)
 {
 	AlterTableStmt *alter = (AlterTableStmt *) tree;
-	AlterTableStmt *second;
+	List	   *statements = NIL;
 	Oid			relid;
 	ListCell   *cell;
 
 	if (!IsA(tree, AlterTableStmt) || alter->objtype != OBJECT_TABLE || !tm_has_subcommand(tree, AT_AddColumn))
-		return NULL;
+		return NIL;
 	/* An extension's script may have filled it. */
 	relid = RangeVarGetRelid(alter->relation, NoLock, true);
 	if (!OidIsValid(relid) || tm_family_has_rows(relid))
-		return NULL;
+		return NIL;
 
-	second = makeNode(AlterTableStmt);
-	second->relation = copyObject(alter->relation);
-	second->objtype = OBJECT_TABLE;
 	foreach(cell, alter->cmds)
 	{
 		AlterTableCmd *command = lfirst(cell);
 		ColumnDef  *column = (ColumnDef *) command->def;
 		AlterTableCmd *later;
+		List	   *tables;
+		ListCell   *table;
 
-		if (command->subtype != AT_AddColumn || !is_new_everywhere(alter, relid, column->colname) || is_added_twice(alter, column))
+		if (command->subtype != AT_AddColumn || is_added_twice(alter, column))
 			continue;
-		later = take_default(column);
-		if (later != NULL && !has_command(alter, AT_ColumnDefault, column->colname))
-			second->cmds = lappend(second->cmds, later);
+		tables = receivers(alter, relid, column->colname);
+		later = tables != NIL ? take_default(column) : NULL;
+		if (later == NULL || has_command(alter, AT_ColumnDefault, column->colname))
+			continue;
+		foreach(table, tables)
+		{
+			AlterTableStmt *second = makeNode(AlterTableStmt);
+
+			second->relation = lfirst(table);
+			second->objtype = OBJECT_TABLE;
+			second->cmds = list_make1(copyObject(later));
+			statements = lappend(statements, second);
+		}
 	}
-	return second->cmds != NIL ? (Node *) second : NULL;
+	return statements;
 }

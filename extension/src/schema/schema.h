@@ -197,7 +197,7 @@ extern char *tm_swap_default_search_path(const char *path);
 
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree);
-extern Node *tm_postpone_defaults(Node *tree);
+extern List *tm_postpone_defaults(Node *tree);
 
 /* tablespaces.c */
 extern const char *tm_default_tablespace(const char *name);

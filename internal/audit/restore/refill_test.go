@@ -23,11 +23,11 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	const secrets = `
 		SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) || coalesce(
 		       (SELECT string_agg(o, ' ' ORDER BY o) FROM (SELECT umoptions FROM pg_user_mapping UNION ALL SELECT srvoptions FROM pg_foreign_server) l, unnest(umoptions) o), '')
-		FROM pg_authid WHERE rolname IN ('ledger', 'app')`
+		FROM pg_authid WHERE rolname IN ('ledger', 'app', 'pay')`
 	for node := range 2 {
 		s.asSuperuser(node, `CREATE ROLE ledger LOGIN PASSWORD 'first'`, `ALTER ROLE app PASSWORD 'rotated'`, `SET ROLE ledger`, `ALTER ROLE ledger PASSWORD 'second'`)
 	}
-	s.asSuperuser(0, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
+	s.asSuperuser(0, `CREATE ROLE pay PASSWORD 'its own'`, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
 		`CREATE SERVER far TYPE 'odd' FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', password 'first')`,
 		`ALTER SERVER far OPTIONS (SET password 'second')`, `ALTER SERVER far VERSION '2' OPTIONS (SET host 'b', token 'third', port '1')`,
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
@@ -49,7 +49,7 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	}
 
 	t.Log("n0 is refilled because its schema has changed since the point, and n1 because it has lost its disk")
-	s.asSuperuser(0, `DROP TABLE public.doomed`)
+	s.asSuperuser(0, `DROP TABLE public.doomed`, `ALTER ROLE pay RENAME TO oops`, `CREATE ROLE pay PASSWORD 'another'`)
 	s.archived()
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
@@ -87,6 +87,8 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 	s.archived()
 	s.write(`CREATE TABLE public.payments (id int, old text) PARTITION BY LIST (id)`, `CREATE TABLE public.payments_1 PARTITION OF public.payments DEFAULT`,
 		`CREATE TABLE public.fees (id int, replaced text)`, `INSERT INTO public.payments VALUES (1)`, `INSERT INTO public.fees VALUES (1)`,
+		`CREATE TABLE public.fees_all ()`, `CREATE TABLE public.fees_own (x text DEFAULT 'own') INHERITS (public.fees_all)`,
+		`CREATE TABLE public.fees_plain () INHERITS (public.fees_all)`, `ALTER TABLE public.fees_all ADD x text DEFAULT public.currency()`,
 		`CREATE DOMAIN public.code AS text DEFAULT public.currency()`,
 		`ALTER TABLE public.payments ADD a text NOT NULL DEFAULT public.currency(), ADD b public.code, ADD c text DEFAULT public.currency(),
 			ALTER c SET DEFAULT 'USD', ADD IF NOT EXISTS old text DEFAULT public.currency(), ADD d serial`,

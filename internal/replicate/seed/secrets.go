@@ -19,6 +19,7 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 		INSERT INTO tidemark.kept_passwords
 		SELECT rolname, rolpassword, EXISTS (SELECT FROM tidemark.batches WHERE u >= $1) AND NOT `+doubtfulPassword+` FROM pg_authid r
 		ON CONFLICT DO NOTHING`, int64(u))
+	statements.Queue(`SELECT tidemark.rename_kept_passwords($1)`, int64(u)) // history goes together with the books
 	statements.Queue(`INSERT INTO tidemark.kept_options SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
 	statements.Queue(`INSERT INTO tidemark.kept_options SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server ON CONFLICT DO NOTHING`)
 }
