@@ -33,7 +33,9 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
 	want := []string{ask[string](s, s.Leaders("east")[0], secrets), ask[string](s, s.Leaders("east")[1], secrets)}
 	const superuser = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'postgres'`
-	wantSuperuser := ask[string](s, s.Leaders("east")[0], superuser)
+	// Each side's superuser has a password of its own, and the statement above is still in history.
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, `ALTER ROLE postgres PASSWORD 'in the west'`))
+	wantSuperuser := ask[string](s, s.Leaders("west")[0], superuser)
 	point := s.archived()
 
 	into := s.into()
