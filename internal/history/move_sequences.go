@@ -69,11 +69,8 @@ func (c *positionColumns) add(p SequencePosition) {
 	c.called = append(c.called, p.Called)
 }
 
-// moveSequences takes the ids of some sequences, a Move's three fields, and the ranges of those that have one.
-//
-// What a sequence has left ends at its own bound, or at the largest value of the narrowest column that it fills. The catalogs
-// show such a column if it owns the sequence or names it in its default. A sequence with no such column, or with one whose
-// type says nothing, is taken to fill an integer for as long as its values fit in one.
+// moveSequences takes the ids of some sequences, a Move's three fields, and the ranges of those that have one. What a sequence
+// has left ends at its own bound, or at the first of its columnLimits that it has not passed yet.
 const moveSequences = `
 	WITH known AS (
 		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax,
@@ -87,25 +84,45 @@ const moveSequences = `
 	), bounded AS (
 		SELECT relid, step, own, used, $3 > 0 OR called OR used <> value AS called,
 		       CASE WHEN $3 > 0 THEN least(CASE WHEN step > 0 THEN seqmax - used ELSE used - seqmin END, (
-		           SELECT min(largest - sign(step) * used) FROM (
-		               SELECT CASE WHEN typlen = 2 THEN 32767 WHEN typlen = 8 THEN 9223372036854775807
-		                           WHEN 'numeric'::regtype NOT IN (y.oid, typbasetype) OR y.oid IS NULL THEN 2147483647
-		                           WHEN modifier < 4 THEN 9223372036854775807
-		                           ELSE 10::numeric ^ (((modifier - 4) >> 16) - ((modifier - 4) & 1023)) - 1 END
-		               FROM (SELECT) always
-		               LEFT JOIN (
-		                   SELECT refobjid, refobjsubid FROM pg_depend
-		                   WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
-		                   UNION
-		                   SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid AND classid = 'pg_attrdef'::regclass
-		                   WHERE refclassid = 'pg_class'::regclass AND refobjid = relid
-		               ) filled ON true
-		               LEFT JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-		               LEFT JOIN pg_type y ON y.oid = atttypid,
-		               greatest(atttypmod, typtypmod) modifier
-		           ) columns (largest) WHERE largest >= sign(step) * used)) ELSE 0 END AS room
+		           SELECT min(largest - sign(step) * used) FROM (` + columnLimits + `) limits (largest) WHERE largest >= sign(step) * used
+		       )) ELSE 0 END AS room
 		FROM known, LATERAL (SELECT least(seqmax, greatest(seqmin, value))::numeric AS used) within
 	), goals AS (
 		SELECT relid, step, own, called, used + step * $4::int * least($3, div(room, 16 * abs(step))) AS goal FROM bounded
 	)
 	SELECT setval(relid, goal::bigint, called) FROM goals WHERE own IS NULL OR (goal - own) * step > 0`
+
+// columnLimits gives the largest values that can be stored where the sequence relid, with its step, is used.
+//
+// The catalogs show a column that owns the sequence or names it in its default, a column that refers to such a column by a foreign
+// key, and a domain that names it in its default. Each has the limit of its type. A sequence with none of those, or with one whose
+// type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with its last
+// partition, unless that has no upper bound.
+const columnLimits = `
+	WITH direct (class, number) AS (
+		SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
+		UNION
+		SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef d ON d.oid = objid AND classid = 'pg_attrdef'::regclass
+		WHERE refclassid = 'pg_class'::regclass AND refobjid = relid
+	), filled AS (
+		TABLE direct
+		UNION
+		SELECT conrelid, conkey[array_position(confkey, number::smallint)]
+		FROM direct JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = class AND refobjsubid = number
+		JOIN pg_constraint k ON k.oid = objid AND classid = 'pg_constraint'::regclass AND confrelid = class AND number = ANY (confkey)
+	), types (type, modifier) AS (
+		SELECT atttypid, atttypmod FROM filled JOIN pg_attribute ON attrelid = class AND attnum = number
+		UNION
+		SELECT objid, -1 FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = relid AND classid = 'pg_type'::regclass
+	)
+	SELECT CASE WHEN typlen = 2 THEN 32767 WHEN typlen = 8 THEN 9223372036854775807
+	            WHEN 'numeric'::regtype NOT IN (y.oid, typbasetype) OR y.oid IS NULL THEN 2147483647
+	            WHEN digits < 0 THEN 9223372036854775807
+	            ELSE 10::numeric ^ ((digits >> 16) - (digits & 1023)) - 1 END
+	FROM (SELECT) always LEFT JOIN types ON true LEFT JOIN pg_type y ON y.oid = type, LATERAL (SELECT greatest(modifier, typtypmod) - 4) m (digits)
+	UNION ALL
+	SELECT max(upper_bound) - 1
+	FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat = 'r' AND partattrs[0] = number AND partnatts = 1
+	JOIN pg_inherits ON inhparent = class JOIN pg_class part ON part.oid = inhrelid,
+	LATERAL (SELECT substring(pg_get_expr(relpartbound, 0) FROM ' TO [(]''?(-?[0-9]+)''?[)]$')::numeric) b (upper_bound)
+	WHERE step > 0 GROUP BY class HAVING bool_and(upper_bound IS NOT NULL)`

@@ -91,7 +91,14 @@ func TestTheGapLeavesRoomInTheColumnThatASequenceFills(t *testing.T) {
 	n := startSequenceNode(t)
 	const gap, seen = 1 << 40, 15
 	sixteenthOf := func(largest int64) int64 { return seen + (largest-seen)/16 + 1 }
+	const parted = `CREATE TABLE t (id bigint DEFAULT nextval('s')) PARTITION BY RANGE (id);
+		CREATE TABLE a PARTITION OF t FOR VALUES FROM (MINVALUE) TO (500); CREATE TABLE b PARTITION OF t FOR VALUES FROM (500) TO (1000);`
 	for tables, want := range map[string]int64{
+		`CREATE TABLE t (id bigint DEFAULT nextval('s') UNIQUE); CREATE TABLE u (a bigint, b int REFERENCES t (id))`: sixteenthOf(1<<31 - 1),
+		`CREATE DOMAIN d AS smallint DEFAULT nextval('s')`:                                                           sixteenthOf(1<<15 - 1),
+		parted: sixteenthOf(999),
+		parted + `CREATE TABLE c PARTITION OF t DEFAULT`: seen + gap + 1,
+
 		`CREATE TABLE t (id int DEFAULT nextval('s'))`:                                           sixteenthOf(1<<31 - 1),
 		`CREATE TABLE t (id smallint); ALTER SEQUENCE s OWNED BY t.id`:                           sixteenthOf(1<<15 - 1),
 		`CREATE TABLE t (id numeric(8, 2) DEFAULT nextval('s'))`:                                 sixteenthOf(999_999),
