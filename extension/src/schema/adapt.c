@@ -265,7 +265,7 @@ tm_family_has_rows(Oid relid)
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		if (!found && get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION)
 		{
-			Relation	rel = table_open(lfirst_oid(cell), NoLock);
+			Relation	rel = table_open(lfirst_oid(cell), AccessExclusiveLock);
 			TableScanDesc scan = table_beginscan(rel, snapshot, 0, NULL);
 			TupleTableSlot *slot = table_slot_create(rel, NULL);
 
