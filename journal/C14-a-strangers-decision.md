@@ -12,3 +12,5 @@ Thirty seconds later the real client committed its home, and was told of success
 **Test.** `TestAStrangersDecisionRefusesTheClientForGood`.
 
 **Cost.** One more column in `tidemark.decisions`, and one row that stays for each transaction that an agent had to ask about.
+
+A review by reading found nothing more.

@@ -11,3 +11,5 @@
 **Test.** `TestAWriteWaitsForOurRegistryOnlySoLong`.
 
 **Cost.** Nothing.
+
+A review by reading found nothing more.

@@ -12,3 +12,5 @@ transaction has been prepared for six times `tidemark.stall_timeout`, the marker
 **Tests.** `TestAnotherAgentOfTheNodeFinishesWhatIsLeftPrepared` and `TestAWriteWaitsForAnAbandonedTransactionOnlySoLong`.
 
 **Cost.** On the primary's side, one short connection every 3 s from each agent to each other server of its node. A write that would have outwaited a long loss of the home now fails after 30 s.
+
+A review by reading found nothing that harms.

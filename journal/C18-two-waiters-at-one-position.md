@@ -12,3 +12,5 @@
 PostgreSQL 15.18 with assertions was run there again, and passed.
 
 **Cost.** One small record and one flush for such a write, when the replica is behind.
+
+A review by reading found nothing more.

@@ -12,3 +12,5 @@ later timeline. `TestAFormerPrimaryDoesNotAskAReplacedLeader` shows it.
 `PREPARE` now refuses both, since a home in UTF-8 could not store them either. `TestPrepareRefusesAnIdentifierThatAgentsCouldNotRead` shows it.
 
 **Cost.** A rejoin waits for the home's real leader, or for `--discard-unreported`. Such identifiers are refused.
+
+Neither was attacked in the review.

@@ -12,3 +12,5 @@ ignores errors of that step, as the example and the Go package already did.
 **Test.** `TestTheLastStepOfATransferNeverSaysToTryAgain`. The scenario `zombie` now expects this answer, with the fence as its cause.
 
 **Cost.** Another SQLSTATE for that one statement.
+
+A review by reading found nothing more.

@@ -11,3 +11,5 @@
 **Test.** `TestPrepareFailsIfThereIsNothingToPrepare`.
 
 **Cost.** Nothing.
+
+A review tried chained and implicit blocks, and a part that only read, and found nothing more.

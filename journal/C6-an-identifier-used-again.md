@@ -18,3 +18,5 @@ used to be committed late, and is now rolled back. One of the two had to lose, a
 **Tests.** `TestAnIdentifierThatIsUsedAgainCommitsNothing`, and `TestAClientThatPassesAnOldClockLosesNoPart` for what must stay.
 
 **Cost.** One more column in `tidemark.decisions`, and the case above.
+
+A review confirmed that the trade is real, and found nothing else.

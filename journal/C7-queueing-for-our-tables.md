@@ -10,6 +10,9 @@ rights. The keeper queued behind that, and the node refused all writes (also X15
 **The fix.** While a role that is no superuser runs a utility statement, a timer looks every 20 ms at what its backend waits for. If that is a strong lock on one of our tables or indexes,
 the statement fails with `42501`. `VACUUM`, `CLUSTER` and `REINDEX` may wait for half a second, since the database's owner may run them on all tables.
 
-**Test.** `TestNoRoleCanQueueForALockOnOurTables`.
+A review broke that first fix: `CREATE RULE` could get the lock at once, and then sleep in a domain's check. A rule on our tables is now refused before it begins. Since a name can
+come to mean our table after that check, the marker also ends any backend that keeps a writer waiting for one of them during such a statement. Nor may a statement end with such a lock.
 
-**Cost.** A timer in such statements. Each attempt can still delay writes by 20 ms.
+**Tests.** `TestNoRoleCanQueueForALockOnOurTables` and `TestNoRoleCanHoldALockOnOurTables`.
+
+**Cost.** A timer in such statements. Each attempt can still delay writes by 20 ms, or by 200 ms at the price of its connection.

@@ -11,3 +11,5 @@
 **Test.** `TestALockedTemporaryTableHoldsNoMarkBack`.
 
 **Cost.** Nothing.
+
+A review tried ordinary temporary tables, and looked for other waits after the callback. It found nothing.

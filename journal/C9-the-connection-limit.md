@@ -11,3 +11,5 @@
 **Test.** `TestTheDatabasesConnectionLimitKeepsNoOtherMachineOut`.
 
 **Cost.** One more of PostgreSQL's internals that we rely on. If it changes, the limit holds as before, and the test fails.
+
+A review by reading found nothing more.

@@ -13,3 +13,5 @@ text search configurations. `verify --deep` compares what is carried, and also t
 **Test.** `TestACopyKeepsWhatPgDumpLeavesOut`.
 
 **Cost.** Those statements are refused. Stock PostgreSQL takes them, but loses them in a dump or an upgrade too.
+
+A review tried shell operators and grants in `pg_catalog`. The fix held.

@@ -12,3 +12,5 @@ in the replicated database. The other report stays, since some drivers have no q
 **Test.** `TestLibpqSeesTheFenceMoveThroughPgBouncer`.
 
 **Cost.** One more round trip when a libpq client connects with `target_session_attrs`. A driver that never asks still needs `RECONNECT`, and the guide says so.
+
+A review by reading found nothing more.

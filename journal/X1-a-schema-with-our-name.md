@@ -15,3 +15,5 @@ that name which is not the extension's and which others can write to. The librar
 **Tests.** `TestASchemaThatOnlyHasOurNameIsNotTrusted` and `TestSuchASchemaIsNotTrustedWithoutTheLibrary`.
 
 **Cost.** One more lookup in `pg_extension` when a write is planned. `tidemark.receipt_format` is reported at login.
+
+A review by reading found nothing more.

@@ -16,3 +16,5 @@ No code of an application's is run on the rows of a table that the caller does n
 **What stays.** A role that really drops or renames a replicated object of its own still locks those tables until it commits, since their rows may name it.
 
 **Cost.** If one role's change breaks the index function of another role's table, the primary no longer notices in that statement.
+
+A review renamed and moved 15 kinds of object that rows named. The fix held.

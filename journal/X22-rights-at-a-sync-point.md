@@ -9,8 +9,10 @@
 **The fix.** When the standby replays a statement that can widen the rights to a table, it notes who could read it before: a grant, a change of owner, the end of row-level security, or a new
 membership. A read at D needs the right at D too. A grant that is merely repeated changes nothing.
 
-**Test.** `TestARightThatIsGivenLaterDoesNotOpenThePast`.
+A review found three more such rights: `USAGE` on the schema, `BYPASSRLS`, and owning the database. Those are noted too.
 
-**What stays.** A superuser, and a role that is given `BYPASSRLS` or `rows_at`, read all of history. Those rights are a superuser's to give. Grants that an extension's script makes are not noted.
+**Tests.** `TestARightThatIsGivenLaterDoesNotOpenThePast` and `TestALaterRightToTheSchemaOrToAllRowsDoesNotOpenThePast`.
+
+**What stays.** A superuser, and a role that is given `rows_at`, read all of history. Those rights are a superuser's to give. Grants that an extension's script makes are not noted, nor is the move of a table into a more open schema.
 
 **Cost.** Two small tables on the standby, and one more query for each read at D by a role that is no superuser. An auditor who is granted a table today needs `rows_at`, or a restore, for yesterday.

@@ -12,3 +12,5 @@ also worked in a plain `REINDEX` of ours, with no worker.
 **Test.** `TestADomainsCheckCannotMoveTheClock`.
 
 **Cost.** Nothing.
+
+A review by reading found nothing more.

@@ -12,3 +12,5 @@ inlined there, and parsing it ran a domain's check with Tidemark's rights. On Po
 **Tests.** `TestEmptyingAnUnloggedTableLetsNoCodeWrite` and `TestATemporaryObjectHidesNothingFromOurSessions`. X17 was tried again on 15.18, and the role stayed what it was.
 
 **Cost.** An operator who writes with `tidemark.internal` on cannot have an application's trigger or function write too.
+
+A review tried a domain's check that runs a query, in indexes of an unlogged table and of a materialized view. The fix held.

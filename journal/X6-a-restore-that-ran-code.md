@@ -9,3 +9,5 @@
 **Test.** `TestRebuildingAnIndexLetsNoCodeWrite`.
 
 **Cost.** Nothing more.
+
+A review by reading found nothing more.

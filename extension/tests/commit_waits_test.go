@@ -45,6 +45,26 @@ func TestNoRoleCanQueueForALockOnOurTables(t *testing.T) {
 	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
 }
 
+func TestNoRoleCanHoldALockOnOurTables(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	s.Exec(`GRANT CREATE ON SCHEMA public TO app`)
+	// A rule's action is parsed with its table locked, and before any check of rights.
+	const stall = ` DO ALSO SELECT '{1}'::pg_temp.slow[]`
+	commitExpect(t, app, `CREATE TABLE clock_ceiling (); CREATE DOMAIN pg_temp.slow AS int CHECK (pg_sleep(60) IS NULL)`, "",
+		`CREATE RULE r AS ON INSERT TO tidemark.clock_ceiling`+stall, "42501",
+		`SET search_path = public, tidemark`, "")
+
+	// This name means the role's own table when the statement begins, and ours once that has been dropped.
+	commitExpect(t, admin, `BEGIN; DROP TABLE public.clock_ceiling`, "")
+	answer := commitStart(t, app, `CREATE RULE r AS ON INSERT TO clock_ceiling`+stall)
+	commitAwait(t, s.Connect("postgres"), `EXISTS (SELECT FROM pg_stat_activity WHERE usename = 'app' AND wait_event_type = 'Lock')`)
+	commitExpect(t, admin, `COMMIT`, "")
+	// It is ended, or turned away while it waits for the keeper. Nothing may let it sleep until the check fails.
+	if got := <-answer; got != "57P01" && got != "42501" && got != "cut off" {
+		t.Errorf("the statement gave %q", got)
+	}
+}
+
 func TestAWriteWaitsForOurRegistryOnlySoLong(t *testing.T) {
 	s, admin, _ := commitPrimary(t, "tidemark.stall_timeout = 200ms")
 	for lock, cause := range map[string]string{

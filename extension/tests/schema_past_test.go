@@ -165,3 +165,18 @@ func TestSchemaPastOfATypeThatLostAField(t *testing.T) {
 	w.replicates("ALTER TYPE price RENAME ATTRIBUTE fee TO old_fee; ALTER TYPE price RENAME ATTRIBUTE tax TO fee")
 	w.cannotShowAt("s.t", last, "55000")
 }
+
+func TestALaterRightToTheSchemaOrToAllRowsDoesNotOpenThePast(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE a LOGIN; CREATE ROLE b LOGIN; CREATE ROLE c LOGIN`)
+	before := w.replicates(`CREATE TABLE a AS SELECT 'secret' v; CREATE TABLE b AS TABLE a; CREATE TABLE c AS TABLE a; GRANT USAGE ON SCHEMA s TO b, c;
+		GRANT SELECT ON a TO a; GRANT SELECT ON b TO b; ALTER TABLE b ENABLE ROW LEVEL SECURITY; GRANT SELECT ON c TO pg_database_owner`)
+	w.exec(w.admin, `GRANT USAGE ON SCHEMA s TO a`, `ALTER ROLE b BYPASSRLS`, `ALTER DATABASE postgres OWNER TO c`)
+	after := w.replicates()
+	for _, role := range []string{"a", "b", "c"} {
+		conn := w.standby.Connect(role)
+		w.fails(conn, fmt.Sprintf(`SELECT v FROM tidemark.at(NULL::s.%s, %d)`, role, before), "42501")
+		w.expect(conn, fmt.Sprintf(`SELECT v FROM tidemark.at(NULL::s.%s, %d)`, role, after), "secret")
+	}
+	w.expect(w.standby.Connect("app"), fmt.Sprintf(`SELECT v FROM tidemark.at(NULL::s.b, %d)`, before), "secret")
+}

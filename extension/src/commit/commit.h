@@ -41,6 +41,7 @@
 #define TM_CEILING_LEAD_US	1000000
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
+#define TM_MAX_OWN_RELATIONS 256
 #define TM_NAME_SIZE		128
 #define TM_ERROR_SIZE		256
 
@@ -92,6 +93,7 @@ typedef union TmFlight
 		TransactionId xid;
 		bool		guarded;	/* subject to the fence */
 		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
+		volatile int watched_pid;	/* it runs a statement that must not lock our tables */
 	};
 	char		pad[PG_CACHE_LINE_SIZE];
 } TmFlight;
@@ -140,6 +142,7 @@ typedef struct TmShared
 	char		name[TM_NAME_SIZE];
 	TmToken		tokens[TM_MAX_TOKENS];
 	int			next_token;
+	Oid			own_relations[TM_MAX_OWN_RELATIONS];	/* see lock_waits.c */
 	TmWorker	workers[TM_WORKER_KINDS];
 } TmShared;
 

@@ -8,7 +8,10 @@
  * key and elsewhere.  So any role can queue for a strong lock on one of our
  * tables, and the keeper and every writer then queue behind it.  There is no hook
  * for a lock, and no end to the statements.  So while such a role runs a utility
- * statement, a timer looks at what the backend is waiting for.
+ * statement, a timer looks at what the backend is waiting for.  A statement may
+ * also get the lock, and then run the role's code before rights are checked.  A
+ * signal handler cannot list the locks that are held, so it is the marker that
+ * ends such a backend, as soon as it keeps a writer waiting.
  *
  * A superuser may lock our tables.  A write that needs one fails after
  * tidemark.stall_timeout.
@@ -24,6 +27,7 @@
 #include "access/htup_details.h"
 #include "access/stratnum.h"
 #include "access/table.h"
+#include "catalog/namespace.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_depend.h"
 #include "catalog/pg_index.h"
@@ -59,8 +63,8 @@ static List *own_relations;
 static Oid	listed_with;
 
 static TimeoutId timer = MAX_TIMEOUTS;
-static bool watching;
-static int	allowed_ms;
+static int	watches;
+static volatile int allowed_ms;
 static volatile int waited_ms;
 static volatile sig_atomic_t turned_away;
 
@@ -115,6 +119,15 @@ list_own_relations(void)
 	own_relations = list_concat_copy(relations, indexes);
 	listed_with = node;
 	MemoryContextSwitchTo(caller);
+
+	if (tm_node_here())
+	{
+		Assert(list_length(own_relations) <= TM_MAX_OWN_RELATIONS);
+		LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+		for (int i = 0; i < TM_MAX_OWN_RELATIONS; i++)
+			tm_shared->own_relations[i] = i < list_length(own_relations) ? list_nth_oid(own_relations, i) : InvalidOid;
+		LWLockRelease(tm_shared->lock);
+	}
 	return true;
 }
 
@@ -166,11 +179,57 @@ needs_no_watch(Node *tree)
 	}
 }
 
-static void
-stop_watching(void)
+pg_noreturn static void
+deny(void)
 {
-	disable_timeout(timer, false);
-	watching = false;
+	ereport(ERROR,
+			(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+			 errmsg("permission denied to lock one of Tidemark's tables"),
+			 errdetail("Only a superuser may change or lock Tidemark's tables.")));
+}
+
+/* A grant of REFERENCES, for one, lets a statement end with such a lock. */
+static bool
+holds_strong_lock(void)
+{
+	ListCell   *cell;
+
+	foreach(cell, own_relations)
+		if (CheckRelationOidLockedByMe(lfirst_oid(cell), ShareLock, true))
+			return true;
+	return false;
+}
+
+static void
+show_watch(void)
+{
+	if (MyProcPort != NULL)
+		tm_flights[MyProcNumber].watched_pid = watches > 0 && allowed_ms == 0 ? MyProcPid : 0;
+}
+
+/* Statements nest, as when VACUUM runs an index's function. */
+static void
+begin_watch(bool is_lenient)
+{
+	if (timer == MAX_TIMEOUTS)
+		timer = RegisterTimeout(USER_TIMEOUT, look_at_wait);
+	allowed_ms = is_lenient ? MAINTENANCE_WAIT_MS : 0;
+	turned_away = false;
+	watches++;
+	show_watch();
+	if (watches > 1)
+		return;
+	waited_ms = 0;
+	enable_timeout_every(timer, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), LOOK_EVERY_MS), LOOK_EVERY_MS);
+}
+
+static void
+end_watch(int outer_allowed_ms)
+{
+	if (--watches == 0)
+		disable_timeout(timer, false);
+	allowed_ms = outer_allowed_ms;
+	show_watch();
 }
 
 static void
@@ -180,38 +239,39 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 	ProcessUtility_hook_type run = next_process_utility ? next_process_utility : standard_ProcessUtility;
 	Node	   *tree = plan->utilityStmt;
 	MemoryContext caller = CurrentMemoryContext;
+	int			outer_allowed_ms = allowed_ms;
+	bool		maintains = IsA(tree, VacuumStmt) || IsA(tree, ReindexStmt) || IsA(tree, ClusterStmt);
+	bool		held_before;
 
-	if (watching || needs_no_watch(tree) || superuser() || !list_own_relations())
+	/* The timer reads the list, so it is not made anew while that runs. */
+	if (needs_no_watch(tree) || superuser() || (watches == 0 && !list_own_relations()))
 	{
 		run(plan, source, read_only_tree, context, params, environment, dest, completion);
 		return;
 	}
+	if (IsA(tree, RuleStmt) && list_member_oid(own_relations, RangeVarGetRelid(((RuleStmt *) tree)->relation, NoLock, true)))
+		deny();
 
-	if (timer == MAX_TIMEOUTS)
-		timer = RegisterTimeout(USER_TIMEOUT, look_at_wait);
-	allowed_ms = IsA(tree, VacuumStmt) || IsA(tree, ReindexStmt) || IsA(tree, ClusterStmt) ? MAINTENANCE_WAIT_MS : 0;
-	waited_ms = 0;
-	turned_away = false;
-	watching = true;
-	enable_timeout_every(timer, TimestampTzPlusMilliseconds(GetCurrentTimestamp(), LOOK_EVERY_MS), LOOK_EVERY_MS);
+	/* The transaction may have been a superuser's before SET ROLE. */
+	held_before = holds_strong_lock();
+	begin_watch(watches == 0 && (maintains || held_before));
 	PG_TRY();
 	{
 		run(plan, source, read_only_tree, context, params, environment, dest, completion);
 	}
 	PG_CATCH();
 	{
-		stop_watching();
+		end_watch(outer_allowed_ms);
 		if (!turned_away || geterrcode() != ERRCODE_QUERY_CANCELED)
 			PG_RE_THROW();
 		MemoryContextSwitchTo(caller);
 		FlushErrorState();
-		ereport(ERROR,
-				(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-				 errmsg("permission denied to wait for a lock on one of Tidemark's tables"),
-				 errdetail("Only a superuser may change or lock Tidemark's tables.")));
+		deny();
 	}
 	PG_END_TRY();
-	stop_watching();
+	end_watch(outer_allowed_ms);
+	if (!maintains && !held_before && holds_strong_lock())
+		deny();
 }
 
 /* Locks one of our tables or indexes.  Our own sessions, the decoder and the standby wait for as long as it takes. */
@@ -249,16 +309,99 @@ tm_lock_own_relation(Oid relid, LOCKMODE mode)
 	PG_END_TRY();
 }
 
-/* pg_blocking_pids() gives 0 for a prepared transaction. */
+/* An array of process ids, with 0 for a prepared transaction. */
+static ArrayType *
+blockers_of(int pid)
+{
+	return DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(pid)));
+}
+
 static bool
 waits_for_prepared(int pid)
 {
-	ArrayType  *blockers = DatumGetArrayTypeP(DirectFunctionCall1(pg_blocking_pids, Int32GetDatum(pid)));
+	ArrayType  *blockers = blockers_of(pid);
 
 	for (int i = 0; i < ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)); i++)
 		if (((int32 *) ARR_DATA_PTR(blockers))[i] == 0)
 			return true;
 	return false;
+}
+
+static bool
+is_shared_as_own(Oid relid)
+{
+	bool		found = false;
+
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	for (int i = 0; i < TM_MAX_OWN_RELATIONS; i++)
+		found |= tm_shared->own_relations[i] == relid;
+	LWLockRelease(tm_shared->lock);
+	return found;
+}
+
+/* A cancellation would not do, because the role's code could catch it and keep the lock. */
+static void
+end_if_watched(int pid, LOCK *lock)
+{
+	for (int i = 0; i < MaxConnections; i++)
+	{
+		volatile PGPROC *proc = GetPGProcByNumber(i);
+
+		if (pid != 0 && proc->pid == pid && tm_flights[i].watched_pid == pid && proc->waitLock != lock)
+		{
+			ereport(LOG, (errmsg("ending process %d, which is no superuser's and has locked one of Tidemark's tables", pid)));
+			(void) kill(pid, SIGTERM);
+		}
+	}
+}
+
+/* A reader or a writer of a relation waits only for a strong lock. */
+static void
+end_holders(void)
+{
+	List	   *seen = NIL;
+
+	for (int i = 0; i < MaxBackends; i++)
+	{
+		volatile PGPROC *waiter = GetPGProcByNumber(i);
+		LOCK	   *lock = waiter->waitLock;
+		Oid			relid;
+		ArrayType  *blockers;
+
+		if (lock == NULL || lock->tag.locktag_type != LOCKTAG_RELATION || waiter->waitLockMode > RowExclusiveLock)
+			continue;
+		relid = lock->tag.locktag_field2;
+		if (waiter->databaseId != MyDatabaseId || list_member_oid(seen, relid))
+			continue;
+		seen = lappend_oid(seen, relid);
+		if (!is_shared_as_own(relid))
+			continue;
+		blockers = blockers_of(waiter->pid);
+
+		/* The waiter may have gone on to another lock meanwhile. */
+		if (waiter->waitLock != lock || lock->tag.locktag_field2 != relid)
+			continue;
+		for (int j = 0; j < ArrayGetNItems(ARR_NDIM(blockers), ARR_DIMS(blockers)); j++)
+			end_if_watched(((int32 *) ARR_DATA_PTR(blockers))[j], lock);
+	}
+}
+
+static void
+release_from_prepared(void)
+{
+	/* The first MaxConnections processes are those of clients. */
+	for (int i = 0; i < MaxConnections; i++)
+	{
+		volatile PGPROC *proc = GetPGProcByNumber(i);
+		int			pid = proc->pid;
+
+		if (pid != 0 && proc->databaseId == MyDatabaseId && proc->waitLock != NULL && waits_for_prepared(pid))
+		{
+			tm_flights[i].released_pid = pid;
+			pg_write_barrier();
+			(void) kill(pid, SIGINT);
+		}
+	}
 }
 
 /* For the marker, in each round. */
@@ -273,24 +416,11 @@ tm_release_waiters(void)
 	if (now - released_at < RELEASE_EVERY_US)
 		return;
 	released_at = now;
-	if (!tm_prepared_before(now - (int64) tm_stall_timeout_ms * 1000 * ABANDONED_AFTER_TIMEOUTS))
-		return;
-
 	scratch = AllocSetContextCreate(CurrentMemoryContext, "tidemark waiters", ALLOCSET_DEFAULT_SIZES);
 	caller = MemoryContextSwitchTo(scratch);
-	/* The first MaxConnections processes are those of clients. */
-	for (int i = 0; i < MaxConnections; i++)
-	{
-		volatile PGPROC *proc = GetPGProcByNumber(i);
-		int			pid = proc->pid;
-
-		if (pid != 0 && proc->databaseId == MyDatabaseId && proc->waitLock != NULL && waits_for_prepared(pid))
-		{
-			tm_flights[i].released_pid = pid;
-			pg_write_barrier();
-			(void) kill(pid, SIGINT);
-		}
-	}
+	end_holders();
+	if (tm_prepared_before(now - (int64) tm_stall_timeout_ms * 1000 * ABANDONED_AFTER_TIMEOUTS))
+		release_from_prepared();
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(scratch);
 }

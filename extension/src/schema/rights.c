@@ -11,6 +11,7 @@
 
 #include "access/xact.h"
 #include "catalog/namespace.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
 #include "utils/acl.h"
@@ -58,20 +59,68 @@ opened_tables(Node *tree)
 	return relids;
 }
 
+/* Likewise for schemas. */
+static List *
+opened_schemas(Node *tree)
+{
+	List	   *namespaces = NIL;
+	ListCell   *cell;
+
+	if (IsA(tree, GrantStmt) && ((GrantStmt *) tree)->is_grant && ((GrantStmt *) tree)->objtype == OBJECT_SCHEMA)
+		foreach(cell, ((GrantStmt *) tree)->objects)
+			namespaces = lappend_oid(namespaces, get_namespace_oid(strVal(lfirst(cell)), true));
+	else if (IsA(tree, AlterOwnerStmt) && ((AlterOwnerStmt *) tree)->objectType == OBJECT_SCHEMA)
+		namespaces = list_make1_oid(get_namespace_oid(strVal(((AlterOwnerStmt *) tree)->object), true));
+	else if (IsA(tree, ReassignOwnedStmt))
+		foreach(cell, ((ReassignOwnedStmt *) tree)->roles)
+			namespaces = list_concat(namespaces, tm_query_oids("SELECT ARRAY(SELECT oid FROM pg_namespace WHERE nspowner = $1)",
+															   get_rolespec_oid(lfirst(cell), true)));
+	return namespaces;
+}
+
+static void
+note_objects(const char *sql, List *objects, int64 u)
+{
+	ArrayBuildState *oids = initArrayResult(OIDOID, CurrentMemoryContext, false);
+	ListCell   *cell;
+
+	foreach(cell, objects)
+		accumArrayResult(oids, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
+	if (objects != NIL)
+	{
+		TmArgument	args[] = {{INT8OID, Int64GetDatum(u)}, {OIDARRAYOID, makeArrayResult(oids, CurrentMemoryContext)}};
+
+		tm_query(sql, false, lengthof(args), args);
+	}
+}
+
+static void
+note_membership(Oid role, Oid member, int64 u)
+{
+	TmArgument	args[] = {{INT8OID, Int64GetDatum(u)}, {OIDOID, ObjectIdGetDatum(role)}, {OIDOID, ObjectIdGetDatum(member)}};
+
+	tm_query("SELECT tidemark.note_membership($1, $2, $3)", false, lengthof(args), args);
+}
+
 /* Before a statement of batch u is replayed. */
 void
 tm_note_rights_before(Node *tree, int64 u)
 {
-	ArrayBuildState *relids = initArrayResult(OIDOID, CurrentMemoryContext, false);
-	ListCell   *cell;
+	Oid			role;
 
-	foreach(cell, opened_tables(tree))
-		accumArrayResult(relids, ObjectIdGetDatum(lfirst_oid(cell)), false, OIDOID, CurrentMemoryContext);
-	if (relids->nelems > 0)
+	note_objects("SELECT tidemark.note_readers($1, $2)", opened_tables(tree), u);
+	note_objects("SELECT tidemark.note_users($1, $2)", opened_schemas(tree), u);
+	if (IsA(tree, AlterRoleStmt) && tm_has_option(((AlterRoleStmt *) tree)->options, "bypassrls"))
 	{
-		TmArgument	args[] = {{INT8OID, Int64GetDatum(u)}, {OIDARRAYOID, makeArrayResult(relids, CurrentMemoryContext)}};
-
-		tm_query("SELECT tidemark.note_readers($1, $2)", false, lengthof(args), args);
+		role = get_rolespec_oid(((AlterRoleStmt *) tree)->role, true);
+		if (!has_bypassrls_privilege(role))
+			note_membership(InvalidOid, role, u);
+	}
+	else if (IsA(tree, AlterOwnerStmt) && ((AlterOwnerStmt *) tree)->objectType == OBJECT_DATABASE)
+	{
+		role = get_rolespec_oid(((AlterOwnerStmt *) tree)->newowner, true);
+		if (OidIsValid(role) && !is_member_of_role_nosuper(role, ROLE_PG_DATABASE_OWNER))
+			note_membership(ROLE_PG_DATABASE_OWNER, role, u);
 	}
 }
 
@@ -81,6 +130,8 @@ tm_note_rights_after(Node *tree, int64 u)
 	if (!IsA(tree, GrantRoleStmt) && !IsA(tree, CreateRoleStmt) && !IsA(tree, AlterRoleStmt))
 		return;
 	CommandCounterIncrement();
+	if (IsA(tree, CreateRoleStmt) && tm_has_option(((CreateRoleStmt *) tree)->options, "bypassrls"))
+		note_membership(InvalidOid, get_role_oid(((CreateRoleStmt *) tree)->role, true), u);
 	tm_query("SELECT tidemark.note_memberships($1)", false, 1, &(TmArgument) {INT8OID, Int64GetDatum(u)});
 }
 
