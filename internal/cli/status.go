@@ -43,7 +43,9 @@ It exits with 0 whenever it has a verdict on the deployment, good or bad, unless
 			}
 			survey := status.Take(cmd.Context(), d.sources(), status.Patience)
 			report := status.Diagnose(survey)
-			switch err := o.print(report, func(w io.Writer) { report.Print(w, all) }); {
+			var screen bytes.Buffer // one write, so that a reader who stops at the first line does not end this process with SIGPIPE
+			report.Print(&screen, all)
+			switch err := o.print(report, func(w io.Writer) { _, _ = screen.WriteTo(w) }); {
 			case err != nil:
 				return err
 			case report.Verdict == status.Unknown:
