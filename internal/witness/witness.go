@@ -135,6 +135,10 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	}
 	defer peerListener.Close()
 	etcd, err := embed.StartEtcd(m.settings)
+	if isPeerBehind(err) {
+		m.log.Warn("could not join etcd, so this member asks to be added again", "error", err)
+		return errOutdated
+	}
 	if err != nil {
 		return cannotStart(err)
 	}
@@ -200,6 +204,12 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	<-lobbyClosed
 	m.log.Info("serving clients", "address", m.member.ListenClient)
 	return transport.Serve(ctx, clients, m.member.ListenClient)
+}
+
+// isPeerBehind reports whether etcd could not start as a new member because of the peer that it asked for the list of members. That
+// peer may not have applied the change yet, or may have stopped since. etcd's errors have no types.
+func isPeerBehind(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "error validating peerURLs") || strings.Contains(err.Error(), "cannot fetch cluster info from peer urls"))
 }
 
 // checkDisk leaves the settings and the folder ready for etcd. A crash at any step leaves a disk that is outdated still.
