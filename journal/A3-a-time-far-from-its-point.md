@@ -12,6 +12,9 @@ A time with no zone was taken as UTC.
 the archive, or is refused and names the neighbours. That is in one place, for `restore`, `hold`, `proof` and `verify`. A time must name its zone, also in
 `failover --at`. A hold that is placed again is replaced, and a stand-in keeps its point meanwhile.
 
+**What an attack found.** The record of a fork has a U just above the last sync point, and so stood for the seconds after it, with the rows of a much earlier
+point. It now stands only for times after it was made. `failover --at` has the same rule, and the same bound of 3 s.
+
 **The tests.** `TestATimeIsAnsweredOnlyByASyncPointNearIt` and `TestATimeNeedsItsZone`.
 
 **The cost.** For a time in a stall, or after the last sync point that there will ever be, an operator must give `--point`.

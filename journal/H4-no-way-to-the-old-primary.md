@@ -14,7 +14,11 @@ commit never opens beside others that keep theirs. If the rejoin had got that fa
 where need be. That destroys commits which no report lists, so it needs the new flag `--discard-unreported`. Starting a stuck failover again used to
 assume that consent (M6), and now needs the flag too if a node's log falls short. Without `--to`, the command is a repeat only if the primary is alive.
 
+**What an attack found.** `failover --to` a primary that was lost still exited 0, on the strength of its old handoff. A command that finds its work done now
+watches for a renewal first, and asks whether every node has opened. And no command listed what a node had undone before its cluster was promoted in the
+middle of its rejoin. `lost-writes` does now. A node that waits for consent to a new copy is not taken to be intact, although it may be.
+
 **The tests.** `TestThePrimaryIsLostJustAfterASwitchover`, `TestThePrimaryIsLostBeforeTheOldOneHasRejoined`, which goes back twice, and
 `TestThePrimaryIsLostInTheMiddleOfARejoin`. `TestStartingAgainAsksBeforeItDiscardsCommitsThatNoReportLists` has the consent.
 
-**The cost.** One more field, `discard`, in the records of the role and of a handoff. A repeated failover without `--to` watches the leases for about a second.
+**The cost.** One more field, `discard`, in the records of the role and of a handoff. A repeated handoff watches the leases for about a second.

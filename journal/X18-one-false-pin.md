@@ -7,10 +7,12 @@ hint blamed etcd without naming the server.
 
 **The cause.** The newest record that any server showed was believed over etcd and all the other nodes.
 
-**The fix.** The records cannot tell a forgery from the one node that has heard of a handoff. But if the claim is about this same etcd, passing over it can
-only lose sync points, as passing over a silent node can. So a lone node that at least two others outvote becomes a loss, which `--accept-loss` accepts, and
-that node stays closed. A claim of another identity could mean a second etcd and so two writable sides. That one is still refused, as is a claim that
-nobody outvotes, but the error names the server, and says that stopping it lets the failover go ahead.
+**The fix.** The records cannot tell a forgery from the one node that has heard of a handoff. But if the claim is only of a later epoch in this same etcd,
+passing over it loses nothing. So a lone node that at least two others outvote needs only `--accept-loss`, and stays closed. A claim of another identity
+could mean two writable sides. That one is still refused, as is a claim that nobody outvotes, but the error names the server, and says that stopping it
+lets the failover go ahead.
+
+**What an attack found.** At first a claim of a later sync point was outvoted too. If it was true, numbers would have repeated. It is now refused.
 
 **The tests.** `TestOneServersFalseRecordDoesNotBlockAFailover` and `TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted`.
 

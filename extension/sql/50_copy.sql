@@ -168,6 +168,8 @@ CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_clear_table';
 CREATE FUNCTION tidemark.rebuild_index(index regclass, checked boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rebuild_index';
+CREATE FUNCTION tidemark.rewrite_table(regclass) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_rewrite_table';
 CREATE FUNCTION tidemark.owners_path(owner name, schema name) RETURNS text
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_owners_path';
 CREATE FUNCTION tidemark.announce_extension_tables() RETURNS void
@@ -178,4 +180,4 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
     tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
-    tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
+    tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;

@@ -143,4 +143,11 @@
 #define tm_superuser_reserved_connections ReservedBackends
 #endif
 
+/* Rewrites a table that the caller has locked, in its present order. */
+#if PG_VERSION_NUM >= 180000
+#define tm_cluster_rel(relid, options) cluster_rel(table_open(relid, NoLock), InvalidOid, options)
+#else
+#define tm_cluster_rel(relid, options) cluster_rel(relid, InvalidOid, options)
+#endif
+
 #endif							/* TIDEMARK_COMPAT_H */

@@ -190,6 +190,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
+		if plan.Needless && !c.dryRun {
+			if err := planner.RequireServing(cmd.Context(), plan.Role); err != nil {
+				return err
+			}
+		}
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
 			now.Losses, now.Forecast = plan.Losses, plan.Forecast
@@ -263,6 +268,15 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
+		}
+		if past {
+			old, err := d.store.Standing(cmd.Context(), plan.Epoch)
+			if err == nil && old.Handoff.Over() {
+				err = planner.RequireServing(cmd.Context(), plan.Role)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		return o.driveHandoff(cmd.Context(), d, machine, hold, kind, wish, past, timeout)
 	}

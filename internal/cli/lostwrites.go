@@ -38,14 +38,22 @@ follow.`,
 			if err != nil {
 				return err
 			}
-			if role.Course == fleet.Back || !role.Forked() && role.Course != fleet.Again {
-				return problem.New(problem.Refused, "cannot list what %q undid: it did not go back to an earlier sync point", role.Primary).
-					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
-			}
 			since := role.FirstWithoutPoint()
 			nodes, err := admittedNodes(ctx, d, role, role.Primary)
 			if err != nil {
 				return err
+			}
+			undid := role.Forked() || role.Course == fleet.Again || role.Discard
+			if !undid && role.Course == fleet.Across { // it may have been promoted again after its own rejoin
+				saved, err := rejoin.WriteReport(ctx, io.Discard, nodes, since, role.Reign-1)
+				if err != nil {
+					return err
+				}
+				undid = saved > 0
+			}
+			if role.Course == fleet.Back || !undid {
+				return problem.New(problem.Refused, "cannot list what %q undid: it did not go back to an earlier sync point", role.Primary).
+					WithHint(`"tidemark rejoin --lost-writes FILE" lists what the old primary lost.`)
 			}
 			// Asked first, so that a node which saves its history meanwhile is not counted as listed.
 			unlisted, err := rejoin.Unlisted(ctx, nodes, role, since)

@@ -41,6 +41,13 @@ func (r Role) Origin() Marker {
 // present one ended with no sync point, so all that it had committed is among the lost writes.
 func (r Role) FirstWithoutPoint() Epoch { return min(r.Base.Epoch+1, r.Reign) }
 
+// FurthestPoint is how far the sync point that stands for a time may lie before it. They normally come many times a second.
+const FurthestPoint = 3 * time.Second
+
+// RecordsForkAfter reports whether m is the record of a fork that was made after a time. Its U lies just above the last sync point
+// before the fork, however much later that came, so it does not say what the rows were at that time. The sync point before it does.
+func (m Marker) RecordsForkAfter(t time.Time) bool { return m.BackTo != 0 && m.Time.After(t) }
+
 // Fork builds the record that follows m, and that says that the rows are again those of an earlier sync point. It reads as a
 // sync point after one transaction that undid all since then. Its U and D lie just above m's and come from no wall clock,
 // because the new primary's clock starts above them.

@@ -14,11 +14,13 @@
 #include "access/relation.h"
 #include "access/transam.h"
 #include "access/xact.h"
+#include "access/table.h"
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_proc.h"
+#include "commands/cluster.h"
 #include "commands/defrem.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -42,6 +44,7 @@ PG_FUNCTION_INFO_V1(tidemark_clear_table);
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
 PG_FUNCTION_INFO_V1(tidemark_owners_path);
 PG_FUNCTION_INFO_V1(tidemark_rebuild_index);
+PG_FUNCTION_INFO_V1(tidemark_rewrite_table);
 PG_FUNCTION_INFO_V1(tidemark_run_dumped);
 
 static object_access_hook_type next_object_access = NULL;
@@ -78,6 +81,24 @@ tidemark_rebuild_index(PG_FUNCTION_ARGS)
 	tm_reindex_index(index, !checked, table->rd_rel->relpersistence, &options);
 	tm_gate_leave(gate);
 	relation_close(table, NoLock);
+	PG_RETURN_VOID();
+}
+
+/* VACUUM FULL, except that the functions of the table's indexes run inside the gate, and under their owner's settings. */
+Datum
+tidemark_rewrite_table(PG_FUNCTION_ARGS)
+{
+	Oid			relid = PG_GETARG_OID(0);
+	Relation	table = table_open(relid, AccessExclusiveLock);
+	ClusterParams options = {0};
+	int			gate;
+
+	if (table->rd_rel->relkind != RELKIND_RELATION)
+		ereport(ERROR, (errcode(ERRCODE_WRONG_OBJECT_TYPE), errmsg("only a table can be rewritten")));
+	gate = tm_enter_code_of(table);
+	table_close(table, NoLock);
+	tm_cluster_rel(relid, &options);
+	tm_gate_leave(gate);
 	PG_RETURN_VOID();
 }
 

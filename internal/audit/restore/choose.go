@@ -17,8 +17,6 @@ const (
 	// DefaultWait is how long a command waits for the archive to reach a new sync point.
 	DefaultWait = time.Minute
 	pollEvery   = 200 * time.Millisecond
-	// furthestPoint is how far the sync point that stands for a time may lie before it. They normally come many times a second.
-	furthestPoint = 3 * time.Second
 	// ledgerPatience is short, because a restore may be wanted for the very reason that etcd is gone.
 	ledgerPatience = 2 * time.Second
 	noLedger       = "etcd has no answer, so only the archive's own markers are used"
@@ -136,6 +134,10 @@ func (c *chooser) marker(ctx context.Context, view *archive.View) (m fleet.Marke
 // one that lies long before lacks commits that whoever named the time expects.
 func (c *chooser) markerAt(ctx context.Context, view *archive.View) (fleet.Marker, error) {
 	m, certain, err := view.MarkerAt(ctx, c.At)
+	for err == nil && m.RecordsForkAfter(c.At) {
+		certain = true
+		m, err = view.Marker(ctx, m.Predecessor())
+	}
 	if err != nil {
 		return m, err
 	}
@@ -143,13 +145,13 @@ func (c *chooser) markerAt(ctx context.Context, view *archive.View) (fleet.Marke
 	before := fleet.TimestampAt(c.At).Sub(m.U)
 	if !certain && before > 0 {
 		code := archive.NotYet
-		if c.At.After(c.deadline.Add(furthestPoint)) {
+		if c.At.After(c.deadline.Add(fleet.FurthestPoint)) {
 			code = problem.NoSuchPoint // waiting would not bring it
 		}
 		return m, problem.New(code, "could not tell the newest sync point at %s: the archive ends %v before that, at %d", when, before.Round(time.Millisecond), m.Number).
 			WithHint(`If that time has passed, "tidemark status" says what holds the archive back. --point %d takes the newest that it has.`, m.Number)
 	}
-	if before <= furthestPoint {
+	if before <= fleet.FurthestPoint {
 		return m, nil
 	}
 	after, err := view.Markers(ctx, m.Number+1, 1)

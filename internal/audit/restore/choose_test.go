@@ -44,4 +44,17 @@ func TestATimeIsAnsweredOnlyByASyncPointNearIt(t *testing.T) {
 	if next.U.Time().Sub(last.U.Time()) > 4*time.Second { // a standby may also work a backlog off in small steps
 		s.fails(refused, "none was published", "hold inside", at((next.U - 1).Time()))
 	}
+
+	t.Log("a time just after the last sync point, and before a failover that went back")
+	pgtest.Must(t, s.Kill(ctx, "server:east"))
+	var fork struct{ Fork uint64 }
+	s.run(&fork, "failover --yes --accept-loss --to west --point", first.Number)
+	var record fleet.Marker
+	s.run(&record, "points --from", fork.Fork)
+	pgtest.Must(t, s.Start(ctx, "server:east"))
+	s.run(nil, "rejoin --yes --discard-unreported")
+	s.run(&held, "hold before-the-fork --wait", pgtest.Patience, at(record.U.Time()))
+	if held.Point.Number != record.Predecessor() {
+		t.Errorf("it holds sync point %d, and the fork's record is %d", held.Point.Number, record.Number)
+	}
 }

@@ -31,6 +31,11 @@ func (s site) spoilCold(cluster string, spoil func(heap []byte)) {
 
 func TestABadPageOfTheStandbyIsNeverPromoted(t *testing.T) {
 	s := startSite(t, rig.Options{Replicas: 1})
+	// The rewrite has to build an index whose function finds another only by its owner's search path.
+	s.write(`CREATE FUNCTION shard_0000.inner_part(text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT upper($1)';
+		SET search_path = shard_0000;
+		CREATE FUNCTION outer_part(text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN inner_part($1); END';
+		CREATE INDEX ON cold (outer_part(note))`)
 	s.fresh()
 
 	t.Log("a page of zeroes is mended, also in the indexes and on the replica")

@@ -220,15 +220,11 @@ const uniqueViolation = "23505"
 // still have the rows, and would get them a second time from a mend. The rewrite does go through the log, which puts both right.
 func (a *audit) rewrite(ctx context.Context, id change.TableID) (err error) {
 	failure := a.connected(ctx, func(conn *pgx.Conn) error {
-		var table string
-		if err := conn.QueryRow(ctx, `SELECT relid::regclass::text FROM tidemark.tables WHERE id = $1`, int64(id)).Scan(&table); err != nil {
-			return err
-		}
 		// Replication queues behind a request for the table's lock, so it is made briefly, and again.
 		if _, err := conn.Exec(ctx, `SET lock_timeout = '1s'`); err != nil {
 			return err
 		}
-		_, err = conn.Exec(ctx, `VACUUM FULL `+table)
+		_, err = conn.Exec(ctx, `SELECT tidemark.rewrite_table(relid) FROM tidemark.tables WHERE id = $1`, int64(id))
 		if database.ServerError(err).Code == uniqueViolation {
 			return nil // another try would find the same
 		}

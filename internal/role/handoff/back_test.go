@@ -105,6 +105,7 @@ func TestThePrimaryIsLostBeforeTheOldOneHasRejoined(t *testing.T) {
 	o.loseEast()
 	o.swapRegions("east", "west")
 	o.expectError("again without --to", "failover --yes --accept-loss")
+	o.expectError("none of its nodes renews", "failover --yes --accept-loss --to west")
 	// The operator tries a rejoin first. East steps down, and waits for its twin.
 	o.expectError("(unfinished)", "rejoin --yes --deadline 1s")
 	pgtest.Eventually(t, "east has stepped down", func() bool { return o.ask("east", 0, "SELECT count(*) FROM tidemark.reigns") == 1 })
@@ -147,6 +148,11 @@ func TestThePrimaryIsLostInTheMiddleOfARejoin(t *testing.T) {
 		if rows := o.ask("east", node, countNotes); rows != 1 {
 			t.Fatalf("node %d has %d rows, and the sync point has one", node, rows)
 		}
+	}
+	undone := filepath.Join(t.TempDir(), "undone.jsonl")
+	o.expectError("incomplete for n1", "lost-writes "+undone)
+	if text, err := os.ReadFile(undone); err != nil || !strings.Contains(string(text), `"note":"east"`) {
+		t.Errorf("the commit that n0 undid is not listed: %v %s", err, text)
 	}
 	pgtest.Must(t, o.Start(ctx, "west"))
 	o.expectRejoin("east", "2")

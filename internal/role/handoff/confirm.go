@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
 )
 
 // A plan describes the deployment at one moment, and an operator consents to that plan and to no other. Two things keep a command
@@ -110,6 +112,35 @@ func (p Planner) RequireStillLost(ctx context.Context, plan Plan) error {
 	}
 	return problem.New(problem.Refused, "cannot fail over as planned: %q has come back, and is alive", plan.Role.Primary).
 		WithDetail("It has renewed a lease since this command looked. Nothing was changed.").WithHint(`Look at "tidemark status" again.`)
+}
+
+// RequireServing is for a command that has found its work done already. The record of an old handoff says nothing of the present, so
+// this fails if the primary renews no lease, or if one of its nodes has not opened.
+func (p Planner) RequireServing(ctx context.Context, role fleet.Role) error {
+	var unopened []fleet.NodeName
+	var failure error
+	pulse, err := lease.Watch(ctx, p.Store, role, inFlight, func(pulse lease.Pulse) bool {
+		if !pulse.Alive() {
+			return false
+		}
+		var head fleet.Marker
+		head, failure = p.Store.Head(ctx)
+		if failure == nil {
+			unopened, failure = Unopened(ctx, p.Store, role, head)
+		}
+		return failure == nil && len(unopened) == 0
+	})
+	switch {
+	case err != nil || failure != nil:
+		return cmp.Or(err, failure)
+	case !pulse.Alive():
+		return problem.New(problem.Refused, "cannot hand over to %q: it is the primary already, but none of its nodes renews its lease", role.Primary).
+			WithHint(`"tidemark status" says why, and whether to fail over to %s.`, role.Standby)
+	case len(unopened) > 0:
+		return problem.New(problem.Refused, "cannot hand over to %q: it is the primary already, but %s has not opened", role.Primary, NameNodes(unopened)).
+			WithHint(`"tidemark status" says what that waits for. %s`, WaysOut(role))
+	}
+	return nil
 }
 
 func outdated(why string) *problem.Error {

@@ -13,11 +13,11 @@ import (
 
 // A server that knows more than etcd shows that etcd has gone back, or else its machine is stolen and its records are forged. One
 // stolen machine must not keep the other nodes from being promoted. So a single node that the others outvote is treated like one that
-// does not answer: with --accept-loss a failover goes ahead, and that node stays closed. At worst that loses sync points which only
-// this node had heard of.
+// does not answer: with --accept-loss a failover goes ahead, and that node stays closed. That holds only for a claim that can cost nothing
+// if it is true: a later epoch of this same etcd, in which the node took no writes and stored no sync point.
 //
-// A claim of another identity is never outvoted. If it is true there is a second etcd, which may be giving the primary its leases.
-// Nor is the claim to have taken writes in a later reign.
+// Any other claim is never outvoted. There might be a second etcd that gives the primary its leases, or the numbers of sync points
+// might be used twice.
 
 // outvotedBy is how many other nodes must answer, and agree with etcd.
 const outvotedBy = 2
@@ -45,7 +45,7 @@ func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins
 			return nil, claim
 		default:
 			d = dissent{node: server.Node, servers: append(d.servers, string(server.Name)), claim: claim}
-			sameEtcd = sameEtcd && pins.Role.Identity == etcd.Role.Identity.ID && !pins.Led.Contradicts(etcd.Role)
+			sameEtcd = sameEtcd && pins.Role.Identity == etcd.Role.Identity.ID && !pins.Led.Contradicts(etcd.Role) && pins.Point <= etcd.Head.Number
 		}
 	}
 	delete(agreeing, d.node)
@@ -67,6 +67,5 @@ func (d *dissent) refusal() error {
 }
 
 func (d *dissent) loss() string {
-	return fmt.Sprintf("%s says that etcd has gone back, and no other node does. It may stay closed. If it is right, the sync points that only it has "+
-		`heard of are lost, which "tidemark rebuild" would keep.`, d.who())
+	return fmt.Sprintf("%s says that etcd has gone back, and no other node does. It may stay closed.", d.who())
 }

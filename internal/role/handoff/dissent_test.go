@@ -19,11 +19,12 @@ func TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted(t *testing.T) {
 		pins              []database.Pins
 		outvoted, refused bool
 	}{
-		"all agree":            {[]database.Pins{honest, honest, honest}, false, false},
-		"one against two":      {[]database.Pins{honest, later, honest}, true, false},
-		"one against one":      {[]database.Pins{honest, later, silent}, false, true},
-		"two against two":      {[]database.Pins{honest, later, honest, later}, false, true},
-		"one knows of another": {[]database.Pins{honest, rebuilt, honest}, false, true},
+		"all agree":             {[]database.Pins{honest, honest, honest}, false, false},
+		"one against two":       {[]database.Pins{honest, later, honest}, true, false},
+		"one against one":       {[]database.Pins{honest, later, silent}, false, true},
+		"two against two":       {[]database.Pins{honest, later, honest, later}, false, true},
+		"one has a later point": {[]database.Pins{honest, {Role: honest.Role, Point: 7}, honest}, false, true},
+		"one knows of another":  {[]database.Pins{honest, rebuilt, honest}, false, true},
 	} {
 		var servers []config.Server
 		known := map[fleet.ServerName]database.Pins{}

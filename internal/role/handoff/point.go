@@ -172,11 +172,18 @@ func (s *scout) wanted(ctx context.Context, wish Wish) (m fleet.Marker, err erro
 			return m, problem.New(problem.NoSuchPoint, "cannot find sync point %d: the newest is %d", wish.Point, s.head.Number).WithHint(hint)
 		}
 	case !wish.At.IsZero():
-		if m, err = s.markerAt(ctx, fleet.TimestampAt(wish.At)); err == nil && m.Number == 0 {
+		m, err = s.markerAt(ctx, fleet.TimestampAt(wish.At))
+		for err == nil && m.RecordsForkAfter(wish.At) {
+			m, err = s.markerAt(ctx, m.U-1)
+		}
+		if err == nil && m.Number == 0 {
 			err = problem.New(problem.NoSuchPoint, "cannot find a sync point at or before %s", wish.At.UTC().Format(time.RFC3339Nano)).WithHint(hint)
 		} else if err == nil && (m.ClockAhead() > 0 || s.firstFrom(ctx, m.Number+1).ClockAhead() > 0) {
 			err = problem.New(problem.Refused, "cannot tell which sync point that time means: the timestamps ran ahead of the true time then").
 				WithHint(`"tidemark points" says when each was published. Choose one, and pass --point.`)
+		} else if before := wish.Time().Sub(m.U); err == nil && before > fleet.FurthestPoint {
+			err = problem.New(problem.Refused, "cannot find a sync point near that time: the newest before it is %s, which is %v earlier", Describe(m), before.Round(time.Millisecond)).
+				WithHint("Pass --point %d for that one.", m.Number)
 		}
 	default:
 		m = s.head
