@@ -18,3 +18,5 @@ of its own to be at the base (`reign.HoldsOwnCommits`).
 
 **The cost.** After `failover --force` to the cluster that is the primary already, the standby waits for `rejoin`, and sequences skip ahead.
 `rebuild --without` is the command for a standby that was never promoted.
+
+**The attack.** Nobody has attacked this fix yet.

@@ -17,3 +17,5 @@ alone no longer goes back in time: that flag is needed to leave a living primary
 migrations run. `TestAChosenPointIsNotTakenOnAStalePlan` has the comparison.
 
 **The cost.** One more read of etcd and one more query, only if a node says no. One more flag to go back from a living primary.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -13,3 +13,5 @@ as a new standby must. Otherwise `init` refuses before it changes the role recor
 **The test.** `TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded`.
 
 **The cost.** Such a server refuses writes from the second run until its first lease.
+
+**The attack.** Nobody has attacked this fix yet.

@@ -12,3 +12,5 @@ command chose that point too. Anything else that names the primary is refused, a
 **The test.** `TestOnlyTheSameCommandIsARepeatOfAFailover`, with a later time.
 
 **The cost.** One more field, `at`, in a handoff's record.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

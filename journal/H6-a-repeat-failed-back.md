@@ -13,3 +13,5 @@ since it may be a repeat whose record a rebuild has lost.
 **The test.** `TestOnlyTheSameCommandIsARepeatOfAFailover`, with a standby that lags.
 
 **The cost.** To leave a living primary that came by a failover, the command needs `--to`.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -13,3 +13,5 @@ proposal that was never published is not taken. And a node stores the markers up
 **The test.** `TestTheLastPointsBeforeAHandoffAreTakenFromTheCoordinators`.
 
 **The cost.** One more commit before a node opens, and a read of etcd if it lacks more than the base. Both lie inside a switchover's gap in writes.
+
+**The attack.** Nobody has attacked this fix yet.

@@ -13,3 +13,5 @@ homes, so after two leases a node leaves the sequences that are still locked as 
 
 **The cost.** Such a node opens up to two leases later. A sequence that was left out has no gap, so it can come to repeat a value that only the other
 side gave out, in a transaction that is lost. It never repeats one that is in the data.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -13,3 +13,5 @@ is half removed, and advises `remove` again.
 **The test.** `TestARemovalThatWasInterruptedIsFinishedAndNotFailedOver`.
 
 **The cost.** Nothing.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -13,3 +13,5 @@ by a revocation, is now reported as `superseded`. That also covers a command tha
 **The test.** `TestALateYesDoesNotReportAnOldSwitchover`.
 
 **The cost.** Nothing.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -16,3 +16,5 @@ first move, or with `--yes`, is compared in etcd (`handoff.Basis`): the members,
 
 **The cost.** A handoff that asks takes one more plan after the yes, about as long as a dry run. The leases of a lost primary are not watched
 again, and the time spent at the question still counts towards the wait for the last one.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

@@ -14,3 +14,5 @@ overtaken by the way back while it undoes its own commits carries on from that s
 **The test.** `TestTheReportsHaveEveryReignSinceTheLastSyncPoint` has both commands. The overtaken node was found by reading, and has no test.
 
 **The cost.** Nothing.
+
+**The attack.** A second reader ran two stories of a return with a rejoin cut short. The journal of H4 has what they found.

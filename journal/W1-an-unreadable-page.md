@@ -12,3 +12,5 @@ the table is put in quarantine, and the hint names a replica or `recopy`. `repai
 **The test.** `TestABadPageOfTheStandbyIsNeverPromoted`, its second half.
 
 **The cost.** One savepoint for each round of a scan.
+
+**The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

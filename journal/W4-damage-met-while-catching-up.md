@@ -14,3 +14,5 @@ way, and the record gets the final list. A command that joins a failover in orde
 **The tests.** `TestDamageThatAFailoverMeetsNeedsConsent`, and the transcript `damage_met`.
 
 **The cost.** One more read of etcd before the second fence. A failover that meets damage leaves both sides closed until an operator answers.
+
+**The attack.** Nobody has attacked this fix yet.

@@ -16,3 +16,5 @@ a revocation `primary_state` is `unknown` until a lease has passed since the las
 **The tests.** `TestALapseThatIsOverIsNotReported` and `TestARevokedPrimaryIsNotCalledLostWhileItsLeaseMayRun`.
 
 **The cost.** `status` takes up to 0.4 s and a round trip longer while a node of the primary is closed.
+
+**The attack.** Nobody has attacked this fix yet.
