@@ -11,13 +11,15 @@ no privilege, and no row that came and went.
 A rejoin now gives up a node's tables only after these checks, and otherwise waits for `--discard-unreported`:
 
 - `EnsureSlot` notes in `tidemark.slot_gap` when it makes a primary's slot anew. The log must not have such a gap above the sync point.
-- In a reign that had no sync point, the slot must still lie before the reign's first commit.
+- The slot must still lie at or before the sync point's position, which the twin sends with its checksums. In a reign that had no sync point, that is the reign's start.
 - After a lost schema change the scan still runs. Each table's checksum must be that of the sync point plus that of the saved changes.
 
-The slot is not compared with the position of the sync point itself. The twin may have been refilled from the archive, which has no positions,
-and in this very case it had been. So a slot that somebody else has moved or made anew is noticed only if it skipped a change to a row.
+All three are needed, because the twin does not always know the position: not after a fork, and not after a refill from the archive, as in this very
+case. Then a slot that somebody else has moved or made anew is noticed only if it skipped a change to a row.
 
 When the node asks, it has already stored what its log does show, so the report keeps that. The command says which nodes' reports may be incomplete.
 `TestARejoinDestroysNothingThatItCouldNotList` shows it.
 
-It costs one scan of the node before a copy, one small table, two stages in `tidemark.reigns`, and the field `incomplete` in the command's JSON.
+It costs one scan of the node before a copy, one small table, one field in the base's message, two stages in `tidemark.reigns`, and the field `incomplete` in the command's JSON.
+
+An attack lost 18 kinds of schema change, and the scan asked no needless question.

@@ -174,7 +174,9 @@ type BasePart struct {
 	Summary  []byte                 `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	Sums     map[int64][]byte       `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The node went on with its own commits, and has no books for the base. This is then the only part.
-	Resumed       bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,4,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// Where the commits above the base begin in the caller's log, or 0 if the node does not know.
+	CallersResume uint64 `protobuf:"varint,5,opt,name=callers_resume,json=callersResume,proto3" json:"callers_resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *BasePart) GetResumed() bool {
 	return false
 }
 
+func (x *BasePart) GetCallersResume() uint64 {
+	if x != nil {
+		return x.CallersResume
+	}
+	return 0
+}
+
 // ClockReading is the fastest clock in the cluster, as far as the sender knows.
 type ClockReading struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -297,12 +306,13 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x04step\x18\x04 \x01(\x05R\x04step\x12\x14\n" +
 	"\x05table\x18\x05 \x01(\x03R\x05table\x12\x14\n" +
 	"\x05delta\x18\x06 \x01(\fR\x05delta\x12\x12\n" +
-	"\x04more\x18\a \x01(\bR\x04more\"\xdf\x01\n" +
+	"\x04more\x18\a \x01(\bR\x04more\"\x86\x02\n" +
 	"\bBasePart\x121\n" +
 	"\bposition\x18\x01 \x01(\v2\x15.tidemark.v1.PositionR\bposition\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\fR\asummary\x123\n" +
 	"\x04sums\x18\x03 \x03(\v2\x1f.tidemark.v1.BasePart.SumsEntryR\x04sums\x12\x18\n" +
-	"\aresumed\x18\x04 \x01(\bR\aresumed\x1a7\n" +
+	"\aresumed\x18\x04 \x01(\bR\aresumed\x12%\n" +
+	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"(\n" +

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
@@ -40,13 +42,13 @@ func (o operator) expectStopped(reasons ...string) {
 
 // Each node of the old primary has lost something that its log cannot show, in another way.
 func TestARejoinDestroysNothingThatItCouldNotList(t *testing.T) {
-	o := start(t, rig.Options{Nodes: 3, Shards: 3})
+	o := start(t, rig.Options{Nodes: 4, Shards: 4})
 	ctx := t.Context()
-	for node := range 3 {
+	for node := range 4 {
 		o.run("east", node, "CREATE TABLE public.payments (id int PRIMARY KEY)")
 	}
 	o.run("east", 2, "INSERT INTO public.payments SELECT generate_series(1, 1000)")
-	for node := range 3 {
+	for node := range 4 {
 		clock := o.ask("east", node, "SELECT tidemark.clock()")
 		pgtest.Eventually(t, "a sync point has the table", func() bool {
 			head, _ := o.store.Head(ctx)
@@ -74,6 +76,11 @@ func TestARejoinDestroysNothingThatItCouldNotList(t *testing.T) {
 	_, err = database.EnsureSlot(ctx, conn)
 	pgtest.Must(t, err)
 
+	t.Log("n3's is made anew by somebody else, and what it skips has changed no row")
+	write(3, "GRANT SELECT ON public.payments TO PUBLIC")
+	pgtest.Must(t, o.DropSlot(ctx, "server:east-n3"))
+	o.admin("east", 3, "SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')")
+
 	t.Log("n2 has a page that cannot be read")
 	o.admin("east", 2, "VACUUM FREEZE public.payments", "CHECKPOINT")
 	path, err := trial.Ask[string](ctx, o.Leaders("east")[2].AdminConninfo, "SELECT current_setting('data_directory') || '/' || pg_relation_filepath('public.payments')")
@@ -87,8 +94,20 @@ func TestARejoinDestroysNothingThatItCouldNotList(t *testing.T) {
 
 	pgtest.Must(t, o.Start(ctx, "agent:west"))
 	o.must("failover --yes --to west --accept-loss --deadline " + trial.Patience.String())
+	// As after a refill, the twins of n0 and n1 do not know the base's position, so the other checks have to notice.
+	o.admin("west", 0, "UPDATE tidemark.batches SET resume_lsn = '0/0'")
+	o.admin("west", 1, "UPDATE tidemark.batches SET resume_lsn = '0/0'")
 	pgtest.Must(t, o.Start(ctx, "east"))
-	o.expectStopped("public.payments still differs", "slot was made anew", "tables cannot be read")
+	o.expectStopped()
+	reports, err := o.store.Reports(ctx, o.role().Reign, store.Following)
+	pgtest.Must(t, err)
+	for node, why := range map[fleet.NodeName]string{
+		"n0": "public.payments still differs", "n1": "slot was made anew", "n2": "tables cannot be read", "n3": "slot was made anew",
+	} {
+		if obstacle := reports[node].Obstacle; obstacle == nil || !strings.Contains(obstacle.Fact, why) {
+			t.Fatalf("%s should have stopped with %q, and reports %+v", node, why, obstacle)
+		}
+	}
 	if rows := o.ask("east", 0, "SELECT count(*) FROM public.payments"); rows != 50 {
 		t.Fatalf("%d of the payments that no report lists are left", rows)
 	}

@@ -23,6 +23,14 @@ import (
 // sumsPerPart keeps a message near 1 MiB.
 const sumsPerPart = 500
 
+// Base is a node's state at the base of its reign. Its position is where the reign starts in the node's own log.
+type Base struct {
+	history.State
+	// TwinResume is where the commits above the base begin in the old primary's log. It is 0 if the node did not reach the base by
+	// following that log, as after a refill or a fork.
+	TwinResume fleet.LSN
+}
+
 // Service gives a node's state at the base of its reign to its twin. A primary keeps no checksums of whole tables, so the
 // old one needs these to become a standby without reading all its rows. They come from the books that this node kept as
 // the standby, which stay as they were for the whole reign.
@@ -68,6 +76,7 @@ func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
 		return err
 	}
 	part := &wire.BasePart{Position: wire.NewPosition(state.Position), Summary: state.FullSummary(), Sums: map[int64][]byte{}}
+	part.CallersResume = uint64(state.TwinResume)
 	for id, sum := range state.Sums {
 		if len(part.Sums) == sumsPerPart {
 			if err := stream.Send(part); err != nil {
@@ -80,7 +89,7 @@ func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
 	return stream.Send(part)
 }
 
-func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state history.State, err error) {
+func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state Base, err error) {
 	conn, err := database.Connect(ctx, s.server, "base")
 	if err != nil {
 		return state, err
@@ -103,16 +112,21 @@ func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state history.St
 		return state, ErrResumed
 	}
 	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-		state, err = history.Load(ctx, tx, history.Batch{Position: start})
+		if state.State, err = history.Load(ctx, tx, history.Batch{Position: start}); err != nil {
+			return err
+		}
+		batch, _, err := history.Newest(ctx, tx, start.U)
+		if batch.U == start.U {
+			state.TwinResume = batch.Resume
+		}
 		return err
 	})
 	return state, err
 }
 
-// FetchBase asks the twin of env.Server for its state at role's base. The position is where the reign starts in the
-// twin's log.
-func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.Server) (history.State, error) {
-	state := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
+// FetchBase asks the twin of env.Server for its state at role's base.
+func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.Server) (Base, error) {
+	state := Base{State: history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}}
 	conn, err := env.Transport.Dial(twin.Address)
 	if err != nil {
 		return state, err
@@ -142,9 +156,10 @@ func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.
 	return state, nil
 }
 
-func addPart(state *history.State, part *wire.BasePart) (err error) {
+func addPart(state *Base, part *wire.BasePart) (err error) {
 	if part.Position != nil {
 		state.Position = part.Position.Value()
+		state.TwinResume = fleet.LSN(part.CallersResume)
 		if err := state.Advance(history.Batch{Full: true, Summary: part.Summary}); err != nil {
 			return err
 		}

@@ -204,7 +204,7 @@ func (f *follower) run(ctx context.Context) error {
 		return err
 	}
 	state, err := f.fetchBase(ctx)
-	start := base{State: state}
+	start := base{State: state.State, resume: state.TwinResume}
 	if err == reign.ErrResumed {
 		// The twin's log goes on as before the handoff, so this node's own books say where to read it from. A node that was
 		// refilled from the archive has no position in that log.
@@ -230,7 +230,7 @@ func (f *follower) runStages(ctx context.Context, base base) (err error) {
 		f.Log.Info("becoming the standby", "reign", f.role.Reign, "stage", at.stage)
 		switch {
 		case at.stage == stageSave:
-			err = f.save(ctx, base.State, at)
+			err = f.save(ctx, base, at)
 		case at.stage == stageAsk:
 			err = f.giveUp(ctx, at.recopy)
 		case at.stage == stageRecopy:
@@ -312,7 +312,7 @@ func (f *follower) unreported(why string) error {
 }
 
 // fetchBase asks the twin's leader, and gives up when that changes.
-func (f *follower) fetchBase(ctx context.Context) (history.State, error) {
+func (f *follower) fetchBase(ctx context.Context) (reign.Base, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	leaders := f.Store.WatchLeader(ctx, f.role.Primary, f.Server.Node)
@@ -320,7 +320,7 @@ func (f *follower) fetchBase(ctx context.Context) (history.State, error) {
 	for leader.Term == 0 {
 		select {
 		case <-ctx.Done():
-			return history.State{}, context.Cause(ctx)
+			return reign.Base{}, context.Cause(ctx)
 		case leader = <-leaders:
 		}
 	}
@@ -333,7 +333,7 @@ func (f *follower) fetchBase(ctx context.Context) (history.State, error) {
 	}()
 	twin, err := f.Config.Server(leader.Server)
 	if err != nil {
-		return history.State{}, err
+		return reign.Base{}, err
 	}
 	f.twin = twin
 	return reign.FetchBase(ctx, f.Env, f.role, twin)

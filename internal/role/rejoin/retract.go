@@ -119,6 +119,8 @@ type base struct {
 	history.State
 	// unknown says that neither twin has books for it, so the node can only be filled anew.
 	unknown bool
+	// resume is where the commits above the base begin in this node's log, if the twin knows.
+	resume fleet.LSN
 }
 
 // ownBase gives the state that the node's own books have for a batch. They stay as they were while the node is the primary.

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/replicate/apply"
 	"github.com/tidemark-db/tidemark/internal/role/reign"
 )
@@ -30,7 +29,7 @@ const (
 var errUnread = errors.New("the log cannot be read to its end")
 
 // save stores the lost commits in one transaction. known is what stepping down has found out.
-func (f *follower) save(ctx context.Context, base history.State, known progress) error {
+func (f *follower) save(ctx context.Context, base base, known progress) error {
 	if err := f.needConsent(ctx); err != nil {
 		return err
 	}
@@ -74,7 +73,7 @@ func (f *follower) save(ctx context.Context, base history.State, known progress)
 		if err != nil {
 			return next, err
 		}
-		skips, err := slotSkips(ctx, tx, above)
+		skips, err := slotSkips(ctx, tx, above, base.resume)
 		switch {
 		case err != nil:
 			return next, err
@@ -111,18 +110,22 @@ func (f *follower) logReachesFork(ctx context.Context, q database.Querier, above
 	return above > led.baseU && first != 0 && first <= above, err
 }
 
-// slotSkips reports whether the slot is known to have passed commits that may lie above a timestamp.
-func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp) (bool, error) {
+// slotSkips reports whether the slot is known to have passed commits that may lie above a timestamp. resume is where
+// those begin in the log, or 0 if that is not known.
+func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp, resume fleet.LSN) (bool, error) {
 	if gap, err := database.SlotGap(ctx, q, above); err != nil || gap {
 		return gap, err
 	}
 	led, err := lastLed(ctx, q)
-	if err != nil || above > led.baseU {
+	if err != nil {
 		return false, err
 	}
-	// No sync point covers any commit of the node's reign, so the slot must still lie before all of them.
+	if above <= led.baseU {
+		// No sync point covers any commit of the node's reign, so the slot must still lie before all of them.
+		resume = led.pin
+	}
 	slot, err := database.SlotPosition(ctx, q)
-	return slot > led.pin, err
+	return resume != 0 && slot > resume, err
 }
 
 // saveAbandoned stores the published changes that the twin undid. It gives the timestamp above which the log must supply the
