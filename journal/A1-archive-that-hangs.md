@@ -13,3 +13,5 @@ system runs on a goroutine of its own, and is abandoned then. At most 256 may be
 whole object late, as a paused agent could already. `TestAFolderThatHangsHoldsNobodyUp` and `TestAnAnswerThatStallsHalfWayIsGivenUp` show it.
 
 It costs a goroutine and a copy for each read from a folder. A store that takes over a minute for one step, such as a sync, now counts as away.
+
+A second reader went through the fix, and found nothing.

@@ -10,3 +10,5 @@ A copy has always made such roles. `TestAStatementMayNameARoleThatOnlyThePrimary
 
 It costs one small query for each schema change, and a new member in its JSON. The role that is made has no memberships, so a statement that was run
 as a local role by the right of a membership can still fail.
+
+A second reader went through the fix, and found nothing.

@@ -17,3 +17,5 @@ dump makes later. The owner is now lent the schema for that one transaction.
 
 `TestACopyTakesFunctionsThatNameOthersWithoutASchema` and `TestARestoreBuildsAnIndexWithItsOwnersSearchPath` show it. It cost one column in
 `tidemark.copy_steps`.
+
+A second reader went through the fix, and found nothing.

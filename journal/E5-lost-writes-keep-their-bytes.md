@@ -11,3 +11,5 @@ Such a value is now an object, `{"hex": "..."}`, with the bytes of its row image
 `TestTheReportKeepsBytesThatAreNotUTF8` shows it.
 
 The cost is in the format: a reader of these reports must expect an object where it had a string or null.
+
+A second reader went through the fix, and found nothing.

@@ -11,3 +11,5 @@ After a switchover that lost nothing, it now gives the report of the last failov
 destroys a file that holds another report: that is renamed to `FILE.1`, or the next free number. `TestARepeatedRejoinKeepsItsReport` shows both.
 
 The cost: after a switch back, `lost_transactions` repeats the last failover's count. The new field `lost_in_epoch` tells the two apart.
+
+A second reader went through the fix, and found nothing.

@@ -10,3 +10,5 @@ If any node falls short, it names those and exits with 4 (`unreported_writes`). 
 scenario `stuck-failover-again` now requires that exactly the emptied node is named.
 
 The cost: a script sees a failure where it used to see a short list.
+
+A second reader went through the fix, and found nothing.

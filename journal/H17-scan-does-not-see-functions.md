@@ -10,3 +10,5 @@ whenever that history does not lead back to the point, and copies the node once 
 `TestARejoinAsksIfTheTwinsHistoryDoesNotLeadBackToThePoint` shows it.
 
 The cost: in that situation even a node that was idle needs `--discard-unreported` and a copy.
+
+A second reader went through the fix, and found nothing.

@@ -13,3 +13,5 @@ acknowledgement, and takes only a consent that is given afterwards. While an age
 `TestAnOldDiskOfTheFormerPrimaryIsCopiedAgainOrStopsTheRejoin` shows both.
 
 It costs one more read of etcd in each handoff, on the side that steps down.
+
+A second reader went through the fix, and found nothing.

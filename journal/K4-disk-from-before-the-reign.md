@@ -15,3 +15,5 @@ The cost: such a rejoin needs `--discard-unreported`.
 
 The first version asked etcd once for each epoch in between. A rebuild skips about a thousand, so a rejoin after a forced failover took minutes, and the
 scenario `interrupted-force` failed. It is now one request (`TestADiskIsJudgedInTimeHoweverManyEpochsHavePassed`).
+
+A second reader went through the fix, and found nothing.

@@ -8,3 +8,5 @@ error was not counted as a difference.
 An internal or system error of PostgreSQL's (classes `XX` and `58`) in the undo, the scan or the reading of the log now stops the rejoin with
 `unreported_writes`, and with consent the node is copied. If the cause was passing, a plain `rejoin` tries again.
 `TestARejoinDestroysNothingThatItCouldNotList` shows it on its third node. It cost nothing.
+
+A second reader went through the fix, and found nothing.

@@ -31,6 +31,8 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 		`CREATE SERVER far TYPE 'odd' FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', password 'first')`,
 		`ALTER SERVER far OPTIONS (SET password 'second')`, `ALTER SERVER far VERSION '2' OPTIONS (SET host 'b', token 'third', port '1')`,
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
+	s.asSuperuser(1, `CREATE FOREIGN DATA WRAPPER nowhere`, `CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'fourth')`,
+		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (password 'fifth')`)
 	want := []string{ask[string](s, s.Leaders("east")[0], secrets), ask[string](s, s.Leaders("east")[1], secrets)}
 	const superuser = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'postgres'`
 	// Each side's superuser has a password of its own, and the statement above is still in history.

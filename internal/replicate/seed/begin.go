@@ -65,6 +65,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	// Until the plan is stored, this attempt's reign of zero makes the next attempt start here again.
 	statements := c.Term.Statements()
 	queueStart(statements, stageSchema)
+	queueSecretsOfCopy(statements, plan.Schema.Roles)
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}
@@ -87,9 +88,6 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	}
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		if err := c.copyRoles(ctx, tx, plan.Schema.Roles); err != nil {
-			return err
-		}
-		if _, err := tx.Exec(ctx, forgetSecrets); err != nil {
 			return err
 		}
 		if err := storeSteps(ctx, tx, plan.Schema.Steps); err != nil {

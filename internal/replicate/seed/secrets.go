@@ -20,26 +20,19 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 		SELECT rolname, rolpassword, EXISTS (SELECT FROM tidemark.batches WHERE u >= $1) AND NOT `+doubtfulPassword+` FROM pg_authid r
 		ON CONFLICT DO NOTHING`, int64(u))
 	statements.Queue(`SELECT tidemark.rename_kept_passwords($1)`, int64(u)) // history goes together with the books
-	statements.Queue(`INSERT INTO tidemark.kept_options SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
-	statements.Queue(`INSERT INTO tidemark.kept_options SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server ON CONFLICT DO NOTHING`)
+	queueKeepOptions(statements)
 }
 
 // QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each object of the same name that
 // lacks it. The catalogs are written directly, so that no secret is in the text of a statement.
 func QueueReturnSecrets(statements *pgx.Batch) {
 	statements.Queue(`UPDATE pg_authid SET rolpassword = password FROM tidemark.kept_passwords WHERE role = rolname AND rolpassword IS NULL AND password IS NOT NULL`)
-	statements.Queue(`
-		UPDATE pg_user_mapping m SET umoptions = `+withKeptSecrets("m.umoptions")+`
-		FROM tidemark.kept_options k WHERE k.object = tidemark.user_mapping_name(m.oid)`, secretNames)
-	statements.Queue(`
-		UPDATE pg_foreign_server s SET srvoptions = `+withKeptSecrets("s.srvoptions")+`
-		FROM tidemark.kept_options k WHERE k.object = 'SERVER ' || s.srvname`, secretNames)
+	queueReturnOptions(statements)
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
 	statements.Queue(`
 		INSERT INTO tidemark.doubtful_passwords
 		SELECT oid, rolpassword FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
-	statements.Queue(`DELETE FROM tidemark.kept_options`)
 }
 
 // withKeptSecrets is an expression for a column of options, plus those of tidemark.kept_options k that it lacks and whose names match $1.
@@ -49,5 +42,26 @@ func withKeptSecrets(column string) string {
 		WHERE name ~* $1 AND name <> 'password_required' AND name NOT IN (SELECT option_name FROM pg_options_to_table(` + column + `))), '{}')`
 }
 
-// forgetSecrets is for a copy, which brings the primary's own.
-const forgetSecrets = `DELETE FROM tidemark.kept_passwords; DELETE FROM tidemark.kept_options; DELETE FROM tidemark.doubtful_passwords`
+func queueKeepOptions(statements *pgx.Batch) {
+	statements.Queue(`INSERT INTO tidemark.kept_options SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
+	statements.Queue(`INSERT INTO tidemark.kept_options SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server ON CONFLICT DO NOTHING`)
+}
+
+func queueReturnOptions(statements *pgx.Batch) {
+	statements.Queue(`
+		UPDATE pg_user_mapping m SET umoptions = `+withKeptSecrets("m.umoptions")+`
+		FROM tidemark.kept_options k WHERE k.object = tidemark.user_mapping_name(m.oid)`, secretNames)
+	statements.Queue(`
+		UPDATE pg_foreign_server s SET srvoptions = `+withKeptSecrets("s.srvoptions")+`
+		FROM tidemark.kept_options k WHERE k.object = 'SERVER ' || s.srvname`, secretNames)
+	statements.Queue(`DELETE FROM tidemark.kept_options`)
+}
+
+// queueSecretsOfCopy begins a copy, which brings the primary's secrets. But a primary that was refilled on a new disk has none, and its
+// roles say so. This node's user mappings and foreign servers then keep theirs, which may be the only ones left.
+func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
+	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
+	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
+	queueKeepOptions(statements)
+	statements.Queue(`DELETE FROM tidemark.kept_options WHERE NOT $1::jsonb -> 'roles' @> '[{"doubtful": true}]'`, string(roles))
+}

@@ -137,6 +137,11 @@ func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) erro
 // openBooks ends the copy. The pieces' sums add up to the tables'.
 func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		statements := &pgx.Batch{}
+		queueReturnOptions(statements)
+		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
 		books := history.State{Contents: history.NewContents(), Sums: checksum.Sums{}}
 		var stored []byte
 		if err := tx.QueryRow(ctx, `
