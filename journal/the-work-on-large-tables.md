@@ -51,7 +51,7 @@ row or lost write, and nobody has checked them from outside.
 |---|---|---|
 | Rows that conflict in a unique index on a function, after `REINDEX` or a new body, hold up a new copy. | Yes, and there they stopped the stream too | The stream and a restore [take them](D25-the-last-rows-that-stopped.md). **Open for a copy: D34b.** It names the rows. |
 | An extension that stores rows from C, with no query, `COPY` or subscription, escapes the primary's check of rows. | Yes | **Open: U23.** |
-| A row from before `init` holds up the copy until it is mended. | Yes, and there it was not named | `init` refuses it, unless it is only too long: [D36](D25-the-last-rows-that-stopped.md). |
+| A row from before `init` holds up the copy until it is mended. | Yes, and there it was not named | `init` refuses it: [D36](D25-the-last-rows-that-stopped.md). **Open for a row that is only too long: D36b.** |
 | Every server that replays a node's WAL must load the extension. On PostgreSQL 17 a raise of transaction ids may strand a prepared transaction. | No | They came over as the cost of [D17](D17-transaction-ids.md). |
 | With the standby down, a long restart of the witness needs `unfence`. A restart is noticed only by the end of its connections. | No | They came over as the cost of F4. |
 | A rebuild knows only a bound on the secured watermark, so a failover may ask although it loses nothing. | No: there it did not ask | It came over as the cost of F5. |
@@ -67,8 +67,11 @@ row or lost write, and nobody has checked them from outside.
 
 [X10](X10-a-replicas-false-stream.md), [D17](D17-transaction-ids.md), [D25, D27 and D34 to D37](D25-the-last-rows-that-stopped.md), [X19](X19-watches-that-are-not-read.md),
 [U14](U14-pg-upgrade-and-the-workers.md), [U15](U15-a-coordinator-that-is-turned-away.md), [U16](U16-a-standbys-own-role.md), [U17](U17-the-log-outlasts-the-archives-lag.md),
-[U18](U18-a-detached-partition-kept-its-parent.md) and [U19](U19-status-misled-in-drills.md). F4, F5, F17, H8, H15, S15, X7, X8 and X18 have entries of their own, and so has
+[U18](U18-a-detached-partition-kept-its-parent.md), [U19](U19-status-misled-in-drills.md) and [U20](U20-a-deleted-hold.md). F4, F5, F17, H8, H15, S15, X7, X8 and X18 have entries of their own, and so has
 the protection of `tidemark_lease` and `tidemark_peer` from `CREATEROLE`. That work did not mend [A6](A6-equal-rows-hashed-alike.md).
+
+One fix was not carried over: credentials for the archive that reach only one node's objects. Since then every agent also uses objects that all nodes share, for the
+chain from a held point and to recognise the archive, so that work's policy would stop it. **That is open: U24.**
 
 Of its changes to the checks, these came over: the oracle's rules for a report with one exact leg and one in a batch, a rejoin without consent in `unreachable-point`, the
 comparison of the stream's definitions with the catalog, the check of a restore's transaction ids, two steadier tests of the witness, and the order in which scenarios start.

@@ -197,7 +197,8 @@ func renewHold(ctx context.Context, a *archive.Archive, old archive.Hold, h *arc
 	h.Reason = cmp.Or(h.Reason, old.Reason)
 	if h.Until.Equal(old.Until) && h.Reason == old.Reason {
 		*h = old
-		return nil
+		h.Missing = false
+		return a.StoreHold(ctx, *h) // it may have lost one of its two objects
 	}
 	standIn := *h
 	standIn.Name = "renewing-" + rand.Text()

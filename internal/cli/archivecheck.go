@@ -29,7 +29,9 @@ sync point within retention, and none that is held. The archive must reach the s
 check begins. That marker is compared with the published one, which vouches for all before it.
 
 An archive that has lost its newest objects looks sound by itself. So without etcd the check does not pass unless
---through says how far the archive must reach.`,
+--through says how far the archive must reach.
+
+Each hold is stored twice, so one that was deleted is found. If both objects were, only --hold can tell.`,
 		Example: "  tidemark archive check\n  tidemark archive check --from 1200 --through 98000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -67,6 +69,7 @@ An archive that has lost its newest objects looks sound by itself. So without et
 	}
 	cmd.Flags().Uint64Var(&expected.From, "from", 0, "the archive must reach back to sync point `N`")
 	cmd.Flags().Uint64Var(&expected.Through, "through", 0, "the archive must reach sync point `N` (default: the newest in etcd)")
+	cmd.Flags().StringArrayVar(&expected.HoldNames, "hold", nil, "the archive must have a hold of this `NAME`; may be repeated")
 	cmd.Flags().DurationVar(&wait, "wait", restore.DefaultWait, "how long it may take to get there, beyond archive.every if this is not given")
 	return cmd
 }
@@ -117,7 +120,11 @@ func printAudit(w io.Writer, a archive.Audit) {
 		if f.Node != "" {
 			where = fmt.Sprintf("Node %s, sync points", f.Node)
 		}
-		fmt.Fprintf(w, "\n%s %d to %d: %s\n", where, f.First, f.Last, f.Detail)
+		if f.Last == 0 {
+			fmt.Fprintf(w, "\n%s\n", f.Detail)
+		} else {
+			fmt.Fprintf(w, "\n%s %d to %d: %s\n", where, f.First, f.Last, f.Detail)
+		}
 		if f.Object != "" {
 			fmt.Fprintf(w, "  %s\n", f.Object)
 		}

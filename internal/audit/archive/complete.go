@@ -20,6 +20,8 @@ type Expected struct {
 	// Members are the deployment's present nodes. They serve only to name one that is missing.
 	Members []fleet.NodeName
 	Holds   []Hold
+	// HoldNames are holds that somebody knows to have been placed, and not released.
+	HoldNames []string
 	// Retention is how long sync points must be kept, or 0 if that is not known.
 	Retention time.Duration
 }
@@ -48,6 +50,7 @@ func (v *View) nodesWith(number uint64) (nodes []fleet.NodeName) {
 
 // checkComplete finds what is missing at the archive's edges, where no neighbouring object shows the gap.
 func (k *checker) checkComplete(ctx context.Context, e Expected) error {
+	k.reportMissingHolds(e)
 	span := k.Span()
 	if span.To.Number == 0 {
 		k.add(Finding{Detail: "The archive is empty.", First: max(e.From, 1), Last: max(e.Through, 1)})
@@ -125,6 +128,22 @@ func (k *checker) checkNodeCounts(ctx context.Context, through uint64) error {
 		}
 	}
 	return nil
+}
+
+// reportMissingHolds finds the holds that were deleted. One whose copy went with it can be known only by its name, from outside.
+func (k *checker) reportMissingHolds(e Expected) {
+	live := slices.DeleteFunc(slices.Clone(e.Holds), func(h Hold) bool { return h.Lapsed(time.Now()) })
+	for _, h := range live {
+		if h.Missing {
+			k.add(Finding{Object: h.key(), First: h.Point.Number, Last: h.Point.Number, Detail: fmt.Sprintf(
+				`The hold %q was deleted, and not released. Its copy still keeps the sync point. "tidemark hold %s --point %d" puts it back.`, h.Name, h.Name, h.Point.Number)})
+		}
+	}
+	for _, name := range e.HoldNames {
+		if !slices.ContainsFunc(live, func(h Hold) bool { return h.Name == name }) {
+			k.add(Finding{Detail: fmt.Sprintf("There is no hold %q. It was released or deleted, or has lapsed.", name)})
+		}
+	}
 }
 
 // checkHolds follows every node's route to each held sync point, since nothing else is expected below the horizon.

@@ -166,6 +166,18 @@ func TestHoldsLapseAndARestoreKeepsItsOwnBase(t *testing.T) {
 	}
 }
 
+func TestADeletedHoldStillKeepsItsPoint(t *testing.T) {
+	t.Parallel()
+	s, a := agedShelf()
+	h := Hold{Point: point(5), Name: "h"}
+	must(t, a.Place(t.Context(), h))
+	delete(s.objects, path.Join("d", h.key()))
+	_, err := a.Expire(t.Context(), "n", 10*time.Second, time.Now())
+	if must(t, err); !restorable(t, s, a, 5) || restorable(t, s, a, 25) {
+		t.Errorf("expiry left %v", s.objects)
+	}
+}
+
 func TestTheFleetCanBeRestoredWhereEveryMemberCan(t *testing.T) {
 	t.Parallel()
 	s, a := newShelf()

@@ -20,6 +20,13 @@ import (
 
 const maxHoldBytes = 64 << 10
 
+// A hold that is gone would look like one that was released, and what it kept would expire. So each hold is stored twice, under one
+// name in two folders. The copy is written last and deleted first: a copy without its hold is damage, and counts as the hold.
+const (
+	holdsFolder  = "holds"
+	copiesFolder = "hold-copies"
+)
+
 // Hold keeps a sync point restorable, however old it gets.
 type Hold struct {
 	Point  Point     `json:"point"`
@@ -31,9 +38,13 @@ type Hold struct {
 	Earlier bool `json:"earlier,omitempty"`
 	// Until is when the hold lapses by itself, or zero for never.
 	Until time.Time `json:"until,omitzero"`
+	// Missing says that the hold was deleted without being released, and is known only from its copy.
+	Missing bool `json:"missing,omitempty"`
 }
 
-func (h Hold) key() string { return fmt.Sprintf("holds/%020d-%s", h.Point.Number, h.Name) }
+func (h Hold) fileName() string { return fmt.Sprintf("%020d-%s", h.Point.Number, h.Name) }
+func (h Hold) key() string      { return path.Join(holdsFolder, h.fileName()) }
+func (h Hold) copyKey() string  { return path.Join(copiesFolder, h.fileName()) }
 
 // Same reports whether two holds have one name and one sync point.
 func (h Hold) Same(other Hold) bool { return h.key() == other.key() }
@@ -62,11 +73,20 @@ func (a *Archive) Holds(ctx context.Context) ([]Hold, error) {
 // readHolds gives up at the first hold that is listed and not there, and names it. A hold that an earlier listing has shown is asked
 // for by name, since a store's listing may leave something out.
 func (a *Archive) readHolds(ctx context.Context) (holds []Hold, gone string, err error) {
-	entries, err := a.list(ctx, "holds")
+	copies, err := a.list(ctx, copiesFolder)
+	if err != nil {
+		return nil, "", err
+	}
+	entries, err := a.list(ctx, holdsFolder)
 	if err != nil {
 		return nil, "", err
 	}
 	listed := map[string]bool{}
+	for _, e := range copies {
+		if holdName.MatchString(e.Name) {
+			listed[e.Name] = false
+		}
+	}
 	for name := range a.seenHolds.Range {
 		listed[name.(string)] = false
 	}
@@ -77,8 +97,13 @@ func (a *Archive) readHolds(ctx context.Context) (holds []Hold, gone string, err
 	}
 	holds = []Hold{}
 	for _, name := range slices.Sorted(maps.Keys(listed)) {
-		key := "holds/" + name
+		key := path.Join(holdsFolder, name)
 		content, err := a.bucket.Get(ctx, path.Join(a.root, key))
+		missing := errors.Is(err, fs.ErrNotExist) && !listed[name]
+		if missing {
+			key = path.Join(copiesFolder, name)
+			content, err = a.bucket.Get(ctx, path.Join(a.root, key))
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			a.seenHolds.Delete(name)
 			if listed[name] {
@@ -94,13 +119,29 @@ func (a *Archive) readHolds(ctx context.Context) (holds []Hold, gone string, err
 			return nil, "", unavailable("read from", err)
 		}
 		var h Hold
-		if json.Unmarshal(text, &h) != nil || h.key() != key {
+		if json.Unmarshal(text, &h) != nil || h.fileName() != name {
 			return nil, "", damaged(key, "It is not a hold. Nothing expires while it is there.")
 		}
+		h.Missing = missing
 		a.seenHolds.Store(name, true)
 		holds = append(holds, h)
 	}
 	return holds, "", nil
+}
+
+// StoreHold writes whichever of a hold's two objects is not there. It is for a hold that Holds has listed; a new one needs Place.
+func (a *Archive) StoreHold(ctx context.Context, h Hold) error {
+	h.Missing = false
+	text, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	for _, key := range []string{h.key(), h.copyKey()} {
+		if err := a.bucket.Put(ctx, path.Join(a.root, key), bytes.NewReader(text), int64(len(text))); err != nil {
+			return unavailable("write to", err)
+		}
+	}
+	return nil
 }
 
 // Place stores a hold, and fails unless it is certain to be honoured.
@@ -121,10 +162,11 @@ func (a *Archive) Place(ctx context.Context, h Hold) error {
 		return problem.New(problem.Refused, "cannot hold sync point %d as %q: there is such a hold already", h.Point.Number, h.Name).
 			WithHint("Choose another name, or release that one afterwards.")
 	}
-	if err := a.bucket.Put(ctx, path.Join(a.root, h.key()), bytes.NewReader(text), int64(len(text))); err != nil {
-		return unavailable("write to", err)
+	var after []Hold
+	err = a.StoreHold(ctx, h)
+	if err == nil {
+		after, err = a.Holds(ctx)
 	}
-	after, err := a.Holds(ctx)
 	if err == nil {
 		// Only a hold that was there all along has kept the point for us.
 		err = a.requireKept(ctx, h.Point, slices.DeleteFunc(before, func(b Hold) bool { return !slices.ContainsFunc(after, b.Same) }))
@@ -160,4 +202,9 @@ func (a *Archive) requireKept(ctx context.Context, p Point, holds []Hold) error 
 }
 
 // Release removes a hold.
-func (a *Archive) Release(ctx context.Context, h Hold) error { return a.delete(ctx, h.key()) }
+func (a *Archive) Release(ctx context.Context, h Hold) error {
+	if err := a.delete(ctx, h.copyKey()); err != nil {
+		return err
+	}
+	return a.delete(ctx, h.key())
+}

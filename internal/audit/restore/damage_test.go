@@ -210,6 +210,7 @@ func TestACheckMissesNothingThatIsGone(t *testing.T) {
 	newest := func(p archive.Point) bool { return p.Number >= last.Number }
 	through := fmt.Sprint("archive check --wait 0s --through ", last.Number)
 	s.run(nil, through)
+	holdKey := fmt.Sprintf("holds/%020d-evidence", held.Number)
 	for _, c := range []struct {
 		harm   func()
 		saying string
@@ -219,12 +220,23 @@ func TestACheckMissesNothingThatIsGone(t *testing.T) {
 		{func() { remove(view.Catalogs[1:], all) }, "nothing of this node"},
 		{func() { remove(view.Catalogs, all) }, "is empty"},
 		{func() { remove(view.Catalogs, func(p archive.Point) bool { return p.Number < last.Number }) }, "is held as"},
+		{func() { v.take(holdKey) }, "was deleted, and not released"},
 	} {
 		c.harm()
 		s.fails(damaged, c.saying, "archive check --wait 0s")
 		s.fails(damaged, c.saying, through)
 		v.mend()
 	}
+
+	t.Log("a deleted hold can be put back, and one that has lost its copy too is known by its name")
+	v.take(holdKey)
+	s.run(nil, "hold evidence --point", held.Number)
+	s.run(nil, through, "--hold evidence")
+	v.take(holdKey)
+	v.take(fmt.Sprintf("hold-copies/%020d-evidence", held.Number))
+	s.fails(damaged, "There is no hold", through, "--hold evidence")
+	v.mend()
+	s.run(nil, "hold evidence --release")
 
 	t.Log("without etcd, somebody must say how far the archive should reach")
 	pgtest.Must(t, s.Kill(t.Context(), "etcd:all"))
