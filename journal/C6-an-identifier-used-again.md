@@ -11,12 +11,14 @@ client that passes no clock, and mended by committing at a new timestamp.
 **The fix.** A client that keeps the three steps never causes such a decision, so the agent now takes it for another transaction's, and rolls the part back.
 Refusing at `PREPARE` was the first idea. It would need a durable list on each participant, and would miss a second attempt that has another participant.
 
-A client that passes a wrong clock is still served, when there is any sign of it: it gave no clock at all, or it has tried its last step with that timestamp.
-One that passes a stale clock to a home that is behind, and then also disappears before its last step, leaves the same traces as a repeated identifier. Its part
-used to be committed late, and is now rolled back. One of the two had to lose, and the other has kept the steps.
+A client that passes a wrong clock is still served, when there is any sign of it: it gave no clock at all, or it has tried its last step with that timestamp. At first that
+was all, and a review confirmed that one which also disappeared now lost its part. So the agent also compares the ages of the decision and of the `PREPARE`, each by its own server's
+monotonic clock. A repeated identifier's decision is the older one.
 
-**Tests.** `TestAnIdentifierThatIsUsedAgainCommitsNothing`, and `TestAClientThatPassesAnOldClockLosesNoPart` for what must stay.
+What is left is a client with a stale clock and a home that is behind, which disappears, where the order cannot be shown: its two steps were closer than the agent's own round trips, or
+a server has restarted since. Its part used to be committed late, and is now rolled back. One of the two had to lose there, and the other has kept the steps.
 
-**Cost.** One more column in `tidemark.decisions`, and the case above.
+**Tests.** `TestAnIdentifierThatIsUsedAgainCommitsNothing`, and `TestAClientThatPassesAnOldClockLosesNoPart` and
+`TestAClientThatPassesAnOldClockAndGoesAwayLosesNoPart` for what must stay.
 
-A review confirmed that the trade is real, and found nothing else.
+**Cost.** Three more columns in `tidemark.decisions`, and the case above.

@@ -8,7 +8,9 @@ CREATE TABLE tidemark.decisions (
     ts       bigint,
     after    bigint, -- what the client passed to decide()
     deciders text[], -- the login that committed and its current role, unless either was a superuser
-    expires  bigint  -- the same as ts, until a resolver has read the row; then NULL
+    expires  bigint, -- the same as ts, until a resolver has read the row; then NULL
+    made_at  bigint, -- on the monotonic clock
+    made_in  bigint  -- the incarnation of the server whose clock that is
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 CREATE INDEX ON tidemark.decisions (expires);
 
@@ -38,6 +40,10 @@ END $$;
 CREATE FUNCTION tidemark.asked_too_early(gid text, ts bigint) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_asked_too_early';
 
+-- On a participant: the microseconds for which gid has been prepared, at least. NULL if it is not.
+CREATE FUNCTION tidemark.prepared_for(gid text) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_prepared_for';
+
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER
@@ -45,4 +51,5 @@ SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqs
     DELETE FROM tidemark.decisions WHERE expires <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.asked_too_early, tidemark.forget_decisions FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.asked_too_early, tidemark.prepared_for,
+    tidemark.forget_decisions FROM PUBLIC;

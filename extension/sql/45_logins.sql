@@ -19,12 +19,16 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION tidemark.require_login FROM PUBLIC;
 
-CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT after bigint, OUT deciders text[])
+-- age is how many microseconds old a commit was when the question arrived, or NULL if the server has started anew since.
+CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT after bigint, OUT deciders text[], OUT age bigint)
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM tidemark.require_login('tidemark_peer');
     ts := tidemark.resolve(gid);
-    SELECT d.after, d.deciders INTO after, deciders FROM tidemark.decisions d WHERE d.gid = peer_resolve.gid;
+    SELECT d.after, d.deciders,
+           CASE WHEN d.made_in = tidemark.incarnation() THEN
+               -(extract(epoch FROM clock_timestamp() - now()) * 1e6)::bigint + tidemark.monotonic() - d.made_at END
+      INTO after, deciders, age FROM tidemark.decisions d WHERE d.gid = peer_resolve.gid;
 END $$;
 
 CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS SETOF tidemark.decisions

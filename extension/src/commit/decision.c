@@ -29,7 +29,8 @@
 /* The columns of tidemark.decisions, from 0. */
 enum
 {
-	DECISIONS_GID, DECISIONS_TS, DECISIONS_AFTER, DECISIONS_DECIDERS, DECISIONS_EXPIRES, DECISIONS_NATTS
+	DECISIONS_GID, DECISIONS_TS, DECISIONS_AFTER, DECISIONS_DECIDERS, DECISIONS_EXPIRES,
+	DECISIONS_MADE_AT, DECISIONS_MADE_IN, DECISIONS_NATTS
 };
 
 static struct
@@ -141,6 +142,8 @@ tm_decision_write(int64 ts)
 	/* As with COMMIT PREPARED, a superuser may speak for anyone. */
 	nulls[DECISIONS_DECIDERS] = superuser() || superuser_arg(GetAuthenticatedUserId());
 	values[DECISIONS_EXPIRES] = Int64GetDatum(ts);
+	values[DECISIONS_MADE_AT] = Int64GetDatum(tm_monotonic());
+	values[DECISIONS_MADE_IN] = Int64GetDatum(tm_shared->incarnation);
 	PG_TRY();
 	{
 		/* This commit is in flight, so every sync point waits with it. */

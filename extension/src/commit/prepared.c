@@ -472,6 +472,27 @@ tm_asked_too_early(PG_FUNCTION_ARGS)
 	PG_RETURN_BOOL(asked);
 }
 
+PG_FUNCTION_INFO_V1(tm_prepared_for);
+Datum
+tm_prepared_for(PG_FUNCTION_ARGS)
+{
+	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
+	int64		since = 0;
+
+	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
+	for (int i = 0; i < participants->used; i++)
+	{
+		Participant *entry = &participants->entries[i];
+
+		if (TransactionIdIsValid(entry->xid) && entry->prepared && strcmp(entry->gid, gid) == 0)
+			since = entry->since;
+	}
+	LWLockRelease(tm_shared->prepared_lock);
+	if (since == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(tm_monotonic() - since);
+}
+
 /* The highest timestamp, up to "limit", that is below every prepared transaction. */
 int64
 tm_prepared_floor(int64 limit)

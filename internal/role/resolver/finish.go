@@ -88,13 +88,21 @@ const oldestReading = 24 * time.Hour
 //
 // A client that keeps the steps of the protocol never causes one. So it belongs to an earlier transaction with the same
 // identifier, and the home refuses the present one. The exception is a client that has given its home no clock, or a wrong
-// one. The first shows in the decision. The second shows when the client tries to commit this part at that timestamp.
+// one. The first shows in the decision. The second shows when the client tries to commit this part at that timestamp, or in the
+// order of real time: an earlier transaction's decision is older than this PREPARE. Each server measures its own age, so their
+// clocks need not agree, and what we cannot know of the delays counts against the decision.
 func isOwnDecision(ctx context.Context, local *pgx.Conn, d decision) (own bool, err error) {
 	if d.After == nil || *d.After < *d.Timestamp-oldestReading.Microseconds() {
 		return true, nil
 	}
-	err = local.QueryRow(ctx, `SELECT tidemark.asked_too_early($1, $2)`, d.GID, *d.Timestamp).Scan(&own)
-	return own, err
+	var preparedFor *int64
+	err = local.QueryRow(ctx, `SELECT tidemark.asked_too_early($1, $2), tidemark.prepared_for($1)`, d.GID, *d.Timestamp).Scan(&own, &preparedFor)
+	if err != nil || own || d.Age == nil || preparedFor == nil {
+		return own, err
+	}
+	preparedBy := time.Now().Add(-time.Duration(*preparedFor) * time.Microsecond)
+	decidedFrom := d.askedAt.Add(-time.Duration(*d.Age) * time.Microsecond)
+	return decidedFrom.After(preparedBy), nil
 }
 
 // maxLead is how far a home's timestamp may lie beyond the agreed time. It is far more than an honest clock runs ahead.

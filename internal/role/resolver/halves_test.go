@@ -141,3 +141,16 @@ func TestAnotherAgentOfTheNodeFinishesWhatIsLeftPrepared(t *testing.T) {
 	p.resolve(resolver.BackUp)
 	p.expectRowsOnBoth("1")
 }
+
+func TestAClientThatPassesAnOldClockAndGoesAwayLosesNoPart(t *testing.T) {
+	p := startPair(t)
+	admin := p.local.Connect("postgres")
+	old := p.lastValue(admin, `SELECT tidemark.clock()`)
+	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
+	p.prepare()
+	p.decide(old)
+	// The delays of a busy machine count against the decision. This stands for a client that took longer than any of them.
+	p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.decisions SET made_at = made_at + 120e6`)
+	p.resolve(resolver.Run)
+	p.expectRowsOnBoth("1")
+}

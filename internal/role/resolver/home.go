@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -17,6 +18,9 @@ type decision struct {
 	Timestamp *int64   // nil if it is refused
 	After     *int64   // the clock that the client passed to the home; nil if it is refused
 	Deciders  []string // the login that committed, and its role at that moment; none for a superuser
+	Age       *int64   // in microseconds, when the question reached the home; nil if that is not known
+
+	askedAt time.Time // before the question was sent
 }
 
 // home is the node that decides some transactions.
@@ -72,8 +76,13 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 
 // ask reads to the end of the reply, which comes only once the answers are durable.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, gids)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
+	askedAt := time.Now()
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, pgx.QueryExecModeExec, gids)
+	decisions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
+	for i := range decisions {
+		decisions[i].askedAt = askedAt
+	}
+	return decisions, err
 }
 
 func (h *home) close() {
