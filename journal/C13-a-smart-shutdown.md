@@ -12,3 +12,5 @@ machines (`internal/agent/shutdown.go`). Until then they stay, so an application
 **The test.** `TestASmartShutdownWaitsForApplicationsAndNotForTidemark`.
 
 **What it cost.** One small query a second, on the connection of `GET /primary`, which is now always open.
+
+With the agent down, the coordinators' sessions still keep the server from stopping.

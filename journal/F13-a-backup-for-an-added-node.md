@@ -12,3 +12,5 @@ the standby's agents that a backup asks after a lapse.
 **The test.** `TestANodeThatWasAddedKeepsItsLeaseWithNoAgent`.
 
 **What it cost.** Each agent and coordinator reads one small file a second.
+
+An independent reading of the fix found nothing.

@@ -13,3 +13,5 @@ epoch across an abort would not do: handoff records and the order of role record
 **The tests.** `TestAfterAnAbortNoNodeTakesTheOldEpochOnceAnotherTakesTheNew`. In `model/handoff.pml` Spin finds two open epochs without `ENDING_THE_OLD_EPOCH`.
 
 **What it cost.** An abort from `announced` now pauses writes: for a few round trips, or for one lease if a node cannot be reached.
+
+An attack that killed the standby's region while the nodes were sealing found nothing: both nodes reopened.

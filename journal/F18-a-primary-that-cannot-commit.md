@@ -12,3 +12,5 @@ as the cause (`internal/agent/health.go`). That also finds a replica that is con
 **The test.** `TestAServerWhoseCommitsCannotReturnIsNotShownAsThePrimary`.
 
 **What it cost.** One more query for each request of the page.
+
+An independent reading of the fix found nothing.

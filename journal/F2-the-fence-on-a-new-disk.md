@@ -14,3 +14,5 @@ it. The page on Patroni lists `tidemark.database` too.
 **The tests.** `TestTheGuideLeadsToASwitchoverAndOutAgain` now starts a server with a new disk. `TestSettingsThatTheFenceNeedsMustOutliveTheDisk`.
 
 **What it cost.** Nothing.
+
+An independent reading of the fix found nothing.

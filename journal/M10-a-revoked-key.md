@@ -12,3 +12,5 @@ That covers the agents, the coordinators, and the clients of the witness. Expiry
 **The test.** `TestRevocationEndsAnOpenStream`.
 
 **What it cost.** One goroutine for each connection.
+
+An independent reading noted what is left: connections that are already open to a revoked member of etcd, and those between the members. Members are trusted in full.

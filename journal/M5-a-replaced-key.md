@@ -11,3 +11,5 @@
 **The test.** `TestAHolderWhoseKeyWasReplacedGetsInAgainWithNoRestart`.
 
 **What it cost.** The process's streams start again once.
+
+An independent reading of the fix found nothing.

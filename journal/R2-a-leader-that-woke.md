@@ -17,4 +17,7 @@ would look older than the sync points, by which a rebuild judges it.
 
 **The test.** `TestADiskThatLacksTheLastLeasedLifeGetsNoLeaseWhateverItsAge`.
 
-**What it cost.** One row for each start of a primary's server, and one key in etcd for each node and reign. A rebuilt etcd has that key again at the first renewal.
+**What it cost.** One row for each start of a primary's server, and one more small write in each renewal. A rebuilt etcd has that key again at the first renewal.
+
+A review found that a stolen key could forge the record of the leased life, which was then written only once. Every renewal now writes it
+(`TestTheNextRenewalCorrectsAForgedRecordOfTheLeasedLife`).

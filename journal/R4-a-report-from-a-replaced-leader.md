@@ -12,3 +12,5 @@
 **The test.** `TestNoReportIsReadFromALeaderThatWasReplaced`.
 
 **What it cost.** One more read of etcd for each of those commands. They fail while the admitted leader is down and no successor is admitted.
+
+An independent reading of the fix found nothing.

@@ -16,3 +16,5 @@ with the reason.
 **The tests.** `TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber`, on both sides, and `TestWhoTakesOverOnATimelineOfTheSameNumber`.
 
 **What it cost.** The plan of a failover reads etcd once more for each node that has replicas.
+
+An independent reading of the fix found nothing.

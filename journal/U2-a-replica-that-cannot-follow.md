@@ -11,3 +11,5 @@
 **The test.** `TestAReplicaThatDoesNotFollowIsNamedWhateverElseIsWrong`.
 
 **What it cost.** Nothing.
+
+A `rejoin` that waits for such a replica still does not name it.

@@ -11,3 +11,5 @@
 **The test.** `TestOnlyASuperuserChangesTheRolesThatOtherMachinesLogInWith`.
 
 **What it cost.** A tool that manages roles with `CREATEROLE` alone cannot rotate these two passwords.
+
+An independent reading of the fix found nothing.

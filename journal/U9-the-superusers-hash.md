@@ -12,3 +12,5 @@ the extension or is listed as the server's own, and for `tidemark_lease`. The re
 **The test.** `TestThePasswordsThatCommandThePrimaryAreNotStreamed`.
 
 **What it cost.** Those passwords are changed on each side by itself, as the guide already asks.
+
+An independent reading of the fix found nothing.

@@ -18,3 +18,5 @@ Waiting out the lease would have been simpler, and would have added 6 s to every
 and Spin finds two primaries without `THE_SERVERS_WORD`.
 
 **What it cost.** A drain writes its row once more. A driver that cannot log in to some leader does not stop the writes, and a switchover that no driver can confirm is aborted.
+
+An independent reading of the fix found nothing.

@@ -56,8 +56,6 @@ type Renewal struct {
 	Ceiling fleet.Timestamp
 	// Sealed says that the server refuses writes in this epoch. No other gets a lease once the node has said so.
 	Sealed bool
-	// Repeated says that this life of the server has been allowed a lease under this very role record, so etcd knows of it.
-	Repeated bool
 }
 
 // Verdict answers a Renewal, with the records as they stand after it.
@@ -83,9 +81,7 @@ func (s *Store) Renew(ctx context.Context, r Renewal) (v Verdict, err error) {
 		when = append(when, unchanged(s.sealKey(r.Role.Epoch, r.Node), 0))
 	}
 	writes := []clientv3.Op{put(s.ceilingKey(r.Role.Reign, cluster, r.Node), r.Ceiling)}
-	if !r.Repeated {
-		writes = append(writes, put(s.leasedKey(r.Role.Reign, cluster, r.Node), r.Leader))
-	}
+	writes = append(writes, put(s.leasedKey(r.Role.Reign, cluster, r.Node), r.Leader))
 	if !r.Holder.Is(r.Leader) {
 		writes = append(writes, put(holderKey, Holder{Server: r.Leader.Server, Timeline: r.Leader.Timeline}))
 	}

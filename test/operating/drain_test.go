@@ -56,3 +56,17 @@ func TestAPrimarysStolenKeyCannotForgeItsDrain(t *testing.T) {
 		t.Errorf("the balances were acknowledged as %d, and the new primary has %d", acknowledged, kept)
 	}
 }
+
+// Otherwise it would outlast the key's revocation, and have a sound disk refused at the server's next start.
+func TestTheNextRenewalCorrectsAForgedRecordOfTheLeasedLife(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	d.awaitPoint()
+	th := d.stealKey("east-n0-a", "east")
+	role, err := th.store.Role(ctx)
+	must(t, err)
+	th.put(fmt.Sprintf("epochs/%020d/leased/east/n0", role.Reign), store.Leader{Server: "east-n0-a", Incarnation: "1"})
+	pgtest.Eventually(t, "the record names the life that leads", func() bool {
+		incumbent, err := th.store.Incumbent(ctx, role, "east", "n0")
+		return err == nil && incumbent.Is(incumbent.Leased)
+	})
+}

@@ -56,8 +56,6 @@ type renewer struct {
 	// rival is another server that may still hold the lease, until rivalEnds.
 	rival     store.Holder
 	rivalEnds time.Time
-	// allowed is the last request that etcd allowed.
-	allowed store.Renewal
 }
 
 type outcome string
@@ -112,7 +110,6 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 	ceiling := min(o.Ceiling, o.Vouched)
 	return store.Renewal{
 		Role: r.role, Node: r.node, Leader: o.Leader, Holder: holder, Ceiling: ceiling, Sealed: o.SealedEpoch >= r.role.Epoch,
-		Repeated: r.allowed.Leader == o.Leader && r.allowed.Role.Revision == r.role.Revision,
 	}, nil
 }
 
@@ -134,7 +131,6 @@ func (r *renewer) hear(now time.Time, o Observation, asked store.Renewal, v stor
 	r.holder, r.rival = v.Holder, store.Holder{}
 	switch {
 	case v.Allowed:
-		r.allowed = asked
 		return grant, nil
 	case !v.Leader.Is(o.Leader):
 		return claim, nil
