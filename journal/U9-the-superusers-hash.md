@@ -1,16 +1,14 @@
-# U9: a change of the superuser's password reached the twin
+# U9: a change of the superuser's password reaches the twin
 
 2027-01-05
 
-**How it showed.** After `ALTER ROLE postgres PASSWORD` on the primary, the twin had that hash. A standby's key could read it, and the twin's own password was gone.
+**How it shows.** After `ALTER ROLE postgres PASSWORD` on the primary, the twin has that hash, and a standby's key can read it from the stream. A copy leaves those passwords out.
 
-**The cause.** A copy left those passwords out, and the stream did not.
+**What was tried.** The stream left the password out for the first superuser, for the server's own superusers and for `tidemark_lease`.
 
-**The fix.** `tidemark.password_clause` decides for both ways into the stream, from this database and from another. It gives no clause for the first superuser, for a superuser who installed
-the extension or is listed as the server's own, and for `tidemark_lease`. The rest of the statement is replicated as before.
+**Why it was undone.** Where both sides share the superuser's password, an operator rotates it with one statement on the primary, and then changes the password file. With the
+attempt in place the twin kept the old password, so its agent and the operator were locked out of it, also after a failover. `TestARestoreAndARefillEraseNoPassword` showed that.
+Being locked out of the new primary is worse than the leak, so the bug is open.
 
-**The test.** `TestThePasswordsThatCommandThePrimaryAreNotStreamed`.
-
-**What it cost.** Those passwords are changed on each side by itself, as the guide already asks.
-
-An independent reading of the fix found nothing.
+**What a fix needs.** A way for a deployment to say that the two sides' passwords differ, which the primary can see when it logs the statement. Until then, change such a password
+with `tidemark.internal` on, which keeps the statement out of the stream.

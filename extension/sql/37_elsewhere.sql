@@ -4,18 +4,6 @@ CREATE VIEW tidemark.role_change_notes AS
     SELECT objoid AS number, convert_to(label, 'UTF8') AS note
     FROM pg_shseclabel WHERE classoid = 'pg_extension'::regclass AND provider = 'tidemark';
 
--- The clause that gives the twin a role's password. It is empty for the roles that command this server: the first superuser,
--- those that are the server's own or installed Tidemark, and tidemark_lease. A standby's key must not learn their hashes,
--- and the twin has other passwords for them, with which its own agent logs in.
-CREATE FUNCTION tidemark.password_clause(role oid) RETURNS text LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN (SELECT CASE WHEN a.oid = 10 OR a.rolname = 'tidemark_lease' OR a.rolsuper AND a.oid IN (
-                            SELECT l.role FROM tidemark.local_roles l UNION SELECT extowner FROM pg_extension WHERE extname = 'tidemark')
-                        THEN '' ELSE 'PASSWORD ' || quote_nullable(a.rolpassword) END
-              FROM pg_authid a WHERE a.oid = password_clause.role);
-END $$;
-REVOKE ALL ON FUNCTION tidemark.password_clause FROM PUBLIC;
-
 -- Gives notes as one schema change. A password is read only now, so the standby may get a newer one a moment early. The settings
 -- that can name objects of the other database are left out.
 CREATE FUNCTION tidemark.change_of_notes(notes bytea[]) RETURNS bytea LANGUAGE sql STABLE STRICT AS $$
@@ -28,7 +16,7 @@ CREATE FUNCTION tidemark.change_of_notes(notes bytea[]) RETURNS bytea LANGUAGE s
         UNION ALL
         SELECT number, 2, jsonb_build_object('role', pg_get_userbyid(10), 'time', note->'time', 'settings', '{"standard_conforming_strings": "on"}'::jsonb,
             'sql', format('ALTER ROLE %I PASSWORD NULL', note->>'password_of'),
-            'secret_sql', format('ALTER ROLE %I %s', note->>'password_of', tidemark.password_clause(pg_authid.oid)))
+            'secret_sql', format('ALTER ROLE %I PASSWORD %L', note->>'password_of', rolpassword))
         FROM taken JOIN pg_authid ON rolname = note->>'password_of'
     )
     SELECT convert_to((list->0 || CASE WHEN jsonb_array_length(list) > 1 THEN jsonb_build_object('then', list - 0) ELSE '{}' END

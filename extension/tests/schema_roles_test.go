@@ -87,25 +87,3 @@ func TestSchemaReplayChecksTheRolesRights(t *testing.T) {
 	w.fails(w.standby.Connect("app"), "SELECT tidemark.apply_schema_change(1, NULL, 0, '{}')", "42501")
 	w.fails(w.applier, "SELECT tidemark.apply_schema_change(0, NULL, 0, '{}')", "TM001")
 }
-
-func TestThePasswordsThatCommandThePrimaryAreNotStreamed(t *testing.T) {
-	w := startSchemaTwins(t)
-	const passwords = `SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) FROM pg_authid
-		WHERE rolname IN ('postgres', 'tidemark_lease')`
-	w.exec(w.applier, "ALTER ROLE postgres PASSWORD 'west'; CREATE ROLE tidemark_lease PASSWORD 'west'")
-	before := w.text(w.reader, passwords)
-	w.exec(w.admin, "ALTER ROLE postgres PASSWORD 'east'", "CREATE ROLE tidemark_lease PASSWORD 'east' CONNECTION LIMIT 9", "CREATE DATABASE other")
-	elsewhere, err := pgx.Connect(t.Context(), w.primary.Conninfo("postgres")+" dbname=other")
-	pgtest.Must(t, err)
-	defer elsewhere.Close(t.Context())
-	w.exec(elsewhere, "ALTER ROLE tidemark_lease PASSWORD 'again'")
-	w.exec(w.admin, "CREATE ROLE later") // which logs the other database's note first
-	w.read()
-	for _, record := range w.pending {
-		if strings.Contains(string(record.Schema), "SCRAM") {
-			t.Fatalf("a hash is in the stream: %s", record.Schema)
-		}
-	}
-	w.replicates()
-	w.expect(w.reader, passwords, before)
-}

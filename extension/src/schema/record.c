@@ -290,7 +290,8 @@ record_text(TmStatement *statement)
 		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
 
 		put_member(json, "secret_sql",
-				   with_password(statement, helper_text("SELECT tidemark.password_clause($1)", role)));
+				   with_password(statement, helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword)"
+														" FROM pg_authid WHERE oid = $1", role)));
 	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{
@@ -325,19 +326,12 @@ char *
 tm_note_of_role_change(TmStatement *statement)
 {
 	Node	   *tree = statement->tree;
-	char	   *sql = with_password(statement, "PASSWORD NULL");
-	char	   *role = NULL;
-	StringInfo	json;
+	char	   *without_password = with_password(statement, "PASSWORD NULL");
+	StringInfo	json = begin_record(without_password ? without_password : statement->sql, statement->environment);
 
-	if (sql != NULL)
-	{
-		role = IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role : get_rolespec_name(((AlterRoleStmt *) tree)->role);
-		/* The twin may have to keep its own password for this role: see tidemark.password_clause. */
-		if (strcmp(role, "tidemark_lease") == 0 || superuser_arg(get_role_oid(role, true)))
-			sql = with_password(statement, "");
-	}
-	json = begin_record(sql ? sql : statement->sql, statement->environment);
-	put_member(json, "password_of", role);
+	if (without_password != NULL)
+		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
+				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
 	(void) tm_require_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
 	return psprintf("{%s}", json->data);
 }
