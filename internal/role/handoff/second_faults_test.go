@@ -23,7 +23,8 @@ func pointAfter(t *testing.T, lab *rig.Lab, statements ...string) (number int64)
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "a sync point holds the statements", func() bool {
 		number, _ = trial.Ask[int64](t.Context(), lab.Leaders("west")[0].AdminConninfo,
-			fmt.Sprintf("SELECT coalesce(max(number), 0) FROM tidemark.sync_points WHERE u > %d", clock))
+			// A batch with a schema change is committed only after its sync point is listed, and its row in tidemark.batches with it.
+			fmt.Sprintf("SELECT coalesce(max(number), 0) FROM tidemark.sync_points WHERE u > %d AND u <= (SELECT max(u) FROM tidemark.batches)", clock))
 		return number != 0
 	})
 	return number
