@@ -16,5 +16,5 @@ writable sides without `PROOF_OF_REIGN`.
 
 **What it cost.** With lapsed leases and a lost standby, `remove` needs `unfence` first. If it was also interrupted, the nodes are released by hand, as the runbook says.
 
-An independent reading noted that the standby's word is that of the leaders whom the old etcd names. One that was replaced after that etcd's last news could still give it, if its
-successor is silent. That was not tried.
+An independent reading noted that the standby's word is that of the leaders whom the old etcd names. One that was replaced after that etcd's last news could still give it.
+Its word now counts only while it has its synchronous replica (`TestRemovalTakesNoWordFromAStandbysLeaderThatMayHaveBeenReplaced`).

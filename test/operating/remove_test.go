@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
 )
 
 func TestRemovalRefusesNoWriteAndLeavesOneWritableSide(t *testing.T) {
@@ -97,4 +99,27 @@ func TestRemovalDoesNotFreeAPrimaryThatMayHaveBeenDeposed(t *testing.T) {
 	must(t, d.Start(ctx, "server:west-n1"))
 	d.tidemark("remove", "--yes")
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), update)
+}
+
+// The silent server may have replaced that leader, and have been promoted by force, without this etcd hearing of either.
+func TestRemovalTakesNoWordFromAStandbysLeaderThatMayHaveBeenReplaced(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Replicas: 1}), t: t}
+	ctx := t.Context()
+	must(t, d.Kill(ctx, "agent:all", "coordinator:all", "server:west-n0-b"))
+	must(t, d.Restart(ctx, "server:east-n0-a")) // which ends its lease
+	leader := d.connect(d.Leaders("west")[0].AdminConninfo)
+	pgtest.Eventually(t, "the standby's leader has lost its replica", func() bool {
+		var alone bool
+		must(t, leader.QueryRow(ctx, `SELECT NOT EXISTS (SELECT FROM pg_stat_replication)`).Scan(&alone))
+		return alone
+	})
+	if _, err := d.Output(ctx, "remove", "--dry-run"); err == nil || !strings.Contains(err.Error(), "lease_lapsed") {
+		t.Fatalf("remove gave %v", err)
+	}
+	must(t, d.Start(ctx, "server:west-n0-b"))
+	pgtest.Eventually(t, "the removal is allowed", func() bool {
+		_, err := d.Output(ctx, "remove", "--dry-run")
+		return err == nil
+	})
 }

@@ -86,7 +86,18 @@ func (r *Removal) askStandby(ctx context.Context) error {
 		if err != nil || pins.Role.Epoch == 0 {
 			return fmt.Errorf("server %q knows no role record", server.Name)
 		}
-		return pins.CheckRole(r.Role)
+		if err := pins.CheckRole(r.Role); err != nil {
+			return err
+		}
+		// A leader that was replaced knows nothing of what its successor has done. But it has lost its synchronous replica.
+		var followed bool
+		err = conn.QueryRow(ctx, `
+			SELECT current_setting('synchronous_standby_names') = ''
+			    OR EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND state = 'streaming')`).Scan(&followed)
+		if err == nil && !followed {
+			return fmt.Errorf("server %q has no synchronous replica, so it may have been replaced", server.Name)
+		}
+		return err
 	})
 	if err == nil {
 		return nil
