@@ -8,7 +8,7 @@ Only the standby's tables were asked whether etcd had gone back.
 
 The coordinators of both clusters follow the ledger, and now keep its end on their disks. Before one publishes, it asks all of them, and refuses a head that is behind
 what any has seen. It does so at its start, and whenever it has had to connect to a member of etcd again, since a restore ends those connections. `status` then advises
-a rebuild, and a handoff is refused. We did not add the archive as a further witness: sync points must never wait for it.
+a rebuild, and a handoff is refused. A coordinator with a new disk first takes the newest sync point from the archive, if that answers within 3 s.
 
 `TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby` shows it on a lab.
 

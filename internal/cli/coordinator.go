@@ -20,8 +20,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs.
-func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, log *slog.Logger) {
+// showCoordinator gives a coordinator its Status service and its metrics. It must come before the coordinator runs, and that must
+// wait until recalled is closed.
+func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group, server *grpc.Server, self config.Coordinator, c *coordinator.Coordinator, clock *truetime.Clock, log *slog.Logger) (recalled <-chan struct{}) {
 	var newest atomic.Pointer[wire.Marker]
 	var service *probe.Service
 	service = probe.New(d.transport, func(_ context.Context, status *wire.ProcessStatus) {
@@ -40,6 +41,12 @@ func (d *deployment) showCoordinator(ctx context.Context, group *errgroup.Group,
 		observe(m)
 	}
 	group.Go(func() error { return service.Run(ctx, d.store) })
-	group.Go(func() error { return service.KeepRecentPoints(ctx, d.store) })
+	done := make(chan struct{})
+	group.Go(func() error {
+		service.RecallArchive(ctx, d.config)
+		close(done)
+		return service.KeepRecentPoints(ctx, d.store)
+	})
 	group.Go(func() error { return transport.ServeHTTP(ctx, pages, self.HTTP) })
+	return done
 }

@@ -123,13 +123,14 @@ func coordinatorCommand(o *options) *cobra.Command {
 		truetime.Register(server)
 		c.Register(server)
 		group, ctx := errgroup.WithContext(ctx)
-		d.showCoordinator(ctx, group, server, self, c, clock, o.log)
+		recalled := d.showCoordinator(ctx, group, server, self, c, clock, o.log)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
 		group.Go(func() error {
 			if _, err := clock.Await(ctx); err != nil {
 				return err
 			}
+			<-recalled
 			return c.Run(ctx)
 		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })

@@ -12,10 +12,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -24,6 +27,8 @@ import (
 const (
 	// keptPoints is well above the number that can be published and not yet stored by any node.
 	keptPoints = 128
+	// archivePatience is what an archive that hangs may cost the first start of a coordinator.
+	archivePatience = 3 * time.Second
 	// A file has keptPoints slots, which are used in turn. Each is one sector, so that a torn write spoils no other. It holds the
 	// CRC-32 of the rest of the slot, a serial number of 8 bytes, a length of 2, and a wire.Marker.
 	slotBytes  = 512
@@ -57,6 +62,40 @@ func (s *Service) StorePoints(dir string, log *slog.Logger) {
 			return
 		}
 	}
+}
+
+// RecallArchive gives a coordinator with a new disk the archive's newest sync point to remember, so that it too can tell an etcd that
+// has gone back. It does without one if the archive is slow, since sync points must not wait for that.
+func (s *Service) RecallArchive(ctx context.Context, cfg *config.Config) {
+	if cfg.Archive.URL == "" || len(s.recent.list()) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	found := make(chan []fleet.Marker, 1)
+	go func() { found <- newestArchived(ctx, cfg) }() // a folder can hang whatever ctx says
+	select {
+	case <-ctx.Done():
+	case markers := <-found:
+		for _, m := range markers {
+			s.recent.add(m, true)
+			s.recent.add(fleet.Marker{}, true) // two markers in a row would tell a rebuild that this disk saw the second published
+		}
+	}
+}
+
+// newestArchived gives one marker, or none.
+func newestArchived(ctx context.Context, cfg *config.Config) []fleet.Marker {
+	a, err := archive.Open(cfg)
+	if err != nil {
+		return nil
+	}
+	view, err := a.View(ctx)
+	if err != nil {
+		return nil
+	}
+	markers, _ := view.Markers(ctx, view.Span().To.Number, 1)
+	return markers
 }
 
 // KeepRecentPoints follows the ledger until ctx ends.

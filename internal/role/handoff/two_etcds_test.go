@@ -130,7 +130,8 @@ func TestLateNewsOfAFailoverMakesNoSecondPrimary(t *testing.T) {
 	})
 }
 
-// The standby's only server has lost its disk, so only the coordinators know of the lost sync points. They restart too.
+// The standby's only server has lost its disk, and so have the standby's coordinators. The primary's are down. So only the archive
+// knows of the lost sync points.
 func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 	t.Parallel()
 	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
@@ -147,10 +148,14 @@ func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 		}
 	}
 
+	pgtest.Eventually(t, "the archive has the sync point", func() bool {
+		_, err := lab.Output(ctx, "verify", "--archive", "--point", fmt.Sprint(lost))
+		return err == nil
+	})
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "coordinator:all"))
 	pgtest.Must(t, lab.RollBackEtcd(ctx))
-	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west"))
-	pgtest.Must(t, lab.Mend(ctx))
+	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:west"))
+	pgtest.Must(t, lab.Start(ctx, "agent:west"))
 	coordinators, err := lab.Select("coordinator:west")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "the coordinator refuses to publish, and status advises a rebuild", func() bool {
