@@ -3,6 +3,7 @@
 CREATE TABLE tidemark.forks (
     reign    bigint  PRIMARY KEY,
     through  bigint  NOT NULL, -- the U of the newest batch that the node held before it went back
+    resume   bigint  NOT NULL, -- where the commits above that batch begin in the old primary's log, or 0
     unbroken boolean NOT NULL, -- its history led all the way from the earlier sync point to that batch
     summary  bytea             -- its definitions and sequences at that batch
 );

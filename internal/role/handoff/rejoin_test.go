@@ -226,3 +226,23 @@ func TestARepeatedRejoinKeepsItsReport(t *testing.T) {
 		t.Fatal("the second report differs from the first")
 	}
 }
+
+func TestARejoinAfterAForkNoticesASlotThatSomebodyElseMadeAnew(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	o.run("east", 0, "CREATE TABLE public.cards (number text)")
+	o.awaitPoint("east")
+	point, err := o.store.Head(ctx)
+	pgtest.Must(t, err)
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "agent:east"))
+	pgtest.Eventually(t, "east takes a write", func() bool {
+		return trial.Exec(ctx, o.Leaders("east")[0].Conninfo, "GRANT SELECT ON public.cards TO PUBLIC") == nil
+	})
+	pgtest.Must(t, o.DropSlot(ctx, "server:east-n0"))
+	o.admin("east", 0, "SELECT pg_create_logical_replication_slot('tidemark', 'tidemark')")
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	o.must(fmt.Sprint("failover --yes --to west --accept-loss --deadline ", trial.Patience, " --point ", point.Number))
+	pgtest.Must(t, o.Start(ctx, "east"))
+	o.expectStopped("slot was made anew")
+}

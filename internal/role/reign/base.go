@@ -26,8 +26,8 @@ const sumsPerPart = 500
 // Base is a node's state at the base of its reign. Its position is where the reign starts in the node's own log.
 type Base struct {
 	history.State
-	// TwinResume is where the commits above the base begin in the old primary's log. It is 0 if the node did not reach the base by
-	// following that log, as after a refill or a fork.
+	// TwinResume is where the commits that this node never applied begin in the old primary's log. It is 0 if the node did not
+	// come that far by following the log, as after a refill.
 	TwinResume fleet.LSN
 }
 
@@ -116,10 +116,17 @@ func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state Base, err 
 			return err
 		}
 		batch, _, err := history.Newest(ctx, tx, start.U)
-		if batch.U == start.U {
-			state.TwinResume = batch.Resume
+		if err != nil {
+			return err
 		}
-		return err
+		if batch.U == start.U && batch.Resume != 0 {
+			state.TwinResume = batch.Resume
+			return nil
+		}
+		// After a fork the twin reads its log only above the newest history that this node has saved.
+		return tx.QueryRow(ctx, `
+			SELECT coalesce(max(resume), 0) FROM tidemark.forks WHERE reign = $1 AND through = (SELECT max(through) FROM tidemark.forks)`,
+			int64(reign)).Scan(&state.TwinResume)
 	})
 	return state, err
 }

@@ -83,8 +83,10 @@ func saveAbandoned(ctx context.Context, conn *pgx.Conn, term history.Term, role 
 			return err
 		}
 		through, summary := to, []byte(nil)
+		var resume fleet.LSN
 		if top.U > floor {
 			through = top.U
+			resume = top.Resume
 		}
 		if contents, err := history.ContentsAt(ctx, tx, top.U); err == nil {
 			summary = contents.FullSummary()
@@ -92,8 +94,8 @@ func saveAbandoned(ctx context.Context, conn *pgx.Conn, term history.Term, role 
 			return err
 		}
 		statements := &pgx.Batch{}
-		statements.Queue(`INSERT INTO tidemark.forks (reign, through, unbroken, summary) VALUES ($1, $2, $3, $4)`,
-			int64(role.Reign), int64(through), floor == to, summary)
+		statements.Queue(`INSERT INTO tidemark.forks (reign, through, unbroken, summary, resume) VALUES ($1, $2, $3, $4, $5)`,
+			int64(role.Reign), int64(through), floor == to, summary, int64(resume))
 		statements.Queue(`
 			INSERT INTO tidemark.abandoned (reign, u, step, table_id, delta)
 			SELECT $1, u, step, table_id, delta FROM tidemark.history WHERE u > $2 AND u <= $3`, int64(role.Reign), int64(floor), int64(through))
