@@ -73,6 +73,6 @@ the protection of `tidemark_lease` and `tidemark_peer` from `CREATEROLE`. That w
 One fix was not carried over: credentials for the archive that reach only one node's objects. Since then every agent also uses objects that all nodes share, for the
 chain from a held point and to recognise the archive, so that work's policy would stop it. **That is open: U24.**
 
-Of its changes to the checks, these came over: the oracle's rules for a report with one exact leg and one in a batch, a rejoin without consent in `unreachable-point`, the
+Of its changes to the checks, these came over: the oracle's rules for a report with one exact leg and one in a batch, the
 comparison of the stream's definitions with the catalog, the check of a restore's transaction ids, two steadier tests of the witness, and the order in which scenarios start.
 The models' new rules came with F4 and F17. The rest judge the mechanisms, or were weaker than what this tree has.

@@ -43,3 +43,10 @@ func (e XidEpoch) RaiseWithin(ctx context.Context, q database.Querier, pause, ti
 		}
 	}
 }
+
+// ForgetRaises is for a server whose library may soon be taken out. A raise is a WAL record that only the library can replay, so a
+// checkpoint must follow it: the server and its replicas then start from there.
+func ForgetRaises(ctx context.Context, q database.Querier) error {
+	_, err := q.Exec(ctx, `CHECKPOINT`)
+	return err
+}

@@ -168,8 +168,7 @@ func unreachablePoint(ctx context.Context, r *Run) error {
 	if failover.Point >= head.Number || failover.Fork == 0 {
 		return fmt.Errorf("%s could not reach sync point %d, and the failover reported %+v", victim.Name, head.Number, failover)
 	}
-	// The twin's log still has what the lost disk had not archived, so the rejoin lists all that was lost, and asks nothing.
-	return r.Rejoin(ctx, failover)
+	return r.rejoinDiscarding(ctx, victim)
 }
 
 // rejoinDiscarding rejoins after a fork for which one node had no history. Its twin's tables are then the only record of

@@ -15,6 +15,9 @@ const (
 	// shareHeld divides max_slot_wal_keep_size. It is large because a slot frees its WAL in steps, each of which waits for a
 	// confirmation, and because an open transaction may be using half of the limit.
 	shareHeld = 64
+	// archivedMargin keeps the slot a little before the archive's last point. A rejoin can then tell from the first record that the
+	// slot shows that it has passed no commit above that point.
+	archivedMargin = 2 * time.Second
 )
 
 // holdback delays the word that lets the primary forget its log, until the archive has the commits too.
@@ -58,7 +61,7 @@ func (h *holdback) confirmable() fleet.LSN {
 		oldest := h.held[0]
 		newest := h.held[len(h.held)-1]
 		withinBounds := newest.U.Sub(oldest.U) < h.span && newest.Resume < oldest.Resume+h.bytes
-		if h.archived != nil && oldest.U > h.archived() && withinBounds {
+		if h.archived != nil && oldest.U+fleet.Timestamp(archivedMargin.Microseconds()) > h.archived() && withinBounds {
 			break
 		}
 		h.free = oldest.Resume

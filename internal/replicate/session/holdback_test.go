@@ -22,7 +22,7 @@ func TestTheLogIsHeldForTheArchiveWithinBounds(t *testing.T) {
 	}
 	expect("with nothing archived", 0)
 	archived = 4 * second
-	expect("with four seconds archived", 4)
+	expect("with four seconds archived", 2)
 	h.resume(10 * second)
 	h.add(fleet.Position{U: 21 * second, Resume: 21})
 	expect("with the archive away for long", 6)

@@ -164,7 +164,10 @@ func release(ctx context.Context, conn *pgx.Conn) error {
 	if _, err := conn.Exec(ctx, `DELETE FROM tidemark.node`); err != nil && database.ServerError(err).Code != "42P01" {
 		return err
 	}
-	return database.DropSlot(ctx, conn)
+	if err := database.DropSlot(ctx, conn); err != nil {
+		return err
+	}
+	return history.ForgetRaises(ctx, conn)
 }
 
 func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marker) error {
@@ -188,6 +191,9 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 	}
 	if err == nil {
 		err = database.DropSlot(ctx, conn)
+	}
+	if err == nil {
+		err = history.ForgetRaises(ctx, conn)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", server.Name, err)

@@ -71,6 +71,9 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	if err := resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2, Except: locked}); err != nil {
 		return err
 	}
+	if err := resumeXids(ctx, env, conn); err != nil {
+		return err
+	}
 	statements := term.Statements()
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(role.Base.U, role.Base.D)+1))
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
