@@ -12,4 +12,7 @@ a clause that it made up for a parent for a real default. So a partition of a pa
 
 **The test.** `TestTheOrderInWhichTablesWereMadeIsNoDifference`. Without the fix the table `leaf` differed.
 
+**The attack** found a sibling in the copy itself. Where a child by inheritance had dropped its parent's default, its own child could get that default on the standby, since
+`pg_dump` drops it only later. The copy now drops it as soon as the child is made. `TestAGrandchildGetsNoDefaultThatItsParentHasDropped` fails without that.
+
 **The cost.** Nothing.

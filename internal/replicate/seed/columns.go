@@ -60,6 +60,7 @@ func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.Copy
 
 // keepDepartures mends another flaw of pg_dump. A child may drop a NOT NULL that it inherited, or go back to the default
 // storage or compression. The dump says nothing of that, so the child would be like its parent again, and refuse its own rows.
+// A dropped default is in the dump, but only after the child's own children have inherited it.
 func keepDepartures(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
 	tables := tableSteps(steps)
 	var name, sql string
@@ -70,6 +71,7 @@ func keepDepartures(ctx context.Context, q database.Querier, steps []*wire.CopyS
 		JOIN pg_attribute a ON a.attrelid = inhrelid AND a.attname = p.attname,
 		LATERAL (VALUES
 			(p.attnotnull AND NOT a.attnotnull, 'DROP NOT NULL'),
+			(p.atthasdef AND p.attgenerated = '' AND NOT a.atthasdef AND a.attidentity = '', 'DROP DEFAULT'),
 			(p.attstorage <> a.attstorage, 'SET STORAGE ' || CASE a.attstorage `+storageNames+` END),
 			(p.attcompression <> '' AND a.attcompression = '', 'SET COMPRESSION default')) v (departs, action)
 		WHERE relkind = 'r' AND NOT relispartition AND departs ORDER BY 1, 2`)

@@ -63,3 +63,12 @@ func TestFamiliesOfTablesAtRandom(t *testing.T) {
 		})
 	}
 }
+
+func TestAGrandchildGetsNoDefaultThatItsParentHasDropped(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE leaf (a int); CREATE TABLE root (a int DEFAULT 1); CREATE TABLE middle () INHERITS (root);
+		ALTER TABLE middle ALTER a DROP DEFAULT; ALTER TABLE leaf INHERIT middle`)
+	w.finish()
+	w.mustAgree(`SELECT array_agg(relname ORDER BY relname) FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid WHERE relnamespace = 'public'::regnamespace`)
+}
