@@ -58,8 +58,10 @@ func TestACopyLeavesNoSyncPointOutOfTheArchive(t *testing.T) {
 	t.Log("a point could be published after the node has given up its history")
 	sealed, release = s.sealAlone()
 	s.run(nil, "recopy --yes --node n0")
+	// The node has no batch only while the copy runs, since the copy ends with one at 0. A busy machine can miss that moment.
 	pgtest.Eventually(t, "the copy has begun", func() bool {
-		return ask[bool](s, n0, `SELECT NOT EXISTS (SELECT FROM tidemark.batches WHERE u < $1)`, sealed)
+		return ask[bool](s, n0, `
+			SELECT NOT EXISTS (SELECT FROM tidemark.batches WHERE u < $1) OR EXISTS (SELECT FROM tidemark.copy WHERE ready_at > $1)`, sealed)
 	})
 	release()
 	expectAll()
