@@ -13,3 +13,6 @@ a rebuild, and a handoff is refused. A coordinator with a new disk first takes t
 `TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby` shows it on a lab.
 
 It costs a round trip after a restart of etcd or of a coordinator, or 1.5 s without sync points if another coordinator is silent then.
+
+**An attack** found that this fix stopped a deployment that was begun from nothing after one whose timestamps had been ahead: the coordinators took the old one's last sync point
+for the new one's. They now go by the time of day at which a point was published. `TestAnEarlierDeploymentWhoseTimestampsWereAheadIsNotThisOnesPast` fails without that.

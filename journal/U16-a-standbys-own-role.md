@@ -8,3 +8,6 @@ roles that are the primary's, at enrolment, in a copy, and when it logs or repla
 One case stays unknown: a role that this server, as the primary, got from a session in another database. It is disabled, and `verify` reports it.
 
 `TestACopyDropsOnlyRolesThatWereThePrimarys` shows it. It cost one table, `tidemark.replicated_roles`.
+
+**An attack** found that this fix made `CREATE ROLE` fail under `REPEATABLE READ`, when another transaction had just removed the same stale row. Such a transaction now
+leaves stale rows alone. `TestTwoTransactionsEachCreateARoleAfterOneWasDropped` fails without that.

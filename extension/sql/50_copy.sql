@@ -127,8 +127,10 @@ CREATE TABLE tidemark.local_roles (role regrole PRIMARY KEY);
 CREATE TABLE tidemark.replicated_roles (role oid PRIMARY KEY);
 
 -- It also forgets the roles that were dropped, so that the table does not grow and an OID that is used again means nothing.
+-- Under an older snapshot that could fail, because another transaction has done the same, so it is then left to the next caller.
 CREATE FUNCTION tidemark.note_replicated_roles(names text[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    DELETE FROM tidemark.replicated_roles WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role);
+    DELETE FROM tidemark.replicated_roles
+    WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = role) AND current_setting('transaction_isolation') = 'read committed';
     INSERT INTO tidemark.replicated_roles SELECT oid FROM pg_authid WHERE rolname = ANY (names) EXCEPT TABLE tidemark.replicated_roles;
 $$;
 

@@ -76,7 +76,8 @@ func (l Led) Contradicts(role Role) bool {
 
 // HasForgotten reports whether a ledger that ends at head, under this record, has gone back behind a sync point that somebody saw
 // in it. One from before the last rebuild does not count: it may lie in the gap, where no number is used again. Nor does one from
-// before "tidemark init", which belongs to another deployment of the same name.
+// before "tidemark init", which belongs to another deployment of the same name. The time of day tells those apart, since
+// timestamps can be far ahead of it.
 func (r Role) HasForgotten(seen, head Marker) bool {
-	return seen.Number > head.Number && seen.Epoch >= r.Identity.Since && seen.D > max(head.D, r.Identity.At)
+	return seen.Number > head.Number && seen.Epoch >= r.Identity.Since && seen.D > head.D && TimestampAt(seen.Time) > r.Identity.At
 }

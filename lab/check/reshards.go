@@ -204,6 +204,9 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	if !slices.ContainsFunc(plan.Losses, isNewNode) {
 		return fmt.Errorf("the failover would give up %s without asking; its losses are %q", node, plan.Losses)
 	}
+	if len(plan.Losses) != 1 {
+		return fmt.Errorf("the failover should give up only %s; its losses are %q", node, plan.Losses)
+	}
 	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
