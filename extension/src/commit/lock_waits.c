@@ -136,8 +136,12 @@ static void
 look_at_wait(void)
 {
 	volatile PGPROC *self = MyProc;
-	LOCK	   *lock = self->waitLock;
+	LOCK	   *lock;
 
+	/* A session that is terminated in a statement never ends its watch, and gives up its PGPROC before it exits. */
+	if (self == NULL)
+		return;
+	lock = self->waitLock;
 	if (lock == NULL || self->waitLockMode < ShareLock || lock->tag.locktag_type != LOCKTAG_RELATION ||
 		!list_member_oid(own_relations, lock->tag.locktag_field2))
 	{
