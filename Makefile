@@ -7,7 +7,7 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs check test lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
+.PHONY: deb build extension programs check test known-bugs lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
 
 build: extension programs bin/wallclock.so
 
@@ -37,6 +37,11 @@ check: deps-test build
 # time limit includes that wait.
 test: deps-test build lint
 	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m ./...
+	test/known-bugs/run
+
+# The tests that are expected to fail, one for each open bug. They print their verdicts, and do not fail the run.
+known-bugs: deps-test build
+	test/known-bugs/run
 
 # "make test" tries a few real tools and frameworks. This tries them all, each in a lab of its own.
 test-tools: deps-tools build
@@ -64,7 +69,7 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages chromium etcd-server openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin
+	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \

@@ -89,3 +89,160 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Extensions that the suite lacked](unfamiliar-extensions.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)
+- [The work on large tables, which was taken back](the-work-on-large-tables.md)
+
+## Bugs
+
+Each entry says how a bug showed, its cause, its fix, its test and its cost. The ids are those of the README's known issues, for what is left of one.
+
+- [A1: an archive that stopped answering blocked a failover](A1-archive-that-hangs.md)
+- [A2: after ADD COLUMN with a default that reads a table, no sync point could be restored](A2-defaults-on-empty-tables.md)
+- [A2b: a failover emptied a node, and then could not build its schema from the archive](A2b-refill-rehearses-first.md)
+- [A2c: a grant to one of a server's own roles stopped the stream, or defeated every restore](A2c-grant-to-a-local-role.md)
+- [A2d: a domain inside an array, whose check reads a table, defeated a restore](A2d-domain-checks-in-a-load.md)
+- [A3: restore --at gave a sync point from long before the time, and exited 0](A3-a-time-far-from-its-point.md)
+- [A6: any 65,536 equal rows hashed alike](A6-equal-rows-hashed-alike.md)
+- [A8: a held point lost its chain of markers](A8-the-chain-from-a-held-point.md)
+- [A9: after a fork and a switch back, a node took the same base snapshot again and again](A9-repeated-base-snapshots.md)
+- [A10: a stray file in the archive failed every restore](A10-stray-files-in-the-archive.md)
+- [A12: one empty file hid the archive from restores, and from its check](A12-a-false-horizon.md)
+- [A13: agents wrote beneath the archive's mount, and pruned what it never got](A13-an-archive-whose-mount-is-gone.md)
+- [A15: archive list showed sync points that a retired node had never archived](A15-list-and-retired-nodes.md)
+- [A16: the record of a fork was refused as a gap in the archive, with no way forward](A16-the-number-of-a-fork.md)
+- [C1: a switchover or a restore undid the restart of a sequence](C1-restarted-sequences-went-back.md)
+- [C2: a failover's gap took a sequence beyond its column](C2-gap-overflowed-the-column.md)
+- [C3, related: a rejoin could ask a replaced leader about a transfer, and some identifiers could not be resolved](C3-resolving-after-a-failover.md)
+- [C3: a transfer that took another role on each node lost a half, and was acknowledged](C3-roles-across-nodes.md)
+- [C4: the last step of a committed transfer said that nothing was written, and to retry](C4-the-last-step.md)
+- [C5: PREPARE succeeded in a failed transaction, and the home committed alone](C5-nothing-to-prepare.md)
+- [C6: an identifier that was used again committed one half, while the home refused](C6-an-identifier-used-again.md)
+- [C7: a role with no grants stopped every write, by queueing for a lock on one of our tables](C7-queueing-for-our-tables.md)
+- [C8: any role could stop sync points by locking its own temporary table](C8-a-locked-temporary-table.md)
+- [C9: a full CONNECTION LIMIT kept resolvers out, and stopped sync points](C9-the-connection-limit.md)
+- [C11: a restored sequence lay below the ids in its table](C11-sequence-dropped-in-a-backlog.md)
+- [C12: an unlogged sequence started again after a switchover](C12-unlogged-sequences.md)
+- [C13: a smart shutdown never ended](C13-a-smart-shutdown.md)
+- [C14: after a stranger had decided its identifier, a paused client committed its home alone](C14-a-strangers-decision.md)
+- [C15: After a crash, a node's commits were up to 547 ms out of order, even with order_delay](C15-restart-puts-commits-out-of-order.md)
+- [C16: behind a lock on tidemark.tables, writes waited without bound](C16-a-lock-on-the-registry.md)
+- [C17: with the leader's agent down, writes hung behind an abandoned transaction](C17-abandoned-without-an-agent.md)
+- [C18: a write that changed nothing broke the order of PostgreSQL's waiters](C18-two-waiters-at-one-position.md)
+- [D1: A table that was hash-partitioned by an enum was corrupt on the standby](D1-partition-keys-that-go-by-oids.md)
+- [D2: A table could be made without being captured, and a switchover lost its rows](D2-tables-that-were-never-captured.md)
+- [D4: a restore or a refill erased passwords, and the rejoin copied that to the other side](D4-refill-erased-passwords.md)
+- [D5: An index whose function reads another table was filled before that table's rows had come](D5-functions-that-read-other-tables.md)
+- [D6: tidemark.at answered from another table, or from another field](D6-reads-of-a-past-that-no-longer-fits.md)
+- [D7: An interrupted REINDEX left a unique index valid on the primary alone](D7-interrupted-maintenance.md)
+- [D8: An xml value lost its declaration on the standby, and a tsquery its grouping](D8-values-that-hide-a-part.md)
+- [D10: The standby indexed another function than the primary had](D10-concurrent-build-overtaken.md)
+- [D11: What an event trigger changed during an extension's script never reached the standby](D11-event-triggers-inside-scripts.md)
+- [D12: a copy lacked row-level security on an extension's table, and other things that pg_dump omits](D12-what-pg-dump-omits.md)
+- [D13: A regclass of a dropped table named an unrelated object on the standby](D13-names-of-dropped-objects.md)
+- [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
+- [D25, D27, D34, D35, D36, D37: rows that committed, and then stopped a stream, a copy or a restore](D25-the-last-rows-that-stopped.md)
+- [D32: overloading a function that a stored regproc names defeated every copy and restore](D32-overloading-a-regproc.md)
+- [D39: a function that named another without its schema defeated every copy and restore](D39-functions-without-a-path.md)
+- [E1: A twin or a restore with another encoding or locale was taken, and read the same rows differently](E1-encoding-and-locale.md)
+- [E4: Text that UTF-8 cannot carry was changed on the way, or blocked migrations and the copy](E4-text-that-utf8-cannot-carry.md)
+- [E5: the report of lost writes gave two different values as the same text](E5-lost-writes-keep-their-bytes.md)
+- [E6: a copy dropped a column of an excluded table, and the only copy of its values](E6-cascade-reaches-local-data.md)
+- [E7: `init` took in what no statement would have been allowed to make, and a switchover lost it](E7-what-init-finds.md)
+- [E9: Equal twins were called diverged because one had its own bytea_output](E9-settings-that-change-a-dump.md)
+- [E10: after `remove` and a migration, `init` wiped the standby and every copy failed](E10-init-after-a-migration.md)
+- [E11: an agent that had not been restarted pruned its history unarchived](E11-an-agent-that-does-not-archive.md)
+- [F1: A failover in the old etcd made a second primary, after the first had been given a new one](F1-failover-beside-a-rebuilt-etcd.md)
+- [F2: an install that followed the guide had no fence on a new disk](F2-the-fence-on-a-new-disk.md)
+- [F4: An etcd that was restored just after a failover gave the deposed primary its leases again](F4-restored-etcd-revives-a-primary.md)
+- [F5: a forced failover gave up secured commits without asking, if a spool was lost too](F5-the-watermark-after-a-rebuild.md)
+- [F6: an old primary that was forced back stayed in its old reign, so the other side could never follow](F6-forced-back-into-an-old-reign.md)
+- [F7: A process that was frozen took an old failover for new, and made a second primary](F7-late-news-of-a-failover.md)
+- [F8: The founder of a rebuilt etcd returned with a disk from when it was alone, and renewed leases through a failover](F8-founder-returns-alone.md)
+- [F9: A rebuild made a disk writable that had been refused as old](F9-rebuild-admits-an-old-disk.md)
+- [F10: A restored etcd beside an empty standby published about 400 numbers a second time](F10-restored-etcd-repeats-numbers.md)
+- [F11: A rebuild wiped the quarantine, so damaged rows were promoted without a question](F11-rebuild-forgets-the-quarantine.md)
+- [F12: A rebuild overwrote a failover that had just ended](F12-rebuild-overwrites-a-failover.md)
+- [F13: a node that was added had no backup for its lease](F13-a-backup-for-an-added-node.md)
+- [F15: After a rebuild, agents started afresh without end beside a member that still showed the old records](F15-processes-start-afresh-without-end.md)
+- [F16: a disk that had lost its last moment went on taking writes](F16-the-end-of-the-log.md)
+- [F17: after an aborted switchover, one node took the old epoch beside another's new one](F17-the-epoch-after-an-abort.md)
+- [F18: `GET /primary` stayed 200 while no commit could return](F18-a-primary-that-cannot-commit.md)
+- [F19: a removal at a deposed site made it writable](F19-removal-at-a-deposed-site.md)
+- [F20: A published sync point was lost when etcd, the coordinators and the standby's servers went together](F20-points-lost-with-the-coordinators.md)
+- [F22: A deposed primary that had been rebuilt twice outranked the forced failover](F22-parted-records-were-ranked-by-count.md)
+- [H1: a failover took a whole standby back in time, because its plan asked about an old head](H1-a-stale-head-in-the-plan.md)
+- [H2: a rejoin listed 1 of 51 lost payments, and wiped the only copy of the rest](H2-rejoin-trusted-a-short-log.md)
+- [H3: A rolled-back change of a type left an index unusable, so a promoted node never opened](H3-rolled-back-type-changes.md)
+- [H4: if the new primary was lost before the old one followed it, no command promoted the old one](H4-no-way-to-the-old-primary.md)
+- [H6: a repeated failover went back to the old primary if the standby lagged](H6-a-repeat-failed-back.md)
+- [H7: a session gave out cached values of a sequence after a switch back](H7-cached-sequence-values.md)
+- [H8: a failover gave up the other nodes' commits while a node was being added](H8-a-node-that-is-being-added.md)
+- [H9: a node with tens of thousands of sequences could not open](H9-many-sequences.md)
+- [H10: the way back from a stuck failover repeated the other side's sequence values](H10-way-back-repeated-values.md)
+- [H11: a repeated rejoin replaced the report of lost writes with an empty file](H11-rejoin-again-emptied-the-report.md)
+- [H14: init that a switchover had overtaken added a node that could never open](H14-init-overtaken.md)
+- [H15: a change that failed on the standby took the rest of its batch with it](H15-keeping-what-precedes-a-failure.md)
+- [H16: lost-writes listed 1 of 6 undone payments, and said nothing](H16-lost-writes-says-what-it-lacks.md)
+- [H17: a rejoined node kept a lost DROP FUNCTION, and was called equal](H17-scan-does-not-see-functions.md)
+- [H18: after one failover to an earlier point, every later --at was taken for a repeat](H18-every-time-was-a-repeat.md)
+- [K1: a node that had followed the new primary never came back from an older disk](K1-old-disk-after-following.md)
+- [K2: the last sync points before a switchover were nowhere, if etcd was lost as it swapped](K2-points-just-below-the-base.md)
+- [K4: a rejoin said that nothing was lost, of a disk that could not know](K4-disk-from-before-the-reign.md)
+- [M2: the way back to an old primary waited for ever behind a prepared transaction](M2-a-prepared-lock-on-the-way-back.md)
+- [M3: after an interrupted removal, a failover promoted a cluster of no nodes](M3-a-failover-of-no-nodes.md)
+- [M4: a switchover exited 0 for a handoff that had been undone since](M4-an-old-handoff-reported.md)
+- [M5: a process whose key was replaced never reached etcd again](M5-a-replaced-key.md)
+- [M6: a yes that came late was obeyed, although the plan was no longer true](M6-a-late-yes.md)
+- [M7: after a stuck failover, the reports missed a reign's writes and said that none were lost](M7-reports-that-missed-a-reign.md)
+- [M9: Of two rebuilds at once, one exited with 0 although no node could take writes](M9-two-rebuilds-at-once.md)
+- [M10: a revoked key went on receiving payments](M10-a-revoked-key.md)
+- [R1: behind PgBouncer, every new connection went to the fenced side after a switchover](R1-behind-a-pooler.md)
+- [R2: a deposed leader's disk passed for the newest](R2-a-leader-that-woke.md)
+- [R3: an empty server took a healthy leader's place](R3-an-empty-server.md)
+- [R4: a rejoin read its report from a leader that had been replaced](R4-a-report-from-a-replaced-leader.md)
+- [R5: the server with every commit stayed deposed by a dead one](R5-two-timelines-of-one-number.md)
+- [R6: a retry was given another client's older timestamp, so its payment looked secured](R6-an-earlier-timestamp.md)
+- [S1: the automatic copy discarded secured commits](S1-withdrawing-before-a-copy.md)
+- [S2: a failover did not catch up just after a node had been copied again](S2-catching-up-after-a-copy.md)
+- [S5: one failed sync deleted a whole intact spool](S5-a-failed-sync-of-the-spool.md)
+- [S6: a held mark filled the primary's disk](S6-spilling-tags.md)
+- [S7: a batch that was larger than the spool's disk stopped sync points for good](S7-batches-larger-than-the-spool.md)
+- [S9: a spool was full at 250,000 frames, whatever its size](S9-a-spool-that-was-full-with-room-left.md)
+- [S10: a standby that had stopped at a fork was overwritten once the slot was lost](S10-a-fork-is-not-a-gap.md)
+- [S14: a replica that was added later got no spool](S14-a-replica-that-is-added-later.md)
+- [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
+- [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)
+- [U7: one stolen machine could shut every agent out of `tidemark_peer`](U7-the-narrow-roles-password.md)
+- [U8: the archive kept a foreign server's password](U8-a-foreign-servers-password.md)
+- [U9: a change of the superuser's password reaches the twin](U9-the-superusers-hash.md)
+- [U11: verify gave a wrong reason for a number that a rebuild had skipped](U11-skipped-number-got-a-wrong-reason.md)
+- [U14: the extension's workers made pg_upgrade fail](U14-pg-upgrade-and-the-workers.md)
+- [U15: a coordinator whose login was turned away believed the agent](U15-a-coordinator-that-is-turned-away.md)
+- [U16: a copy dropped a role that somebody had made on the standby](U16-a-standbys-own-role.md)
+- [U17: after a fork with a lost disk, a rejoin could not list what was lost](U17-the-log-outlasts-the-archives-lag.md)
+- [U18: a partition that was detached concurrently kept its parent in proofs](U18-a-detached-partition-kept-its-parent.md)
+- [U19: status led an operator towards the wrong action](U19-status-misled-in-drills.md)
+- [U20: a hold that was deleted looked like one that was released](U20-a-deleted-hold.md)
+- [W1: a page that the standby could not read only made the scan fail, and was promoted](W1-an-unreadable-page.md)
+- [W2: one unreadable page on the old primary blocked the rejoin for good](W2-bad-page-blocks-the-rejoin.md)
+- [W3: a handoff made published sync points impossible to restore, and did not say so](W3-handoffs-that-outrun-the-archive.md)
+- [W4: damage that a failover met while it caught up was promoted without consent](W4-damage-met-while-catching-up.md)
+- [W5: a switchover forgot that the primary's rows were damaged](W5-damage-forgotten-at-a-switchover.md)
+- [W6: repair of a zeroed page left the indexes wrong, and spoiled the intact replica](W6-repair-left-the-indexes.md)
+- [W8: one short listing of the store let expiry delete a held point](W8-a-short-listing.md)
+- [X1: a schema that was merely named tidemark made its owner a superuser, or crashed the primary](X1-a-schema-with-our-name.md)
+- [X3: The standby could read a statement's text in another way than the primary had](X3-statements-read-two-ways.md)
+- [X4: a parallel worker moved the standby's clock to the year 2100](X4-a-parallel-worker.md)
+- [X5: an application's code wrote on the fenced standby after a switchover](X5-code-outside-the-gate.md)
+- [X6: a restore succeeded with other rows than the sync point's](X6-a-restore-that-ran-code.md)
+- [X7: a switchover believed a drain that a stolen key had forged](X7-a-forged-drain.md)
+- [X9: A viewer put 116 MB into the Raft log in 4 s](X9-viewer-fills-the-raft-log.md)
+- [X10: a replica's key got an invented row into a published sync point](X10-a-replicas-false-stream.md)
+- [X12: a standby's key could move its twin's slot, and so have the node wiped](X12-a-stream-that-starts-too-late.md)
+- [X13: A stranger's idle connections to a member's http address killed etcd, and so fenced the primary](X13-stranger-exhausts-a-member.md)
+- [X14: any role's DROP of nothing locked other roles' tables, and could show it their values](X14-a-drop-of-nothing.md)
+- [X16: the console, which has no login, quoted the value of a row](X16-a-value-on-the-console.md)
+- [X18: one server's false record blocked every failover](X18-one-false-pin.md)
+- [X19: watches that were not read took a member's memory without bound](X19-watches-that-are-not-read.md)
+- [X20: a slow scan kept a migration waiting, and the payments behind it](X20-a-slow-scan.md)
+- [X21: a stolen machine was sent another node's superuser password](X21-the-superusers-password.md)
+- [X22: tidemark.at showed a role what had been wiped before it was given the table](X22-rights-at-a-sync-point.md)

@@ -56,3 +56,20 @@ func TestTransactionIdsNeverGoBackAtAHandoff(t *testing.T) {
 		t.Fatalf("after a failover, transaction id %d came after %d", id, last)
 	}
 }
+
+func TestTransactionIdsDoNotGoBackOnTheWayBack(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
+	o.must("failover --yes --to west --accept-loss --deadline " + trial.Patience.String())
+	seen := o.ask("west", 0, "SELECT txid_current()")
+	pgtest.Must(t, o.Start(t.Context(), "east"))
+	pgtest.Must(t, o.Kill(t.Context(), "server:west", "agent:west"))
+	pgtest.Eventually(t, "east is the primary again", func() bool {
+		_, err := o.Output(t.Context(), "failover", "--yes", "--to", "east", "--accept-loss")
+		return err == nil
+	})
+	if id := o.ask("east", 0, "SELECT txid_current()"); id <= seen {
+		t.Fatalf("on the way back, transaction id %d came after %d", id, seen)
+	}
+}

@@ -1,0 +1,44 @@
+package layout_test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const bugID = `[A-Z][0-9]+[a-z]?`
+
+func TestEachKnownBugHasACaseAndALineInTheReadme(t *testing.T) {
+	_, section, found := strings.Cut(prose(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
+	if !found {
+		t.Fatal(`the README has no section "Known issues"`)
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := map[string]bool{}
+	for _, ids := range regexp.MustCompile(`\((`+bugID+`(?:, `+bugID+`)*)\)`).FindAllStringSubmatch(section, -1) {
+		for id := range strings.SplitSeq(ids[1], ", ") {
+			listed[id] = true
+		}
+	}
+	files, err := os.ReadDir(filepath.Join(root, "test/known-bugs"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range files {
+		name := regexp.MustCompile(`^(` + bugID + `)-[^.]*$`).FindStringSubmatch(file.Name())
+		if name == nil {
+			continue
+		}
+		if !listed[name[1]] {
+			t.Errorf("the README's known issues lack (%s), which test/known-bugs/%s shows", name[1], file.Name())
+		}
+		delete(listed, name[1])
+	}
+	for _, id := range slices.Sorted(maps.Keys(listed)) {
+		t.Errorf("the README's known issues name %s, which has no case in test/known-bugs", id)
+	}
+}
