@@ -12,3 +12,6 @@ in a second file, unsynced. A new process takes both up, so the rebuild's rule f
 `TestProposalsOutliveTheirProcess` shows it. The scenarios `old-etcd` and `etcd-majority` restarted the coordinators to make them forget, and now empty their disks.
 
 It costs one synced write of a sector in the age of every sync point, and 128 KiB of disk for each coordinator. If that cannot be written, the coordinator warns and goes on without it.
+
+**An attack** found that this fix let one hung disk under the elected coordinator stop all sync points for good, since the write had no bound and the coordinator kept its term.
+It now waits 10 s, once, and then goes on without its file. `TestADiskThatHangsHoldsAProposalBackOnlySoLong` never ends without that.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,8 @@ const (
 	keptPoints = 128
 	// archivePatience is what an archive that hangs may cost the first start of a coordinator.
 	archivePatience = 3 * time.Second
+	// diskPatience is what a disk that hangs may cost the sync points, once. It is long because the files are then given up.
+	diskPatience = 10 * time.Second
 	// A file has keptPoints slots, which are used in turn. Each is one sector, so that a torn write spoils no other. It holds the
 	// CRC-32 of the rest of the slot, a serial number of 8 bytes, a length of 2, and a wire.Marker.
 	slotBytes  = 512
@@ -43,6 +46,8 @@ const (
 type recentPoints struct {
 	mu     sync.Mutex
 	points []*wire.Marker
+
+	hung atomic.Bool // a write has outlasted diskPatience, and no more are made
 
 	writing sync.Mutex // guards the rest
 	dir     string
@@ -113,7 +118,7 @@ func (s *Service) KeepRecentPoints(ctx context.Context, from *store.Store) error
 }
 
 // NoteProposal must be told of a marker before etcd is, so that nobody can learn of a sync point that this process does not know.
-// It returns once the marker is durable.
+// It returns once the marker is durable, or the disk has been given up.
 func (s *Service) NoteProposal(m fleet.Marker) { s.proposed.add(m, true) }
 
 func (r *recentPoints) add(m fleet.Marker, durably bool) {
@@ -122,13 +127,40 @@ func (r *recentPoints) add(m fleet.Marker, durably bool) {
 	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], message)
 	r.mu.Unlock()
 
+	if r.hung.Load() {
+		return
+	}
+	stored := make(chan struct{})
+	go func() {
+		defer close(stored)
+		r.store(message, durably)
+	}()
+	select {
+	case <-stored:
+	case <-time.After(diskPatience):
+		// The coordinator keeps its term while it waits, so no other would publish in its place.
+		r.hung.Store(true)
+		go r.abandon()
+	}
+}
+
+func (r *recentPoints) store(m *wire.Marker, durably bool) {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if r.file == nil {
 		return
 	}
-	if err := r.write(message, durably); err != nil {
+	if err := r.write(m, durably); err != nil {
 		r.giveUpFile(err)
+	}
+}
+
+// abandon gives up the file once the disk answers again, since markers have been left out of it meanwhile.
+func (r *recentPoints) abandon() {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if r.file != nil {
+		r.giveUpFile(errors.New("the disk did not answer in time"))
 	}
 }
 

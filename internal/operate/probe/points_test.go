@@ -46,6 +46,26 @@ func TestProposalsOutliveTheirProcess(t *testing.T) {
 	}
 }
 
+func TestADiskThatHangsHoldsAProposalBackOnlySoLong(t *testing.T) {
+	s := New(nil, nil)
+	s.StorePoints(t.TempDir(), slog.New(slog.DiscardHandler))
+	s.proposed.writing.Lock() // as a write does that never returns
+	noted := make(chan struct{})
+	go func() {
+		defer close(noted)
+		s.NoteProposal(fleet.Marker{Number: 1})
+		s.NoteProposal(fleet.Marker{Number: 2})
+	}()
+	select {
+	case <-noted:
+	case <-time.After(pgtest.Patience):
+		t.Fatal("the proposals still wait for the disk")
+	}
+	if kept := s.proposed.list(); len(kept) != 2 {
+		t.Errorf("%d proposals are remembered", len(kept))
+	}
+}
+
 func FuzzParseSlots(f *testing.F) {
 	f.Add(make([]byte, slotBytes+1))
 	f.Fuzz(func(_ *testing.T, text []byte) { parseSlots(text) })
