@@ -89,6 +89,8 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Extensions that the suite lacked](unfamiliar-extensions.md)
 - [The lab's machinery](lab-machinery.md)
 - [Running every test at once](the-whole-suite.md)
+- [Status: a node was called closed, or a primary lost, while it was committing](status-of-a-moment-ago.md)
+- [Lost disks of etcd were not named](lost-disks-of-etcd-were-not-named.md)
 - [The work on large tables, which was taken back](the-work-on-large-tables.md)
 
 ## Bugs

@@ -38,8 +38,8 @@ type service struct {
 var errStarting = status.Error(codes.Unavailable, "this member of etcd has not joined the others yet")
 
 // turnAway is the answer of a member that does not serve yet. If it has no data that counts, "tidemark status" is to know.
-func (s service) turnAway() error {
-	if _, err := os.Stat(filepath.Join(s.dir, "member")); errors.Is(err, fs.ErrNotExist) || s.outdated.Load() {
+func (m *process) turnAway() error {
+	if _, err := os.Stat(filepath.Join(m.dir, "member")); errors.Is(err, fs.ErrNotExist) || m.outdated.Load() || m.readmitted.Load() {
 		return store.ErrMemberLostDisk
 	}
 	return errStarting

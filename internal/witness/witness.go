@@ -98,6 +98,10 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 // process is one life of a member.
 type process struct {
 	service
+	// readmitted says that the member was added again with an empty disk. It makes its files at once, but they count for nothing
+	// until it has a vote, and it gets none if the quorum is lost first.
+	readmitted atomic.Bool
+
 	member   config.EtcdMember
 	settings *embed.Config
 	others   *peers
@@ -250,6 +254,7 @@ func (m *process) startAfresh(ctx context.Context, own founding) error {
 	if err != nil {
 		return err
 	}
+	m.readmitted.Store(true)
 	// Only now is it certain that a quorum has all that is in here.
 	if err := m.pulses.discard(m.dir, own); err != nil {
 		return err
