@@ -27,6 +27,7 @@
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "storage/ipc.h"
 #include "storage/lmgr.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
@@ -456,6 +457,20 @@ transaction_event(XactEvent event, void *arg)
 	}
 }
 
+/*
+ * A FATAL error passes over PG_FINALLY.  The abort that follows frees the change
+ * in progress, and the session then drops its temporary tables through our hooks.
+ */
+static void
+forget_at_exit(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_ABORT && proc_exit_inprogress)
+	{
+		change = NULL;
+		statement = NULL;
+	}
+}
+
 static void
 subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
 {
@@ -713,6 +728,7 @@ tm_schema_init(void)
 	next_check = ExecutorCheckPerms_hook;
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
+	RegisterXactCallback(forget_at_exit, NULL);
 	tm_strays_init();
 	tm_subscription_init();
 	tm_nested_init();
