@@ -14,3 +14,5 @@ Writing the loop also showed that a watch keeps its key, which could be a megaby
 
 `TestWatchesThatAreNotReadTakeLittleMemory` shows it. A viewer or an agent can no longer watch with previous values or periodic progress, which none of
 Tidemark's processes asks for.
+
+**What is left.** In a later run on a loaded machine, the case saw the member grow by 121 MiB, where it allows 96. We have not found why, so X19 stays among the known issues.

@@ -97,16 +97,18 @@ func (l *Lab) EmptyDisk(ctx context.Context, targets ...string) error {
 func (l *Lab) DropSlot(ctx context.Context, targets ...string) error {
 	return l.act(ctx, only(topology.Server, targets), func(servers []topology.Process) error {
 		return inParallel(ctx, servers, func(ctx context.Context, server topology.Process) error {
-			return l.connected(ctx, server, func(conn *pgx.Conn) error {
-				return until(ctx, "the slot is free", func() error {
+			return until(ctx, "the slot is free", func() error {
+				err := l.connected(ctx, server, func(conn *pgx.Conn) error {
 					_, err := conn.Exec(ctx, `SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = $1;
 						SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1`, logicalSlot)
-					const objectInUse = "55006" // the agent was quicker
-					if failure, ok := errors.AsType[*pgconn.PgError](err); err == nil || ok && failure.Code == objectInUse {
-						return err
-					}
-					return hopeless{err}
+					return err
 				})
+				// The agent was quicker, or it freed the slot by ending our session, which holds the slot while it drops it.
+				const objectInUse, terminated = "55006", "57P01"
+				if failure, ok := errors.AsType[*pgconn.PgError](err); err == nil || ok && (failure.Code == objectInUse || failure.Code == terminated) {
+					return err
+				}
+				return hopeless{err}
 			})
 		})
 	})

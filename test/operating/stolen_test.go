@@ -3,11 +3,14 @@ package operating
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -69,7 +72,12 @@ func (th *thief) put(key string, value any) {
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false)
 	must(th.t, encoder.Encode(value))
-	_, err = client.Put(th.t.Context(), "/tidemark/"+th.config.Deployment+"/"+key, text.String())
+	// Raft may drop a proposal, as at an election, and etcd then leaves it to the client to ask again. A refusal is final.
+	pgtest.Eventually(th.t, "etcd has answered", func() bool {
+		_, err = client.Put(th.t.Context(), "/tidemark/"+th.config.Deployment+"/"+key, text.String())
+		failure, fromEtcd := errors.AsType[rpctypes.EtcdError](err)
+		return !fromEtcd || failure.Code() != codes.Unavailable
+	})
 	must(th.t, err)
 }
 
