@@ -8,8 +8,8 @@ terminated in the middle of a schema change. Each such fault restarts the whole 
 **The cause.** `capture.c` points to the statement in progress, and clears that in `PG_FINALLY`, which a `FATAL` error passes over. On its way out the session drops its temporary tables.
 Our hooks then read, and wrote to, the statement's freed memory.
 
-**The fix.** The abort of an exiting session clears those pointers.
+**The fix.** The abort of an exiting session clears those pointers. A review, by reading, found that the abort of a savepoint comes first and read the same memory. It no longer does.
 
-**The test.** `TestASessionThatIsTerminatedInASchemaChangeCrashesNothing` terminates seven kinds of statement. Without the fix the first of them crashed the server.
+**The test.** `TestASessionThatIsTerminatedInASchemaChangeCrashesNothing` terminates eight kinds of statement. Without the fix the first of them crashed the server.
 
 **The cost.** Nothing.

@@ -8,7 +8,7 @@ func TestASessionThatIsTerminatedInASchemaChangeCrashesNothing(t *testing.T) {
 	commitExpect(t, admin, `CREATE TABLE p (a int) PARTITION BY LIST (a); CREATE TABLE leaf PARTITION OF p FOR VALUES IN (1)`, "")
 	for _, statement := range []string{
 		`ALTER TABLE t ADD b int`, `CREATE INDEX ON t (a)`, `CREATE INDEX CONCURRENTLY ON t (a)`, `TRUNCATE t`, `VACUUM FULL t`,
-		`DROP TABLE t`, `ALTER TABLE p DETACH PARTITION leaf CONCURRENTLY`,
+		`DROP TABLE t`, `ALTER TABLE p DETACH PARTITION leaf CONCURRENTLY`, `BEGIN; SAVEPOINT s; ALTER TABLE t ADD b int`,
 	} {
 		victim := s.Connect("postgres")
 		commitExpect(t, victim, `SET application_name = victim; CREATE TEMP TABLE a (n serial PRIMARY KEY, body text); CREATE TEMP TABLE b (LIKE a)`, "")

@@ -474,7 +474,8 @@ forget_at_exit(XactEvent event, void *arg)
 static void
 subtransaction_event(SubXactEvent event, SubTransactionId subxact, SubTransactionId parent, void *arg)
 {
-	if (event == SUBXACT_EVENT_ABORT_SUB && change != NULL && change->newest_subxact >= subxact)
+	/* In an exiting session the change has been freed by now: see forget_at_exit. */
+	if (event == SUBXACT_EVENT_ABORT_SUB && !proc_exit_inprogress && change != NULL && change->newest_subxact >= subxact)
 		change->broken = true;
 }
 
