@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"context"
 	"log/slog"
 	"sync"
 	"testing"
@@ -25,15 +24,8 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 		authority.Role, err = s.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
 		return err == nil
 	})
-	terms := make(chan int64, 1)
-	running.Go(func() {
-		_ = s.Campaign(ctx, "east", "coordinator", func(ctx context.Context, term int64) error {
-			terms <- term
-			<-ctx.Done()
-			return nil
-		})
-	})
-	authority.Term = <-terms
+	// The authority's term stays 0, which is that of an empty seat. An elected one would lapse if the disk stalled for 2 s, and
+	// the requests below would then be refused for that reason, and not for those that this test is about.
 	secure := func(last store.Secured, through, want fleet.Timestamp) store.Secured {
 		t.Helper()
 		now, err := s.Secure(ctx, authority, last, through, false)
