@@ -213,6 +213,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S10: a standby that had stopped at a fork was overwritten once the slot was lost](S10-a-fork-is-not-a-gap.md)
 - [S14: a replica that was added later got no spool](S14-a-replica-that-is-added-later.md)
 - [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
+- [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)
 - [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)
 - [U7: one stolen machine could shut every agent out of `tidemark_peer`](U7-the-narrow-roles-password.md)
 - [U8: the archive kept a foreign server's password](U8-a-foreign-servers-password.md)

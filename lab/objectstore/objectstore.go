@@ -2,8 +2,10 @@
 package objectstore
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,8 +28,9 @@ const (
 // Server has one bucket.
 type Server struct {
 	// URL is for archive.url.
-	URL  string
-	mood atomic.Int32
+	URL    string
+	mood   atomic.Int32
+	policy atomic.Pointer[Policy]
 }
 
 // Start runs a server until the test is over.
@@ -47,6 +50,9 @@ func Start(t testing.TB) *Server {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case mood == ReadOnly && r.Method != http.MethodGet && r.Method != http.MethodHead:
 			w.WriteHeader(http.StatusForbidden)
+		case !s.permits(r):
+			w.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
 		default:
 			store.ServeHTTP(w, r)
 		}
@@ -61,3 +67,31 @@ func Start(t testing.TB) *Server {
 
 // Set holds until it is called again.
 func (s *Server) Set(mood Mood) { s.mood.Store(int32(mood)) }
+
+// Policy says whether the holder of an access key may do something. The action is S3's name for it, such as "s3:GetObject". The key is
+// the object's, or the prefix of a listing.
+type Policy func(accessKey, action, key string) bool
+
+// Enforce has a policy judge every later request that names an access key. Signatures are not checked.
+func (s *Server) Enforce(p Policy) { s.policy.Store(&p) }
+
+func (s *Server) permits(r *http.Request) bool {
+	_, credential, signed := strings.Cut(r.Header.Get("Authorization"), "Credential=")
+	policy := s.policy.Load()
+	if policy == nil || !signed {
+		return true
+	}
+	accessKey, _, _ := strings.Cut(credential, "/")
+	action, key := "s3:PutObject", strings.TrimPrefix(strings.TrimPrefix(r.URL.Path, "/archive"), "/")
+	switch {
+	case r.Method == http.MethodGet && key == "":
+		action, key = "s3:ListBucket", r.URL.Query().Get("prefix")
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		action = "s3:GetObject"
+	case r.Method == http.MethodDelete && r.URL.Query().Has("uploadId"):
+		action = "s3:AbortMultipartUpload"
+	case r.Method == http.MethodDelete:
+		action = "s3:DeleteObject"
+	}
+	return (*policy)(accessKey, action, key)
+}

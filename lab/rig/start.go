@@ -26,10 +26,23 @@ func (l *Lab) start(ctx context.Context, processes []topology.Process) error {
 		}[p.Kind]
 		_, err := l.table.Start(ctx, process.Spec{
 			Name: p.ID(), Args: append([]string{l.program("tidemark"), "-c", l.SiteConfigPath(p.Site)}, command...),
-			Dir: l.Dir, Log: l.LogPath(p.ID()),
+			Env: l.archiveEnvironment(p), Dir: l.Dir, Log: l.LogPath(p.ID()),
 		})
 		return err
 	})
+}
+
+// ArchiveCredentialsPath is the file from which a node's agents take their credentials for an object store, if it exists when they start.
+func (l *Lab) ArchiveCredentialsPath(node string) string {
+	return l.path("archive-credentials-" + node)
+}
+
+func (l *Lab) archiveEnvironment(p topology.Process) []string {
+	file := l.ArchiveCredentialsPath(p.Node)
+	if _, err := os.Stat(file); err != nil {
+		return nil
+	}
+	return []string{"AWS_SHARED_CREDENTIALS_FILE=" + file}
 }
 
 // startDaemon starts one of the lab's own background processes.

@@ -85,16 +85,27 @@ func (a *Archive) list(ctx context.Context, folder string) ([]bucket.Entry, erro
 	return entries, unavailable("list", err)
 }
 
-// Signpost is an empty object, by which an archive that is in use differs from an empty folder.
+// Signpost is an empty object, by which an archive that is in use differs from an empty folder. Each node has its own, because its
+// credentials may reach no further. One that an operator puts at the top of the archive stands for all of them.
 const Signpost = "in-use"
 
 // PlaceSignpost is safe to repeat.
-func (a *Archive) PlaceSignpost(ctx context.Context) error {
-	return unavailable("write to", a.bucket.Put(ctx, path.Join(a.root, Signpost), strings.NewReader(""), 0))
+func (a *Archive) PlaceSignpost(ctx context.Context, node fleet.NodeName) error {
+	return unavailable("write to", a.bucket.Put(ctx, path.Join(a.root, nodeKey(node, Signpost)), strings.NewReader(""), 0))
 }
 
 // HasSignpost asks for it by name.
-func (a *Archive) HasSignpost(ctx context.Context) (bool, error) { return a.has(ctx, Signpost) }
+func (a *Archive) HasSignpost(ctx context.Context, node fleet.NodeName) (bool, error) {
+	found, err := a.has(ctx, nodeKey(node, Signpost))
+	if err != nil || found {
+		return found, err
+	}
+	found, err = a.has(ctx, Signpost)
+	if errors.Is(err, fs.ErrPermission) {
+		return false, nil // S3 answers so about a missing object, if the caller may not list its folder
+	}
+	return found, err
+}
 
 // has asks for an object by name.
 func (a *Archive) has(ctx context.Context, key string) (bool, error) {

@@ -26,6 +26,8 @@ type Segment struct {
 	From Point          `json:"from"`
 	To   Point          `json:"to"`
 	Size int64          `json:"size"`
+
+	markersOnly bool // the copy of an expired segment's markers; see chain.go
 }
 
 const (
@@ -41,8 +43,8 @@ func nodeKey(node fleet.NodeName, parts ...string) string {
 // Key is the segment's object.
 func (s Segment) Key() string {
 	name := fmt.Sprintf(segmentName, s.To.Number, s.From.Number, int64(s.To.U), int64(s.From.U))
-	if s.Node == "" {
-		return path.Join(chainFolder, name)
+	if s.markersOnly {
+		return nodeKey(s.Node, chainFolder, name)
 	}
 	return nodeKey(s.Node, "segments", name)
 }

@@ -6,22 +6,24 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // An auditor ties a held sync point to the ledger by the chain of markers from it to the newest. Those markers are in segments,
-// which expire. So expiry first copies the markers of each segment that follows a hold into the folder "chain". Such an object
-// is a Segment of no node, and has only the first block of one.
+// which expire. So expiry first copies the markers of each segment that follows a hold into the node's folder "chain". Such
+// an object is named like a segment, and has only the first block of one.
 
 const chainFolder = "chain"
 
-// listChain gives the folder's objects, as the catalog of no node.
-func (a *Archive) listChain(ctx context.Context) (*Catalog, error) {
-	entries, err := a.list(ctx, chainFolder)
-	c := &Catalog{}
+// listChain gives the folder's objects, as a catalog of their own.
+func (a *Archive) listChain(ctx context.Context, node fleet.NodeName) (*Catalog, error) {
+	entries, err := a.list(ctx, nodeKey(node, chainFolder))
+	c := &Catalog{Node: node}
 	for _, e := range entries {
-		if s, ok := parseSegment("", e.Name); ok {
+		if s, ok := parseSegment(node, e.Name); ok {
+			s.markersOnly = true
 			c.Segments = append(c.Segments, s)
 		}
 	}
@@ -30,14 +32,14 @@ func (a *Archive) listChain(ctx context.Context) (*Catalog, error) {
 
 // keepChain copies the markers that the holds need out of segments that are about to expire, and deletes the copies that no hold
 // needs any more.
-func (a *Archive) keepChain(ctx context.Context, expiring []Segment, holds []Hold) error {
+func (a *Archive) keepChain(ctx context.Context, node fleet.NodeName, expiring []Segment, holds []Hold) error {
 	var oldest uint64 = math.MaxUint64
 	for _, h := range holds {
 		if !h.Earlier { // that is a running restore's
 			oldest = min(oldest, h.Point.Number)
 		}
 	}
-	chain, err := a.listChain(ctx)
+	chain, err := a.listChain(ctx, node)
 	if err != nil {
 		return err
 	}
@@ -69,7 +71,8 @@ func (a *Archive) copyMarkers(ctx context.Context, s Segment) error {
 	for _, m := range index.Markers {
 		block.Markers = append(block.Markers, wire.NewMarker(m))
 	}
-	w, err := a.Create(Segment{From: s.From, To: s.To}.Key(), a.Scratch)
+	s.markersOnly = true
+	w, err := a.Create(s.Key(), a.Scratch)
 	if err != nil {
 		return err
 	}

@@ -69,8 +69,10 @@ func (v *View) Check(ctx context.Context, expected Expected, published Published
 			group.Go(func() error { return k.checkBase(groupCtx, c, b) })
 		}
 	}
-	for _, number := range v.forks {
-		group.Go(func() error { return k.checkFork(groupCtx, number) })
+	for number, nodes := range v.forks {
+		for _, node := range nodes {
+			group.Go(func() error { return k.checkFork(groupCtx, node, number) })
+		}
 	}
 	err := group.Wait()
 	slices.SortFunc(k.audit.Findings, func(a, b Finding) int {
@@ -174,15 +176,15 @@ func (k *checker) checkEnds(ctx context.Context, c *Catalog, published Published
 	return nil
 }
 
-func (k *checker) checkFork(ctx context.Context, number uint64) error {
-	err := k.readAll(ctx, forkKey(number))
+func (k *checker) checkFork(ctx context.Context, node fleet.NodeName, number uint64) error {
+	err := k.readAll(ctx, forkKey(node, number))
 	if err == nil {
-		_, err = k.fork(ctx, number)
+		_, err = k.fork(ctx, node, number)
 	}
 	if !problem.Has(err, Damaged) {
 		return err
 	}
-	k.add(Finding{Object: forkKey(number), Detail: problem.From(err).Detail, First: number, Last: number})
+	k.add(Finding{Node: node, Object: forkKey(node, number), Detail: problem.From(err).Detail, First: number, Last: number})
 	return nil
 }
 

@@ -3,7 +3,9 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -72,7 +74,7 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 		bases, segments = c.Surplus(horizon, holds)
 	}
 	if len(segments) > 0 {
-		if err := a.keepChain(ctx, segments, holds); err != nil {
+		if err := a.keepChain(ctx, node, segments, holds); err != nil {
 			return 0, err
 		}
 	}
@@ -94,7 +96,12 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 func (a *Archive) liveHolds(ctx context.Context, now time.Time) ([]Hold, error) {
 	holds, err := a.Holds(ctx)
 	return slices.DeleteFunc(holds, func(h Hold) bool {
-		return h.Lapsed(now.Add(-lapseGrace)) && a.Release(ctx, h) == nil
+		if !h.Lapsed(now.Add(-lapseGrace)) {
+			return false
+		}
+		// A node that has credentials of its own may only read holds. A lapsed one must not keep its objects for good.
+		err := a.Release(ctx, h)
+		return err == nil || errors.Is(err, fs.ErrPermission)
 	}), err
 }
 

@@ -21,9 +21,10 @@ func TestAForksRecordCountsOnlyIfTheNextMarkerVouchesForIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	a := New(b, "test")
-	if err := a.KeepFork(t.Context(), record, t.TempDir()); err != nil {
-		t.Fatal(err)
-	}
+	forged := record
+	forged.Checksum = fleet.Digest{2}
+	must(t, a.KeepFork(t.Context(), "n0", forged, t.TempDir()))
+	must(t, a.KeepFork(t.Context(), "n1", record, t.TempDir()))
 	v, err := a.View(t.Context())
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -16,9 +18,9 @@ import (
 // View is one listing of the whole archive.
 type View struct {
 	*Archive
-	Catalogs []*Catalog // by node
-	forks    []uint64   // the records that are stored by themselves
-	chain    *Catalog   // the markers that are kept for the sake of holds
+	Catalogs []*Catalog                  // by node
+	forks    map[uint64][]fleet.NodeName // the records that are stored by themselves, and which nodes have each
+	chains   []*Catalog                  // by node: the markers that are kept for the sake of holds
 }
 
 // View lists every node.
@@ -27,7 +29,21 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes))}
+	return a.viewOf(ctx, nodes)
+}
+
+// ViewFor is View for a node's agent. If its credentials reach no other node's objects, it lists that node alone.
+func (a *Archive) ViewFor(ctx context.Context, node fleet.NodeName) (*View, error) {
+	v, err := a.View(ctx)
+	if errors.Is(err, fs.ErrPermission) {
+		return a.viewOf(ctx, []fleet.NodeName{node})
+	}
+	return v, err
+}
+
+func (a *Archive) viewOf(ctx context.Context, nodes []fleet.NodeName) (*View, error) {
+	v := &View{Archive: a, Catalogs: make([]*Catalog, len(nodes)), forks: map[uint64][]fleet.NodeName{}, chains: make([]*Catalog, len(nodes))}
+	forks := make([][]uint64, len(nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readers)
 	for i, node := range nodes {
@@ -35,16 +51,26 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 			v.Catalogs[i], err = a.Catalog(ctx, node)
 			return err
 		})
+		group.Go(func() (err error) {
+			forks[i], err = a.listForks(ctx, node)
+			return err
+		})
+		group.Go(func() (err error) {
+			v.chains[i], err = a.listChain(ctx, node)
+			return err
+		})
 	}
-	group.Go(func() (err error) {
-		v.forks, err = a.listForks(ctx)
-		return err
-	})
-	group.Go(func() (err error) {
-		v.chain, err = a.listChain(ctx)
-		return err
-	})
-	return v, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for i, numbers := range forks {
+		for _, number := range numbers {
+			v.forks[number] = append(v.forks[number], nodes[i])
+		}
+	}
+	// A node that is being added has a folder long before it has a sync point, and must not count as one that lacks the earlier ones.
+	v.Catalogs = slices.DeleteFunc(v.Catalogs, func(c *Catalog) bool { return len(c.Segments)+len(c.Bases) == 0 && c.Horizon == 0 })
+	return v, nil
 }
 
 // Markers gives up to limit markers in a row, from the first at or after from that any node has. Every node has its own
@@ -52,7 +78,7 @@ func (a *Archive) View(ctx context.Context) (*View, error) {
 func (v *View) Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error) {
 	var best []fleet.Marker
 	var failure error
-	for _, c := range append(slices.Clone(v.Catalogs), v.chain) {
+	for _, c := range slices.Concat(v.Catalogs, v.chains) {
 		markers, err := v.markersOf(ctx, c, from)
 		if err != nil {
 			failure = err

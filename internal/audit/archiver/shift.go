@@ -143,7 +143,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 	// History below the horizon is pruned without being archived, so one that no expiry can have written is not believed.
 	s.catalog.Horizon = min(s.catalog.Horizon, fleet.TimestampAt(time.Now().Add(-s.config.Retention.Archive)))
 	if record := s.role.Base; record.BackTo != 0 && !s.catalog.Contradicts(archive.PointOf(record)) {
-		if err := s.archive.KeepFork(ctx, record, s.scratch); err != nil {
+		if err := s.archive.KeepFork(ctx, s.server.Node, record, s.scratch); err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
-	if err := refillMarkers(ctx, a, conn, role.Origin(), cfg.Retention.History); err != nil {
+	if err := refillMarkers(ctx, a, server.Node, conn, role.Origin(), cfg.Retention.History); err != nil {
 		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
 	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
@@ -118,8 +118,8 @@ func Rehearse(ctx context.Context, it *archive.Itinerary, server config.Server, 
 }
 
 // refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.
-func refillMarkers(ctx context.Context, a *archive.Archive, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
-	view, err := a.View(ctx)
+func refillMarkers(ctx context.Context, a *archive.Archive, node fleet.NodeName, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {
+	view, err := a.ViewFor(ctx, node)
 	if err != nil {
 		return err
 	}

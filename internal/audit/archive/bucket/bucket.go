@@ -12,7 +12,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes.
+// Bucket is safe for concurrent use, by any number of processes. Keys are paths with slashes. What the caller's credentials do
+// not allow fails with fs.ErrPermission.
 //
 // Every call, and every read of an object, returns once its context has ended or the store has stalled for stallTimeout. A Put or a Delete
 // that fails so may still take effect later.

@@ -61,7 +61,15 @@ func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int
 	if err != nil && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
-	return dog.explain(err)
+	return dog.explain(markDenied(err))
+}
+
+// markDenied lets callers recognise a refusal as they do a folder's.
+func markDenied(err error) error {
+	if err != nil && minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	}
+	return err
 }
 
 func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
@@ -70,7 +78,7 @@ func (s s3) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	if err != nil && minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fmt.Errorf("%s: %w", key, fs.ErrNotExist)
 	}
-	return dog.object(content, err)
+	return dog.object(content, markDenied(err))
 }
 
 func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
@@ -80,7 +88,7 @@ func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
 	prefix := path.Join(s.prefix, dir) + "/"
 	for object := range s.client.ListObjectsIter(dog.ctx, s.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, dog.explain(object.Err)
+			return nil, dog.explain(markDenied(object.Err))
 		}
 		dog.progress()
 		entries = append(entries, Entry{strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"), object.Size})
@@ -92,5 +100,5 @@ func (s s3) List(ctx context.Context, dir string) ([]Entry, error) {
 func (s s3) Delete(ctx context.Context, key string) error {
 	dog := watch(ctx, s.timeout)
 	defer dog.stop()
-	return dog.explain(s.client.RemoveObject(dog.ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{}))
+	return dog.explain(markDenied(s.client.RemoveObject(dog.ctx, s.name, path.Join(s.prefix, key), minio.RemoveObjectOptions{})))
 }
