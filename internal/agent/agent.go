@@ -67,6 +67,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
+	a.archiver.Keys = t.Keyring()
 	a.time = truetime.New(cfg, t)
 	a.clocks = gossip.NewService(cfg, server, t, a.time)
 	a.database = probe.NewServer(server)

@@ -83,7 +83,8 @@ func (a *Authority) Replace() error {
 	return a.revoke(nil)
 }
 
-// Retire stops trusting every authority but this one. It refuses while a certificate in the folder still needs one.
+// Retire stops trusting every authority but this one, except for what has been signed in the archive. It refuses while a certificate
+// in the folder still needs one.
 func (a *Authority) Retire() error {
 	holders, err := List(a.dir)
 	if err != nil {
@@ -95,7 +96,15 @@ func (a *Authority) Retire() error {
 				WithHint(`Run "tidemark certs renew", and hand out the new files first.`)
 		}
 	}
-	return writeFile(filepath.Join(a.dir, TrustFile), encode(a.certificate), 0o644)
+	path := filepath.Join(a.dir, TrustFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if text, err = retireOthers(text, a.certificate); err != nil {
+		return err
+	}
+	return writeFile(path, text, 0o644)
 }
 
 // Issue writes NAME.pem, in place of any earlier one.

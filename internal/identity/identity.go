@@ -6,7 +6,7 @@
 //
 // A folder of credentials holds:
 //
-//	ca.crt       the authorities that are trusted; more than one during a change of authority
+//	ca.crt       the authorities that are trusted; more than one during a change of authority. Also the retired ones.
 //	ca.key       the newest authority's certificate and key; only where certificates are issued
 //	revoked.crl  the certificates that are no longer accepted
 //	NAME.pem     one holder's certificate and key, in one file so that one rename replaces both

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/archive/bucket"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -40,12 +41,18 @@ type Archive struct {
 	// Scratch is the folder for the local files of the objects that Expire writes. It must be set before any use, or left empty
 	// for the system's.
 	Scratch string
+	// Keys sign what is written. An agent must set them before any use, unless its deployment has no TLS.
+	Keys *identity.Keyring
 
 	bucket bucket.Bucket
 	root   string
 	codec  codec
 	// seenHolds has the name of each hold that a listing has shown, until the hold is found to be gone.
 	seenHolds sync.Map
+	// trustDir has the authorities by which signatures are checked. It is empty without TLS, and then every object is believed.
+	trustDir string
+	// signers has a knownSigner for each certificate that has passed, by its bytes.
+	signers sync.Map
 }
 
 // Open does no I/O.
@@ -58,10 +65,14 @@ func Open(cfg *config.Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(b, cfg.Deployment), nil
+	a := New(b, cfg.Deployment)
+	if !cfg.TLS.Disabled {
+		a.trustDir = cfg.TLS.Dir
+	}
+	return a, nil
 }
 
-// New gives a deployment's archive in a bucket, which others may share.
+// New gives a deployment's archive in a bucket, which others may share. It checks no signatures.
 func New(b bucket.Bucket, deployment string) *Archive {
 	return &Archive{bucket: b, root: deployment, codec: newCodec()}
 }

@@ -3,6 +3,8 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -22,7 +24,7 @@ import (
 //	block = u32 length, that many bytes of Zstandard, BLAKE3(the hash before, the length, the bytes)
 //
 // The first "hash before" is that of the header and the object's key. So a block is checked before it is used, and one
-// that is moved, dropped or taken from another object fails as a flipped bit does.
+// that is moved, dropped or taken from another object fails as a flipped bit does. The bytes begin with a signature: see signature.go.
 const (
 	magic  = "tidemark archive "
 	header = magic + "1\n"
@@ -68,10 +70,11 @@ type Writer struct {
 	file    *os.File
 	chain   chain
 	size    int64
+	keys    *tls.Certificate // nil if the object is not signed
 
-	pending      wire.ArchivedChanges
-	pendingBytes int
-	plain, block []byte
+	pending              wire.ArchivedChanges
+	pendingBytes         int
+	plain, packed, block []byte
 }
 
 // Create starts an object, with its local file in the folder scratch. Close must follow.
@@ -81,6 +84,9 @@ func (a *Archive) Create(key, scratch string) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{archive: a, key: key, file: file, chain: startChain(key)}
+	if a.Keys != nil {
+		w.keys = a.Keys.Certificate()
+	}
 	if err := errors.Join(os.Remove(file.Name()), w.write([]byte(header))); err != nil {
 		file.Close()
 		return nil, err
@@ -105,7 +111,11 @@ func (w *Writer) Block(m proto.Message) (err error) {
 	if w.plain, err = (proto.MarshalOptions{}).MarshalAppend(w.plain[:0], m); err != nil {
 		return err
 	}
-	w.block = w.archive.codec.encoder.EncodeAll(w.plain, append(w.block[:0], make([]byte, blockPrefix)...))
+	w.packed = w.archive.codec.encoder.EncodeAll(w.plain, w.packed[:0])
+	if w.block, err = w.appendSignature(append(w.block[:0], make([]byte, blockPrefix)...), w.packed); err != nil {
+		return err
+	}
+	w.block = append(w.block, w.packed...)
 	return w.frame(w.block)
 }
 
@@ -143,7 +153,8 @@ func (w *Writer) Store(ctx context.Context) error {
 
 // Reader reads one object, and gives out nothing that it has not checked.
 type Reader struct {
-	codec   codec
+	archive *Archive
+	signer  *x509.Certificate // from the first block
 	key     string
 	content io.ReadCloser
 	chain   chain
@@ -160,7 +171,7 @@ func (a *Archive) Read(ctx context.Context, key string) (*Reader, error) {
 	} else if err != nil {
 		return nil, unavailable("read from", err)
 	}
-	r := &Reader{codec: a.codec, key: key, content: content, chain: startChain(key)}
+	r := &Reader{archive: a, key: key, content: content, chain: startChain(key)}
 	err = r.fill(len(header))
 	if found := r.block.String(); err == nil && found != header {
 		err = damaged(key, "It does not start as an object of this release does, but with %q. A newer release may have written it.", found)
@@ -199,6 +210,7 @@ func (r *Reader) Next(m proto.Message) (bool, error) {
 
 func (r *Reader) next(m proto.Message) (bool, error) {
 	start := r.offset
+	before := r.chain
 	r.block.Reset()
 	r.block.Write(r.chain[:])
 	if err := r.fill(4); err != nil {
@@ -218,11 +230,12 @@ func (r *Reader) next(m proto.Message) (bool, error) {
 			return false, damaged(r.key, "It goes on after its end, at byte %d.", r.offset)
 		}
 		return false, nil
-	} else if m == nil {
-		return true, nil
 	}
-	var err error
-	if r.plain, err = r.codec.decoder.DecodeAll(block[blockPrefix:], r.plain[:0]); err == nil {
+	data, err := r.authenticate(before, block[blockPrefix:])
+	if err != nil || m == nil {
+		return err == nil, err
+	}
+	if r.plain, err = r.archive.codec.decoder.DecodeAll(data, r.plain[:0]); err == nil {
 		err = proto.Unmarshal(r.plain, m)
 	}
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
@@ -49,6 +50,9 @@ type Ledger interface {
 
 // Archiver looks after one server. It lasts as long as its agent.
 type Archiver struct {
+	// Keys sign the objects. They must be set before Run, unless the deployment has no TLS.
+	Keys *identity.Keyring
+
 	config *config.Config
 	server config.Server
 	ledger Ledger
@@ -223,6 +227,7 @@ func (a *Archiver) archive(ctx context.Context, role fleet.Role) (err error) {
 		return err
 	}
 	s.archive.Scratch = s.scratch
+	s.archive.Keys = a.Keys
 	if err := os.MkdirAll(s.scratch, 0o700); err != nil {
 		return err
 	}

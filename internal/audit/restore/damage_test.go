@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -41,7 +42,7 @@ func (v *vandal) flipBit(key string, from int) {
 	pgtest.Must(v.T, os.WriteFile(filepath.Join(v.root, key), content, 0o644))
 }
 
-// forge rewrites a segment with correct checksums.
+// forge rewrites a segment with correct checksums, and signs it with the keys that the vandal's archive has.
 func (v *vandal) forge(s archive.Segment, edit func(*wire.SegmentIndex, *wire.ArchivedChanges)) {
 	r, err := v.archive.Read(v.Context(), s.Key())
 	pgtest.Must(v.T, err)
@@ -95,6 +96,11 @@ func TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore(t *testing.T) {
 	v := &vandal{site: s, root: filepath.Join(s.Dir, "archive", cfg.Deployment), saved: map[string][]byte{}}
 	v.archive, err = archive.Open(cfg)
 	pgtest.Must(t, err)
+	ownKeys, err := identity.Open(cfg.TLS.Dir, "west-n0-a")
+	pgtest.Must(t, err)
+	otherKeys, err := identity.Open(cfg.TLS.Dir, "west-n1-a")
+	pgtest.Must(t, err)
+	v.archive.Keys = ownKeys
 	_, it, err := restore.Reach(t.Context(), cfg, "n0", m.Marker)
 	pgtest.Must(t, err)
 	// The segment with the payment is neither the first nor the last.
@@ -143,6 +149,11 @@ func TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore(t *testing.T) {
 		{"a segment removed", func() { v.take(paid.Key()) }, noSuchPoint, `lacks node "n0"`, "No segments lead"},
 		{"a marker removed", onMarkers(paid, func(m []*wire.Marker) []*wire.Marker { return slices.Delete(m, 1, 2) }), damaged, paid.Key(), paid.Key()},
 		{"a marker edited", onMarkers(paid, editLast), damaged, "was altered", paid.Key()},
+		{"a segment written by another node", func() {
+			v.archive.Keys = otherKeys
+			v.forge(paid, func(*wire.SegmentIndex, *wire.ArchivedChanges) {})
+			v.archive.Keys = ownKeys
+		}, damaged, "not an agent of its node", paid.Key()},
 		{"a row forged", onPayment(func(d change.Delta) change.Delta { return bytes.Replace(d, []byte("pay 100"), []byte("pay 900"), 1) }),
 			damaged, "shard_0000.notes", ""},
 		{"a row dropped", onPayment(func(change.Delta) change.Delta { return nil }), damaged, "shard_0000.notes", ""},
