@@ -198,6 +198,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [M9: Of two rebuilds at once, one exited with 0 although no node could take writes](M9-two-rebuilds-at-once.md)
 - [M10: a revoked key went on receiving payments](M10-a-revoked-key.md)
 - [N4: terminating a session in a schema change crashed the primary](N4-terminated-session-crashed-the-primary.md)
+- [N20: a node that was lost before its first lease was taken to have an old disk](N20-a-node-lost-before-its-first-lease.md)
 - [R1: behind PgBouncer, every new connection went to the fenced side after a switchover](R1-behind-a-pooler.md)
 - [R2: a deposed leader's disk passed for the newest](R2-a-leader-that-woke.md)
 - [R3: an empty server took a healthy leader's place](R3-an-empty-server.md)

@@ -111,6 +111,20 @@ func (s *Store) LeasedBetween(ctx context.Context, after, before fleet.Epoch, cl
 	return false, nil
 }
 
+// NeverLeasedFrom reports whether a node is known to have had no lease in a reign or in a later one. That is not known of a reign
+// whose records have been forgotten, or that began before etcd was rebuilt.
+func (s *Store) NeverLeasedFrom(ctx context.Context, role fleet.Role, reign fleet.Epoch, cluster fleet.ClusterName, node fleet.NodeName) (bool, error) {
+	if reign < role.Identity.Since {
+		return false, nil
+	}
+	reply, err := s.txn(ctx, nil, []clientv3.Op{clientv3.OpGet(s.epochPrefix(reign), clientv3.WithPrefix(), clientv3.WithCountOnly())})
+	if err != nil || reply.Responses[0].GetResponseRange().GetCount() == 0 {
+		return false, err
+	}
+	leased, err := s.LeasedBetween(ctx, reign-1, role.Reign+1, cluster, node)
+	return err == nil && !leased, err
+}
+
 // Replace makes next the node's leader if the incumbent is still as it was read, and has renewed no lease since. It
 // gives the leader as it then stands, whoever that is.
 func (s *Store) Replace(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, in Incumbent, next Leader) (l Leader, err error) {

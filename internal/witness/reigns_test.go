@@ -45,4 +45,22 @@ func TestARebuiltEtcdKeepsWhatIsKnownAgainstDisksAndTables(t *testing.T) {
 			t.Errorf("%s was leased between the reigns %d and %d: %v, %v", c.cluster, c.after, c.before, got, err)
 		}
 	}
+
+	original := fleet.Role{Reign: 502, Identity: fleet.Identity{Since: 1}}
+	for _, c := range []struct {
+		name  string
+		role  fleet.Role
+		reign fleet.Epoch
+		node  fleet.NodeName
+		want  bool
+	}{
+		{"only another node had a lease", original, 3, "n1", true},
+		{"it had a lease", original, 3, "n0", false},
+		{"the reign is forgotten", original, 2, "n1", false},
+		{"etcd has been rebuilt since", role, 3, "n1", false},
+	} {
+		if got, err := etcd.NeverLeasedFrom(ctx, c.role, c.reign, "east", c.node); got != c.want || err != nil {
+			t.Errorf("%s, and it gave %v: %v", c.name, got, err)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -141,8 +142,43 @@ func TestAForcedFailoverAsksWhenASpoolIsLostToo(t *testing.T) {
 // The old primary goes on with all its commits, so it needs the node that was being added: that may hold a shard, or half of a transfer.
 func TestTheWayBackReturnsANodeThatTheFailoverHadRetired(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
-	ctx := t.Context()
 	o.addNodeThatIsNeverCopied()
+	o.failOverAndReturnWithTheAddedNode()
+}
+
+// A node that is added takes writes before its first lease, so etcd has no record of its disk.
+func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	ctx := t.Context()
+	o.awaitPoint("east")
+
+	// While a server is down, init waits. That leaves time to end the new node's agent before the node joins.
+	pgtest.Must(t, o.Kill(ctx, "server:west-n0"))
+	adding, giveUp := context.WithCancel(ctx)
+	var ended sync.WaitGroup
+	ended.Go(func() { _, _ = o.AddNode(adding) })
+	pgtest.Eventually(t, "both new agents have started", func() bool {
+		waits := func(agent string) bool { return strings.Contains(o.LogTail(agent, 3000), "not a member") }
+		return waits("agent:east-n1-a") && waits("agent:west-n1-a")
+	})
+	giveUp()
+	ended.Wait()
+	pgtest.Must(t, o.Kill(ctx, "agent:east-n1"))
+	pgtest.Must(t, o.Start(ctx, "server:west-n0"))
+	pgtest.Eventually(t, "the node joins without its agent", func() bool {
+		_, err := o.Output(ctx, "init")
+		return err == nil
+	})
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note"))
+	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
+		t.Fatalf("the node has had a lease in epoch %d", epoch)
+	}
+	o.failOverAndReturnWithTheAddedNode()
+}
+
+func (o operator) failOverAndReturnWithTheAddedNode() {
+	t := o.t
+	ctx := t.Context()
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	o.expect("west", 2, "failover --yes --to west --accept-loss")
 	pgtest.Must(t, o.Kill(ctx, "west"))
