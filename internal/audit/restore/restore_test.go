@@ -111,8 +111,9 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 	pgtest.Must(t, os.WriteFile(target, fmt.Appendf(nil, `clusters: [{nodes: [{name: any, servers: [{conninfo: %q}]}]}]`, s.target().AdminConninfo), 0o600))
 	var next fleet.Marker
 	s.run(&next, "points --from", m.Number+1)
+	latest := min(next.U-1, fleet.TimestampAt(m.U.Time().Add(fleet.FurthestPoint))) // the last time for which m stands
 	var shard restore.Result
-	s.run(&shard, "restore --shard shard_0001 --at", (next.U - 1).Time().Format(time.RFC3339Nano), s.into(), "--into", target)
+	s.run(&shard, "restore --shard shard_0001 --at", latest.Time().Format(time.RFC3339Nano), s.into(), "--into", target)
 	if shard.Point != m.Number || s.digest(s.target(), "shard_0001.keyless") != want["shard_0001.keyless"] ||
 		s.digest(s.target(), "common.rates") != want["common.rates"] || ask[bool](s, s.target(), `SELECT to_regnamespace('shard_0000') IS NOT NULL`) {
 		t.Errorf("it gave %+v, or the wrong tables", shard)
