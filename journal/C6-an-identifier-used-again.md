@@ -15,10 +15,9 @@ A client that passes a wrong clock is still served, when there is any sign of it
 was all, and a review confirmed that one which also disappeared now lost its part. So the agent also compares the ages of the decision and of the `PREPARE`, each by its own server's
 monotonic clock. A repeated identifier's decision is the older one.
 
-What is left is a client with a stale clock and a home that is behind, which disappears, where the order cannot be shown: its two steps were closer than the agent's own round trips, or
-a server has restarted since. Its part used to be committed late, and is now rolled back. One of the two had to lose there, and the other has kept the steps.
+Where the order could not be shown, the part was rolled back, and that lost an acknowledged half. [C6c](C6c-a-stale-clock-and-a-restart.md) turned the rule round.
 
 **Tests.** `TestAnIdentifierThatIsUsedAgainCommitsNothing`, and `TestAClientThatPassesAnOldClockLosesNoPart` and
 `TestAClientThatPassesAnOldClockAndGoesAwayLosesNoPart` for what must stay.
 
-**Cost.** Three more columns in `tidemark.decisions`, and the case above.
+**Cost.** Three more columns in `tidemark.decisions`.

@@ -14,6 +14,14 @@ CREATE TABLE tidemark.decisions (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 CREATE INDEX ON tidemark.decisions (expires);
 
+-- On a participant: PREPARE adds its identifier here, inside the transaction. So a row that can be seen while the same identifier is
+-- prepared proves that the identifier has been used before. The C code knows the order of the columns.
+CREATE TABLE tidemark.committed_parts (
+    gid     text COLLATE "C" NOT NULL,
+    expires bigint NOT NULL -- the clock at PREPARE
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
+CREATE INDEX ON tidemark.committed_parts (expires);
+
 CREATE FUNCTION tidemark.decide(gid text, after bigint, epoch bigint DEFAULT NULL) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_decide';
 CREATE FUNCTION tidemark.require_home(gid text) RETURNS void
@@ -36,20 +44,17 @@ BEGIN
     RETURN decided;
 END $$;
 
--- On a participant: has the client asked to commit gid at ts, and been told that this is too early?
-CREATE FUNCTION tidemark.asked_too_early(gid text, ts bigint) RETURNS boolean
-    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_asked_too_early';
-
--- On a participant: the microseconds for which gid has been prepared, at least. NULL if it is not.
-CREATE FUNCTION tidemark.prepared_for(gid text) RETURNS bigint
-    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_prepared_for';
+-- On a participant: what is known of a prepared transaction, or NULLs if there is none. floor is the clock at its PREPARE. too_early is a
+-- timestamp at which its client has asked to commit it and was refused, or 0. age is in microseconds, and NULL after a restart.
+CREATE FUNCTION tidemark.prepared_part(gid text, OUT floor bigint, OUT too_early bigint, OUT age bigint)
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_prepared_part';
 
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
 LANGUAGE sql STRICT SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off SET enable_bitmapscan = off AS $$
     DELETE FROM tidemark.decisions WHERE expires <= through;
+    DELETE FROM tidemark.committed_parts WHERE expires <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.asked_too_early, tidemark.prepared_for,
-    tidemark.forget_decisions FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions FROM PUBLIC;

@@ -19,22 +19,18 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION tidemark.require_login FROM PUBLIC;
 
--- age is how many microseconds old a commit was when the question arrived, or NULL if the server has started anew since.
-CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint, OUT after bigint, OUT deciders text[], OUT age bigint)
-LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    PERFORM tidemark.require_login('tidemark_peer');
-    ts := tidemark.resolve(gid);
-    SELECT d.after, d.deciders,
-           CASE WHEN d.made_in = tidemark.incarnation() THEN
-               -(extract(epoch FROM clock_timestamp() - now()) * 1e6)::bigint + tidemark.monotonic() - d.made_at END
-      INTO after, deciders, age FROM tidemark.decisions d WHERE d.gid = peer_resolve.gid;
-END $$;
-
-CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS SETOF tidemark.decisions
+CREATE FUNCTION tidemark.peer_resolve(gid text, OUT ts bigint)
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
-    SELECT * FROM tidemark.decisions d WHERE d.gid = $1;
+    SELECT tidemark.resolve($1);
+$$;
+
+-- age is how many microseconds old a commit is, or NULL if the server has started anew since.
+CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS TABLE (ts bigint, after bigint, deciders text[], age bigint)
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT d.ts, d.after, d.deciders, CASE WHEN d.made_in = tidemark.incarnation() THEN tidemark.monotonic() - d.made_at END
+      FROM tidemark.decisions d WHERE d.gid = $1;
 $$;
 
 CREATE FUNCTION tidemark.peer_markers(first bigint, most bigint) RETURNS SETOF tidemark.markers

@@ -284,6 +284,7 @@ extern int	tm_gid_home_length(const char *gid);
 extern void tm_prepared_load(void);
 extern void tm_prepared_note_statement(const TransactionStmt *statement);
 extern void tm_prepared_check_replica(const TransactionStmt *statement);
+extern void tm_prepared_record_identifier(void);
 extern void tm_prepared_before_prepare(int64 floor);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);

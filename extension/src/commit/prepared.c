@@ -20,16 +20,21 @@
  */
 #include "postgres.h"
 
+#include "access/htup_details.h"
+#include "access/table.h"
 #include "access/twophase.h"
 #include "access/xlog.h"
+#include "catalog/indexing.h"
 #include "executor/spi.h"
-#include "fmgr.h"
+#include "funcapi.h"
 #include "mb/pg_wchar.h"
 #include "miscadmin.h"
 #include "storage/lock.h"
 #include "storage/procarray.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
 
 #include "commit/commit.h"
 
@@ -40,6 +45,7 @@ typedef struct Participant
 	TransactionId xid;			/* invalid if the entry is free */
 	bool		prepared;		/* false until PREPARE has succeeded */
 	bool		claimed;		/* a backend is finishing it */
+	bool		recovered;		/* an earlier incarnation prepared it */
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
@@ -97,7 +103,7 @@ tm_gid_home_length(const char *gid)
 }
 
 static Participant *
-add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool prepared)
+add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool recovered)
 {
 	Participant *entry = participants->entries;
 
@@ -108,7 +114,7 @@ add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool
 	if (entry == participants->entries + capacity())
 		elog(ERROR, "Tidemark's table of prepared transactions is full");
 	participants->used = Max(participants->used, entry - participants->entries + 1);
-	*entry = (Participant) {.xid = xid,.prepared = prepared,.owner = owner,.floor = floor,.since = tm_monotonic()};
+	*entry = (Participant) {.xid = xid,.prepared = recovered,.recovered = recovered,.owner = owner,.floor = floor,.since = tm_monotonic()};
 	strlcpy(entry->gid, gid, GIDSIZE);
 	LWLockRelease(tm_shared->prepared_lock);
 	return entry;
@@ -222,6 +228,32 @@ require_portable(const char *gid)
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot prepare a transaction whose identifier is too long, or another, in UTF-8"),
 				 errhint("Use fewer than %d characters of ASCII.", GIDSIZE)));
+}
+
+/*
+ * Adds the identifier to tidemark.committed_parts, as a write of the transaction
+ * that is about to be prepared.  A resolver can then tell that a decision was
+ * made for an earlier transaction with this identifier, also after a restart.
+ */
+void
+tm_prepared_record_identifier(void)
+{
+	Datum		values[2];
+	bool		nulls[2] = {0};
+	Oid			relid;
+	Relation	table;
+
+	if (tm_gid_home_length(preparing_gid) == 0 || !tm_is_primary())
+		return;
+	relid = tm_own_table("committed_parts");
+	tm_lock_own_relation(relid, RowExclusiveLock);
+	table = table_open(relid, NoLock);
+	values[0] = CStringGetTextDatum(preparing_gid);
+	values[1] = Int64GetDatum(tm_clock_peek());
+	PushActiveSnapshot(GetTransactionSnapshot());
+	CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
+	PopActiveSnapshot();
+	table_close(table, NoLock);
 }
 
 /* The caller's flight holds marks back until the entry does. */
@@ -452,32 +484,15 @@ tm_prepared_end_finish(void)
 	tm_finish_end();
 }
 
-/* Has the client of this prepared transaction asked to commit it at this timestamp, which is below its floor? */
-PG_FUNCTION_INFO_V1(tm_asked_too_early);
+PG_FUNCTION_INFO_V1(tm_prepared_part);
 Datum
-tm_asked_too_early(PG_FUNCTION_ARGS)
+tm_prepared_part(PG_FUNCTION_ARGS)
 {
 	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
-	bool		asked = false;
-
-	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
-	for (int i = 0; i < participants->used; i++)
-	{
-		Participant *entry = &participants->entries[i];
-
-		if (TransactionIdIsValid(entry->xid) && strcmp(entry->gid, gid) == 0 && entry->too_early == PG_GETARG_INT64(1))
-			asked = true;
-	}
-	LWLockRelease(tm_shared->prepared_lock);
-	PG_RETURN_BOOL(asked);
-}
-
-PG_FUNCTION_INFO_V1(tm_prepared_for);
-Datum
-tm_prepared_for(PG_FUNCTION_ARGS)
-{
-	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
-	int64		since = 0;
+	Participant part = {0};
+	TupleDesc	columns;
+	Datum		values[3];
+	bool		nulls[3] = {0};
 
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
 	for (int i = 0; i < participants->used; i++)
@@ -485,12 +500,18 @@ tm_prepared_for(PG_FUNCTION_ARGS)
 		Participant *entry = &participants->entries[i];
 
 		if (TransactionIdIsValid(entry->xid) && entry->prepared && strcmp(entry->gid, gid) == 0)
-			since = entry->since;
+			part = *entry;
 	}
 	LWLockRelease(tm_shared->prepared_lock);
-	if (since == 0)
+	if (!part.prepared)
 		PG_RETURN_NULL();
-	PG_RETURN_INT64(tm_monotonic() - since);
+
+	get_call_result_type(fcinfo, NULL, &columns);
+	values[0] = Int64GetDatum(part.floor);
+	values[1] = Int64GetDatum(part.too_early);
+	values[2] = Int64GetDatum(tm_monotonic() - part.since);
+	nulls[2] = part.recovered;
+	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 
 /* The highest timestamp, up to "limit", that is below every prepared transaction. */

@@ -54,8 +54,7 @@ func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid 
 		return refusal, err
 	}
 	defer database.Close(conn)
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, NULL::bigint FROM tidemark.peer_decision($1)`, gid)
-	found, err := pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
+	found, err := readDecisions(ctx, conn, []string{gid})
 	if err != nil || len(found) == 0 {
 		return refusal, err
 	}

@@ -58,11 +58,11 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 	if database.ServerError(err).Code != tooEarly {
 		return err
 	}
-	own, err := isOwnDecision(ctx, local, d)
+	reused, err := isReused(ctx, local, d)
 	if err != nil {
 		return err
 	}
-	if !own {
+	if reused {
 		err := run("ROLLBACK", d.GID)
 		if err == nil {
 			log.Warn("rolled back a prepared transaction whose identifier had been decided before it was prepared", "gid", d.GID,
@@ -84,25 +84,45 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 // was never a reading.
 const oldestReading = 24 * time.Hour
 
-// isOwnDecision judges a decision whose timestamp is from before the PREPARE of the part that is prepared here.
+// isReused judges a decision whose timestamp is from before the PREPARE of the part that is prepared here.
 //
-// A client that keeps the steps of the protocol never causes one. So it belongs to an earlier transaction with the same
-// identifier, and the home refuses the present one. The exception is a client that has given its home no clock, or a wrong
-// one. The first shows in the decision. The second shows when the client tries to commit this part at that timestamp, or in the
-// order of real time: an earlier transaction's decision is older than this PREPARE. Each server measures its own age, so their
-// clocks need not agree, and what we cannot know of the delays counts against the decision.
-func isOwnDecision(ctx context.Context, local *pgx.Conn, d decision) (own bool, err error) {
-	if d.After == nil || *d.After < *d.Timestamp-oldestReading.Microseconds() {
+// A client that keeps the steps of the protocol never causes one. Either the decision belongs to an earlier transaction with the same
+// identifier, and the home refuses the present one, or this client gave its home a stale clock and has been told of success. A
+// rollback would lose acknowledged data in the second case, so it needs a proof of the first. There are three:
+//
+//   - This node has committed a part with this identifier before.
+//   - The decision is older than the PREPARE in real time. Each server measures its own age, so their clocks need not agree.
+//   - Its timestamp is further below the time of the PREPARE than any clock can be behind. This holds after a restart too.
+//
+// The last two do not count against a client that gave its home no clock at all, and none counts against one that has tried to
+// commit this part at the decision's timestamp.
+func isReused(ctx context.Context, local *pgx.Conn, d decision) (bool, error) {
+	var tooEarly int64
+	var committedBefore bool
+	var preparedAt fleet.Timestamp
+	// Either of the node's clocks may have been ahead, so the lower reading is taken.
+	err := local.QueryRow(ctx, `
+		SELECT too_early, EXISTS (SELECT FROM tidemark.committed_parts c WHERE c.gid = $1),
+		       least(floor, (extract(epoch FROM prepared) * 1e6)::bigint)
+		FROM pg_prepared_xacts, tidemark.prepared_part($1) WHERE gid = $1 AND floor IS NOT NULL`, d.GID).Scan(&tooEarly, &committedBefore, &preparedAt)
+	switch {
+	case err != nil || tooEarly == *d.Timestamp:
+		return false, err
+	case committedBefore:
+		return true, nil
+	case d.After == nil || *d.After < *d.Timestamp-oldestReading.Microseconds():
+		return false, nil
+	case *d.Timestamp < int64(preparedAt)-fleet.ClockBound.Microseconds():
 		return true, nil
 	}
-	var preparedFor *int64
-	err = local.QueryRow(ctx, `SELECT tidemark.asked_too_early($1, $2), tidemark.prepared_for($1)`, d.GID, *d.Timestamp).Scan(&own, &preparedFor)
-	if err != nil || own || d.Age == nil || preparedFor == nil {
-		return own, err
+	var age *int64
+	asked := time.Now()
+	err = local.QueryRow(ctx, `SELECT age FROM tidemark.prepared_part($1)`, pgx.QueryExecModeExec, d.GID).Scan(&age)
+	if err != nil || age == nil || d.madeBy.IsZero() {
+		return false, err
 	}
-	preparedBy := time.Now().Add(-time.Duration(*preparedFor) * time.Microsecond)
-	decidedFrom := d.askedAt.Add(-time.Duration(*d.Age) * time.Microsecond)
-	return decidedFrom.After(preparedBy), nil
+	preparedFrom := asked.Add(-time.Duration(*age) * time.Microsecond)
+	return d.madeBy.Before(preparedFrom), nil
 }
 
 // maxLead is how far a home's timestamp may lie beyond the agreed time. It is far more than an honest clock runs ahead.

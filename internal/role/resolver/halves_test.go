@@ -149,8 +149,53 @@ func TestAClientThatPassesAnOldClockAndGoesAwayLosesNoPart(t *testing.T) {
 	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
 	p.prepare()
 	p.decide(old)
-	// The delays of a busy machine count against the decision. This stands for a client that took longer than any of them.
-	p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.decisions SET made_at = made_at + 120e6`)
 	p.resolve(resolver.Run)
 	p.expectRowsOnBoth("1")
+}
+
+// restart crashes a server, which then knows the age of nothing that it did before.
+func (p *pair) restart(s *pgtest.Server) {
+	s.Crash()
+	s.Boot()
+	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint)`)
+	s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+}
+
+func TestAClientThatPassesAnOldClockLosesNoPartThoughServersRestart(t *testing.T) {
+	p := startPair(t)
+	admin := p.local.Connect("postgres")
+	old := p.lastValue(admin, `SELECT tidemark.clock()`)
+	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
+	p.prepare()
+	p.decide(old)
+	p.restart(p.home)
+	p.restart(p.local)
+	p.resolve(resolver.Run)
+	p.expectRowsOnBoth("1")
+}
+
+func TestAnIdentifierThatIsUsedAgainCommitsNothingThoughServersRestart(t *testing.T) {
+	p := startPair(t)
+	p.lastValue(p.local.Connect("postgres"), `COMMIT PREPARED '%s@%s'`, gid, p.decide(p.prepare()))
+	p.prepare()
+	p.restart(p.home)
+	p.restart(p.local)
+	p.resolve(resolver.Run)
+	p.expectRowsOnBoth("1")
+}
+
+func TestAnIdentifierThatWasUsedWithAnotherParticipantCommitsNothing(t *testing.T) {
+	// Each makes the decision older by one clock alone, and by more than any delay on a busy machine.
+	for name, older := range map[string]string{"monotonic": `made_at = made_at - 600e6`, "after a restart": `ts = ts - 600e6, made_in = 0`} {
+		t.Run(name, func(t *testing.T) {
+			p := startPair(t)
+			home := p.home.Connect("app")
+			decided := p.lastValue(home, `BEGIN; SELECT tidemark.decide('%s', tidemark.clock()); COMMIT; SELECT tidemark.last_commit_ts()`, gid)
+			p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.decisions SET ` + older)
+			p.local.Exec(`SELECT tidemark.advance_clock(` + decided + `)`)
+			p.prepare()
+			p.resolve(resolver.Run)
+			p.expectRowsOnBoth("0")
+		})
+	}
 }

@@ -18,9 +18,9 @@ type decision struct {
 	Timestamp *int64   // nil if it is refused
 	After     *int64   // the clock that the client passed to the home; nil if it is refused
 	Deciders  []string // the login that committed, and its role at that moment; none for a superuser
-	Age       *int64   // in microseconds, when the question reached the home; nil if that is not known
 
-	askedAt time.Time // before the question was sent
+	// madeBy is a moment, on our own clock, by which the home had certainly committed. It is zero if none is known.
+	madeBy time.Time
 }
 
 // home is the node that decides some transactions.
@@ -74,15 +74,26 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 	return decisions, nil
 }
 
-// ask reads to the end of the reply, which comes only once the answers are durable.
+// ask has the home decide, and then reads the decisions. The first reply comes only once they are durable. The wait for that
+// would blur their ages, so those are not a part of it.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	askedAt := time.Now()
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age FROM unnest($1::text[]) gid, tidemark.peer_resolve(gid)`, pgx.QueryExecModeExec, gids)
-	decisions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
-	for i := range decisions {
-		decisions[i].askedAt = askedAt
+	if _, err := conn.Exec(ctx, `SELECT tidemark.peer_resolve(gid) FROM unnest($1::text[]) gid`, pgx.QueryExecModeExec, gids); err != nil {
+		return nil, err
 	}
-	return decisions, err
+	return readDecisions(ctx, conn, gids)
+}
+
+// readDecisions gives those that the home has made so far.
+func readDecisions(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age FROM unnest($1::text[]) gid, tidemark.peer_decision(gid)`, pgx.QueryExecModeExec, gids)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (d decision, err error) {
+		var age *int64
+		err = row.Scan(&d.GID, &d.Timestamp, &d.After, &d.Deciders, &age)
+		if age != nil {
+			d.madeBy = time.Now().Add(-time.Duration(*age) * time.Microsecond)
+		}
+		return d, err
+	})
 }
 
 func (h *home) close() {
