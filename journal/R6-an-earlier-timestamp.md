@@ -14,4 +14,4 @@ the `COMMIT` of one that only read, or had failed, the value is NULL.
 
 **Cost.** A write that changes nothing waits for the clock's ceiling like any other. A client that wants a commit's timestamp must ask before its next `COMMIT`.
 
-A review found that a procedure which decides not to write, in autocommit, still leaves the earlier value. No `COMMIT` is sent there, and nothing tells it from a query between a commit and the question.
+A review found that a procedure which decides not to write, in autocommit, still left the earlier value. That is [R6b](R6b-a-call-that-writes-nothing.md), and is mended.

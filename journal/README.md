@@ -206,6 +206,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [R4: a rejoin read its report from a leader that had been replaced](R4-a-report-from-a-replaced-leader.md)
 - [R5: the server with every commit stayed deposed by a dead one](R5-two-timelines-of-one-number.md)
 - [R6: a retry was given another client's older timestamp, so its payment looked secured](R6-an-earlier-timestamp.md)
+- [R6b: a procedure that wrote nothing was left with an earlier commit's timestamp](R6b-a-call-that-writes-nothing.md)
 - [S1: the automatic copy discarded secured commits](S1-withdrawing-before-a-copy.md)
 - [S2: a failover did not catch up just after a node had been copied again](S2-catching-up-after-a-copy.md)
 - [S5: one failed sync deleted a whole intact spool](S5-a-failed-sync-of-the-spool.md)

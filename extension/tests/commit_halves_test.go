@@ -79,3 +79,22 @@ func TestPrepareRefusesAnIdentifierThatAgentsCouldNotRead(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryInAutocommitNeverAnswersWithAnEarlierCommitsTimestamp(t *testing.T) {
+	s, _, app := commitPrimary(t)
+	const body = `$$ BEGIN IF NOT EXISTS (SELECT FROM t WHERE a = 0) THEN INSERT INTO t VALUES (0); END IF; END $$`
+	s.Exec(`CREATE UNIQUE INDEX ON t (a);
+		CREATE PROCEDURE pay() LANGUAGE plpgsql AS ` + body + `;
+		CREATE FUNCTION paid() RETURNS void LANGUAGE plpgsql AS ` + body + `;
+		CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'`)
+	const known = `SELECT tidemark.last_commit_ts() IS NOT NULL`
+	commitExpect(t, app, `CALL pay()`, "", `SELECT tidemark.clock() > total()`, "t", known, "t")
+	for retry, answer := range map[string]string{
+		`CALL pay()`: "", `DO ` + body: "", `SELECT paid()`: "", `SELECT * FROM paid()`: "", `INSERT INTO t VALUES (0)`: "23505",
+	} {
+		commitExpect(t, app, `UPDATE t SET a = a`, "", known, "t", retry, answer)
+		if commitAsk(t, app, known) != "f" {
+			t.Errorf("%s left the timestamp of the commit before it", retry)
+		}
+	}
+}

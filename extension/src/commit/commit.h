@@ -245,6 +245,7 @@ typedef struct TmWrites
 	bool		fenced;			/* something that the fence must cover */
 	bool		local;			/* temporary tables or maintenance */
 	bool		own;			/* something, with tidemark.internal on */
+	bool		possible;		/* it ran code that could have chosen to write */
 } TmWrites;
 
 extern void tm_statement_init(void);

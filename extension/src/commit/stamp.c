@@ -374,6 +374,14 @@ on_transaction_event(XactEvent event, void *arg)
 		default:
 			return;
 	}
+
+	/*
+	 * A procedure that finds its work done writes nothing, and in autocommit no
+	 * COMMIT follows it.  Nor does one follow a write that fails.  Neither may
+	 * seem to have the timestamp of the connection's previous commit.
+	 */
+	if (commit.ts == 0 && (tm_writes().possible || tm_writes().fenced))
+		tm_forget_last_commit();
 	tm_prepared_after_transaction(event == XACT_EVENT_PREPARE);
 	tm_receipt_give(event != XACT_EVENT_ABORT, commit.ts, commit.floor);
 	land();

@@ -16,6 +16,8 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_extension.h"
+#include "catalog/pg_language.h"
+#include "catalog/pg_proc.h"
 #include "commands/extension.h"
 #include "executor/executor.h"
 #include "libpq/libpq-be.h"
@@ -27,6 +29,7 @@
 #include "utils/fmgroids.h"
 #include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 
 #include "commit/commit.h"
 #include "gate/gate.h"
@@ -331,6 +334,7 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	else if (!IsA(node, VariableSetStmt) && applies())
 	{
 		begin_statement();
+		writes.possible |= IsA(node, CallStmt) || IsA(node, DoStmt);
 		if (IsA(node, LockStmt))
 			tm_own_tables_check_lock((LockStmt *) node, false);
 		else if (IsA(node, CreateTrigStmt))
@@ -363,9 +367,27 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		tm_nextval_check();		/* PL/pgSQL evaluates a simple expression without the executor */
 }
 
+/* Could this function run statements that write?  Those in C, such as tidemark.clock(), are taken not to. */
+static bool
+may_write(Oid function)
+{
+	HeapTuple	row = function >= FirstNormalObjectId ? SearchSysCache1(PROCOID, ObjectIdGetDatum(function)) : NULL;
+	Form_pg_proc definition;
+	bool		may;
+
+	if (row == NULL)
+		return false;
+	definition = (Form_pg_proc) GETSTRUCT(row);
+	may = definition->provolatile == PROVOLATILE_VOLATILE && definition->prolang != ClanguageId;
+	ReleaseSysCache(row);
+	return may;
+}
+
 static void
 before_function(Oid function)
 {
+	if (!writes.possible && !writes.fenced && !tm_internal)
+		writes.possible = may_write(function);
 	switch (function)
 	{
 		case F_NEXTVAL:
