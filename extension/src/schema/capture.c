@@ -296,7 +296,7 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	}
 	if (is_replaying() && class == RelationRelationId && access == OAT_DROP)
 		tm_check_local_values(object, column);
-	if (is_replaying() && class == RelationRelationId && column != 0 && (access == OAT_POST_CREATE || access == OAT_DROP))
+	if (class == RelationRelationId && column != 0 && (access == OAT_POST_CREATE || access == OAT_DROP))
 		tm_allow_new_shape(object);
 	if (is_replaying() && class == RelationRelationId && column != 0 &&
 		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(statement->tree, RenameStmt))))
@@ -378,6 +378,15 @@ check_permissions(List *range_table, bool complain)
 			if (entry->rtekind == RTE_RELATION && entry->rellockmode == RowExclusiveLock &&
 				(tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0)
 				check_write(entry->relid);
+		}
+	if (tm_has_new_shapes() && tm_is_captured())
+		foreach(cell, range_table)
+		{
+			RangeTblEntry *entry = lfirst(cell);
+
+			if (entry->rtekind == RTE_RELATION && entry->rellockmode == RowExclusiveLock &&
+				(tm_required_rights(entry, permissions) & (ACL_INSERT | ACL_UPDATE)) != 0)
+				tm_protect_indexes(entry->relid);
 		}
 #if PG_VERSION_NUM >= 160000
 	if (!creating_extension)

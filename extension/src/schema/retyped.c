@@ -1,6 +1,6 @@
 /*
  * retyped.c
- *		Lets a batch store values of a type that it has changed.
+ *		Lets a transaction store values of a type that it has changed.
  *
  * A batch can be rolled back, and an index keeps the entries of a transaction
  * that was.  It goes on comparing them, by the type as it was before.  An entry
@@ -8,6 +8,10 @@
  * comparison, and one that was placed while a field was missing is out of order.
  * So before a batch stores such a value, the indexes that could take it in are
  * rebuilt into new files, which a rollback discards.
+ *
+ * A client's transaction on the primary is treated in the same way.  The twin
+ * never sees what was rolled back, so after a handoff it would accept rows that
+ * the former primary's spoiled index cannot take.
  *
  * That also makes it safe to use a new enum label in the transaction that added
  * it, which PostgreSQL forbids for this very reason.
@@ -19,6 +23,7 @@
 #include "access/xact.h"
 #include "catalog/index.h"
 #include "catalog/pg_enum.h"
+#include "catalog/pg_inherits.h"
 #include "common/string.h"
 #include "mb/pg_wchar.h"
 #include "nodes/nodeFuncs.h"
@@ -38,6 +43,9 @@ static List *reshaped_types;
 
 /* Those that have lost a field since tm_hide_past_of_narrowed_types was last called. */
 static List *narrowed_types;
+
+/* On the primary: the numbers of the index files that were made since a row type last changed. */
+static List *fresh_files;
 
 static bool
 may_hold_new_label(const char *delta, int length)
@@ -72,11 +80,8 @@ holds_changed_type(Oid type, bool may_be_new_label)
  * index's own descriptor does not tell, since it may name only "anyrange".
  */
 static bool
-is_at_risk(Relation rel, Oid oid, bool delta_has_label)
+is_at_risk(Relation rel, Relation index, bool delta_has_label)
 {
-	Relation	index = index_open(oid, AccessShareLock);
-	bool		is_new = index->rd_createSubid != InvalidSubTransactionId ||
-		index->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
 	bool		holds = false;
 	ListCell   *cell;
 
@@ -91,8 +96,7 @@ is_at_risk(Relation rel, Oid oid, bool delta_has_label)
 	/* An expression can give a label that is nowhere in the row.  The dummies have its type, and call nothing. */
 	foreach(cell, RelationGetDummyIndexExpressions(index))
 		holds |= holds_changed_type(exprType(lfirst(cell)), new_labels != NIL);
-	index_close(index, AccessShareLock);
-	return holds && !is_new;
+	return holds;
 }
 
 static void
@@ -105,7 +109,13 @@ before_delta(int64 table_id, const char *delta, int length)
 
 	foreach(cell, RelationGetIndexList(rel))
 	{
-		if (!is_at_risk(rel, lfirst_oid(cell), has_label))
+		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
+		bool		is_new = index->rd_createSubid != InvalidSubTransactionId ||
+			index->rd_firstRelfilelocatorSubid != InvalidSubTransactionId;
+		bool		rebuilds = !is_new && is_at_risk(rel, index, has_label);
+
+		index_close(index, AccessShareLock);
+		if (!rebuilds)
 			continue;
 		XactReadOnly = true;	/* for the index's expressions */
 		tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
@@ -115,9 +125,66 @@ before_delta(int64 table_id, const char *delta, int length)
 	table_close(rel, NoLock);
 }
 
+/*
+ * A client can roll back to a savepoint, so it is not enough that an index's
+ * file is new in this transaction.  It must be newer than the type's shape.  An
+ * invalid index is left alone, since a rebuild would make it valid.
+ */
+static void
+renew_files(Relation rel)
+{
+	ReindexParams options = {0};
+	ListCell   *cell;
+
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
+		bool		rebuilds = index->rd_index->indisvalid && !list_member_oid(fresh_files, index->rd_rel->relfilenode) &&
+			is_at_risk(rel, index, false);
+		MemoryContext caller;
+
+		index_close(index, AccessShareLock);
+		if (!rebuilds)
+			continue;
+		tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+		CommandCounterIncrement();
+		index = index_open(lfirst_oid(cell), AccessShareLock);
+		caller = MemoryContextSwitchTo(TopTransactionContext);
+		fresh_files = lappend_oid(fresh_files, index->rd_rel->relfilenode);
+		MemoryContextSwitchTo(caller);
+		index_close(index, AccessShareLock);
+	}
+}
+
+/* Has this transaction changed a row type? */
+bool
+tm_has_new_shapes(void)
+{
+	return reshaped_types != NIL;
+}
+
+/* On the primary, call this before a query stores rows in a table or in its heirs. */
+void
+tm_protect_indexes(Oid relid)
+{
+	ListCell   *cell;
+
+	foreach(cell, find_all_inheritors(relid, NoLock, NULL))
+	{
+		Relation	rel = tm_table_id(lfirst_oid(cell)) != 0 ? try_table_open(lfirst_oid(cell), AccessShareLock) : NULL;
+
+		if (rel == NULL)
+			continue;
+		if (rel->rd_rel->relkind == RELKIND_RELATION)
+			renew_files(rel);
+		table_close(rel, AccessShareLock);
+	}
+}
+
 static void
 forget_changes(void *arg)
 {
+	fresh_files = NIL;
 	new_labels = NIL;
 	reshaped_types = NIL;
 	narrowed_types = NIL;
@@ -163,6 +230,7 @@ tm_allow_new_shape(Oid relid)
 	watch_deltas();
 	caller = MemoryContextSwitchTo(TopTransactionContext);
 	reshaped_types = list_append_unique_oid(reshaped_types, type);
+	fresh_files = NIL;
 	MemoryContextSwitchTo(caller);
 }
 

@@ -23,7 +23,7 @@
  * restoring.c	and in a restore
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
- * retyped.c	lets a batch store values of a type that it has changed
+ * retyped.c	lets a transaction store values of a type that it has changed
  * former.c		reads a table at a sync point without its row type
  * query.c		calls the helpers that are written in SQL
  *
@@ -242,6 +242,8 @@ extern void tm_purge_dead_rows(Node *tree);
 /* retyped.c */
 extern void tm_allow_new_label(AlterEnumStmt *alter);
 extern void tm_allow_new_shape(Oid relid);
+extern bool tm_has_new_shapes(void);
+extern void tm_protect_indexes(Oid relid);
 extern void tm_note_lost_field(Oid relid);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 

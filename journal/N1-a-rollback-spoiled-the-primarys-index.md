@@ -1,0 +1,16 @@
+# N1: A client's rolled-back change of a type spoiled an index, and stopped sync points after the next handoff
+
+2027-01-05
+
+A client rolled back `ALTER TYPE ... ADD ATTRIBUTE` together with rows of the new shape. After a switchover the old primary could not apply its twin's rows (`22P07`).
+
+An index keeps the entries of a transaction that was rolled back, and PostgreSQL 15.20 refuses to compare them. [H3](H3-rolled-back-type-changes.md) had mended that for a standby's batches,
+but not for a client's transaction. The twin never saw those rows, so it later accepted what the spoiled index could not.
+
+Rebuilding the index whenever apply meets `22P07` was rejected. It would leave the primary's own writes failing until the handoff, and would miss the silent
+case: entries that were placed while a field was dropped are out of order once it is back. Instead the primary now does what the standby does. Before a transaction that has changed a row type
+writes to a table, each index that holds that type gets new files, which a rollback discards. The files must be newer than the last such change, so a rollback to a savepoint is covered too.
+
+`TestARolledBackChangeOfATypeLeavesThePrimarysIndexSound` has seven such transactions, and checks the index with `amcheck`.
+
+It costs such a transaction a rebuild of those indexes, and an exclusive lock on them. One that only changes the type pays nothing. An index that was spoiled before `init` still needs a `REINDEX`.
