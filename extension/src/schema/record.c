@@ -19,6 +19,7 @@
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_type.h"
 #include "catalog/pg_user_mapping.h"
+#include "commands/dbcommands.h"
 #include "commands/tablespace.h"
 #include "foreign/foreign.h"
 #include "miscadmin.h"
@@ -777,6 +778,7 @@ log_records(TmChange *change, List *records, List **filled)
 		appendStringInfo(&json, "%s{%s}%s", foreach_current_index(cell) == 1 ? ",\"then\":[" : ",",
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
 	put_local_roles(&json, change);
+	put_member(&json, "database", get_database_name(MyDatabaseId));
 	put_emptied(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);

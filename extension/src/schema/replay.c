@@ -39,6 +39,9 @@ static bool restoring = false;
 /* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
 static int64 replayed_batch;
 
+/* What the primary calls the database, or NULL if the change that is being replayed does not say. */
+static const char *primarys_database;
+
 pg_noreturn static void
 malformed(const char *name)
 {
@@ -258,12 +261,14 @@ run_as_role(JsonbContainer *record, bool purge)
 	set_time(time, time);
 	PG_TRY();
 	{
+		tm_begin_alias(primarys_database, tree);
 		if (purge)
 			tm_purge_dead_rows(tree);
 		created = run_adapted(record, tree, sql);
 	}
 	PG_FINALLY();
 	{
+		tm_end_alias();
 		set_time(transaction_start, statement_start);
 	}
 	PG_END_TRY();
@@ -458,6 +463,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	exclude_readers(&change->root);
 	replayed_batch = u;
+	primarys_database = optional_string(&change->root, "database");
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};

@@ -21,6 +21,7 @@
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
  * restoring.c	and in a restore
+ * alias.c		lets it call the database by the primary's name
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
  * retyped.c	lets a transaction store values of a type that it has changed
@@ -198,6 +199,10 @@ extern char *tm_swap_default_search_path(const char *path);
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree);
 extern List *tm_postpone_defaults(Node *tree);
+
+/* alias.c */
+extern void tm_begin_alias(const char *name, Node *tree);
+extern void tm_end_alias(void);
 
 /* tablespaces.c */
 extern const char *tm_default_tablespace(const char *name);
