@@ -256,3 +256,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [X22: tidemark.at showed a role what had been wiped before it was given the table](X22-rights-at-a-sync-point.md)
 - [N1: A client's rolled-back change of a type spoiled an index, and stopped sync points after the next handoff](N1-a-rollback-spoiled-the-primarys-index.md)
 - [A2e: A statement that named its database could not be restored into one with another name](A2e-a-statement-that-names-its-database.md)
+- [D33: After a PostGIS reference system was deleted, no sync point could be restored and the node could not be copied](D33-a-deleted-reference-system.md)
