@@ -257,3 +257,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N1: A client's rolled-back change of a type spoiled an index, and stopped sync points after the next handoff](N1-a-rollback-spoiled-the-primarys-index.md)
 - [A2e: A statement that named its database could not be restored into one with another name](A2e-a-statement-that-names-its-database.md)
 - [D33: After a PostGIS reference system was deleted, no sync point could be restored and the node could not be copied](D33-a-deleted-reference-system.md)
+- [D26: A box with a NaN stopped the stream](D26-a-box-with-a-nan.md)

@@ -180,7 +180,7 @@ parse_by_type(TmColumn *column, TmBytes text)
 {
 	char	   *string = pnstrdup(text.data, text.length);
 
-	if (column->has_extremes && unlikely(tm_mentions_extreme(string)))
+	if (column->extremes != 0 && unlikely(tm_mentions_extreme(column->extremes, string)))
 		return tm_parse_with_extremes(column->type, column->typmod, string);
 	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
 }

@@ -1,12 +1,14 @@
 /*
  * extremes.c
- *		Reads the two values that PostgreSQL writes and does not read.
+ *		Reads the values that their types write and do not read.
  *
  * Rounding to fewer digits takes the last timestamp into the year 294277, and an
- * interval may have the least number of microseconds.  Either may lie at any
- * depth in arrays, ranges and composite values, whose input functions would pass
- * it to the one that fails.  So the text of such a value is taken apart here.
- * Every part that holds neither goes to its type's own input function.
+ * interval may have the least number of microseconds.  A box with a NaN would be
+ * read with its corners exchanged.
+ *
+ * Any of these may lie at any depth in arrays, ranges and composite values, whose
+ * input functions would pass it to the one that fails.  So the text of such a
+ * value is taken apart here.  Every other part goes to its type's own function.
  */
 #include "postgres.h"
 
@@ -18,6 +20,7 @@
 #include "utils/array.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/geo_decls.h"
 #include "utils/lsyscache.h"
 #include "utils/multirangetypes.h"
 #include "utils/timestamp.h"
@@ -28,16 +31,21 @@
 #define END_OF_TIME "294277-01-01 00:00:00"
 #define LEAST_HOURS "-2562047788:00:54.775808"
 
-bool
-tm_has_extremes(Oid type)
+/* Which extremes this type has, not counting the types within it. */
+TmExtremes
+tm_extremes_of(Oid type)
 {
-	return type == TIMESTAMPOID || type == TIMESTAMPTZOID || type == INTERVALOID;
+	if (type == TIMESTAMPOID || type == TIMESTAMPTZOID || type == INTERVALOID)
+		return TM_EXTREME_TIME;
+	return type == BOXOID ? TM_EXTREME_BOX : 0;
 }
 
+/* Might the text hold one of these? */
 bool
-tm_mentions_extreme(const char *string)
+tm_mentions_extreme(TmExtremes kinds, const char *string)
 {
-	return strstr(string, END_OF_TIME) != NULL || strstr(string, LEAST_HOURS) != NULL;
+	return ((kinds & TM_EXTREME_TIME) && (strstr(string, END_OF_TIME) != NULL || strstr(string, LEAST_HOURS) != NULL)) ||
+		((kinds & TM_EXTREME_BOX) && strstr(string, "NaN") != NULL);
 }
 
 static Datum
@@ -62,10 +70,41 @@ parse_least_interval(char *string)
 	return value;
 }
 
+/* A segment is written with the same numbers, and keeps their order. */
+static Datum
+parse_box(char *string)
+{
+	LSEG	   *corners = DatumGetLsegP(parse_ordinarily(LSEGOID, -1, string));
+	BOX		   *box = palloc(sizeof(BOX));
+
+	box->high = corners->p[0];
+	box->low = corners->p[1];
+	return BoxPGetDatum(box);
+}
+
+/* The texts of the elements.  Boxes are parted by semicolons, so the input function is told the element's delimiter. */
+static ArrayType *
+split_elements(Oid element, char *string)
+{
+	FmgrInfo	input;
+	int16		length;
+	bool		by_value;
+	char		alignment;
+	char		delimiter;
+	Oid			ioparam;
+	Oid			function;
+
+	get_type_io_data(element, IOFunc_input, &length, &by_value, &alignment, &delimiter, &ioparam, &function);
+	fmgr_info(F_ARRAY_IN, &input);
+	(void) InputFunctionCall(&input, "{}", TEXTOID, -1);	/* this sets up fn_extra */
+	((ArrayMetaState *) input.fn_extra)->typdelim = delimiter;
+	return DatumGetArrayTypeP(InputFunctionCall(&input, string, TEXTOID, -1));
+}
+
 static Datum
 parse_array(Oid element, int32 typmod, char *string)
 {
-	ArrayType  *texts = DatumGetArrayTypeP(parse_ordinarily(TEXTARRAYOID, -1, string));
+	ArrayType  *texts = split_elements(element, string);
 	Datum	   *values;
 	bool	   *nulls;
 	int			count;
@@ -173,15 +212,15 @@ parse_multirange(Oid type, char *string)
 	return MultirangeTypePGetDatum(make_multirange(type, range, list_length(parsed), ranges));
 }
 
-static bool
-may_hold_extreme(Oid type)
+static TmExtremes
+extremes_within(Oid type)
 {
+	TmExtremes	kinds = 0;
 	ListCell   *cell;
 
 	foreach(cell, tm_types_within(type))
-		if (tm_has_extremes(lfirst_oid(cell)))
-			return true;
-	return false;
+		kinds |= tm_extremes_of(lfirst_oid(cell));
+	return kinds;
 }
 
 /* It may write to the string.  The primary has rounded an extreme value already, and its domain has accepted it. */
@@ -189,13 +228,15 @@ Datum
 tm_parse_with_extremes(Oid type, int32 typmod, char *string)
 {
 	check_stack_depth();
-	if (!tm_mentions_extreme(string) || !may_hold_extreme(type))
+	if (!tm_mentions_extreme(extremes_within(type), string))
 		return parse_ordinarily(type, typmod, string);
 	type = getBaseTypeAndTypmod(type, &typmod);
 	if (type == TIMESTAMPOID || type == TIMESTAMPTZOID)
 		return TimestampGetDatum(END_TIMESTAMP);
 	if (type == INTERVALOID)
 		return strstr(string, LEAST_HOURS) != NULL ? parse_least_interval(string) : parse_ordinarily(type, typmod, string);
+	if (type == BOXOID)
+		return parse_box(string);
 	if (type_is_range(type))
 		return RangeTypePGetDatum(parse_range(type, string));
 	if (type_is_multirange(type))

@@ -28,6 +28,11 @@ typedef struct TmBytes
 	int			length;
 } TmBytes;
 
+/* Kinds of values that their types' input functions cannot be given, as bits.  See extremes.c. */
+typedef int TmExtremes;
+#define TM_EXTREME_TIME	0x01
+#define TM_EXTREME_BOX	0x02
+
 typedef struct TmColumn
 {
 	int32		id;
@@ -38,7 +43,7 @@ typedef struct TmColumn
 	bool		byval;
 	bool		not_null;
 	bool		doubtful;		/* some values may not read back from their text */
-	bool		has_extremes;	/* see extremes.c */
+	TmExtremes	extremes;		/* those that it may hold */
 	double		growth;			/* its text is at most so many times as long as it is, uncompressed */
 	Oid			checked_in;		/* its table, if reading a value runs a domain's check */
 	Oid			ioparam;
@@ -125,8 +130,8 @@ extern Datum tm_parse_value(TmColumn *column, TmBytes text);
 extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
 
 /* extremes.c */
-extern bool tm_has_extremes(Oid type);
-extern bool tm_mentions_extreme(const char *string);
+extern TmExtremes tm_extremes_of(Oid type);
+extern bool tm_mentions_extreme(TmExtremes kinds, const char *string);
 extern Datum tm_parse_with_extremes(Oid type, int32 typmod, char *string);
 
 #endif							/* TIDEMARK_IMAGE_H */

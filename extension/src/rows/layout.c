@@ -183,7 +183,7 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	{
 		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
 			column->checked_in = attribute->attrelid;
-		column->has_extremes |= tm_has_extremes(lfirst_oid(cell));
+		column->extremes |= tm_extremes_of(lfirst_oid(cell));
 		column->doubtful |= is_doubtful(lfirst_oid(cell));
 	}
 }
