@@ -11,7 +11,7 @@ index as any failed build does. Replaying it as a superuser was rejected, since 
 
 `TestAConcurrentBuildThatAMigrationOvertakes` shows both.
 
-It costs a wait at the end of the build for a transaction that is changing one of the index's functions or types. The build still does not take the lock
-that other schema changes take, so a change of a schema's name or rights that is open at that very moment, and commits first, is not seen.
+It costs a wait at the end of the build for a transaction that is changing one of the index's functions or types. A change that committed between that check and the build's
+own commit was still not seen, until [D10b](D10b-the-end-of-a-concurrent-build.md).
 
 An attack found ordinary builds unharmed.

@@ -258,3 +258,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A2e: A statement that named its database could not be restored into one with another name](A2e-a-statement-that-names-its-database.md)
 - [D33: After a PostGIS reference system was deleted, no sync point could be restored and the node could not be copied](D33-a-deleted-reference-system.md)
 - [D26: A box with a NaN stopped the stream](D26-a-box-with-a-nan.md)
+- [D10b: A migration could commit between the end of a concurrent build and its commit](D10b-the-end-of-a-concurrent-build.md)

@@ -34,6 +34,8 @@ _PG_init(void)
 	tm_schema_init();
 	tm_restored_init();
 	tm_commit_init();
+	/* It may wait, and a commit that does must get a later timestamp than the one that it waited for. */
+	tm_builds_init();
 	/* It writes just before a commit, and must be done when the commit takes its timestamp. */
 	tm_former_positions_init();
 	tm_gate_init();

@@ -267,6 +267,7 @@ tm_log_role_changes(void)
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
 	appendBinaryStringInfo(&message, VARDATA(DatumGetPointer(change)), VARSIZE(DatumGetPointer(change)) - VARHDRSZ);
 	tm_log_message(&message);
+	tm_note_logged_change();
 }
 
 /*

@@ -452,6 +452,7 @@ catch_up_with_build(TmStatement *statement, Oid index)
 		if (link->refclassid != RelationRelationId)
 			LockDatabaseObject(link->refclassid, link->refobjid, 0, AccessShareLock);
 	}
+	tm_exclude_schema_commits();
 	if (!tm_owns_relation(index) || tm_schema_aclcheck(get_rel_namespace(index), ACL_CREATE) != ACLCHECK_OK)
 		tm_refuse("an index whose builder has lost the right to create it", "The standby would build it now, as that role.",
 				  "Drop the invalid index, and build it again as a role that has the right.");
@@ -787,6 +788,7 @@ log_records(TmChange *change, List *records, List **filled)
 	appendStringInfoChar(&message, TM_MESSAGE_SCHEMA);
 	appendStringInfoString(&message, tm_require_utf8(json.data));
 	tm_log_message(&message);
+	tm_note_logged_change();
 }
 
 static void

@@ -17,6 +17,7 @@
  * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
  * record.c		writes a change as JSON, and logs it
+ * builds.c	keeps others from committing while a concurrent build ends
  * reading.c	how its text was read
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
@@ -218,6 +219,10 @@ extern void tm_check_names_of_dropped(TmChange *change, List *checked);
 extern void tm_images_after(TmChange *change, TmStatement *statement);
 extern void tm_log_rows(Oid relid, bool remove);
 extern void tm_log_message(StringInfo content);
+
+/* builds.c */
+extern void tm_exclude_schema_commits(void);
+extern void tm_note_logged_change(void);
 
 /* reading.c */
 extern List *tm_parse_with(const char *sql, bool standard_strings);
