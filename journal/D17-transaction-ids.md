@@ -48,7 +48,8 @@ checkpoint's hazard above in silence, and a recovery that stops with a clear mes
 
 Ids jump by some billions at the first handoff, so an application that stores them in an `integer` fails then, where it would have failed after
 two billion transactions. A promotion may end a reader's session, and a restore needs an instant at which its target has no snapshot. By reading,
-PostgreSQL 17 names a prepared transaction's file by its 64-bit id, and could not finish one that is older than a raise and a checkpoint.
+PostgreSQL 17 names a prepared transaction's file by its 64-bit id, and could not finish one that is older than a raise and a checkpoint. So
+[a raise now waits for prepared transactions](D17e-prepared-across-a-raise.md).
 
 ## The tests
 
@@ -59,4 +60,4 @@ A review found that ids still went back when a failover returned to a primary th
 skips three epochs beyond its own (`TestTransactionIdsDoNotGoBackOnTheWayBack`).
 
 It also found that a replica did not start without the library after `remove`, since it replayed the raise. `remove` and `restore` now make a checkpoint, which has no test yet either. And
-64 busy readers, which left the standby no quiet instant, cost a promotion 21 rounds of ending sessions and 3.3 s. Nothing bounds those rounds.
+64 busy readers, which left the standby no quiet instant, cost a promotion 21 rounds of ending sessions and 3.3 s. [Those rounds now have a bound](D17e-prepared-across-a-raise.md#the-rounds-in-which-a-promotion-ends-readers).

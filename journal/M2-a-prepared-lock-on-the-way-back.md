@@ -8,6 +8,7 @@
 
 **The fix.** On the way back the resolver runs while the node opens, so the transaction ends as soon as its home has opened. Two nodes can be each other's
 homes, so after two leases a node leaves the sequences that are still locked as they are, logs that, and opens. They go on from their own last values.
+[M2b](M2b-no-gap-on-a-locked-sequence.md) has replaced that second half, and with it the cost below.
 
 **The test.** `TestPreparedMigrationsDoNotBlockTheWayBack` has both cases.
 

@@ -142,6 +142,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D12: a copy lacked row-level security on an extension's table, and other things that pg_dump omits](D12-what-pg-dump-omits.md)
 - [D13: A regclass of a dropped table named an unrelated object on the standby](D13-names-of-dropped-objects.md)
 - [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
+- [D17e: a raise of the transaction ids passed over a prepared transaction](D17e-prepared-across-a-raise.md)
 - [D25, D27, D34, D35, D36, D37: rows that committed, and then stopped a stream, a copy or a restore](D25-the-last-rows-that-stopped.md)
 - [D32: overloading a function that a stored regproc names defeated every copy and restore](D32-overloading-a-regproc.md)
 - [D39: a function that named another without its schema defeated every copy and restore](D39-functions-without-a-path.md)
@@ -191,6 +192,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [K2: the last sync points before a switchover were nowhere, if etcd was lost as it swapped](K2-points-just-below-the-base.md)
 - [K4: a rejoin said that nothing was lost, of a disk that could not know](K4-disk-from-before-the-reign.md)
 - [M2: the way back to an old primary waited for ever behind a prepared transaction](M2-a-prepared-lock-on-the-way-back.md)
+- [M2b: on the way back, a sequence that a prepared transaction locked got no gap](M2b-no-gap-on-a-locked-sequence.md)
 - [M3: after an interrupted removal, a failover promoted a cluster of no nodes](M3-a-failover-of-no-nodes.md)
 - [M4: a switchover exited 0 for a handoff that had been undone since](M4-an-old-handoff-reported.md)
 - [M5: a process whose key was replaced never reached etcd again](M5-a-replaced-key.md)

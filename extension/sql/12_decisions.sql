@@ -27,14 +27,23 @@ CREATE FUNCTION tidemark.decide(gid text, after bigint, epoch bigint DEFAULT NUL
 CREATE FUNCTION tidemark.require_home(gid text) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_home';
 
+-- A former primary that is about to go on with its own commits opens only once its prepared transactions have ended, and two nodes
+-- can be each other's homes. So while it waits, it answers resolvers without a lease. Its agent writes this row after it has found
+-- the server to be the node's admitted leader, with all of its commits. The row holds for a few leases, and not beyond a restart.
+CREATE TABLE tidemark.resuming (
+    incarnation bigint NOT NULL,
+    until       bigint NOT NULL -- on the monotonic clock
+);
+
 -- It writes even if the decision exists. After a crash a commit is visible that the replica may not have; once our own
 -- later write is there, so is that commit. The lease shows that no successor is deciding otherwise.
 CREATE FUNCTION tidemark.resolve(gid text) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
 DECLARE
     decided bigint;
+    resuming boolean := EXISTS (SELECT FROM tidemark.resuming WHERE incarnation = tidemark.incarnation() AND until > tidemark.monotonic());
 BEGIN
-    PERFORM tidemark.require_durable(true), tidemark.require_home(gid);
+    PERFORM tidemark.require_durable(NOT resuming), tidemark.require_home(gid);
     IF NOT EXISTS (SELECT FROM tidemark.node) THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server is not enrolled', HINT = 'Run "tidemark init".';
     END IF;

@@ -98,3 +98,14 @@ func TestARetryInAutocommitNeverAnswersWithAnEarlierCommitsTimestamp(t *testing.
 		}
 	}
 }
+
+func TestAHomeAnswersWithoutALeaseOnlyWhileItResumes(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	const resolve = `SELECT tidemark.resolve('tidemark:n0:a')`
+	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "", resolve, "25006", `SET tidemark.internal = on`, "",
+		`INSERT INTO tidemark.resuming VALUES (tidemark.incarnation(), tidemark.monotonic())`, "", resolve, "25006",
+		`UPDATE tidemark.resuming SET until = until + 3600e6`, "", resolve, "")
+	s.Crash()
+	s.Boot()
+	commitExpect(t, s.Connect("postgres"), resolve, "25006")
+}

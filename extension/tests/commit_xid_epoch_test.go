@@ -77,3 +77,15 @@ func TestPgUpgradeKeepsARaisedXidEpoch(t *testing.T) {
 	next.Boot()
 	commitExpect(t, next.Connect("postgres"), xidEpoch, "7", `SELECT count(*) FROM t`, "1", `SELECT enrolled FROM tidemark.state()`, "f")
 }
+
+func TestNoPreparedTransactionLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	commitExpect(t, app, `BEGIN; PREPARE TRANSACTION 'tidemark:n0:a'`, "", `BEGIN; PREPARE TRANSACTION 'tidemark:n0:b'`, "")
+	const refused = `SELECT 0 = ANY (tidemark.raise_xid_epoch(1)) AND tidemark.next_xid() >> 32 = 0`
+	commitExpect(t, admin, refused, "t", `ROLLBACK PREPARED 'tidemark:n0:b'`, "", refused, "t")
+	s.Crash()
+	s.Boot()
+	admin = s.Connect("postgres")
+	commitExpect(t, admin, refused, "t", `SET tidemark.internal = on`, "", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
+	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
+}

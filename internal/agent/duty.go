@@ -132,7 +132,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			return err
 		}
 		defer d.endBlockers(ctx)()
-		// A node that goes on with its own commits may have prepared transactions, whose locks would hold up its opening.
+		// A node that goes on with its own commits may have prepared transactions, which must end before it opens.
 		if d.role.Course == fleet.Back && state.Side == fleet.Primary {
 			resolving, stop := context.WithCancel(ctx)
 			var running sync.WaitGroup

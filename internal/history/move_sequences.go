@@ -23,8 +23,6 @@ type Move struct {
 	Gap int64
 	// Gaps is how many such gaps to skip.
 	Gaps int
-	// Except has the ids of sequences that are left as they are.
-	Except []int64
 }
 
 // MoveSequences sets the node's sequences. Unless the move is exact it moves none back, except that a cycle has no back, and
@@ -35,7 +33,6 @@ func (c Contents) MoveSequences(ctx context.Context, conn *pgx.Conn, term Term, 
 	if err != nil {
 		return err
 	}
-	all = slices.DeleteFunc(all, func(id int64) bool { return slices.Contains(move.Except, id) })
 	for ids := range slices.Chunk(all, sequencesAtOnce) {
 		var seen []int64
 		var low, high, last positionColumns

@@ -25,7 +25,8 @@ func (c Contents) UnusedXidEpoch() XidEpoch {
 }
 
 // Raise tries once to bring a server's transaction ids up to this epoch. That needs an instant at which no other process has a
-// snapshot. If there was none, Raise gives the ids of the processes that were in the way.
+// snapshot. If there was none, Raise gives the ids of the processes that were in the way. A prepared transaction is in
+// the way too, as the process 0.
 func (e XidEpoch) Raise(ctx context.Context, q database.Querier) (busy []int32, err error) {
 	err = q.QueryRow(ctx, `SELECT tidemark.raise_xid_epoch($1)`, int32(e)).Scan(&busy)
 	return busy, err

@@ -127,6 +127,7 @@ typedef struct TmShared
 	pg_atomic_uint64 sealed_epoch;
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
+	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
 
 	/* These three change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */

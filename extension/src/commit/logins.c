@@ -21,10 +21,13 @@
 #include "access/htup_details.h"
 #include "catalog/pg_database.h"
 #include "commands/dbcommands.h"
+#include "fmgr.h"
 #include "libpq/auth.h"
 #include "miscadmin.h"
 #include "postmaster/postmaster.h"
+#include "replication/walsender.h"
 #include "tcop/utility.h"
+#include "utils/acl.h"
 #include "utils/syscache.h"
 
 #include "commit/commit.h"
@@ -57,12 +60,38 @@ lift_database_limit(const char *name)
 	ReleaseSysCache(cached);
 }
 
+/*
+ * A promotion that ends readers to raise the transaction ids would never get its
+ * quiet instant if they came straight back.  So it turns applications away for
+ * some milliseconds, as a server that is starting does.  0 lets them in again.
+ */
+PG_FUNCTION_INFO_V1(tm_close_logins);
+Datum
+tm_close_logins(PG_FUNCTION_ARGS)
+{
+	pg_atomic_write_u64(&tm_shared->logins_closed_until, tm_monotonic() + (int64) PG_GETARG_INT32(0) * 1000);
+	PG_RETURN_VOID();
+}
+
+static void
+check_logins_open(const char *name)
+{
+	if (tm_monotonic() < tm_get(&tm_shared->logins_closed_until) && !am_walsender && !is_our_login(name) &&
+		!superuser_arg(get_role_oid(name, true)))
+		ereport(FATAL,
+				(errcode(ERRCODE_CANNOT_CONNECT_NOW),
+				 errmsg("this server is being made the primary"),
+				 errhint("Connect again in a moment.")));
+}
+
 /* PostgreSQL looks at this process's own copy of the setting after it has authenticated the client. */
 static void
 client_authentication(Port *port, int status)
 {
 	if (next_client_authentication)
 		next_client_authentication(port, status);
+	if (status == STATUS_OK)
+		check_logins_open(port->user_name);
 	if (status == STATUS_OK && is_our_login(port->user_name))
 	{
 		tm_superuser_reserved_connections /= 2;

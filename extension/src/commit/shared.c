@@ -81,6 +81,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_until, 0);
 	pg_atomic_init_u64(&s->keeper_missed_at, 0);
+	pg_atomic_init_u64(&s->logins_closed_until, 0);
 	for (int i = 0; i < TM_WORKER_KINDS; i++)
 		pg_atomic_init_u64(&s->workers[i].succeeded_at, 0);
 	pg_atomic_init_u32(&s->database, InvalidOid);

@@ -13,6 +13,10 @@
  * may be reused.  Across a raise, either would take something for dead that an
  * older snapshot still needs.  So no snapshot may live across one.
  *
+ * Nor may a prepared transaction.  Its 64-bit id would be below every later
+ * snapshot's xmin while it is still running, and PostgreSQL 17 names its file by
+ * that id.
+ *
  * The raise has a WAL record of its own.  A checkpoint would carry it too, but
  * a replica takes a checkpoint's id whole if it is higher, and that would move
  * its lower 32 bits back to where they were when the checkpoint began.
@@ -20,6 +24,7 @@
 #include "postgres.h"
 
 #include "access/transam.h"
+#include "access/twophase.h"
 #include "access/xact.h"
 #include "access/xlog.h"
 #include "access/xlog_internal.h"
@@ -101,10 +106,26 @@ tm_xid_epoch_init(void)
 	RegisterCustomRmgr(TM_RMGR_ID, &manager);
 }
 
+/* The PGPROC of a prepared transaction keeps its xid when it is finished, but is then no longer in ProcGlobal->xids. */
+static bool
+any_prepared(void)
+{
+	for (int i = 0; i < max_prepared_xacts; i++)
+	{
+		volatile PGPROC *proc = &PreparedXactProcs[i];
+		TransactionId xid = proc->xid;
+
+		if (TransactionIdIsValid(xid) && ProcGlobal->xids[proc->pgxactoff] == xid)
+			return true;
+	}
+	return false;
+}
+
 /*
  * Lists the other processes that have a snapshot or a transaction id.  Logical
  * decoding prunes catalogs without showing a snapshot.  A physical WAL sender
- * shows its replica's, which redo_raise() deals with.
+ * shows its replica's, which redo_raise() deals with.  A 0 stands for all
+ * prepared transactions.
  */
 static int
 find_busy(Datum *pids)
@@ -121,6 +142,8 @@ find_busy(Datum *pids)
 		if (TransactionIdIsValid(proc->xmin) || TransactionIdIsValid(proc->xid) || (proc->statusFlags & PROC_IN_LOGICAL_DECODING))
 			pids[count++] = Int32GetDatum(proc->pid);
 	}
+	if (any_prepared())
+		pids[count++] = Int32GetDatum(0);
 	return count;
 }
 
@@ -137,7 +160,7 @@ Datum
 tm_raise_xid_epoch(PG_FUNCTION_ARGS)
 {
 	int64		epoch = PG_GETARG_INT32(0);
-	Datum	   *pids = palloc(ProcGlobal->allProcCount * sizeof(Datum));
+	Datum	   *pids = palloc((ProcGlobal->allProcCount + 1) * sizeof(Datum));
 	XLogRecPtr	logged = InvalidXLogRecPtr;
 	EpochRaise	raise;
 	int			busy;

@@ -25,5 +25,5 @@ func (n *node) raiseXids(ctx context.Context) error {
 	}
 	return problem.New(problem.Refused, "cannot raise the transaction ids of server %q above those in the archive: it is never idle", n.server.Name).
 		WithDetail("For %v some process had a snapshot or a transaction open. The last were %v.", raiseXidsTimeout, busy).
-		WithHint("Let those processes finish, or end them, and run this again.")
+		WithHint("Let those processes finish, or end them, and run this again. A 0 stands for what pg_prepared_xacts lists.")
 }

@@ -208,6 +208,10 @@ func TestPreparedMigrationsDoNotBlockTheWayBack(t *testing.T) {
 	o.expect("east", 3, "failover --yes --accept-loss --to east")
 	for node := range 3 {
 		o.awaitWrite("east", node, "SELECT nextval('public.ids')")
+		// West could have given out a million values in a second.
+		if last := o.ask("east", node, "SELECT last_value FROM public.ids"); last < 1e6 {
+			t.Errorf("the sequence of node %d goes on from %d, with no gap", node, last)
+		}
 	}
 	pgtest.Eventually(t, "n2 has resolved its migration", func() bool { return o.ask("east", 2, "SELECT count(*) FROM pg_prepared_xacts") == 0 })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -66,14 +67,10 @@ func HoldsOwnCommits(ctx context.Context, q database.Querier) (own bool, err err
 // base. Its twin reads its log on from where it had come to before the handoff, so the slot is left just as it is: if that is
 // lost, the twin must find a gap, and not a new slot.
 func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role) error {
-	locked, err := awaitPreparedSequences(ctx, conn, resolvedWithinLeases*role.Lease)
-	if err != nil {
+	if err := awaitResolved(ctx, conn, term, env.Server.Name, resolvedWithinLeases*role.Lease); err != nil {
 		return err
 	}
-	if len(locked) > 0 {
-		env.Log.Warn("some sequences go on without a gap, because prepared transactions that cannot be resolved yet have altered them", "sequences", len(locked))
-	}
-	if err := resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2, Except: locked}); err != nil {
+	if err := resumeSequences(ctx, conn, term, role.Reign, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 2}); err != nil {
 		return err
 	}
 	if err := resumeXids(ctx, env, conn); err != nil {
@@ -86,6 +83,7 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 		INSERT INTO tidemark.reigns (reign, base_u, pin, resumed)
 		SELECT $1, coalesce(max(base_u), 0), coalesce(max(pin), '0/1'), true
 		FROM (SELECT base_u, pin FROM tidemark.reigns WHERE pin IS NOT NULL ORDER BY reign DESC LIMIT 1) last`, int64(role.Reign))
+	statements.Queue(`DELETE FROM tidemark.resuming`)
 	statements.Queue(`SELECT tidemark.take_term()`)
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
@@ -94,24 +92,32 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	return nil
 }
 
-// resolvedWithinLeases is how long a resuming node waits for the homes of its prepared transactions to open, in leases.
+// resolvedWithinLeases is how long one attempt to resume waits for the node's prepared transactions to end, in leases.
 const resolvedWithinLeases = 2
 
-// awaitPreparedSequences waits until no prepared transaction holds a lock that setval would wait for, and gives the ids of the
-// sequences that are still locked when patience ends. Only a home that has opened can resolve such a transaction, and that home
-// may be waiting for this node in the same way. A sequence that is left as it is goes on from its own last value, so it repeats none
-// that is in the data.
-func awaitPreparedSequences(ctx context.Context, conn *pgx.Conn, patience time.Duration) (locked []int64, err error) {
-	giveUp := time.Now().Add(patience)
-	err = Await(ctx, func() (bool, error) {
-		err := conn.QueryRow(ctx, `
-			SELECT ARRAY(
-				SELECT t.id FROM pg_locks l JOIN tidemark.tables t ON t.relid = l.relation AND t.kind = 'sequence'
-				WHERE l.pid IS NULL AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-				  AND l.mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))`).Scan(&locked)
-		return len(locked) == 0 || time.Now().After(giveUp), err
+// awaitResolved waits until the agent's resolver has ended every transaction across nodes that is prepared here. Such a transaction
+// may lock a sequence, which could then get no gap, and it keeps the transaction ids from being raised. Its home may be waiting for
+// this node in the same way, so this node first begins to answer for its own transactions: see tidemark.resuming.
+func awaitResolved(ctx context.Context, conn *pgx.Conn, term history.Term, server fleet.ServerName, timeout time.Duration) error {
+	statements := term.Statements()
+	statements.Queue(`DELETE FROM tidemark.resuming`)
+	// It lasts until the next attempt has renewed it.
+	statements.Queue(`INSERT INTO tidemark.resuming VALUES (tidemark.incarnation(), tidemark.monotonic() + $1)`, 2*timeout.Microseconds())
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
+		return err
+	}
+	giveUp := time.Now().Add(timeout)
+	var prepared []string
+	err := Await(ctx, func() (bool, error) {
+		err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT gid FROM pg_prepared_xacts WHERE database = current_database() ORDER BY gid LIMIT 10)`).Scan(&prepared)
+		return len(prepared) == 0 || time.Now().After(giveUp), err
 	})
-	return locked, err
+	if err != nil || len(prepared) == 0 {
+		return err
+	}
+	return problem.New(problem.Refused, "cannot open server %q yet: it holds prepared transactions that their homes have not resolved", server).
+		WithDetail("Among them are %q.", prepared).
+		WithHint(`It keeps trying. Start the node that each name gives after "tidemark:". End one with any other name by hand.`)
 }
 
 // resumeSequences skips two gaps. A twin that opened in between has skipped the first, and has given out values from the second.

@@ -2,12 +2,14 @@ package reign
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 )
 
@@ -44,12 +46,34 @@ func resumeXids(ctx context.Context, env lease.Env, conn *pgx.Conn) error {
 	return insistOnXidEpoch(ctx, env, conn, own+twinsLead)
 }
 
-// insistOnXidEpoch ends the sessions that are in the way of a raise.
+// xidRounds bounds the rounds in which one attempt to open ends sessions.
+const xidRounds = 50
+
+// insistOnXidEpoch ends the sessions that are in the way of a raise. If once is not enough, it keeps applications from logging in
+// meanwhile, so that every round leaves fewer of them. Only superusers and background workers can then use up the rounds.
 func insistOnXidEpoch(ctx context.Context, env lease.Env, conn *pgx.Conn, epoch history.XidEpoch) error {
-	for {
+	closeLogins := func(period time.Duration) error {
+		_, err := conn.Exec(ctx, `SELECT tidemark.close_logins($1)`, period.Milliseconds())
+		return err
+	}
+	for round := 0; ; round++ {
 		busy, err := epoch.RaiseWithin(ctx, conn, pollEvery, xidReaderTimeout)
-		if err != nil || len(busy) == 0 {
+		switch {
+		case err != nil:
 			return err
+		case len(busy) == 0:
+			return closeLogins(0)
+		case slices.Contains(busy, 0):
+			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: it holds a prepared transaction", env.Server.Name).
+				WithHint("It keeps trying. Commit or roll back what pg_prepared_xacts lists there, in every database.")
+		case round == xidRounds:
+			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: sessions keep taking snapshots", env.Server.Name).
+				WithDetail("They were ended %d times. The last were the processes %v.", xidRounds, busy).
+				WithHint("It keeps trying. Stop the superuser's program or the background worker that reads there.")
+		case round > 0:
+			if err := closeLogins(10 * xidReaderTimeout); err != nil {
+				return err
+			}
 		}
 		env.Log.Warn("ending the sessions whose snapshots keep the transaction ids below the old primary's", "pids", busy)
 		if _, err := conn.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM unnest($1::int[]) pid`, busy); err != nil {
