@@ -13,6 +13,6 @@ We did not also bound the gap by the time for which the old primary could write.
 **The test.** `TestTheGapLeavesRoomInTheColumnThatASequenceFills`. Without the columns' bound, six of its seven sequences went beyond their columns.
 
 **The attack** found three more places whose limit the gap passed: an `integer` column that refers to a `bigint` id by a foreign key, a `smallint` domain with the sequence
-in its default, and the last partition of a table that is partitioned by ranges of the id. All three now bound the gap, and are in the test. A `CHECK` on the column does not.
+in its default, and the last partition of a table that is partitioned by ranges of the id. All three now bound the gap, and are in the test. So does [a `CHECK` on the column](C2c-gap-passed-a-check.md).
 
 **The cost.** A sequence with no known column skips at most 134 million, and less the nearer it is to 2^31. If the lost writes drew more than that, a lost value can repeat.

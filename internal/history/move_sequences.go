@@ -95,6 +95,9 @@ const moveSequences = `
 // key, and a domain that names it in its default. Each has the limit of its type. A sequence with none of those, or with one whose
 // type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with its last
 // partition, unless that has no upper bound.
+//
+// A CHECK constraint on such a column or domain is tried out, from the position used and as far as the gap $3 could matter. The
+// constraint's other columns are NULL in that trial. Those of partitions and children are left out, since the rows go on in the next one.
 const columnLimits = `
 	WITH direct (class, number) AS (
 		SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
@@ -122,4 +125,19 @@ const columnLimits = `
 	FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat = 'r' AND partattrs[0] = number AND partnatts = 1
 	JOIN pg_inherits ON inhparent = class JOIN pg_class part ON part.oid = inhrelid,
 	LATERAL (SELECT substring(pg_get_expr(relpartbound, 0) FROM ' TO [(]''?(-?[0-9]+)''?[)]$')::numeric) b (upper_bound)
-	WHERE step > 0 GROUP BY class HAVING bool_and(upper_bound IS NOT NULL)`
+	WHERE step > 0 GROUP BY class HAVING bool_and(upper_bound IS NOT NULL)
+	UNION ALL
+	SELECT sign(step) * tidemark.last_passing(owner, query, used, step,
+	                                          least(16 * $3::numeric, div(CASE WHEN step > 0 THEN seqmax ELSE seqmin END - used, step)))
+	FROM (
+		SELECT typowner, format('SELECT WHERE $1::%s IS NOT NULL', type::regtype)
+		FROM types JOIN pg_type y ON y.oid = type AND typtype = 'd' AND typcategory = 'N'
+		UNION ALL
+		SELECT relowner, format('SELECT FROM (SELECT %s) t WHERE (%s) IS NOT FALSE', (
+			SELECT string_agg(format('%s::%s AS %I', CASE WHEN attnum = number THEN '$1' ELSE 'NULL' END,
+			                         coalesce(nullif(typbasetype, 0), atttypid)::regtype, attname), ', ')
+			FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = class AND attnum = ANY (conkey)
+		), pg_get_expr(conbin, class))
+		FROM filled JOIN pg_constraint ON conrelid = class AND contype = 'c' AND number = ANY (conkey) JOIN pg_class c ON c.oid = class
+		WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = class)
+	) checks (owner, query)`

@@ -12,6 +12,7 @@
  * rules.c		what is refused inside
  * calls.c		the time limit, and the net under calls that missed the gate
  * own_schema.c	tells our schema from one that an application has given its name
+ * probe.c		asks a CHECK constraint about a value
  * settings.c	the settings that an owner's code expects
  */
 #ifndef TIDEMARK_GATE_H

@@ -141,3 +141,41 @@ func TestMoreSequencesThanTheTableOfLocksHoldsAreSet(t *testing.T) {
 		t.Errorf("%d of %d sequences were moved", moved, count)
 	}
 }
+
+func TestTheGapStopsShortOfWhatACheckRefuses(t *testing.T) {
+	n := startSequenceNode(t)
+	const gap, seen = 1 << 40, 15
+	const short, whole = seen + (99_999-seen)/16 + 1, seen + gap + 1
+	table := func(check string) string {
+		return `CREATE TABLE t (id bigint DEFAULT nextval('s'), other text NOT NULL, CHECK (` + check + `));`
+	}
+	function := func(body string) string {
+		return `CREATE FUNCTION fits(id bigint) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN ` + body + ` END $$;` + table(`fits(id)`)
+	}
+	n.run(`CREATE ROLE app`)
+	for tables, want := range map[string]int64{
+		table(`id <= 99999`):                      short,
+		table(`id BETWEEN 1 AND 99999`):           short,
+		table(`id < 10 ^ 5 AND other <> ''`):      short,
+		table(`length(id::text) <= 5`):            short,
+		function(`ASSERT id < 1e5; RETURN true;`): short,
+		table(`id > 0`):                           whole,
+		table(`id::text <> other`):                whole,
+		table(`id > 0 AND other IS NOT NULL`):     whole,
+
+		`CREATE DOMAIN d AS bigint CHECK (VALUE < 100000); CREATE DOMAIN e AS d; CREATE TABLE t (id e DEFAULT nextval('s'));`: short,
+		// The constraint runs as its table's owner, and not as the agent.
+		function(`RETURN current_user = 'app' AND id < 1e5;`) + `ALTER TABLE t OWNER TO app;`: short,
+	} {
+		n.run("CREATE SEQUENCE s; " + tables)
+		contents := n.sawOnly(1, seen)
+		n.run(`SET search_path = pg_catalog`) // as in an agent's session
+		pgtest.Must(t, contents.MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
+		n.run(`RESET search_path`)
+		if next := n.ask(`SELECT nextval('s')`); next != want {
+			t.Errorf("%s: the next value is %d, not %d", tables, next, want)
+		}
+		n.dropAll()
+		n.run(`GRANT USAGE ON SCHEMA public TO app`)
+	}
+}
