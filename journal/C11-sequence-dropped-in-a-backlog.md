@@ -13,7 +13,6 @@ A row is removed once the slot has passed it. Logging the position with the stat
 
 **The tests.** `TestARestoredSequenceIsBeyondItsRowsThoughItWasDroppedOrRestartedInABacklog` got 1 for 501 without the fix. `TestARestartOrADropKeepsTheFormerPosition` covers each kind of statement.
 
-**What is left.** `setval` moves a sequence back with no statement and no hook that names the sequence. If it does so in a backlog, the points before it can still lie
-below their rows. That is the known issue C11b.
+`setval` moves a sequence back with no statement of its own. [C11b](C11b-setval-in-a-backlog.md) covers that.
 
 **The cost.** Each sample has one more indexed query, and each such statement writes one small row for a sequence. A cut has a new field.

@@ -124,6 +124,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [C8: any role could stop sync points by locking its own temporary table](C8-a-locked-temporary-table.md)
 - [C9: a full CONNECTION LIMIT kept resolvers out, and stopped sync points](C9-the-connection-limit.md)
 - [C11: a restored sequence lay below the ids in its table](C11-sequence-dropped-in-a-backlog.md)
+- [C11b: a sequence that setval had moved back was restored below its rows](C11b-setval-in-a-backlog.md)
 - [C12: an unlogged sequence started again after a switchover](C12-unlogged-sequences.md)
 - [C13: a smart shutdown never ended](C13-a-smart-shutdown.md)
 - [C14: after a stranger had decided its identifier, a paused client committed its home alone](C14-a-strangers-decision.md)

@@ -21,8 +21,8 @@ CREATE TABLE tidemark.regroupings (
     u      bigint NOT NULL
 );
 
--- On the primary: where each sequence stood when it was restarted or dropped, for as long as the slot is behind that moment.
--- The C code knows the order of the columns.
+-- On the primary: where each sequence stood when it was restarted, dropped or set back, for as long as the slot is behind that
+-- moment. The C code knows the order of the columns.
 CREATE TABLE tidemark.former_positions (
     lsn    pg_lsn  NOT NULL,
     clock  bigint  NOT NULL, -- above the timestamp of every commit that had drawn a value
@@ -32,6 +32,12 @@ CREATE TABLE tidemark.former_positions (
 );
 CREATE INDEX former_positions_lsn_idx ON tidemark.former_positions (lsn);
 CREATE INDEX former_positions_clock_idx ON tidemark.former_positions (clock);
+
+-- On the primary the planner puts these in the place of pg_catalog.setval, whose privileges they check: see src/rows/setval.c.
+CREATE FUNCTION tidemark.setval(regclass, bigint) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_setval';
+CREATE FUNCTION tidemark.setval(regclass, bigint, boolean) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_setval';
 
 -- Where the sequences stood when a former primary began to open again in a reign. Each attempt to open skips ahead from these
 -- positions, so attempts that fail do not add up.

@@ -30,6 +30,7 @@ _PG_init(void)
 	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */
 	tm_rows_init();
 	tm_geography_init();
+	tm_setval_init();
 	tm_source_init();
 	tm_schema_init();
 	tm_restored_init();

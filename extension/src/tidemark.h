@@ -50,6 +50,7 @@ extern void tm_rows_init(void);
 extern void tm_geography_init(void);
 extern void tm_former_positions_init(void);
 extern void tm_builds_init(void);
+extern void tm_setval_init(void);
 extern void tm_schema_init(void);
 extern void tm_source_init(void);
 extern void tm_copy_init(void);

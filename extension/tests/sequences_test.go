@@ -31,3 +31,27 @@ func TestARestartOrADropKeepsTheFormerPosition(t *testing.T) {
 		`SELECT slot_name FROM pg_replication_slot_advance('tidemark', pg_current_wal_insert_lsn())`, "tidemark",
 		`CREATE SEQUENCE last; SELECT setval('last', 40)`, "40", `DROP SEQUENCE last`, "", kept, "40")
 }
+
+func TestASequenceThatIsSetBackKeepsItsFormerPosition(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	s.Exec(`SELECT pg_create_logical_replication_slot('tidemark', 'pgoutput')`)
+	s.Exec(`CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE closed; GRANT ALL ON up, down TO app;
+		CREATE FUNCTION inlined(v bigint) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('up', v) $$`)
+	kept := func(sequence string) string {
+		return `SELECT coalesce(string_agg(value::text, ' ' ORDER BY clock), '') FROM tidemark.former_positions JOIN tidemark.tables USING (id)
+			WHERE relid = '` + sequence + `'::regclass`
+	}
+	commitExpect(t, app,
+		`SELECT setval('up', 500)`, "500", `SELECT setval('up', 1, false)`, "1", `SELECT nextval('up')`, "1",
+		`SELECT setval('up', 400)`, "400", `BEGIN; SELECT setval('up', 2); ROLLBACK`, "2",
+		`DO $$ DECLARE v bigint; BEGIN v := setval('up', 300); v := setval('up', 3); END $$`, "",
+		`SELECT setval('down', -50)`, "-50", `SELECT (SELECT setval('down', -5))`, "-5",
+		`SELECT setval('closed', 1, false)`, "42501")
+	commitExpect(t, admin, kept("up"), "500 400 300", kept("down"), "-50", kept("closed"), "")
+	commitExpect(t, app, `SELECT setval('up', 200)`, "200", `SELECT inlined(4)`, "4")
+	commitExpect(t, admin, kept("up"), "500 400 300 200", `REVOKE ALL ON FUNCTION pg_catalog.setval(regclass, bigint) FROM PUBLIC`, "")
+	commitExpect(t, app, `SELECT setval('up', 9)`, "42501", `SELECT tidemark.setval('up', 9)`, "42501")
+
+	s.Exec(`SELECT tidemark.void_lease(false)`)
+	commitExpect(t, app, `SELECT setval('up', 9, true)`, "25006", `SELECT tidemark.setval('up', 9, true)`, "25006", `SELECT last_value FROM up`, "4")
+}

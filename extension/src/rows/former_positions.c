@@ -1,16 +1,18 @@
 /*
  * former_positions.c
- *		Keeps where a sequence stood before it was restarted or dropped.
+ *		Keeps where a sequence stood before it was restarted, dropped or set back.
  *
  * The agent samples sequences when it ships a cut, which can be long after the
  * cut's commits.  If a sequence is restarted or dropped in between, no sample
  * shows how far it had come, and a restore or a failover to that cut would give
  * out ids that its rows hold.  So the transaction that does this stores the old
  * position in tidemark.former_positions, which the agent reads with each sample.
+ * setval.c does the same for a sequence that is set back.
  */
 #include "postgres.h"
 
 #include "access/genam.h"
+#include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
@@ -18,6 +20,7 @@
 #include "catalog/indexing.h"
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
+#include "nodes/execnodes.h"
 #include "replication/slot.h"
 #include "storage/lmgr.h"
 #include "utils/fmgroids.h"
@@ -43,6 +46,7 @@ typedef struct Touched
 
 static object_access_hook_type next_object_access;
 static List *touched;			/* in TopTransactionContext */
+static XLogRecPtr first_kept;	/* where this transaction first stored a position, or 0 */
 
 static void
 note(Oid sequence)
@@ -112,43 +116,75 @@ prune(Relation positions)
 
 	if (!ConditionalLockRelation(positions, ShareUpdateExclusiveLock))
 		return;
-	ScanKeyInit(&key, FORMER_LSN + 1, BTLessStrategyNumber, F_PG_LSN_LT, LSNGetDatum(earliest_stream()));
+	ScanKeyInit(&key, FORMER_LSN + 1, BTLessStrategyNumber, F_PG_LSN_LT, LSNGetDatum(Min(earliest_stream(), first_kept)));
 	scan = systable_beginscan(positions, tm_own_relid("former_positions_lsn_idx"), true, NULL, 1, &key);
 	while ((tuple = systable_getnext(scan)) != NULL)
 		CatalogTupleDelete(positions, &tuple->t_self);
 	systable_endscan(scan);
 }
 
-static void
-store_former_positions(List *sequences)
+/*
+ * Stores a position, frozen.  setval() takes effect at once and is not undone by
+ * a rollback, so the row must be visible at once and for good too.  If a restart
+ * is rolled back, its row does no harm: the sequence did stand there.
+ */
+void
+tm_keep_position(int64 id, int64 value, bool called)
 {
-	Relation	positions = NULL;
+	Oid			relid = tm_own_relid("former_positions");
+	Datum		values[FORMER_NATTS];
+	bool		nulls[FORMER_NATTS] = {0};
+	Relation	positions;
+	HeapTuple	row;
+	CatalogIndexState indexes;
+
+	tm_lock_own_relation(relid, RowExclusiveLock);
+	positions = table_open(relid, NoLock);
+	values[FORMER_LSN] = LSNGetDatum(GetXLogInsertRecPtr());
+	values[FORMER_CLOCK] = Int64GetDatum(tm_clock_tick());
+	values[FORMER_ID] = Int64GetDatum(id);
+	values[FORMER_VALUE] = Int64GetDatum(value);
+	values[FORMER_CALLED] = BoolGetDatum(called);
+	row = heap_form_tuple(RelationGetDescr(positions), values, nulls);
+	indexes = CatalogOpenIndexes(positions);
+	heap_insert(positions, row, GetCurrentCommandId(true), HEAP_INSERT_FROZEN, NULL);
+	for (int i = 0; i < indexes->ri_NumIndices; i++)
+	{
+		IndexInfo  *index = indexes->ri_IndexRelationInfo[i];
+
+		Assert(index->ii_NumIndexAttrs == 1);
+		index_insert(indexes->ri_IndexRelationDescs[i], &values[index->ii_IndexAttrNumbers[0] - 1], nulls, &row->t_self,
+					 positions, UNIQUE_CHECK_NO, false, index);
+	}
+	CatalogCloseIndexes(indexes);
+	heap_freetuple(row);
+	table_close(positions, NoLock);
+	if (XLogRecPtrIsInvalid(first_kept))
+		first_kept = DatumGetLSN(values[FORMER_LSN]);
+}
+
+static void
+before_commit(List *sequences)
+{
 	ListCell   *cell;
 
+	CommandCounterIncrement();
 	foreach(cell, sequences)
 	{
 		Touched    *sequence = lfirst(cell);
-		Datum		values[FORMER_NATTS];
-		bool		nulls[FORMER_NATTS] = {0};
 		int64		value;
 		bool		called;
 
-		if (!tm_replaced_position(sequence->relid, &value, &called))
-			continue;
-		if (positions == NULL)
-		{
-			positions = table_open(tm_own_relid("former_positions"), RowExclusiveLock);
-			prune(positions);
-		}
-		values[FORMER_LSN] = LSNGetDatum(GetXLogInsertRecPtr());
-		values[FORMER_CLOCK] = Int64GetDatum(tm_clock_tick());
-		values[FORMER_ID] = Int64GetDatum(sequence->id);
-		values[FORMER_VALUE] = Int64GetDatum(value);
-		values[FORMER_CALLED] = BoolGetDatum(called);
-		CatalogTupleInsert(positions, heap_form_tuple(RelationGetDescr(positions), values, nulls));
+		if (tm_replaced_position(sequence->relid, &value, &called))
+			tm_keep_position(sequence->id, value, called);
 	}
-	if (positions != NULL)
+	if (!XLogRecPtrIsInvalid(first_kept))
+	{
+		Relation	positions = table_open(tm_own_relid("former_positions"), AccessShareLock);
+
+		prune(positions);
 		table_close(positions, NoLock);
+	}
 }
 
 static void
@@ -157,11 +193,10 @@ on_transaction_event(XactEvent event, void *arg)
 	List	   *sequences = touched;
 
 	touched = NIL;
-	if (sequences != NIL && (event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && tm_has_registry())
-	{
-		CommandCounterIncrement();
-		store_former_positions(sequences);
-	}
+	if ((sequences != NIL || !XLogRecPtrIsInvalid(first_kept)) &&
+		(event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && tm_has_registry())
+		before_commit(sequences);
+	first_kept = InvalidXLogRecPtr;
 }
 
 void

@@ -47,6 +47,10 @@ extern bool tm_has_registry(void);
 
 /* sequence.c */
 extern bool tm_replaced_position(Oid relid, int64 *value, bool *called);
+extern bool tm_present_position(Oid relid, int64 *value, bool *called);
+
+/* former_positions.c */
+extern void tm_keep_position(int64 id, int64 value, bool called);
 
 /* historic.c */
 extern HeapTuple tm_historic_row(Relation tables, AttrNumber column, Oid relid);

@@ -199,6 +199,21 @@ tm_replaced_position(Oid relid, int64 *value, bool *called)
 	return true;
 }
 
+/* The position of a sequence now, or false if it was dropped. */
+bool
+tm_present_position(Oid relid, int64 *value, bool *called)
+{
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	FormData_pg_sequence_data position = {0};
+	ItemPointerData class_row;
+	bool		found = read_position(classes, relid, &position, &class_row);
+
+	table_close(classes, AccessShareLock);
+	*value = position.last_value;
+	*called = position.is_called;
+	return found;
+}
+
 static Sighting *
 sighting_of(int64 id)
 {
