@@ -218,6 +218,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S7: a batch that was larger than the spool's disk stopped sync points for good](S7-batches-larger-than-the-spool.md)
 - [S9: a spool was full at 250,000 frames, whatever its size](S9-a-spool-that-was-full-with-room-left.md)
 - [S10: a standby that had stopped at a fork was overwritten once the slot was lost](S10-a-fork-is-not-a-gap.md)
+- [S11, D28, S12, D44, D29: a row or an index entry fitted only as the primary had stored it](S11-rows-that-fit-only-on-the-primary.md)
 - [S14: a replica that was added later got no spool](S14-a-replica-that-is-added-later.md)
 - [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
 - [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)

@@ -36,7 +36,7 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "rows/rows.h"
+#include "rows/fit.h"
 #include "schema/schema.h"
 #include "tidemark.h"
 
@@ -75,10 +75,9 @@ tidemark_rebuild_index(PG_FUNCTION_ARGS)
 	Oid			index = PG_GETARG_OID(0);
 	bool		checked = PG_GETARG_BOOL(1);
 	Relation	table = relation_open(IndexGetRelation(index, false), ShareLock);
-	ReindexParams options = {0};
 	int			gate = tm_enter_code_of(table);
 
-	tm_reindex_index(index, !checked, table->rd_rel->relpersistence, &options);
+	tm_rebuild_index(index, !checked, table->rd_rel->relpersistence);
 	tm_gate_leave(gate);
 	relation_close(table, NoLock);
 	PG_RETURN_VOID();
@@ -182,8 +181,9 @@ run_permitted(PlannedStmt *statement, const char *sql)
 }
 
 static void
-run_statements(const char *sql)
+run_statements(void *arg)
 {
+	const char *sql = arg;
 	ListCell   *cell;
 
 	foreach(cell, pg_parse_query(sql))
@@ -220,7 +220,7 @@ tidemark_run_dumped(PG_FUNCTION_ARGS)
 	guarding = PG_ARGISNULL(1);
 	PG_TRY();
 	{
-		run_statements(text_to_cstring(PG_GETARG_TEXT_PP(0)));
+		tm_with_either_compression(run_statements, text_to_cstring(PG_GETARG_TEXT_PP(0)));
 	}
 	PG_FINALLY();
 	{

@@ -24,9 +24,11 @@
 #include "postgres.h"
 
 #include "access/genam.h"
+#include "access/heaptoast.h"
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/pg_am.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
@@ -38,6 +40,7 @@
 #include "gate/gate.h"
 #include "rows/access.h"
 #include "rows/files.h"
+#include "rows/fit.h"
 #include "rows/history.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
@@ -69,6 +72,7 @@ typedef struct Applier
 	TmBytes    *old_texts;
 	TmBytes    *new_texts;
 	TmRow		row;			/* the new row, while it is built */
+	bool		needs_squeeze;	/* the row that was built last does: see tm_shrink_row */
 
 	/* Each of these is set up when first needed, since most deltas are tiny. */
 	IndexScanDesc lookup;
@@ -142,10 +146,61 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 		*slot = MakeSingleTupleTableSlot(desc, &TTSOpsHeapTuple);
 		MemoryContextSwitchTo(applier->per_row);
 	}
+	applier->needs_squeeze = !tm_shrink_row(applier->rel, row);
 	ExecStoreHeapTuple(heap_form_tuple(desc, row.values, row.nulls), *slot, true);
 	if (!applier->unchecked && !tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
 		diverged(applier, "A new row would be stored with other values than it came with.");
 	return *slot;
+}
+
+/* A row's entries in some of the table's indexes. */
+typedef struct Entries
+{
+	Applier    *applier;
+	ResultRelInfo *indexes;
+	TupleTableSlot *slot;
+	bool		update;
+	TU_UpdateIndexes which;
+} Entries;
+
+static void
+insert_entries(void *arg)
+{
+	Entries    *entries = arg;
+
+	(void) tm_index_tuples(entries->indexes, entries->slot, entries->applier->estate, entries->update, entries->which, entries->applier->lenient);
+}
+
+/* Could the index have to compress something for this row, other than a value that tm_shrink_row has seen to? */
+static bool
+may_compress(Relation index, TupleTableSlot *slot, Relation rel)
+{
+	for (int i = 0; i < RelationGetNumberOfAttributes(index); i++)
+		if (TupleDescAttr(RelationGetDescr(index), i)->attlen == -1 &&
+			(index->rd_index->indkey.values[i] == InvalidAttrNumber ||
+			 (index->rd_rel->relam != BTREE_AM_OID && tm_raw_length(rel, tm_row_of(slot)) > TOAST_INDEX_TARGET)))
+			return true;
+	return false;
+}
+
+/* One index at a time, because the entries that were made before a failure stay. */
+static void
+insert_each_entry(Entries entries)
+{
+	ResultRelInfo *all = entries.indexes;
+	ResultRelInfo one = *all;
+
+	one.ri_NumIndices = 1;
+	entries.indexes = &one;
+	for (int i = 0; i < all->ri_NumIndices; i++)
+	{
+		one.ri_IndexRelationDescs = &all->ri_IndexRelationDescs[i];
+		one.ri_IndexRelationInfo = &all->ri_IndexRelationInfo[i];
+		if (may_compress(all->ri_IndexRelationDescs[i], entries.slot, all->ri_RelationDesc))
+			tm_with_either_compression(insert_entries, &entries);
+		else
+			insert_entries(&entries);
+	}
 }
 
 static void
@@ -176,7 +231,7 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 		applier->lenient = tm_indexes_with_code(applier->rel, applier->layout);
 		MemoryContextSwitchTo(applier->per_row);
 	}
-	(void) tm_index_tuples(applier->target, slot, applier->estate, update, which, applier->lenient);
+	insert_each_entry((Entries) {applier, applier->target, slot, update, which});
 	ResetPerTupleExprContext(applier->estate);
 	if (gate != 0)
 		tm_gate_leave(gate);
@@ -200,8 +255,9 @@ delete_row(Applier *applier, TupleTableSlot *old)
 												InvalidSnapshot, true, &failure, false));
 }
 
+/* A row that has to be squeezed is only deleted here, and *in_place is cleared. */
 static bool
-update_row(Applier *applier, TupleTableSlot *old, TmBytes image)
+update_row(Applier *applier, TupleTableSlot *old, TmBytes image, bool *in_place)
 {
 	TmRow		old_row = tm_row_of(old);
 	TupleTableSlot *new = build_row(applier, image, &old_row, 0);
@@ -210,6 +266,12 @@ update_row(Applier *applier, TupleTableSlot *old, TmBytes image)
 	TU_UpdateIndexes reindex;
 	bool		done;
 
+	if (applier->needs_squeeze)
+	{
+		ExecClearTuple(new);
+		*in_place = false;
+		return delete_row(applier, old);
+	}
 	done = was_ours(applier, table_tuple_update(applier->rel, &old->tts_tid, new, applier->command, applier->snapshot,
 												InvalidSnapshot, true, &failure, &lockmode, &reindex));
 	if (done && reindex != TU_None)
@@ -293,7 +355,7 @@ replace_row(Applier *applier, TmBytes old, TmBytes new)
 	{
 		key_exists = true;
 		if (tm_row_matches(applier->layout, tm_row_of(applier->found), old, &applier->scratch) &&
-			(in_place ? update_row(applier, applier->found, new) : delete_row(applier, applier->found)))
+			(in_place ? update_row(applier, applier->found, new, &in_place) : delete_row(applier, applier->found)))
 			return in_place;
 		if (--applier->misses_left < 0)
 			return leave_for_scan(applier, old);
@@ -338,13 +400,16 @@ insert_rows(Applier *applier, TmBytes *images, int count)
 		int			rows = 0;
 
 		CHECK_FOR_INTERRUPTS();
-		for (int bytes = 0; rows < Min(count, INSERT_ROWS) && bytes < INSERT_BYTES; rows++)
+		applier->needs_squeeze = false;
+		for (int bytes = 0; rows < Min(count, INSERT_ROWS) && bytes < INSERT_BYTES && !applier->needs_squeeze; rows++)
 		{
 			split(applier, images[rows], applier->new_texts);
 			build_row(applier, images[rows], NULL, rows);
 			bytes += images[rows].length;
 		}
-		table_multi_insert(applier->rel, applier->slots, rows, applier->command, applier->insert_options, NULL);
+		if (applier->needs_squeeze)
+			tm_insert_squeezed(applier->rel, applier->slots[rows - 1], applier->command, applier->insert_options);
+		table_multi_insert(applier->rel, applier->slots, applier->needs_squeeze ? rows - 1 : rows, applier->command, applier->insert_options, NULL);
 		for (int i = 0; i < rows; i++)
 		{
 			index_row(applier, applier->slots[i], false, TU_All);

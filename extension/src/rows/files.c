@@ -22,6 +22,7 @@
 
 #include "gate/gate.h"
 #include "rows/files.h"
+#include "rows/fit.h"
 #include "rows/multiset.h"
 #include "rows/scan.h"
 #include "tidemark.h"
@@ -83,7 +84,6 @@ holds_old_rows(Relation rel, TmBytes delta)
 void
 tm_build_indexes(Relation rel)
 {
-	ReindexParams options = {0};
 	int			gate = tm_enter_code_of(rel);
 	List	   *lenient;
 	ListCell   *cell;
@@ -96,7 +96,7 @@ tm_build_indexes(Relation rel)
 		bool		unchecked = !index->rd_index->indimmediate || list_member_oid(lenient, lfirst_oid(cell));
 
 		index_close(index, NoLock);
-		tm_reindex_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence, &options);
+		tm_rebuild_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence);
 		CommandCounterIncrement();
 	}
 	tm_gate_leave(gate);

@@ -25,6 +25,7 @@
  * term.c		the apply term
  * access.c		which index finds old rows, and in what order
  * apply.c		one delta into one table
+ * fit.c		makes a row and its index entries fit, as they did on the primary
  * history.c	apply and undo, with the history that links them
  * moment.c		which batch a read of the past means, and whether it may
  * past.c		a table as it was at an earlier batch

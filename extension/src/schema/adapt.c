@@ -25,9 +25,11 @@
 #include "storage/bufmgr.h"
 #include "utils/acl.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "rows/fit.h"
 #include "schema/schema.h"
 
 /* Deletes rows that did not come from the primary's log. */
@@ -48,6 +50,7 @@ tm_clear_table(Oid relid)
 	CommandCounterIncrement();
 }
 
+/* Values are compressed anew: those of a former primary may be larger than its twin's, and too large for an index. */
 static void
 rewrite_live_rows(Oid relid)
 {
@@ -60,9 +63,12 @@ rewrite_live_rows(Oid relid)
 	TableScanDesc scan = table_beginscan(old, snapshot, 0, NULL);
 	TupleTableSlot *from = table_slot_create(old, NULL);
 	TupleTableSlot *to = table_slot_create(new, NULL);
+	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
 
 	while (table_scan_getnextslot(scan, ForwardScanDirection, from))
 	{
+		MemoryContext caller = MemoryContextSwitchTo(per_row);
+
 		CHECK_FOR_INTERRUPTS();
 		slot_getallattrs(from);
 		ExecClearTuple(to);
@@ -70,9 +76,17 @@ rewrite_live_rows(Oid relid)
 		{
 			to->tts_values[i] = from->tts_values[i];
 			to->tts_isnull[i] = from->tts_isnull[i] || TupleDescAttr(from->tts_tupleDescriptor, i)->attisdropped;
+			if (!to->tts_isnull[i] && TupleDescAttr(from->tts_tupleDescriptor, i)->attlen == -1)
+				to->tts_values[i] = PointerGetDatum(PG_DETOAST_DATUM(to->tts_values[i]));
 		}
-		simple_table_tuple_insert(new, ExecStoreVirtualTuple(to));
+		if (tm_shrink_row(new, (TmRow) {to->tts_values, to->tts_isnull}))
+			simple_table_tuple_insert(new, ExecStoreVirtualTuple(to));
+		else
+			tm_insert_squeezed(new, ExecStoreVirtualTuple(to), GetCurrentCommandId(true), 0);
+		MemoryContextSwitchTo(caller);
+		MemoryContextReset(per_row);
 	}
+	MemoryContextDelete(per_row);
 	ExecDropSingleTupleTableSlot(from);
 	ExecDropSingleTupleTableSlot(to);
 	table_endscan(scan);

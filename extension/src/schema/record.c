@@ -41,11 +41,11 @@
 #include "source/source.h"
 #include "tidemark.h"
 
-/* The settings that change how a statement or its constants are read. */
+/* The settings that change how a statement or its constants are read, or whether its index entries fit. */
 static const char *const meaningful_settings[] = {
 	"array_nulls", "backslash_quote", "bytea_output", "DateStyle", "default_table_access_method",
-	"default_tablespace", "default_text_search_config", "extra_float_digits", "IntervalStyle",
-	"lc_monetary", "search_path", "standard_conforming_strings", "TimeZone", "timezone_abbreviations",
+	"default_tablespace", "default_text_search_config", "default_toast_compression", "extra_float_digits",
+	"IntervalStyle", "lc_monetary", "search_path", "standard_conforming_strings", "TimeZone", "timezone_abbreviations",
 	"transform_null_equals", "xmloption",
 };
 
@@ -791,6 +791,23 @@ log_records(TmChange *change, List *records, List **filled)
 	tm_note_logged_change();
 }
 
+/* Even a column with no default widens the old rows, by its bit among the NULLs, when a copy stores them anew. */
+static void
+admit_widened_tables(TmStatement *statement)
+{
+	List	   *tables = NIL;
+	ListCell   *cell;
+
+	if (statement->tree == NULL || !tm_has_subcommand(statement->tree, AT_AddColumn))
+		return;
+	foreach(cell, statement->altered)
+		if (((ObjectAddress *) lfirst(cell))->classId == RelationRelationId)
+			tables = list_append_unique_oid(tables, ((ObjectAddress *) lfirst(cell))->objectId);
+	foreach(cell, tables)
+		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)
+			tm_admit_widened(lfirst_oid(cell));
+}
+
 static void
 admit_created_indexes(TmStatement *statement)
 {
@@ -836,7 +853,10 @@ tm_log_change(TmChange *change)
 			tm_log_rows(lfirst_oid(cell), false);
 		}
 	foreach(cell, change->statements)
+	{
+		admit_widened_tables(lfirst(cell));
 		admit_created_indexes(lfirst(cell));
+	}
 	PopActiveSnapshot();
 	MemoryContextSwitchTo(caller);
 }

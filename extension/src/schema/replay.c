@@ -104,13 +104,13 @@ set_locally(const char *name, const char *value, GucContext context)
 		return;
 
 	/*
-	 * A locale that is not installed here matters to few statements.  Neither does
+	 * A locale or an lz4 that is not installed here matters to few statements.  Neither does
 	 * a text search configuration that has gone since the session chose it, nor a
 	 * custom setting that a library of this server's objects to.
 	 */
 	(void) set_config_option(name, value, context, PGC_S_SESSION, GUC_ACTION_SAVE, true,
 							 strncmp(name, "lc_", 3) == 0 || strcmp(name, "default_text_search_config") == 0 ||
-							 strchr(name, '.') != NULL ? WARNING : ERROR, false);
+							 strcmp(name, "default_toast_compression") == 0 || strchr(name, '.') != NULL ? WARNING : ERROR, false);
 }
 
 static void

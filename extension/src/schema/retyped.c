@@ -31,6 +31,7 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 
+#include "rows/fit.h"
 #include "rows/image.h"
 #include "rows/registry.h"
 #include "schema/schema.h"
@@ -102,7 +103,6 @@ is_at_risk(Relation rel, Relation index, bool delta_has_label)
 static void
 before_delta(int64 table_id, const char *delta, int length)
 {
-	ReindexParams options = {0};
 	Relation	rel = tm_open_table(table_id, RowExclusiveLock);
 	bool		has_label = may_hold_new_label(delta, length);
 	ListCell   *cell;
@@ -118,7 +118,7 @@ before_delta(int64 table_id, const char *delta, int length)
 		if (!rebuilds)
 			continue;
 		XactReadOnly = true;	/* for the index's expressions */
-		tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+		tm_rebuild_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence);
 		XactReadOnly = false;
 		CommandCounterIncrement();
 	}

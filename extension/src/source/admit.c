@@ -36,6 +36,7 @@
 #include "utils/typcache.h"
 
 #include "gate/gate.h"
+#include "rows/fit.h"
 #include "rows/scan.h"
 #include "schema/schema.h"
 #include "source/source.h"
@@ -54,6 +55,7 @@ struct TmAdmission
 	bool		doubtful;		/* some column is */
 	bool		is_secret;		/* no application's code may see these rows */
 	bool		may_swell;
+	bool		may_be_too_wide;
 };
 
 /* The types whose text is the name of an object, and the catalogs of those objects. */
@@ -107,7 +109,7 @@ tm_inspects_every_row(Relation rel)
 {
 	TmLayout   *layout = tm_layout(rel);
 
-	return layout != NULL && (has_doubtful_column(layout) || tm_indexes_run_code(rel, layout));
+	return layout != NULL && (has_doubtful_column(layout) || tm_indexes_run_code(rel, layout) || tm_may_be_too_wide(rel));
 }
 
 bool
@@ -127,6 +129,7 @@ tm_begin_admission(Relation rel)
 	admission->memory = CurrentMemoryContext;
 	admission->doubtful = has_doubtful_column(layout);
 	admission->may_swell = may_swell(layout);
+	admission->may_be_too_wide = tm_may_be_too_wide(rel);
 	if (tm_indexes_run_code(rel, layout))
 		admission->trial = tm_begin_trial(rel);
 	return admission;
@@ -276,6 +279,9 @@ admit(TmAdmission *admission, Relation rel, TupleTableSlot *slot, bool is_indexe
 	TmRow		row = tm_row_of(slot);
 
 	check_size(rel, layout, row);
+	if (admission->may_be_too_wide && tm_is_too_wide(rel, row))
+		tm_refuse_row(rel, "It does not fit on a page once all its columns are stored in it, those that were added after it included.",
+					  "PostgreSQL could neither update such a row nor restore it from a dump. Put some of the columns into another table.");
 	for (TmColumn *column = layout->columns; column < layout->columns + layout->ncolumns; column++)
 		if (column->doubtful && !row.nulls[column->index])
 			check_value(admission, rel, column, row.values[column->index]);
@@ -294,7 +300,7 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 	if (rel->rd_tableam != GetHeapamTableAmRoutine() || !heap_fetch(rel, SnapshotAny, &stored, &buffer, false))
 		return;
 
-	if ((admission->doubtful || admission->may_swell || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
+	if ((admission->doubtful || admission->may_swell || admission->may_be_too_wide || admission->trial != NULL || HeapTupleHasExternal(&stored)) &&
 		TransactionIdIsCurrentTransactionId(HeapTupleHeaderGetRawXmin(stored.t_data)))	/* COPY may have frozen it */
 		copy = heap_copytuple(&stored);
 	ReleaseBuffer(buffer);
@@ -393,6 +399,16 @@ tm_admit_table(Oid relid, int64 limit)
 	tm_check_partition_keys(relid);
 	if (may_be_circular || (limit > TM_SAMPLE_ROWS ? tm_needs_admission(rel, true) : tm_inspects_every_row(rel)))
 		admit_latest((Sweep) {.rel = rel,.limit = limit,.may_be_circular = may_be_circular});
+	relation_close(rel, NoLock);
+}
+
+void
+tm_admit_widened(Oid relid)
+{
+	Relation	rel = relation_open(relid, AccessShareLock);
+
+	if (tm_may_be_too_wide(rel))
+		admit_latest((Sweep) {.rel = rel,.limit = PG_INT64_MAX});
 	relation_close(rel, NoLock);
 }
 

@@ -3,8 +3,9 @@
  *		Refuses, on the primary, a row that the standby could not store.
  *
  * Once such a row has committed, the stream cannot get past it.  Most rows need
- * no check at all.  Those that do have one of three things: a type whose text
- * may not read back, an index that calls an application's function, or values
+ * no check at all.  Those that do have one of four things: a type whose text
+ * may not read back, an index that calls an application's function, more
+ * columns than may fit on a page, or values
  * so large that their text might not fit into one piece of memory.
  *
  * admit.c		the checks of one row
@@ -41,6 +42,9 @@ extern void tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer ti
 
 /* Checks up to "limit" of the rows that a tracked table holds. */
 extern void tm_admit_table(Oid relid, int64 limit);
+
+/* Checks every row of a table that has gained a column, if one could now be too wide for a page. */
+extern void tm_admit_widened(Oid relid);
 
 /* A copy will build these indexes under the owner's settings.  If one is unique, it must then get the entries that it has just got. */
 extern void tm_admit_built_index(Oid index);
