@@ -146,6 +146,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
 - [D17e: a raise of the transaction ids passed over a prepared transaction](D17e-prepared-across-a-raise.md)
 - [D25, D27, D34, D35, D36, D37: rows that committed, and then stopped a stream, a copy or a restore](D25-the-last-rows-that-stopped.md)
+- [D30: a table named serial made a new serial column stop the stream](D30-a-table-named-serial.md)
 - [D32: overloading a function that a stored regproc names defeated every copy and restore](D32-overloading-a-regproc.md)
 - [D39: a function that named another without its schema defeated every copy and restore](D39-functions-without-a-path.md)
 - [E1: A twin or a restore with another encoding or locale was taken, and read the same rows differently](E1-encoding-and-locale.md)

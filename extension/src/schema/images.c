@@ -247,6 +247,18 @@ keeps_text(Oid relid, AlterTableCmd *command)
 	return from == to && from_mod == to_mod;
 }
 
+/* PostgreSQL goes by the name alone, whatever types there are. */
+bool
+tm_is_serial(TypeName *type)
+{
+	static const char *const names[] = {"smallserial", "serial2", "serial", "serial4", "bigserial", "serial8"};
+
+	for (int i = 0; i < lengthof(names); i++)
+		if (list_length(type->names) == 1 && !type->pct_type && strcmp(strVal(linitial(type->names)), names[i]) == 0)
+			return true;
+	return false;
+}
+
 /* Will the rows that exist have a value in this new column? */
 static bool
 gives_value(ColumnDef *column)
@@ -263,8 +275,7 @@ gives_value(ColumnDef *column)
 		if (constraint->contype == CONSTR_DEFAULT)
 			return !(IsA(constraint->raw_expr, A_Const) && ((A_Const *) constraint->raw_expr)->isnull);
 	}
-	/* A name that is no type is a kind of serial. */
-	return !OidIsValid(type) || get_typdefault(type) != NULL;
+	return tm_is_serial(column->typeName) || (OidIsValid(type) && get_typdefault(type) != NULL);
 }
 
 static void

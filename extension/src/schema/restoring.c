@@ -132,7 +132,7 @@ take_default(ColumnDef *column)
 	{
 		Oid			type = LookupTypeNameOid(NULL, column->typeName, true);
 
-		if (!OidIsValid(type) || get_typdefault(type) == NULL)
+		if (tm_is_serial(column->typeName) || !OidIsValid(type) || get_typdefault(type) == NULL)
 			return NULL;
 		clause = makeNode(Constraint);
 		clause->contype = CONSTR_DEFAULT;

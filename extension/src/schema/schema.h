@@ -211,6 +211,7 @@ extern void tm_adapt_tablespaces(Node *tree);
 
 /* images.c */
 extern void tm_images_before_script_write(TmChange *change, Oid relid);
+extern bool tm_is_serial(TypeName *type);
 extern void tm_touch(TmChange *change, Oid relid);
 extern void tm_images_before(TmChange *change, Node *tree);
 extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
