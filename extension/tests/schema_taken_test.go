@@ -12,3 +12,15 @@ func TestSchemaSerialColumnBesideATypeOfThatName(t *testing.T) {
 	w.logs(`ALTER TABLE t ADD other s.serial`, 1, 0)
 	w.replicates()
 }
+
+func TestSchemaValidationPassesOverRowsThatCameMeanwhile(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE payments (created timestamptz DEFAULT now()); CREATE TABLE refunds () INHERITS (payments);
+		ALTER TABLE payments ADD CONSTRAINT past CHECK (created <= now()) NOT VALID, ADD CONSTRAINT own CHECK (created <= now()) NO INHERIT NOT VALID;
+		ALTER TABLE refunds ADD CONSTRAINT never CHECK (false) NOT VALID;
+		CREATE TABLE fees () INHERITS (payments); ALTER TABLE fees ADD CONSTRAINT own CHECK (true) NOT VALID`)
+	w.exec(w.app, `BEGIN; ALTER TABLE payments VALIDATE CONSTRAINT past, VALIDATE CONSTRAINT own`)
+	w.exec(w.primary.Connect("app"), `INSERT INTO payments DEFAULT VALUES; INSERT INTO fees DEFAULT VALUES`)
+	w.replicates(`COMMIT`)
+	w.expect(w.reader, `SELECT string_agg(conrelid::regclass || ' ' || conname, ', ' ORDER BY conname) FROM pg_constraint WHERE NOT convalidated`, "s.refunds never, s.fees own")
+}

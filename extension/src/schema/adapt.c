@@ -13,21 +13,27 @@
 #include "access/xact.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
+#include "catalog/indexing.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
+#include "catalog/pg_constraint.h"
 #include "catalog/pg_inherits.h"
 #include "commands/cluster.h"
 #include "commands/dbcommands.h"
+#include "commands/tablecmds.h"
 #include "executor/tuptable.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parser.h"
 #include "storage/bufmgr.h"
+#include "storage/lmgr.h"
 #include "utils/acl.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
+#include "utils/syscache.h"
 
 #include "rows/fit.h"
 #include "schema/schema.h"
@@ -174,6 +180,54 @@ tm_trust_foreign_keys(Node *tree)
 
 		if (def != NULL && IsA(def, Constraint) && ((Constraint *) def)->contype == CONSTR_FOREIGN)
 			((Constraint *) def)->skip_validation = true;
+	}
+}
+
+/* Marks one table's check as valid.  Gives true if its children have that check too. */
+static bool
+mark_check_valid(Oid relid, const char *name)
+{
+	Oid			oid = get_relation_constraint_oid(relid, name, true);
+	HeapTuple	tuple = OidIsValid(oid) ? SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(oid)) : NULL;
+	Form_pg_constraint check = tuple ? (Form_pg_constraint) GETSTRUCT(tuple) : NULL;
+	Relation	constraints;
+
+	if (check == NULL || check->contype != CONSTRAINT_CHECK || check->convalidated)
+		return false;
+	constraints = table_open(ConstraintRelationId, RowExclusiveLock);
+	check->convalidated = true;
+	CatalogTupleUpdate(constraints, &tuple->t_self, tuple);
+	table_close(constraints, RowExclusiveLock);
+	CacheInvalidateRelcacheByRelid(relid);
+	CommandCounterIncrement();
+	return !check->connoinherit;
+}
+
+/*
+ * VALIDATE CONSTRAINT lets writes go on, so here it would also meet rows that were
+ * written after it began.  Each passed the check in its own transaction, but need
+ * not under this statement's now() and settings.  So the check is marked as valid
+ * beforehand, which leaves the statement nothing to read.
+ */
+static void
+trust_validated_checks(AlterTableStmt *alter, Oid relid)
+{
+	ListCell   *cell;
+
+	if (AlterTableGetLockLevel(alter->cmds) > ShareUpdateExclusiveLock || !tm_has_subcommand((Node *) alter, AT_ValidateConstraint))
+		return;
+	LockRelationOid(relid, ShareUpdateExclusiveLock);
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		List	   *family;
+		ListCell   *child;
+
+		if (command->subtype != AT_ValidateConstraint || !mark_check_valid(relid, command->name))
+			continue;
+		family = find_all_inheritors(relid, ShareUpdateExclusiveLock, NULL);
+		for_each_from(child, family, 1)
+			(void) mark_check_valid(lfirst_oid(child), command->name);
 	}
 }
 
@@ -388,6 +442,8 @@ tm_adapt_statement(Node *tree, const char *bound)
 			break;
 		case T_AlterTableStmt:
 			adapt_alter_table((AlterTableStmt *) tree, bound);
+			if (OidIsValid(relid))
+				trust_validated_checks((AlterTableStmt *) tree, relid);
 			if (OidIsValid(relid) && ((AlterTableStmt *) tree)->objtype == OBJECT_TABLE)
 				forget_conversions((AlterTableStmt *) tree, relid);
 			break;
