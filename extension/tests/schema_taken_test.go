@@ -24,3 +24,11 @@ func TestSchemaValidationPassesOverRowsThatCameMeanwhile(t *testing.T) {
 	w.replicates(`COMMIT`)
 	w.expect(w.reader, `SELECT string_agg(conrelid::regclass || ' ' || conname, ', ' ORDER BY conname) FROM pg_constraint WHERE NOT convalidated`, "s.refunds never, s.fees own")
 }
+
+func TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE SCHEMA core; CREATE TYPE core.state AS ENUM ('open', 'paid'); CREATE COLLATION core.bytes FROM "C";
+		CREATE TABLE core.payments (state core.state, past core.state[], note varchar(9) COLLATE core.bytes, amount numeric(8, 2), span interval day);
+		INSERT INTO core.payments VALUES ('paid', '{open}', 'a', 1, '1 day'); CREATE VIEW s.payments AS TABLE core.payments; GRANT SELECT ON s.payments TO app`)
+	w.replicates(`CREATE TABLE snapshot AS TABLE payments`, `SELECT * INTO another FROM payments`, `CREATE TABLE alike (LIKE payments)`)
+}

@@ -24,6 +24,7 @@
 #include "executor/tuptable.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
 #include "parser/parser.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
@@ -237,6 +238,39 @@ parse_bound(const char *bound)
 	RawStmt    *raw = linitial(raw_parser(psprintf("CREATE TABLE a PARTITION OF b %s", bound), RAW_PARSE_DEFAULT));
 
 	return castNode(CreateStmt, raw->stmt)->partbound;
+}
+
+/*
+ * For a CREATE TABLE that stands for CREATE TABLE AS.  A query gives its columns
+ * their types and collations without naming them, so its role needs no right to
+ * their schemas.  This looks the names up for it.  The right to use a type is
+ * still checked, as it was on the primary.
+ */
+void
+tm_look_up_column_types(Node *tree)
+{
+	Oid			role;
+	int			security;
+	ListCell   *cell;
+
+	if (!IsA(tree, CreateStmt))
+		return;
+	GetUserIdAndSecContext(&role, &security);
+	SetUserIdAndSecContext(BOOTSTRAP_SUPERUSERID, security | SECURITY_LOCAL_USERID_CHANGE);
+	foreach(cell, ((CreateStmt *) tree)->tableElts)
+	{
+		ColumnDef  *column = lfirst(cell);
+		Oid			type;
+		int32		typmod;
+
+		if (!IsA(column, ColumnDef))
+			continue;
+		typenameTypeIdAndMod(NULL, column->typeName, &type, &typmod);
+		column->typeName = makeTypeNameFromOid(type, typmod);
+		column->collOid = GetColumnDefCollation(NULL, column, type);
+		column->collClause = NULL;
+	}
+	SetUserIdAndSecContext(role, security);
 }
 
 static Node *

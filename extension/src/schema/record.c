@@ -531,8 +531,9 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 	/* The query is not run again: its rows follow as inserts. */
 	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
 	{
-		statement->records = list_make1(record_in_tablespace(helper_text("SELECT tidemark.create_table_sql($1)", relid),
-															 GetUserId(), get_rel_tablespace(relid)));
+		json = record_in_tablespace(helper_text("SELECT tidemark.create_table_sql($1)", relid), GetUserId(), get_rel_tablespace(relid));
+		put_member(json, "from_query", "true");
+		statement->records = list_make1(json);
 		return;
 	}
 	if (IsA(tree, ImportForeignSchemaStmt))

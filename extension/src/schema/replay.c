@@ -198,6 +198,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 	List	   *defaults = NIL;
 	ListCell   *cell;
 
+	if (member(record, "from_query") != NULL)
+		tm_look_up_column_types(tree);
 	if (restoring)
 	{
 		defaults = tm_postpone_defaults(tree);

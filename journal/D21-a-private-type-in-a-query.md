@@ -1,0 +1,13 @@
+# D21: CREATE TABLE AS from a view with a private type stopped the stream
+
+2027-01-05
+
+**How it showed.** A role copied a view into a table. One column had a type from a schema that the role may not use, and the standby failed with "permission denied".
+
+**The cause.** The statement is replayed as a `CREATE TABLE`, which names each type and collation. The query had named none.
+
+**The fix.** The record says `from_query`, and the standby then looks those names up with the superuser's rights. The statement still runs as its own role.
+
+**The test.** `TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema`.
+
+**What it cost.** One more member in the record of a schema change.
