@@ -41,6 +41,9 @@
 #define TM_MESSAGE_MARK		'M'
 #define TM_MESSAGE_SCHEMA	'S'
 #define TM_MESSAGE_DELTA	'D'
+#define TM_MESSAGE_HOLD		'H'		/* these three are explained in schema/held.c */
+#define TM_MESSAGE_OMIT		'O'
+#define TM_MESSAGE_RELEASE	'R'
 
 /* The setting tidemark.internal: this session is Tidemark's own.  It is off inside the gate. */
 extern bool tm_internal;

@@ -32,3 +32,39 @@ func TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema(t *testing.T) {
 		INSERT INTO core.payments VALUES ('paid', '{open}', 'a', 1, '1 day'); CREATE VIEW s.payments AS TABLE core.payments; GRANT SELECT ON s.payments TO app`)
 	w.replicates(`CREATE TABLE snapshot AS TABLE payments`, `SELECT * INTO another FROM payments`, `CREATE TABLE alike (LIKE payments)`)
 }
+
+func TestSchemaEventTriggerMayAlterATableFromAQuery(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE FUNCTION s.protect() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$DECLARE made record; BEGIN
+			FOR made IN SELECT * FROM pg_event_trigger_ddl_commands() LOOP
+				EXECUTE format('GRANT SELECT ON %s TO PUBLIC; CREATE INDEX ON %1$s (id)', made.object_identity);
+				CONTINUE WHEN made.object_type <> 'table';
+				EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, ADD made_at timestamptz DEFAULT clock_timestamp()', made.object_identity);
+				EXECUTE format('ALTER TABLE %s RENAME id TO key; INSERT INTO %1$s VALUES (2)', made.object_identity);
+			END LOOP; END$$;
+		CREATE EVENT TRIGGER protect ON ddl_command_end WHEN TAG IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') EXECUTE FUNCTION s.protect()`)
+	w.replicates(`CREATE TABLE report AS SELECT 1 AS id`, `SELECT 1 AS id INTO another`, `CREATE TEMP TABLE own AS SELECT 1 AS id`)
+	w.replicates(`CREATE MATERIALIZED VIEW summary AS SELECT 1 AS id`, `CREATE TABLE IF NOT EXISTS report AS SELECT 1`)
+	w.replicates(`CREATE FUNCTION makes() RETURNS int LANGUAGE sql AS 'CREATE TABLE inner_one AS SELECT 1 AS id; SELECT 1'`, `CREATE TABLE outer_one AS SELECT makes() AS id`)
+	w.expect(w.reader, `SELECT (count(*), count(made_at)) FROM s.report`, "(2,2)")
+}
+
+func TestSchemaEventTriggerMayStoreTheNameOfWhatWasMade(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE TABLE s.audit (id serial PRIMARY KEY, target regclass, seen int DEFAULT 0); CREATE TABLE s.types (made regtype[]);
+		CREATE FUNCTION s.note() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$BEGIN
+			BEGIN INSERT INTO s.audit (target) VALUES ('s.audit'); RAISE 'taken back'; EXCEPTION WHEN raise_exception THEN END;
+			INSERT INTO s.audit (target) SELECT objid FROM pg_event_trigger_ddl_commands() WHERE object_type IN ('table', 'sequence') AND schema_name = 's';
+			UPDATE s.audit SET seen = seen + 1;
+			INSERT INTO s.types SELECT ARRAY[objid] FROM pg_event_trigger_ddl_commands() WHERE object_type = 'type';
+			IF current_setting('test.alters', true) = 'on' THEN
+				PERFORM set_config('test.alters', 'off', true);
+				ALTER TABLE s.audit DROP seen, ADD seen int;
+			END IF; END$$;
+		CREATE EVENT TRIGGER note ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'CREATE TYPE', 'CREATE INDEX', 'ALTER TABLE') EXECUTE FUNCTION s.note()`)
+	w.replicates(`CREATE TABLE payments (id serial)`, `CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE report AS SELECT 1 AS id`, `CREATE TEMP TABLE own ()`)
+	w.replicates(`ALTER TABLE report ADD number serial`, `CREATE INDEX CONCURRENTLY ON report (id)`, `ALTER TABLE payments RENAME TO transfers`)
+	w.expect(w.reader, `SELECT string_agg(DISTINCT target::text, ' ') FROM s.audit`, "s.payments_id_seq s.report s.report_number_seq s.transfers")
+	w.refuses(w.app, `SET LOCAL test.alters = on; CREATE TABLE refused ()`)
+	w.replicates()
+}

@@ -47,6 +47,14 @@
 
 extern PGDLLEXPORT void _PG_output_plugin_init(OutputPluginCallbacks *callbacks);
 
+/* A table whose rows are held back or omitted, until a schema change has been sent.  See schema/held.c. */
+typedef struct HeldTable
+{
+	int64		id;
+	bool		omitted;
+	List	   *pairs;			/* a StringInfo for each row */
+} HeldTable;
+
 typedef struct Decoder
 {
 	bool		eager;			/* send at each commit too */
@@ -56,6 +64,8 @@ typedef struct Decoder
 	bool		began;			/* records has this transaction's B */
 	uint32		changes;
 	MemoryContext per_change;
+	List	   *held;			/* HeldTable */
+	MemoryContext held_memory;
 	Datum		values[2][MaxTupleAttributeNumber];
 	bool		nulls[2][MaxTupleAttributeNumber];
 } Decoder;
@@ -182,6 +192,7 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	options->output_type = OUTPUT_PLUGIN_BINARY_OUTPUT;
 	initStringInfo(&decoder->records);
 	decoder->per_change = AllocSetContextCreate(ctx->context, "tidemark change", ALLOCSET_DEFAULT_SIZES);
+	decoder->held_memory = AllocSetContextCreate(ctx->context, "tidemark held rows", ALLOCSET_SMALL_SIZES);
 	if (creating_slot)
 		return;
 
@@ -247,11 +258,68 @@ on_begin(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
 	((Decoder *) ctx->output_plugin_private)->began = false;
 }
 
+static HeldTable *
+find_held(Decoder *decoder, int64 id)
+{
+	ListCell   *cell;
+
+	foreach(cell, decoder->held)
+		if (((HeldTable *) lfirst(cell))->id == id)
+			return lfirst(cell);
+	return NULL;
+}
+
+static void
+hold_table(Decoder *decoder, TmBytes body, bool omitted)
+{
+	MemoryContext caller = MemoryContextSwitchTo(decoder->held_memory);
+	HeldTable  *table = palloc0(sizeof(HeldTable));
+	uint64		big_endian;
+
+	memcpy(&big_endian, body.data, sizeof(big_endian));
+	table->id = pg_ntoh64(big_endian);
+	table->omitted = omitted;
+	if (find_held(decoder, table->id) == NULL)
+		decoder->held = lappend(decoder->held, table);
+	MemoryContextSwitchTo(caller);
+}
+
+/* Gives the buffer for one more row of a held table. */
+static StringInfo
+hold_row(Decoder *decoder, HeldTable *table)
+{
+	MemoryContext caller = MemoryContextSwitchTo(decoder->held_memory);
+
+	table->pairs = lappend(table->pairs, makeStringInfo());
+	MemoryContextSwitchTo(caller);
+	return llast(table->pairs);
+}
+
+static void
+release_held(LogicalDecodingContext *ctx, ReorderBufferTXN *txn)
+{
+	Decoder    *decoder = ctx->output_plugin_private;
+	ListCell   *table;
+	ListCell   *cell;
+
+	foreach(table, decoder->held)
+		foreach(cell, ((HeldTable *) lfirst(table))->pairs)
+		{
+			StringInfo	pair = lfirst(cell);
+
+			pq_sendbytes(start_record(ctx, txn, RECORD_ROW), pair->data, pair->len);
+		}
+	decoder->held = NIL;
+	MemoryContextReset(decoder->held_memory);
+}
+
 static void
 on_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 
+	/* A concurrent build commits before its change ends. */
+	release_held(ctx, txn);
 	if (decoder->records.len >= (decoder->eager ? 1 : MESSAGE_TARGET))
 		send_records(ctx);
 }
@@ -331,14 +399,15 @@ on_change(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, Relation rel, Reor
 	Decoder    *decoder = ctx->output_plugin_private;
 	MemoryContext caller = MemoryContextSwitchTo(decoder->per_change);
 	TmLayout   *layout = tm_layout(rel);
+	HeldTable  *held = layout != NULL ? find_held(decoder, layout->id) : NULL;
 
-	if (layout != NULL)
+	if (layout != NULL && (held == NULL || !held->omitted))
 	{
 		TmRow		rows[] = {{decoder->values[0], decoder->nulls[0]}, {decoder->values[1], decoder->nulls[1]}};
 		bool		whole = rel->rd_rel->relreplident == REPLICA_IDENTITY_FULL;
 		TmRow	   *old = NULL;
 		TmRow	   *new = NULL;
-		StringInfo	out = start_record(ctx, txn, RECORD_ROW);
+		StringInfo	out = held != NULL ? hold_row(decoder, held) : start_record(ctx, txn, RECORD_ROW);
 
 		if (change->action != REORDER_BUFFER_CHANGE_INSERT)
 			old = deform(whole ? tm_logged_tuple(change->data.tp.oldtuple) : NULL, rel, &rows[0]);
@@ -446,6 +515,10 @@ on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, b
 		put_mark(ctx, body, end);
 	else if (type == TM_MESSAGE_DELTA && transactional && body.length >= sizeof(int64))
 		put_delta(ctx, txn, body);
+	else if ((type == TM_MESSAGE_HOLD || type == TM_MESSAGE_OMIT) && transactional && body.length == sizeof(int64))
+		hold_table(ctx->output_plugin_private, body, type == TM_MESSAGE_OMIT);
+	else if (type == TM_MESSAGE_RELEASE && transactional)
+		release_held(ctx, txn);
 	else if (type == TM_MESSAGE_SCHEMA && transactional)
 	{
 		StringInfo	out = start_record(ctx, txn, RECORD_SCHEMA);

@@ -95,6 +95,13 @@ runs_a_query(TmStatement *outer)
 	return IsA(outer->tree, CreateTableAsStmt) || IsA(outer->tree, ExplainStmt);
 }
 
+/* Is that query still to end?  An event trigger that fires once the table exists comes after it. */
+static bool
+is_filling_table(TmStatement *outer)
+{
+	return runs_a_query(outer) && (outer->event_trigger == NULL || outer->created == NIL);
+}
+
 /* Could what happens now be the doing of an expression that the standby will evaluate too? */
 static bool
 is_evaluating(void)
@@ -353,6 +360,8 @@ check_write(Oid relid)
 					 errmsg("an extension's script writes to \"%s\" here, which it did not on the primary", get_rel_name(table))));
 		if (creating_extension && !tm_is_local_script())
 			tm_images_before_script_write(change, table);
+		else if (!is_filling_table(statement) && tm_hold_rows(change, table))
+			continue;
 		else if (list_member_oid(change->touched, table) || list_member_oid(change->emptied, table))
 			tm_refuse(psprintf("a write to \"%s\" from inside a statement that changes it", get_rel_name(table)),
 					  "A trigger or function wrote to the table while it was being altered or truncated.",
@@ -624,8 +633,10 @@ capture(Utility *utility, void (*follower) (Utility *))
 {
 	TmChange   *outer_change = change;
 	TmStatement *outer = statement;
-	bool		joins = outer != NULL && !outer_change->logged && !runs_a_query(outer);
+	bool		joins = outer != NULL && !outer_change->logged && !is_filling_table(outer);
 
+	if (joins && runs_a_query(outer))
+		tm_note_table_from_query(outer);
 	if (!joins)
 	{
 		MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark schema change",

@@ -515,6 +515,18 @@ server_without_secrets(Node *tree)
 	return kept < list_length(options) ? sql.data : NULL;
 }
 
+/* If the statement has made a table from a query, notes how that table is now.  Only the first call counts. */
+void
+tm_note_table_from_query(TmStatement *statement)
+{
+	Oid			relid = first_of_class(statement->created, RelationRelationId);
+
+	if (statement->table_sql != NULL || get_rel_relkind(relid) != RELKIND_RELATION)
+		return;
+	statement->table_sql = MemoryContextStrdup(GetMemoryChunkContext(statement), helper_text("SELECT tidemark.create_table_sql($1)", relid));
+	statement->tablespace = get_rel_tablespace(relid);
+}
+
 /* Fills in what the standby must run in this statement's place. */
 void
 tm_record_statement(TmChange *change, TmStatement *statement)
@@ -529,9 +541,11 @@ tm_record_statement(TmChange *change, TmStatement *statement)
 		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
 
 	/* The query is not run again: its rows follow as inserts. */
-	if ((IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt)) && get_rel_relkind(relid) == RELKIND_RELATION)
+	if (IsA(tree, CreateTableAsStmt) || IsA(tree, ExplainStmt))
+		tm_note_table_from_query(statement);
+	if (statement->table_sql != NULL)
 	{
-		json = record_in_tablespace(helper_text("SELECT tidemark.create_table_sql($1)", relid), GetUserId(), get_rel_tablespace(relid));
+		json = record_in_tablespace(statement->table_sql, GetUserId(), statement->tablespace);
 		put_member(json, "from_query", "true");
 		statement->records = list_make1(json);
 		return;
@@ -846,6 +860,7 @@ tm_log_change(TmChange *change)
 		log_records(change, records, &filled);
 	else if (change->retired != NIL)
 		elog(ERROR, "a table lost its identity in a statement that is not replicated");
+	tm_release_held_rows(change);
 	tm_check_names_of_dropped(change, filled);
 	foreach(cell, filled)
 		if (get_rel_relkind(lfirst_oid(cell)) == RELKIND_RELATION && tm_table_id(lfirst_oid(cell)) != 0)

@@ -16,6 +16,7 @@
  * nested.c		functions that change something in the middle of a statement
  * scripts.c	the scripts of extensions, which run on both sides
  * images.c		logs the rows that a statement adds, removes or alters
+ * held.c		puts rows that may name its objects behind it
  * record.c		writes a change as JSON, and logs it
  * builds.c	keeps others from committing while a concurrent build ends
  * reading.c	how its text was read
@@ -73,6 +74,8 @@ typedef struct TmStatement
 	bool		reads_settings; /* one of its expressions called current_setting() */
 	bool		loaded_function;	/* from now on, a name may come from a function's body */
 	char	   *first_definition;	/* of the index that it builds concurrently */
+	char	   *table_sql;		/* makes the table that its query made, as it was before any event trigger */
+	Oid			tablespace;		/* of that table */
 	char	   *former_version; /* of the extension that it updates */
 	List	   *half_detached;	/* tables, when it began */
 	List	   *half_detached_reached;	/* those of which it dropped or altered a part */
@@ -92,6 +95,8 @@ typedef struct TmChange
 	List	   *emptied;		/* tables whose rows were logged as deleted */
 	List	   *retired;		/* ids, as JSON, of emptied tables that get new ones */
 	List	   *script_rows;	/* what small emptied tables held before a script; see scripts.c */
+	List	   *held;			/* tables whose rows the output plugin holds back; see held.c */
+	bool		holds_rows;		/* or leaves out */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	List	   *naming_types;	/* whose tables are to be emptied as soon as something is dropped */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
@@ -224,6 +229,9 @@ extern void tm_log_message(StringInfo content);
 /* builds.c */
 extern void tm_exclude_schema_commits(void);
 extern void tm_note_logged_change(void);
+/* held.c */
+extern bool tm_hold_rows(TmChange *change, Oid relid);
+extern void tm_release_held_rows(TmChange *change);
 
 /* reading.c */
 extern List *tm_parse_with(const char *sql, bool standard_strings);
@@ -233,6 +241,7 @@ extern void tm_give_value(VariableSetStmt *clause, char *value);
 
 /* record.c */
 extern char *tm_describe_environment(TmStatement *statement);
+extern void tm_note_table_from_query(TmStatement *statement);
 extern void tm_note_concurrent_build(TmStatement *statement);
 extern const char *tm_require_utf8(const char *json);
 extern void tm_note_invalid_indexes(TmChange *change);

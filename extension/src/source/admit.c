@@ -150,6 +150,24 @@ is_gone(Oid class, Oid object)
 	return !SearchSysCacheExists1(get_object_catcache_oid(class), ObjectIdGetDatum(object));
 }
 
+bool
+tm_stores_names(Oid relid)
+{
+	Relation	rel = relation_open(relid, AccessShareLock);
+	TmLayout   *layout = tm_layout(rel);
+	bool		stores = false;
+
+	for (int i = 0; layout != NULL && i < layout->ncolumns; i++)
+	{
+		List	   *types = tm_types_within(layout->columns[i].type);
+
+		for (int j = 0; j < lengthof(naming_types); j++)
+			stores |= list_member_oid(types, naming_types[j][0]);
+	}
+	relation_close(rel, AccessShareLock);
+	return stores;
+}
+
 /* Does the value name anything that the standby lacks, or has under another name? */
 static bool
 names_local_object(Oid type, Datum value)

@@ -53,6 +53,9 @@ extern void tm_admit_rebuilt_indexes(Oid relid);	/* those of a table, if this tr
 /* Checks every row that has a value of this domain inside an array, a range or a composite value. */
 extern void tm_admit_holders_of(Oid type);
 
+/* Can a row of this table hold a regclass or one of its kin? */
+extern bool tm_stores_names(Oid relid);
+
 /* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
 #define TM_SAMPLE_ROWS 100
 
