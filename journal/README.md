@@ -151,6 +151,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D25, D27, D34, D35, D36, D37: rows that committed, and then stopped a stream, a copy or a restore](D25-the-last-rows-that-stopped.md)
 - [D30: a table named serial made a new serial column stop the stream](D30-a-table-named-serial.md)
 - [D32: overloading a function that a stored regproc names defeated every copy and restore](D32-overloading-a-regproc.md)
+- [D38: a backlog of drops overflowed the standby's table of locks](D38-a-backlog-of-drops.md)
 - [D39: a function that named another without its schema defeated every copy and restore](D39-functions-without-a-path.md)
 - [E1: A twin or a restore with another encoding or locale was taken, and read the same rows differently](E1-encoding-and-locale.md)
 - [E4: Text that UTF-8 cannot carry was changed on the way, or blocked migrations and the copy](E4-text-that-utf8-cannot-carry.md)

@@ -1,6 +1,12 @@
 package extension_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
 
 // Each statement here once committed on the primary and stopped the standby, which now takes it.
 
@@ -67,4 +73,18 @@ func TestSchemaEventTriggerMayStoreTheNameOfWhatWasMade(t *testing.T) {
 	w.expect(w.reader, `SELECT string_agg(DISTINCT target::text, ' ') FROM s.audit`, "s.payments_id_seq s.report s.report_number_seq s.transfers")
 	w.refuses(w.app, `SET LOCAL test.alters = on; CREATE TABLE refused ()`)
 	w.replicates()
+}
+
+func TestSchemaChangeSaysAboutHowManyLocksItNeeds(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE p (i int PRIMARY KEY, body text DEFAULT '' CHECK (body <> 'x')) PARTITION BY LIST (i);
+		DO $$BEGIN FOR i IN 1..40 LOOP EXECUTE format('CREATE TABLE p%s PARTITION OF p FOR VALUES IN (%1$s)', i); END LOOP; END$$`)
+	for _, sql := range []string{`CREATE INDEX ON p (body)`, `ALTER TABLE p ADD j int`, `ALTER TABLE p ALTER j TYPE bigint`, `DROP TABLE p`} {
+		w.exec(w.app, sql)
+		w.read()
+		said := change.SchemaChangeLocks(w.pending[0].Schema)
+		pgtest.Must(t, w.prepare())
+		w.expect(w.reader, fmt.Sprintf(`SELECT count(DISTINCT (relation, classid, objid)) < 60 + 4 * %d FROM pg_locks WHERE pid IS NULL`, said), "true")
+		w.publish()
+	}
 }

@@ -61,6 +61,15 @@ type SchemaChange struct {
 	Emptied []TableID // all their rows are logged as deleted before it, and as inserted after it
 }
 
+// SchemaChangeLocks gives about how many locks the standby needs for a schema change, or 0 if the change does not say.
+func SchemaChangeLocks(text []byte) uint32 {
+	var raw struct {
+		Locks uint32 `json:"locks"`
+	}
+	_ = json.Unmarshal(text, &raw) // the standby reports one that is malformed
+	return raw.Locks
+}
+
 // ParseSchemaChange reads a schema change's JSON. The result does not point into text.
 func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	var raw struct {

@@ -311,6 +311,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (change == NULL)
 		return;
 
+	if (access == OAT_DROP)
+		change->dropped_objects++;
 	if (access == OAT_POST_CREATE || access == OAT_POST_ALTER)
 		tm_check_changed_member(statement->tree, class, object);
 	if (access == OAT_POST_ALTER)

@@ -795,6 +795,7 @@ log_records(TmChange *change, List *records, List **filled)
 						 ((StringInfo) lfirst(cell))->data, lnext(records, cell) ? "" : "]");
 	put_local_roles(&json, change);
 	put_member(&json, "database", get_database_name(MyDatabaseId));
+	appendStringInfo(&json, ",\"locks\":%d", change->dropped_objects + list_length(change->touched) + list_length(change->emptied));
 	put_emptied(&json, change);
 	tm_put_script_rows(&json, change);
 	put_identities(&json, change, filled);

@@ -99,6 +99,7 @@ typedef struct TmChange
 	bool		holds_rows;		/* or leaves out */
 	List	   *constrained;	/* tables that lost an index or a constraint */
 	List	   *naming_types;	/* whose tables are to be emptied as soon as something is dropped */
+	int			dropped_objects;	/* of any kind; each keeps a lock */
 	Datum		invalid_indexes;	/* their names beforehand, or 0 */
 	SubTransactionId newest_subxact;	/* that the above depend on */
 	bool		drops_named_object; /* one that a regclass or its kin could name */

@@ -13,6 +13,10 @@ import (
 // Forked is the code for a primary whose log is not the one that the standby has followed.
 const Forked problem.Code = "forked"
 
+// locksPerSchemaChange is how many locks count as one more schema change. A batch takes about 128 of those, and holds all their locks
+// until it is published. So a backlog of large ones needs about 1,000 at a time, of the 6,400 that a server has by default.
+const locksPerSchemaChange = 8
+
 // cutter files commits into intervals by timestamp, and closes intervals into cuts as marks arrive.
 //
 // Nothing is sorted and no row is held: a row is hashed into its interval and passed on. Log order is already right for
@@ -45,7 +49,7 @@ type parcel struct {
 	low, high fleet.Timestamp // the range of their timestamps
 	cuts      []*wire.Cut
 
-	schemaChanges uint32 // among the records
+	schemaChanges uint32 // among the records; one with many locks counts as several
 }
 
 func newCutter(grid fleet.Grid, from fleet.Position, o *overlap, s *spill) *cutter {
@@ -77,7 +81,7 @@ func (c *cutter) feed(message []byte) (parcel, error) {
 				keep, err = c.overlap.lacksSchemaChange(r.Commit)
 			}
 			if keep {
-				p.schemaChanges++
+				p.schemaChanges += 1 + change.SchemaChangeLocks(r.Schema)/locksPerSchemaChange
 				c.count(current, change.SchemaChanges, c.schemaOrder.AsRow(r))
 			}
 		case change.KindRow:

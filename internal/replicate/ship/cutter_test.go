@@ -161,3 +161,15 @@ func TestOpenIntervalsTakeLessRoomThanTheirLog(t *testing.T) {
 		t.Fatalf("%d rows take %d bytes on disk", rows, s.end)
 	}
 }
+
+// Forty drops of 650 objects each overflow a small table of locks, if one batch takes them all.
+func TestASchemaChangeCountsByItsLocks(t *testing.T) {
+	for text, want := range map[string]uint32{`{"sql":"","locks":3}`: 1, `{"sql":""}`: 1, `{"sql":"","locks":650}`: 82} {
+		message := change.Record{Kind: change.KindBegin, Commit: change.Commit{Timestamp: 1, LSN: 1}}.AppendTo(nil)
+		message = change.Record{Kind: change.KindSchema, Schema: []byte(text)}.AppendTo(message)
+		p, err := newCutter(grid, fleet.Position{}, &overlap{}, &spill{after: 100}).feed(message)
+		if err != nil || p.schemaChanges != want {
+			t.Errorf("%s counts as %d schema changes, not %d: %v", text, p.schemaChanges, want, err)
+		}
+	}
+}
