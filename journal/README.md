@@ -153,6 +153,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D32: overloading a function that a stored regproc names defeated every copy and restore](D32-overloading-a-regproc.md)
 - [D38: a backlog of drops overflowed the standby's table of locks](D38-a-backlog-of-drops.md)
 - [D39: a function that named another without its schema defeated every copy and restore](D39-functions-without-a-path.md)
+- [D45: a name that held "; Type: " stopped every copy](D45-a-name-that-looks-like-a-heading.md)
 - [E1: A twin or a restore with another encoding or locale was taken, and read the same rows differently](E1-encoding-and-locale.md)
 - [E4: Text that UTF-8 cannot carry was changed on the way, or blocked migrations and the copy](E4-text-that-utf8-cannot-carry.md)
 - [E5: the report of lost writes gave two different values as the same text](E5-lost-writes-keep-their-bytes.md)

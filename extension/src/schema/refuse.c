@@ -49,6 +49,24 @@ refuse_mixture(void)
 			  "Use one statement for each kind. To cross between them, create a new object and copy the rows.");
 }
 
+/* A copy cuts pg_dump's output at the headings, whose names are not quoted.  Only such a schema or owner makes one ambiguous. */
+static void
+check_name_for_headings(Node *tree)
+{
+	RenameStmt *rename = IsA(tree, RenameStmt) ? (RenameStmt *) tree : NULL;
+	const char *name = NULL;
+
+	if (IsA(tree, CreateSchemaStmt))
+		name = ((CreateSchemaStmt *) tree)->schemaname;
+	else if (IsA(tree, CreateRoleStmt))
+		name = ((CreateRoleStmt *) tree)->role;
+	else if (rename != NULL && (rename->renameType == OBJECT_SCHEMA || rename->renameType == OBJECT_ROLE))
+		name = rename->newname;
+	if (name != NULL && strchr(name, ';') != NULL && strstr(name, "Type:") != NULL && strstr(name, "Schema:") != NULL)
+		tm_refuse("a schema or a role whose name looks like a heading in a dump", "A copy of this node could not tell what kind its objects are.",
+				  "Choose a name without a semicolon.");
+}
+
 void
 tm_check_before(TmStatement *statement)
 {
@@ -58,6 +76,7 @@ tm_check_before(TmStatement *statement)
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
 	tm_check_extension_members(tree);
+	check_name_for_headings(tree);
 	/* pg_dump reads every comment in UTF-8, even a local object's, so no copy could be made. */
 	if (IsA(tree, CommentStmt))
 		(void) tm_require_utf8(statement->sql);

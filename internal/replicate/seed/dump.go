@@ -88,7 +88,14 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 			WithDetail("%s", bytes.TrimSpace(complaints.Bytes())).
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
-	steps, err := splitScript(string(script))
+	// pg_dump writes a line break in a heading as a space.
+	var oddNames []string
+	if err := q.QueryRow(ctx, `
+		SELECT ARRAY(SELECT translate(name, E'\n\r', '  ') FROM (SELECT nspname FROM pg_namespace UNION SELECT rolname FROM pg_roles) n (name)
+		             WHERE strpos(name, ';') > 0)`).Scan(&oddNames); err != nil {
+		return nil, err
+	}
+	steps, err := splitScript(string(script), oddNames...)
 	if err == nil {
 		err = keepExtensions(ctx, q, steps)
 	}

@@ -1,6 +1,8 @@
 package seed
 
 import (
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -11,8 +13,8 @@ import (
 // before the first, and psql's commands.
 //
 // It follows SQL's quoting, because a function's body or a string may hold text that looks like a heading, and what
-// followed that text would be run by a superuser.
-func splitScript(script string) ([]*wire.CopyStep, error) {
+// followed that text would be run by a superuser. oddNames is for parseHeading.
+func splitScript(script string, oddNames ...string) ([]*wire.CopyStep, error) {
 	var steps []*wire.CopyStep
 	var sql strings.Builder
 	finish := func() {
@@ -29,7 +31,7 @@ func splitScript(script string) ([]*wire.CopyStep, error) {
 		token := rest[:n]
 		rest = rest[n:]
 		if heading, ok := strings.CutPrefix(token, "-- Name: "); ok {
-			step, err := parseHeading(heading)
+			step, err := parseHeading(heading, oddNames)
 			if err != nil {
 				return nil, err
 			}
@@ -80,25 +82,43 @@ func inWord(c byte) bool {
 	return c == '_' || c >= 0x80 || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z'
 }
 
-// parseHeading reads "accounts; Type: TABLE; Schema: shard_0001; Owner: app". The names in it are not quoted, so one
-// that holds a separator could pass for another kind or owner, and is refused.
-func parseHeading(heading string) (*wire.CopyStep, error) {
-	var fields []string
-	rest := heading
-	for _, separator := range []string{"; Type: ", "; Schema: ", "; Owner: "} {
-		field, after, found := strings.Cut(rest, separator)
-		if !found || strings.Count(heading, separator) != 1 {
-			return nil, problem.New(DumpFailed, "cannot copy an object: pg_dump's heading for it is ambiguous").
-				WithDetail("The heading is %q.", heading).WithHint("Rename the object, so that its name does not hold %q.", separator)
+// parseHeading reads "accounts; Type: TABLE; Schema: shard_0001; Owner: app". The names in it are not quoted, so one that holds a
+// separator could pass for another kind or owner. So every way to read it is tried. A kind has no semicolon, and a schema or an owner has one
+// only if it is among oddNames. That leaves one way, unless the name of a schema or a role holds two of the separators.
+func parseHeading(heading string, oddNames []string) (*wire.CopyStep, error) {
+	exists := func(name string) bool { return !strings.Contains(name, ";") || slices.Contains(oddNames, name) }
+	var readings []*wire.CopyStep
+	for name, afterName := range eachCut(heading, "; Type: ") {
+		kind, afterKind, _ := strings.Cut(afterName, "; Schema: ")
+		for schema, owner := range eachCut(afterKind, "; Owner: ") {
+			if !strings.Contains(kind, ";") && exists(schema) && exists(owner) {
+				readings = append(readings, &wire.CopyStep{Name: name, Kind: kind, Schema: schema, Owner: owner})
+			}
 		}
-		fields, rest = append(fields, field), after
 	}
-	step := &wire.CopyStep{Name: fields[0], Kind: fields[1], Owner: rest}
-	if fields[2] != "-" {
-		step.Schema, step.Name = fields[2], fields[2]+"."+step.Name
+	if len(readings) != 1 {
+		return nil, problem.New(DumpFailed, "cannot copy an object: pg_dump's heading for it is ambiguous").
+			WithDetail("The heading is %q.", heading).WithHint("Rename its schema or its owner, so that the name holds no semicolon.")
+	}
+	step := readings[0]
+	if step.Schema == "-" {
+		step.Schema = ""
+	} else {
+		step.Name = step.Schema + "." + step.Name
 	}
 	if step.Owner == "-" {
 		step.Owner = ""
 	}
 	return step, nil
+}
+
+// eachCut gives what lies before and after each place at which s holds the separator.
+func eachCut(s, separator string) iter.Seq2[string, string] {
+	return func(yield func(before, after string) bool) {
+		for i := range len(s) {
+			if strings.HasPrefix(s[i:], separator) && !yield(s[:i], s[i+len(separator):]) {
+				return
+			}
+		}
+	}
 }

@@ -21,8 +21,13 @@ func TestOnlyRealHeadingsSplitTheScript(t *testing.T) {
 			t.Errorf("%q gave %v, %v", sql, steps, err)
 		}
 	}
-	if _, err := splitScript("-- Name: x; Type: EXTENSION; Schema: -; Owner: -; Type: TABLE; Schema: s; Owner: app\n"); err == nil {
-		t.Error("a table's name passed for its kind")
+	steps, err := splitScript("-- Name: x; Type: EXTENSION; Schema: -; Owner: -; Type: TABLE; Schema: s; Owner: app\n")
+	if err != nil || steps[0].Kind != "TABLE" || steps[0].Owner != "app" {
+		t.Errorf("a table's name passed for its kind: %v, %v", steps, err)
+	}
+	const schema = "s; Type: EXTENSION; Schema: -"
+	if _, err := splitScript("-- Name: x; Type: TABLE; Schema: "+schema+"; Owner: app\n", schema); err == nil {
+		t.Error("a schema's name passed for a table's kind")
 	}
 }
 
