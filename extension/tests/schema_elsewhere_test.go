@@ -67,3 +67,17 @@ func TestSchemaRolesAreChangedFromAnotherDatabase(t *testing.T) {
 	w.exec(elsewhere, "CREATE TABLE unfenced ()")
 	w.fails(elsewhere, "ALTER ROLE app PASSWORD 'lost'", "25006")
 }
+
+func TestSchemaRowWaitsForARoleFromAnotherDatabase(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE tenants (owner regrole, rights aclitem[])`)
+	elsewhere := connectTo(t, w.primary.Conninfo("postgres")+" dbname=template1")
+	w.exec(elsewhere, `CREATE ROLE first`, `BEGIN; SAVEPOINT s; CREATE ROLE second; COMMIT`, `ALTER ROLE first LOGIN`)
+
+	// No agent logs the roles here. A row that names neither does not wait for one.
+	w.exec(w.app, `INSERT INTO tenants VALUES ('app', '{=r/app}')`)
+	w.fails(w.app, `INSERT INTO tenants VALUES ('first')`, "55P03")
+	w.fails(w.app, `INSERT INTO tenants VALUES (NULL, '{second=r/app}')`, "55P03")
+	w.exec(w.admin, `SELECT tidemark.log_role_changes()`)
+	w.replicates(`INSERT INTO tenants VALUES ('first', '{second=r/app}')`)
+}

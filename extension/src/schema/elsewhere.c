@@ -18,6 +18,7 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/indexing.h"
 #include "catalog/pg_authid.h"
@@ -268,6 +269,50 @@ tm_log_role_changes(void)
 	appendBinaryStringInfo(&message, VARDATA(DatumGetPointer(change)), VARSIZE(DatumGetPointer(change)) - VARHDRSZ);
 	tm_log_message(&message);
 	tm_note_logged_change();
+}
+
+/* Was the role's row last written together with a note that is still there? */
+static bool
+is_unlogged_role(Oid role)
+{
+	HeapTuple	row = SearchSysCacheCopy1(AUTHOID, ObjectIdGetDatum(role));
+	Relation	labels = table_open(SharedSecLabelRelationId, AccessShareLock);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	note;
+	bool		found = false;
+
+	ScanKeyInit(&key, Anum_pg_shseclabel_classoid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(ExtensionRelationId));
+	scan = systable_beginscan(labels, InvalidOid, false, snapshot, 1, &key);
+	while (row != NULL && !found && (note = systable_getnext(scan)) != NULL)
+		found = HeapTupleHeaderGetRawXmin(note->t_data) == HeapTupleHeaderGetRawXmin(row->t_data);
+	systable_endscan(scan);
+	UnregisterSnapshot(snapshot);
+	table_close(labels, AccessShareLock);
+	return found;
+}
+
+/*
+ * For a row that names a role.  The row is in the log already, so this transaction
+ * cannot log the role ahead of it.  It waits until another has, and so commits later.
+ */
+void
+tm_await_logged_role(Oid role)
+{
+	if (role < FirstNormalObjectId || !tm_is_captured())
+		return;
+	for (int tries = 1; is_unlogged_role(role); tries++)
+	{
+		if (tries == NOTES_TIMEOUT_MS / NOTES_POLL_MS)
+			ereport(ERROR,
+					(errcode(ERRCODE_LOCK_NOT_AVAILABLE),
+					 errmsg("cannot store role \"%s\" yet: it was made or changed in another database, and that has not been logged",
+							GetUserNameFromId(role, false)),
+					 errhint("The agent logs it as soon as no migration is running. Try again then.")));
+		pg_usleep(NOTES_POLL_MS * 1000L);
+		CHECK_FOR_INTERRUPTS();
+	}
 }
 
 /*

@@ -183,6 +183,7 @@ extern void tm_elsewhere_init(void);
 extern void tm_share_roles(void);
 extern void tm_unshare_roles(void);
 extern void tm_log_role_changes(void);
+extern void tm_await_logged_role(Oid role);
 extern void tm_lock_schema_changes_when_logged(void);
 
 /* nested.c */

@@ -168,7 +168,7 @@ tm_stores_names(Oid relid)
 	return stores;
 }
 
-/* Does the value name anything that the standby lacks, or has under another name? */
+/* Does the value name anything that the standby lacks, or has under another name?  For a role that is on its way there, this waits. */
 static bool
 names_local_object(Oid type, Datum value)
 {
@@ -179,7 +179,15 @@ names_local_object(Oid type, Datum value)
 		if (type == naming_types[i][0])
 			return is_gone(naming_types[i][1], DatumGetObjectId(value)) || tm_standby_lacks(naming_types[i][1], DatumGetObjectId(value));
 	if (type == REGROLEOID)
+	{
+		tm_await_logged_role(DatumGetObjectId(value));
 		return is_gone(AuthIdRelationId, DatumGetObjectId(value));
+	}
+	if (type == ACLITEMOID)
+	{
+		tm_await_logged_role(DatumGetAclItemP(value)->ai_grantee);
+		tm_await_logged_role(DatumGetAclItemP(value)->ai_grantor);
+	}
 	if (type_is_array(type))
 	{
 		ArrayIterator elements = array_create_iterator(DatumGetArrayTypeP(value), 0, NULL);
