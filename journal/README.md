@@ -209,6 +209,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [M7: after a stuck failover, the reports missed a reign's writes and said that none were lost](M7-reports-that-missed-a-reign.md)
 - [M9: Of two rebuilds at once, one exited with 0 although no node could take writes](M9-two-rebuilds-at-once.md)
 - [M10: a revoked key went on receiving payments](M10-a-revoked-key.md)
+- [N2: a copy never ended while a composite type kept gaining attributes](N2-type-changes-starved-a-copy.md)
 - [N4: terminating a session in a schema change crashed the primary](N4-terminated-session-crashed-the-primary.md)
 - [N20: a node that was lost before its first lease was taken to have an old disk](N20-a-node-lost-before-its-first-lease.md)
 - [R1: behind PgBouncer, every new connection went to the fenced side after a switchover](R1-behind-a-pooler.md)

@@ -16,3 +16,6 @@ func OpenPlan(ctx context.Context, client wire.SeedClient) (*wire.CopyPlan, erro
 }
 
 var SplitScript = splitScript
+
+// Shields reports whether the next snapshot will keep migrations waiting.
+func (s *Service) Shields() bool { return s.spoiled.Load() >= spoilsBeforeShield }

@@ -45,7 +45,7 @@ type Service struct {
 	idleTimeout time.Duration
 
 	opening    chan struct{} // holds a token while a snapshot is being taken
-	spoiled    atomic.Int32  // snapshots lost since a copy last ended
+	spoiled    atomic.Int32  // snapshots that were lost or failed since a copy last ended
 	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
 	conflicts  atomic.Int64  // the time.Duration for which the last copy that ended in a conflict put off the next
 
@@ -157,7 +157,14 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 		return nil, err
 	}
 	s.drop(request.Handle)
-	s.spoiled.Store(0)
+	// A migration can spoil a copy without this side noticing: a composite value is printed as its type is now, and the standby
+	// then cannot read it. So any failure under a snapshot counts. It also ends that snapshot's shield, so a copy that fails for another
+	// reason keeps migrations waiting only while it runs.
+	if request.Failed && request.Handle != "" {
+		s.spoiled.Add(1)
+	} else {
+		s.spoiled.Store(0)
+	}
 	var delay time.Duration
 	if request.Failed && request.Handle == "" {
 		// The rows were copied, which ended the last delay, and then an index could not be built.
