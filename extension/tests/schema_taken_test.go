@@ -95,3 +95,19 @@ func TestSchemaWhoseNameWouldMakeADumpAmbiguousIsRefused(t *testing.T) {
 	w.refuses(w.app, `CREATE SCHEMA "x; Type: VIEW; Schema: s"`)
 	w.refuses(w.app, "ALTER SCHEMA s RENAME TO \"x;\nType: VIEW; Schema: s\"")
 }
+
+// One by one, each subtransaction that is written out costs a search through all of them.
+func TestManySubtransactionsAreSpilledTogether(t *testing.T) {
+	w := startSchemaTwins(t)
+	if w.text(w.admin, `current_setting('server_version_num')::int >= 170000`) == "true" {
+		t.Skip("this PostgreSQL needs no search")
+	}
+	w.replicates(`CREATE TABLE t (id int PRIMARY KEY, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL`)
+	w.exec(w.app, `DO $$BEGIN FOR i IN 1..1500 LOOP
+		BEGIN INSERT INTO t VALUES (i, repeat('x', 2100)) ON CONFLICT DO NOTHING; EXCEPTION WHEN others THEN RAISE; END; END LOOP; END$$`)
+
+	// The rows take a little more than this, so PostgreSQL alone would write out only the excess.
+	w.exec(w.admin, `SET logical_decoding_work_mem = '3500kB'`)
+	w.replicates()
+	w.expect(w.admin, `SELECT spill_txns > 1000 FROM pg_stat_replication_slots`, "true")
+}

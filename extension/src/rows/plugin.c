@@ -30,6 +30,7 @@
 #include "rows/decoders.h"
 #include "rows/image.h"
 #include "rows/shutdown.h"
+#include "rows/spill.h"
 #include "tidemark.h"
 
 #define FORMAT_VERSION			"1"
@@ -228,14 +229,21 @@ on_startup(LogicalDecodingContext *ctx, OutputPluginOptions *options, bool creat
 	MemoryContextSwitchTo(ctx->context);
 }
 
-/* Filters nothing.  It is the one callback that comes before anything is kept or sent. */
-static bool
-on_record(LogicalDecodingContext *ctx, RepOriginId origin)
+static void
+prove_start(LogicalDecodingContext *ctx)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
 
 	if (decoder->unproven_from != InvalidXLogRecPtr && tm_decodes_all_from(ctx, decoder->unproven_from))
 		decoder->unproven_from = InvalidXLogRecPtr;
+}
+
+/* Filters nothing.  It is the one callback that comes before anything is kept or sent. */
+static bool
+on_record(LogicalDecodingContext *ctx, RepOriginId origin)
+{
+	prove_start(ctx);
+	tm_spill_subtransactions(ctx);
 	return false;
 }
 
@@ -247,7 +255,7 @@ on_shutdown(LogicalDecodingContext *ctx)
 	tm_stop_watching_for_shutdown();
 
 	/* All that there was to read may have been skipped. */
-	(void) on_record(ctx, InvalidRepOriginId);
+	prove_start(ctx);
 	if (decoder->settings_level != 0)
 		tm_restore_settings(decoder->settings_level);
 }
@@ -508,6 +516,9 @@ on_message(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr end, b
 {
 	char		type = size > 0 ? content[0] : '\0';
 	TmBytes		body = {content + 1, size - 1};
+
+	if (strcmp(prefix, TM_PADDING_PREFIX) == 0)
+		return;
 
 	/* decoders.c has kept back every message that is not ours. */
 	Assert(strncmp(prefix, "tidemark:", 9) == 0);

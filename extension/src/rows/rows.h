@@ -19,6 +19,7 @@
  * historic.c	how it reads tidemark.tables
  * continuity.c	proof that its slot skips no commit
  * savepoints.c	works round a flaw in PostgreSQL's decoder
+ * spill.c		and its slowness with many subtransactions
  * shutdown.c	keeps it from holding up a shutdown
  * pieces.c		a long value in pieces
  * multiset.c	counting equal images
