@@ -229,6 +229,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S11, D28, S12, D44, D29: a row or an index entry fitted only as the primary had stored it](S11-rows-that-fit-only-on-the-primary.md)
 - [S14: a replica that was added later got no spool](S14-a-replica-that-is-added-later.md)
 - [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
+- [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md)
 - [U6: a transaction with 100,000 subtransactions held all sync points for minutes](U6-many-subtransactions.md)
 - [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)
 - [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)

@@ -9,7 +9,8 @@ CREATE FUNCTION tidemark.index_shape(index pg_index) RETURNS text LANGUAGE sql S
                pg_get_expr(index.indexprs, index.indrelid), pg_get_expr(index.indpred, index.indrelid))::text
 $$;
 
--- Given what a statement created, and then what it altered: each group of equal indexes of which it took one. NULL if none.
+-- Given what a statement created, and then what it altered: each group of equal indexes of which it took one, or which it
+-- paired with those of a new partition. NULL if none.
 CREATE FUNCTION tidemark.index_order(classes oid[], objects oid[], created int) RETURNS jsonb LANGUAGE plpgsql STABLE
     SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
@@ -20,6 +21,8 @@ DECLARE
             UNION ALL
             SELECT indexrelid FROM pg_index JOIN pg_inherits ON inhrelid = indexrelid WHERE class = 'pg_inherits'::regclass AND indrelid = object
         ) i (index));
+    parents oid[] = ARRAY(SELECT inhparent FROM unnest(classes, objects) o (class, object) JOIN pg_inherits ON inhrelid = object
+                          WHERE class = 'pg_inherits'::regclass);
     invalid regclass = (SELECT min(oid) FROM pg_class JOIN pg_index ON indexrelid = oid WHERE oid = ANY (taken) AND relkind = 'i' AND NOT indisvalid);
 BEGIN
     IF invalid IS NOT NULL THEN
@@ -29,9 +32,10 @@ BEGIN
     RETURN (SELECT jsonb_agg(equals) FROM (
         SELECT array_agg(indexrelid::regclass ORDER BY indexrelid) AS equals
         FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
-        WHERE indrelid = ANY (ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (taken)))
-          AND relkind = 'i' AND indisvalid AND NOT indisexclusion AND indexrelid <> ALL (made)
-        GROUP BY indrelid, tidemark.index_shape(i) HAVING count(*) > 1 AND bool_or(indexrelid = ANY (taken))) groups);
+        WHERE indrelid = ANY (ARRAY(SELECT indrelid FROM pg_index WHERE indexrelid = ANY (taken)) || parents)
+          AND (relkind = 'I' OR indisvalid) AND NOT indisexclusion AND indexrelid <> ALL (made)
+        GROUP BY indrelid, tidemark.index_shape(i)
+        HAVING count(*) > 1 AND bool_or(indexrelid = ANY (taken) OR relkind = 'I' AND indrelid = ANY (parents))) groups);
 END $$;
 
 -- LIKE copies its sources' unique constraints in order of OID, and numbers the names of those with the same columns. The standby
@@ -54,6 +58,8 @@ END $$;
 
 CREATE FUNCTION tidemark.renew_index(index regclass) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_renew_index';
 
+CREATE FUNCTION tidemark.order_indexes(partitioned oid[]) RETURNS void LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_order_indexes';
+
 CREATE FUNCTION tidemark.adopt_index_order(groups jsonb) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     equals oid[];
@@ -63,7 +69,10 @@ BEGIN
                      JOIN pg_index ON indexrelid = to_regclass(name) ORDER BY n)
         FROM jsonb_array_elements(groups) names
     LOOP
-        IF equals <> ARRAY(SELECT unnest(equals) ORDER BY 1) THEN
+        CONTINUE WHEN equals = ARRAY(SELECT unnest(equals) ORDER BY 1);
+        IF (SELECT relkind FROM pg_class WHERE oid = equals[1]) = 'I' THEN
+            PERFORM tidemark.order_indexes(equals);
+        ELSE
             PERFORM tidemark.renew_index(index) FROM unnest(equals) index;
         END IF;
     END LOOP;
@@ -128,4 +137,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION tidemark.index_shape, tidemark.index_order, tidemark.copied_index_order, tidemark.renew_index, tidemark.adopt_index_order,
-    tidemark.rebuild_order, tidemark.adopt_rebuild_order, tidemark.finish_interrupted_changes FROM PUBLIC;
+    tidemark.order_indexes, tidemark.rebuild_order, tidemark.adopt_rebuild_order, tidemark.finish_interrupted_changes FROM PUBLIC;

@@ -111,3 +111,23 @@ func TestManySubtransactionsAreSpilledTogether(t *testing.T) {
 	w.replicates()
 	w.expect(w.admin, `SELECT spill_txns > 1000 FROM pg_stat_replication_slots`, "true")
 }
+
+func TestSchemaEqualPartitionedIndexesArePairedInThePrimarysOrder(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE p (a int, b int) PARTITION BY LIST (a); CREATE INDEX one ON p (a); CREATE INDEX two ON p (a);
+		CREATE TABLE leaf (LIKE p); CREATE INDEX ON leaf (a); CREATE TABLE twofold (LIKE p); CREATE INDEX x ON twofold (a); CREATE INDEX y ON twofold (a);
+		CREATE TABLE middle (LIKE p) PARTITION BY LIST (b); CREATE INDEX b1 ON middle (b); CREATE INDEX b2 ON middle (b);
+		CREATE INDEX a1 ON middle (a); CREATE INDEX a2 ON middle (a)`)
+
+	// The standby's OIDs get the order that they have if they wrapped around.
+	w.exec(w.applier, `DROP INDEX s.one, s.b1, s.a1; CREATE INDEX one ON s.p (a); CREATE INDEX b1 ON s.middle (b); CREATE INDEX a1 ON s.middle (a)`)
+	const pairs = `SELECT string_agg(i.relname || ' in ' || p.relname, ', ' ORDER BY i.relname)
+		FROM pg_inherits JOIN pg_class i ON i.oid = inhrelid JOIN pg_class p ON p.oid = inhparent`
+	for _, sql := range []string{
+		`ALTER TABLE p ATTACH PARTITION leaf FOR VALUES IN (1)`, `ALTER TABLE p ATTACH PARTITION twofold FOR VALUES IN (2)`,
+		`CREATE TABLE made PARTITION OF p FOR VALUES IN (3)`, `ALTER TABLE p ATTACH PARTITION middle DEFAULT`, `CREATE INDEX ON p (b)`,
+	} {
+		w.replicates(sql)
+		w.expect(w.reader, pairs, w.text(w.admin, pairs))
+	}
+}

@@ -401,6 +401,7 @@ replay(JsonbContainer *record)
 		created = run_with_second_try(record);
 	else
 		created = run_as_role(record, false);
+	tm_forget_index_order();
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;
 	return created;

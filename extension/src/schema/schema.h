@@ -24,6 +24,7 @@
  * adapt.c		what a statement needs changed to run there
  * restoring.c	and in a restore
  * alias.c		lets it call the database by the primary's name
+ * pairing.c	in which order it meets equal partitioned indexes
  * tablespaces.c	where it puts relations there
  * contents.c	empties unlogged tables and materialized views on a former primary
  * retyped.c	lets a transaction store values of a type that it has changed
@@ -204,6 +205,9 @@ extern char *tm_extension_version(const char *name);
 extern void tm_adopt_extension_version(const char *name, const char *version);
 extern char *tm_swap_default_search_path(const char *path);
 
+/* pairing.c */
+extern void tm_forget_index_order(void);
+
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree);
 extern List *tm_postpone_defaults(Node *tree);
@@ -231,6 +235,7 @@ extern void tm_log_message(StringInfo content);
 /* builds.c */
 extern void tm_exclude_schema_commits(void);
 extern void tm_note_logged_change(void);
+
 /* held.c */
 extern bool tm_hold_rows(TmChange *change, Oid relid);
 extern void tm_release_held_rows(TmChange *change);
