@@ -231,6 +231,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
 - [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md)
 - [U6: a transaction with 100,000 subtransactions held all sync points for minutes](U6-many-subtransactions.md)
+- [U23: a row that an extension's function stored from C was not checked](U23-rows-stored-from-c.md)
 - [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)
 - [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)
 - [U7: one stolen machine could shut every agent out of `tidemark_peer`](U7-the-narrow-roles-password.md)

@@ -14,6 +14,7 @@
  * writes.c		has each row that a query stores checked
  * copied.c		and each that COPY stores
  * subscribed.c	and each that a subscription's worker stores
+ * called.c		and each that a function stores from C
  * circular.c	a table whose rows are needed to read its rows
  */
 #ifndef TIDEMARK_SOURCE_H
@@ -66,7 +67,9 @@ extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
 extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
 extern bool tm_entries_can_conflict(Oid index);
 extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
+extern List *tm_tracked_tables(void);
 extern void tm_subscribed_init(void);
+extern void tm_called_init(void);
 pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
 extern char *tm_take_error(MemoryContext memory);
 extern bool tm_standby_lacks(Oid class, Oid object);

@@ -30,7 +30,8 @@ static walrcv_receive_fn next_receive;
 
 /* The OIDs of the tracked tables, in TopMemoryContext. */
 static List *tables;
-static bool tables_are_current;
+static uint64 invalidations;
+static uint64 listed_at;			/* the count of invalidations for which the list is whole */
 
 static int
 receive(WalReceiverConn *connection, char **buffer, pgsocket *socket)
@@ -43,17 +44,23 @@ receive(WalReceiverConn *connection, char **buffer, pgsocket *socket)
 static void
 forget_tables(Datum arg, Oid relid)
 {
-	tables_are_current = false;
+	invalidations++;
 }
 
-static List *
-tracked_tables(void)
+/* The list is valid until the next call. */
+List *
+tm_tracked_tables(void)
 {
-	while (!tables_are_current)
+	if (invalidations == 0)
 	{
+		CacheRegisterRelcacheCallback(forget_tables, (Datum) 0);
+		invalidations++;
+	}
+	while (listed_at != invalidations)
+	{
+		uint64		seen = invalidations;
 		ListCell   *cell;
 
-		tables_are_current = true;
 		list_free(tables);
 		tables = NIL;
 		foreach(cell, tm_has_registry() ? tm_identities(false) : NIL)
@@ -65,6 +72,7 @@ tracked_tables(void)
 				tables = lappend_oid(tables, table->relid);
 			MemoryContextSwitchTo(caller);
 		}
+		listed_at = seen;
 	}
 	return tables;
 }
@@ -73,8 +81,6 @@ tracked_tables(void)
 static void
 note_end_of_transaction(void)
 {
-	if (XLogRecPtrIsInvalid(start))
-		CacheRegisterRelcacheCallback(forget_tables, (Datum) 0);
 	start = GetXLogInsertRecPtr();
 	if (WalReceiverFunctions != NULL && next_receive == NULL)
 	{
@@ -92,12 +98,10 @@ on_transaction_event(XactEvent event, void *arg)
 		return;
 	if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE)
 		note_end_of_transaction();
-	else if (event == XACT_EVENT_ABORT)
-		tables_are_current = false; /* the list may be half made */
 	else if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && !XLogRecPtrIsInvalid(start) && XactLastRecEnd > start)
 	{
 		PushActiveSnapshot(GetTransactionSnapshot());
-		tm_admit_logged(tracked_tables(), start, XactLastRecEnd);
+		tm_admit_logged(tm_tracked_tables(), start, XactLastRecEnd);
 		PopActiveSnapshot();
 	}
 }

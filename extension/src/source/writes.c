@@ -179,6 +179,7 @@ tm_source_init(void)
 	planner_hook = plan;
 	tm_copied_init();
 	tm_subscribed_init();
+	tm_called_init();
 	tm_lacking_init();
 	tm_circular_init();
 }
