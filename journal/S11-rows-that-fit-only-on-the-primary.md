@@ -10,7 +10,7 @@ another method, or before the definition changed. And the primary keeps a new co
 
 **The fix.** `extension/src/rows/fit.c`, which the stream, a copy and a restore all pass through. In a row over 2 kB, a value that either method can get onto a page is stored
 in its smallest form, which any index then takes as it is. A row that is still too wide has its values moved out of the page, even from `PLAIN` columns.
-An entry that an index computes, and a whole index build, is tried again with the other method if it is too large. A replayed statement has the primary's method.
+An entry that an index computes is tried again with the other method if it is too large. A build that meets one is done again entry by entry, since no one method need suit them all. A replayed statement has the primary's method.
 
 A row whose columns of fixed length cannot fit is refused on the primary, at the `ADD COLUMN`. Only the primary's trick of leaving the column out could store it,
 which no copy can repeat. PostgreSQL itself can neither update such a row nor restore it from a dump.

@@ -28,6 +28,8 @@
 #include "varatt.h"
 
 #define tm_free_option(text)	pfree(text)
+#define tm_define_unbuilt_index(relid, statement) \
+	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, -1, false, true, true, true, false)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, false, (RelFileLocator) {0})
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
@@ -51,6 +53,8 @@
 #include "utils/queryjumble.h"
 
 #define tm_free_option(text)	free(text)
+#define tm_define_unbuilt_index(relid, statement) \
+	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, false, true, true, true, false)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, (RelFileNode) {0})
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
 #define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)

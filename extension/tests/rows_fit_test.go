@@ -50,6 +50,10 @@ func TestAnEntryFitsHoweverThePrimaryCompressedIt(t *testing.T) {
 	w.replicates(`CREATE TABLE mixed (note text PRIMARY KEY); CREATE INDEX ON mixed (lower(note))`)
 	w.fails(w.app, `INSERT INTO mixed VALUES (`+onlyPglz+`)`, "54000")
 	w.shipsRows("mixed", `INSERT INTO mixed VALUES (`+onlyLZ4+`)`, `SET default_toast_compression = pglz`, `INSERT INTO mixed VALUES (`+onlyPglz+`)`)
+
+	// A restore and a rewrite build indexes so.
+	w.exec(w.applier, `SELECT tidemark.rebuild_index('s.mixed_lower_idx', true)`, `SET enable_seqscan = off`)
+	w.expect(w.applier, `SELECT count(*) FROM s.mixed WHERE lower(note) IN (`+onlyLZ4+`, `+onlyPglz+`)`, "2")
 }
 
 func TestARowFitsAfterItsColumnsStorageHasChanged(t *testing.T) {

@@ -154,6 +154,37 @@ unwrap_exclusion(Node *tree, const char *sql)
 	return (Node *) castNode(IndexStmt, linitial_node(AlterTableCmd, alter->cmds)->def);
 }
 
+typedef struct Dumped
+{
+	PlannedStmt *statement;
+	const char *sql;
+} Dumped;
+
+static void
+run_utility(void *arg)
+{
+	Dumped	   *dumped = arg;
+
+	tm_gate_permit(dumped->statement->utilityStmt);
+	ProcessUtility(dumped->statement, dumped->sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
+}
+
+/* For an index with an entry that is too large under this session's method of compression. */
+static void
+create_entry_by_entry(IndexStmt *statement)
+{
+	Oid			relid = RangeVarGetRelid(statement->relation, ShareLock, false);
+	Oid			index = tm_define_unbuilt_index(relid, statement).objectId;
+	Relation	table = table_open(relid, NoLock);
+	int			gate;
+
+	CommandCounterIncrement();
+	gate = tm_enter_code_of(table);
+	tm_fill_index(index, false);
+	tm_gate_leave(gate);
+	table_close(table, NoLock);
+}
+
 /*
  * pg_dump's names are meant for an empty search path, and the functions of an
  * index for its owner's.  So the names are looked up before the path changes.
@@ -161,29 +192,29 @@ unwrap_exclusion(Node *tree, const char *sql)
 static void
 run_permitted(PlannedStmt *statement, const char *sql)
 {
-	int			gate = 0;
-
 	statement->utilityStmt = unwrap_exclusion(statement->utilityStmt, sql);
 	if (IsA(statement->utilityStmt, IndexStmt))
 	{
 		IndexStmt  *index = (IndexStmt *) statement->utilityStmt;
 		Relation	table = relation_openrv(index->relation, ShareLock);
+		int			gate;
 
-		statement->utilityStmt = (Node *) transformIndexStmt(RelationGetRelid(table), index, sql);
+		index = transformIndexStmt(RelationGetRelid(table), index, sql);
+		statement->utilityStmt = (Node *) copyObject(index);
 		gate = tm_gate_enter(GetUserId());
 		tm_gate_take_settings(tm_settings_of_role(table->rd_rel->relowner, RelationGetNamespace(table)));
 		relation_close(table, NoLock);
-	}
-	tm_gate_permit(statement->utilityStmt);
-	ProcessUtility(statement, sql, false, PROCESS_UTILITY_QUERY, NULL, NULL, None_Receiver, NULL);
-	if (gate != 0)
+		if (!tm_entries_fit(run_utility, &(Dumped) {statement, sql}))
+			create_entry_by_entry(index);
 		tm_gate_leave(gate);
+	}
+	else
+		run_utility(&(Dumped) {statement, sql});
 }
 
 static void
-run_statements(void *arg)
+run_statements(const char *sql)
 {
-	const char *sql = arg;
 	ListCell   *cell;
 
 	foreach(cell, pg_parse_query(sql))
@@ -220,7 +251,7 @@ tidemark_run_dumped(PG_FUNCTION_ARGS)
 	guarding = PG_ARGISNULL(1);
 	PG_TRY();
 	{
-		tm_with_either_compression(run_statements, text_to_cstring(PG_GETARG_TEXT_PP(0)));
+		run_statements(text_to_cstring(PG_GETARG_TEXT_PP(0)));
 	}
 	PG_FINALLY();
 	{

@@ -14,19 +14,24 @@
  * 2. If the row is still too wide, its values may all leave the page, even from
  *	  columns whose storage is PLAIN.
  * 3. What an index computes is compressed by the session's method.  If that
- *	  fails, the other is tried.
+ *	  fails, the other is tried, entry by entry.
  */
 #include "postgres.h"
 
 #include "access/detoast.h"
+#include "access/genam.h"
 #include "access/heaptoast.h"
+#include "access/table.h"
 #include "access/tableam.h"
 #include "access/toast_compression.h"
 #include "access/toast_internals.h"
 #include "access/xact.h"
 #include "catalog/index.h"
+#include "nodes/makefuncs.h"
 #include "utils/guc.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/resowner.h"
 
@@ -229,13 +234,12 @@ tm_is_too_wide(Relation rel, TmRow row)
 	return !fits_page(rel, row, true);
 }
 
-void
-tm_with_either_compression(void (*action) (void *), void *arg)
+bool
+tm_entries_fit(void (*action) (void *), void *arg)
 {
-#ifdef USE_LZ4
 	MemoryContext memory = CurrentMemoryContext;
 	ResourceOwner owner = CurrentResourceOwner;
-	volatile bool too_large = false;
+	volatile bool fit = true;
 
 	BeginInternalSubTransaction(NULL);
 	MemoryContextSwitchTo(memory);
@@ -255,23 +259,98 @@ tm_with_either_compression(void (*action) (void *), void *arg)
 		CurrentResourceOwner = owner;
 		if (error->sqlerrcode != ERRCODE_PROGRAM_LIMIT_EXCEEDED)
 			ReThrowError(error);
-		too_large = true;
+		fit = false;
 	}
 	PG_END_TRY();
 	MemoryContextSwitchTo(memory);
 	CurrentResourceOwner = owner;
-	if (too_large)
-	{
-		int			level = NewGUCNestLevel();
+	return fit;
+}
 
-		(void) set_config_option("default_toast_compression", default_toast_compression == TOAST_LZ4_COMPRESSION ? "pglz" : "lz4",
-								 PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, 0, false);
-		action(arg);
-		AtEOXact_GUC(true, level);
-	}
-#else
+void
+tm_with_either_compression(void (*action) (void *), void *arg)
+{
+	int			level;
+
+	if (tm_entries_fit(action, arg))
+		return;
+	level = NewGUCNestLevel();
+
+	/* A server without lz4 only warns here, and then fails as before. */
+	(void) set_config_option("default_toast_compression", default_toast_compression == TOAST_LZ4_COMPRESSION ? "pglz" : "lz4",
+							 PGC_USERSET, PGC_S_SESSION, GUC_ACTION_SAVE, true, WARNING, false);
 	action(arg);
+	AtEOXact_GUC(true, level);
+}
+
+/* An index that is being filled, and the entry that is next. */
+typedef struct Filling
+{
+	Relation	table;
+	Relation	index;
+	IndexInfo  *info;
+	bool		checks_uniqueness;
+	MemoryContext per_row;
+	ItemPointer row;
+	Datum	   *values;
+	bool	   *nulls;
+	bool		is_alive;
+} Filling;
+
+static void
+insert_entry(void *arg)
+{
+	Filling    *filling = arg;
+
+	(void) index_insert(filling->index, filling->values, filling->nulls, filling->row, filling->table,
+						filling->checks_uniqueness && filling->is_alive ? UNIQUE_CHECK_YES : UNIQUE_CHECK_NO, false, filling->info);
+}
+
+static void
+take_row(Relation index, ItemPointer row, Datum *values, bool *nulls, bool is_alive, void *arg)
+{
+	Filling    *filling = arg;
+	MemoryContext caller = MemoryContextSwitchTo(filling->per_row);
+
+	filling->row = row;
+	filling->values = values;
+	filling->nulls = nulls;
+	filling->is_alive = is_alive;
+	tm_with_either_compression(insert_entry, filling);
+	MemoryContextSwitchTo(caller);
+	MemoryContextReset(filling->per_row);
+}
+
+/* A build has one method for all entries.  So this builds the index for no row, and then inserts them.  It checks no exclusion constraint. */
+void
+tm_fill_index(Oid index, bool unchecked)
+{
+	Filling		filling = {.table = table_open(IndexGetRelation(index, false), ShareLock),.index = index_open(index, AccessExclusiveLock)};
+	IndexInfo  *for_no_row = BuildIndexInfo(filling.index);
+
+	for_no_row->ii_Predicate = list_make1(makeBoolConst(false, false));
+	for_no_row->ii_ExclusionOps = NULL;
+	RelationSetNewRelfilenumber(filling.index, filling.index->rd_rel->relpersistence);
+	index_build(filling.table, filling.index, for_no_row, true, false);
+
+	filling.info = BuildIndexInfo(filling.index);
+	filling.checks_uniqueness = filling.info->ii_Unique && !unchecked;
+	filling.per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	(void) table_index_build_scan(filling.table, filling.index, filling.info, false, false, take_row, &filling, NULL);
+	MemoryContextDelete(filling.per_row);
+#if PG_VERSION_NUM >= 170000
+	index_insert_cleanup(filling.index, filling.info);
 #endif
+
+	if (!filling.index->rd_index->indisready)
+		index_set_state_flags(index, INDEX_CREATE_SET_READY);
+	CommandCounterIncrement();
+	if (!filling.index->rd_index->indisvalid)
+		index_set_state_flags(index, INDEX_CREATE_SET_VALID);
+	CacheInvalidateRelcache(filling.table);
+	CommandCounterIncrement();
+	index_close(filling.index, NoLock);
+	table_close(filling.table, NoLock);
 }
 
 typedef struct Rebuild
@@ -293,5 +372,6 @@ rebuild(void *arg)
 void
 tm_rebuild_index(Oid index, bool unchecked, char persistence)
 {
-	tm_with_either_compression(rebuild, &(Rebuild) {index, unchecked, persistence});
+	if (!tm_entries_fit(rebuild, &(Rebuild) {index, unchecked, persistence}))
+		tm_fill_index(index, unchecked);
 }

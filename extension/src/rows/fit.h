@@ -18,10 +18,16 @@ extern void tm_insert_squeezed(Relation rel, TupleTableSlot *slot, CommandId com
 extern bool tm_may_be_too_wide(Relation rel);
 extern bool tm_is_too_wide(Relation rel, TmRow row);
 
-/* Runs something that makes index entries.  If one is too large, it takes that back and tries the other method of compression. */
+/* Runs something that makes index entries.  If one is too large, it undoes all but the entries so far, and gives false. */
+extern bool tm_entries_fit(void (*action) (void *), void *arg);
+
+/* The same, but it then tries the other method of compression. */
 extern void tm_with_either_compression(void (*action) (void *), void *arg);
 
-/* PostgreSQL's reindex_index, with either method. */
+/* Builds an index anew and marks it valid, with either method for each entry.  That is slow. */
+extern void tm_fill_index(Oid index, bool unchecked);
+
+/* PostgreSQL's reindex_index, or tm_fill_index if that fails on a large entry. */
 extern void tm_rebuild_index(Oid index, bool unchecked, char persistence);
 
 #endif							/* TIDEMARK_FIT_H */
