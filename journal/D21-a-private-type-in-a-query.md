@@ -8,6 +8,9 @@
 
 **The fix.** The record says `from_query`, and the standby then looks those names up with the superuser's rights. The statement still runs as its own role.
 
-**The test.** `TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema`.
+An index that `LIKE` copies had the same fault, with a private function or operator class. That is refused, with a hint to grant the right. Its expressions would have to be analysed with the superuser's rights,
+and that can run an application's code.
 
-**What it cost.** One more member in the record of a schema change.
+**The tests.** `TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema` and `TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused`.
+
+**What it cost.** One more member in the record of a schema change, and that refusal.

@@ -131,3 +131,12 @@ func TestSchemaEqualPartitionedIndexesArePairedInThePrimarysOrder(t *testing.T) 
 		w.expect(w.reader, pairs, w.text(w.admin, pairs))
 	}
 }
+
+func TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE SCHEMA core; CREATE FUNCTION core.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+		CREATE TABLE s.t (i int); CREATE INDEX ON s.t (core.twice(i)); GRANT SELECT ON s.t TO app`)
+	w.refuses(w.app, `CREATE TABLE alike (LIKE t INCLUDING INDEXES)`)
+	w.exec(w.admin, `GRANT USAGE ON SCHEMA core TO app`)
+	w.replicates(`CREATE TABLE alike (LIKE t INCLUDING INDEXES)`)
+}

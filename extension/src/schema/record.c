@@ -167,12 +167,20 @@ record_derived(const char *sql, Oid role)
 	return record_in_tablespace(sql, role, InvalidOid);
 }
 
+/* The statement names all that the index uses.  A LIKE or a REINDEX did not, and so needed no right to their schemas. */
 static StringInfo
 record_index(Oid index, Oid role)
 {
 	char	   *sql = helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", index);
 	StringInfo	json = record_in_tablespace(sql, role, get_rel_tablespace(index));
+	char	   *closed = helper_text(psprintf("SELECT min(schema) FROM pg_depend, pg_identify_object(refclassid, refobjid, 0)"
+											  " WHERE classid = 'pg_class'::regclass AND objid = $1"
+											  " AND NOT has_schema_privilege('%u'::oid, to_regnamespace(schema), 'USAGE')", role), index);
 
+	if (closed != NULL)
+		tm_refuse(psprintf("index \"%s\", which uses an object in schema %s", get_rel_name(index), closed),
+				  psprintf("The standby would create the index as role \"%s\", which may not use that schema.", GetUserNameFromId(role, false)),
+				  "Grant that role USAGE on the schema, or leave the index out.");
 	put_member(json, "builds_index", "true");
 	return json;
 }
