@@ -7,8 +7,9 @@
 **The cause.** The primary prints a composite value as its type is now, and the copy's schema has the type as the snapshot saw it. That fails on the standby. Only snapshots that the primary
 found spoiled counted towards making migrations wait, and a failure on the standby even set the count back.
 
-**The fix.** Every failure under a snapshot counts. That also covers a label or a name that changed.
+**The fix.** The primary's reader compares a table's enums and composite types with what the snapshot saw, and gives the snapshot up if their text has changed (`extension/src/copy/shapes.c`). That also catches
+a change after which the standby would have read the text as another value, such as two labels that swapped names. And every failure on the standby under a snapshot counts, which covers the renamed object of a `regclass`.
 
-**The test.** `TestACopyThatTypeChangesSpoilKeepsThemWaiting`.
+**The tests.** `TestACopyStartsOverIfATypeHasChangedItsText` and `TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting`.
 
 **What it cost.** From its third try on, a copy that fails for another reason keeps migrations waiting too, while it runs and for at most 15 s at a time.

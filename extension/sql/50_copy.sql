@@ -183,3 +183,7 @@ REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_f
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
     tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
     tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
+
+-- Has an enum or a composite type that the table stores changed its text since the transaction's snapshot?
+CREATE FUNCTION tidemark.types_have_changed(table_id bigint) RETURNS boolean LANGUAGE c STABLE STRICT AS 'MODULE_PATHNAME', 'tidemark_types_have_changed';
+REVOKE ALL ON FUNCTION tidemark.types_have_changed FROM PUBLIC;

@@ -5,16 +5,36 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestACopyThatTypeChangesSpoilKeepsThemWaiting(t *testing.T) {
+// After the last two, the old type would read the new text as another value.
+func TestACopyStartsOverIfATypeHasChangedItsText(t *testing.T) {
 	t.Parallel()
-	w := startTwins(t, `CREATE TYPE money2 AS (amount int); CREATE TABLE prices (price money2); INSERT INTO prices (price.amount) VALUES (1)`)
+	w := startTwins(t, `CREATE TYPE side AS ENUM ('buy', 'sell'); CREATE TYPE price AS (amount int, fee int);
+		CREATE TABLE orders (sides side[], price price); INSERT INTO orders VALUES ('{sell}', '(1,2)')`)
+	for _, sql := range []string{
+		`ALTER TYPE price ADD ATTRIBUTE tax int`, `ALTER TYPE price DROP ATTRIBUTE amount, ADD ATTRIBUTE tip int`,
+		`ALTER TYPE side RENAME VALUE 'buy' TO 'unused'; ALTER TYPE side RENAME VALUE 'sell' TO 'buy'`,
+	} {
+		conn, term := w.takeTerm()
+		pgtest.Must(t, seed.Reset(t.Context(), conn, term))
+		w.interrupt(0)
+		w.primary.Exec(sql)
+		w.finish()
+		w.mustBeEqual()
+	}
+}
+
+func TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE t0 (); CREATE TABLE names AS SELECT 't0'::regclass`)
 	for i := range 2 {
 		w.interrupt(0)
-		w.primary.Exec(fmt.Sprintf(`ALTER TYPE money2 ADD ATTRIBUTE a%d int`, i))
-		if err := w.run(1 << 30); database.ServerError(err).Code != "22P02" {
-			t.Fatalf("the copy should have failed on a value of the new shape, and gave %v", err)
+		w.primary.Exec(fmt.Sprintf(`ALTER TABLE t%d RENAME TO t%d`, i, i+1))
+		if err := w.run(1 << 30); database.ServerError(err).Code != "42P01" {
+			t.Fatalf("the copy should have failed on the new name, and gave %v", err)
 		}
 	}
 	if !w.service.Shields() {

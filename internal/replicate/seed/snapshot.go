@@ -281,12 +281,13 @@ func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.
 	was := s.tables[id]
 	var file uint32
 	var text []byte
+	var retyped bool
 	statements := &pgx.Batch{}
 	statements.Queue(`SAVEPOINT piece`)
 	// A scan of no pages takes the lock, and keeps it.
 	statements.Queue(`SELECT tidemark.page_images($1, 0, 0)`, int64(id))
-	statements.Queue(`SELECT pg_relation_filenode(relid), tidemark.definition(id)::text FROM tidemark.tables WHERE id = $1`, int64(id)).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&file, &text) })
+	statements.Queue(`SELECT pg_relation_filenode(relid), tidemark.definition(id)::text, tidemark.types_have_changed(id) FROM tidemark.tables WHERE id = $1`, int64(id)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&file, &text, &retyped) })
 	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		if database.ServerError(err).SeverityUnlocalized != "ERROR" {
 			return err
@@ -294,7 +295,7 @@ func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.
 		return problem.New(SnapshotLost, "could not copy %v: %w", was, err)
 	}
 	is, err := change.ParseDefinition(text)
-	if err == nil && (file != was.file || !slices.Equal(is.Columns, was.Columns)) {
+	if err == nil && (retyped || file != was.file || !slices.Equal(is.Columns, was.Columns)) {
 		return problem.New(SnapshotLost, "could not copy %v: it was altered or rewritten meanwhile", was).
 			WithHint("The copy goes on by itself. It ends sooner if migrations wait for it.")
 	}
