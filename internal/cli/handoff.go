@@ -159,10 +159,14 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if err != nil {
 			return err
 		}
-		if !*acceptUnarchived && (kind == fleet.Switchover || wish.Point != 0 || !wish.At.IsZero()) {
-			if err := planner.RequireArchived(cmd.Context(), plan, kind, *deadline/6); err != nil {
-				return err
+		requireArchived := func() error {
+			if *acceptUnarchived || kind != fleet.Switchover && wish.Point == 0 && wish.At.IsZero() {
+				return nil
 			}
+			return planner.RequireArchived(cmd.Context(), plan, kind, *deadline/2)
+		}
+		if err := requireArchived(); err != nil {
+			return err
 		}
 		var damaged []string
 		if (!plan.Begun || plan.Target.Number != 0) && !plan.Needless && plan.Course == fleet.Across {
@@ -243,6 +247,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 					return err
 				}
 				left = max(left-time.Since(since), *deadline/2)
+			}
+			if time.Since(asked) > time.Second { // a node may have been copied again meanwhile
+				if err := requireArchived(); err != nil {
+					return err
+				}
 			}
 			if (!plan.Begun || plan.Target.Number != 0) && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
 				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {

@@ -454,7 +454,7 @@ type Chore struct {
 	// The newest sync point that it has dealt with.
 	Point   uint64   `protobuf:"varint,2,opt,name=point,proto3" json:"point,omitempty"`
 	Failure *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	// For the archive: the newest sync points need a base snapshot that is being taken, and that only a standby can take.
+	// For the archive: some sync points need a base snapshot, which only a standby can take.
 	AwaitsBase    bool `protobuf:"varint,4,opt,name=awaits_base,json=awaitsBase,proto3" json:"awaits_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

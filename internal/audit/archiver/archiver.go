@@ -70,14 +70,15 @@ type Progress struct {
 	Through, Newest archive.Point
 	// Base is the newest base snapshot.
 	Base archive.Point
-	// AwaitsBase says that the archive has had a base snapshot of the node, but that the newest sync points need another, which is
-	// being taken.
+	// AwaitsBase says that the archive has been found to lack a base snapshot for some of the node's sync points.
 	AwaitsBase bool
 	// Err says why the archive is failing or behind.
 	Err error
 
 	segmentErr, choreErr error
 	oldest               fleet.Timestamp // the U of the oldest sync point in live history
+	gapFrom              uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
+	unlistedBase         uint64          // the sync point of a base snapshot that was stored after that listing; or 0
 }
 
 // New gives an Archiver that does nothing until Run.
@@ -166,6 +167,7 @@ func (a *Archiver) Progress() Progress {
 	p, prunable := a.progress, a.prunable
 	a.mu.Unlock()
 
+	p.AwaitsBase = p.gapFrom > p.unlistedBase
 	if p.Err = p.segmentErr; p.Err == nil {
 		p.Err = p.choreErr
 	}
@@ -212,7 +214,7 @@ func (a *Archiver) Run(ctx context.Context, role fleet.Role) error {
 	defer a.update(func(p *Progress) {
 		p.segmentErr = nil
 		p.choreErr = nil
-		p.AwaitsBase = false
+		p.gapFrom = 0
 	})
 	return supervise.Retry(ctx, a.log, "archiving", func(ctx context.Context) error {
 		err := a.archive(ctx, role)

@@ -63,6 +63,13 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point) (err error
 	if err := t.storeManifest(ctx); err != nil {
 		return err
 	}
+	// At once, since the archive may stop answering before it is listed again, and a handoff waits for this.
+	s.update(func(p *Progress) {
+		p.unlistedBase = t.base.At.Number
+		if t.base.At.Number > p.Through.Number {
+			p.Through = t.base.At
+		}
+	})
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
 	return nil
 }

@@ -27,6 +27,17 @@ func firstStop(ctx context.Context, q database.Querier, u fleet.Timestamp) (arch
 		SELECT number, u FROM `+stops+` WHERE d > greatest($1, (SELECT min(u) FROM tidemark.batches)) AND u >= $1 ORDER BY d LIMIT 1`, int64(u)))
 }
 
+// FirstUnbroken gives the oldest sync point from which the node's history leads to its newest, or zero if it has none. A copy
+// and a handoff each break the history.
+func FirstUnbroken(ctx context.Context, q database.Querier) (archive.Point, error) {
+	var floor fleet.Timestamp
+	if err := q.QueryRow(ctx, `
+		SELECT greatest(0, (SELECT max(u) FROM tidemark.batches WHERE opens), (SELECT ready_at FROM tidemark.copy))`).Scan(&floor); err != nil {
+		return archive.Point{}, err
+	}
+	return firstStop(ctx, q, floor)
+}
+
 func lastStop(ctx context.Context, q database.Querier) (archive.Point, error) {
 	return onePoint(q.QueryRow(ctx, `SELECT number, u FROM `+stops+` ORDER BY number DESC LIMIT 1`))
 }

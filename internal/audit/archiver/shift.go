@@ -84,10 +84,10 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	if s.newest = newest; newest.Number == 0 {
 		s.cursor = archive.Point{} // the node is being copied
 	}
-	due := flush || quiet || time.Since(s.writtenAt) >= s.config.Archive.Every
+	// The next handoff waits until the archive is known to lead to this reign's base, so what lies below that is urgent.
+	due := flush || quiet || time.Since(s.writtenAt) >= s.config.Archive.Every || s.cursor.Number < s.role.Base.Number
 
-	if s.collectChore() || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() ||
-		!s.gapSince.IsZero() && s.choreDone == nil && time.Since(s.listedAt) >= s.config.Archive.Every {
+	if s.collectChore() || s.catalog == nil || time.Since(s.listedAt) >= s.surveyEvery() || s.gapMayHaveClosed() {
 		if err := s.survey(ctx); err != nil {
 			return err
 		}
@@ -115,6 +115,14 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 	s.review(ctx)
 	s.noteWorking()
 	return nil
+}
+
+// gapMayHaveClosed paces the listings while the twin may be closing a gap. It mostly does so at once, so the pauses start short.
+func (s *shift) gapMayHaveClosed() bool {
+	if s.gapSince.IsZero() || s.choreDone != nil {
+		return false
+	}
+	return time.Since(s.listedAt) >= min(s.listedAt.Sub(s.gapSince)/2, s.config.Archive.Every)
 }
 
 // noteWorking clears the last failure. Being able to list the archive is not enough for that, while a segment is still to be written.
@@ -225,7 +233,13 @@ func (s *shift) review(ctx context.Context) {
 		prunable = min(prunable, s.baseAt.U)
 	}
 	s.update(func(p *Progress) {
-		p.AwaitsBase = found && !s.gapSince.IsZero() && s.baseAt.Number != 0
+		p.gapFrom = 0
+		if !s.gapSince.IsZero() {
+			p.gapFrom = run.From.Number
+		}
+		if s.choreDone == nil || s.baseAt.Number == 0 {
+			p.unlistedBase = 0
+		}
 		s.prunable = prunable
 		if anchored {
 			p.Through, p.Base = run.To, base.At

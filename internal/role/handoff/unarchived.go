@@ -1,38 +1,37 @@
 package handoff
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// RequireArchived refuses a handoff after which some published sync points could never be restored. It waits up to patience for
-// that to pass. There are two such handoffs:
+// RequireArchived refuses a switchover, or a failover to an earlier point, after which some published sync points might never be
+// restored. It waits up to patience for that to pass. There are two reasons:
 //
-//   - A switchover ends a base snapshot that the newest sync points need, since a primary takes none.
-//   - A failover to an earlier point undoes the later ones, and cannot wait for an archive that is failing.
+//   - A node's newest sync points need a base snapshot, and a primary takes none.
+//   - A failover to an earlier point undoes the later ones, and the archive is failing.
 func (p Planner) RequireArchived(ctx context.Context, plan Plan, kind fleet.HandoffKind, patience time.Duration) error {
 	goesBack := plan.Course == fleet.Across && plan.Target.Number != 0 && plan.Target.Number < plan.Head.Number
 	if p.Config.Archive.URL == "" || !goesBack && (kind != fleet.Switchover || plan.Begun || plan.Needless) {
 		return nil
 	}
 	for giveUp := time.Now().Add(patience); ; {
-		statuses := p.askAgents(ctx, p.Config.Cluster(plan.Role.Standby))
-		var why string
-		for server, status := range statuses {
-			if obstacle := unarchived(status.GetChores(), goesBack, plan.Head); obstacle != "" {
-				why = fmt.Sprintf("%s: %s", server, obstacle)
-			}
-		}
+		why := p.archivingObstacle(ctx, plan, goesBack)
 		if why == "" {
-			return nil
+			return context.Cause(ctx)
 		}
 		if time.Now().After(giveUp) {
 			return problem.New(problem.Refused, "cannot hand over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
@@ -45,17 +44,68 @@ func (p Planner) RequireArchived(ctx context.Context, plan Plan, kind fleet.Hand
 	}
 }
 
-// unarchived says why one agent's archiving stands in the way, or is empty.
-func unarchived(chores []*wire.Chore, goesBack bool, head fleet.Marker) string {
-	for _, chore := range chores {
-		code := problem.Code(chore.GetFailure().GetCode())
-		switch {
-		case chore.Name != wire.ChoreArchive:
-		case !goesBack && chore.AwaitsBase:
-			return "the archive is waiting for a base snapshot, which a switchover would end"
-		case goesBack && chore.Point < head.Number && (code == archive.Unavailable || code == archiver.Behind):
-			return chore.Failure.Fact
+// archivingObstacle names one node of the standby that stands in the way, or is empty.
+func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool) string {
+	standby := p.Config.Cluster(plan.Role.Standby)
+	statuses := p.askAgents(ctx, standby)
+	obstacles := make([]string, len(plan.Role.Nodes))
+	var group errgroup.Group
+	group.SetLimit(parallelChecks)
+	for i, node := range plan.Role.Nodes {
+		group.Go(func() error {
+			leader, first, err := firstUnbroken(ctx, standby.Node(node))
+			chore := archiveChore(statuses[leader])
+			switch {
+			case goesBack && (err != nil || chore == nil):
+				// A failover is how the fleet gets past such a node.
+			case err != nil:
+				obstacles[i] = fmt.Sprintf("%s: its history could not be read: %v", node, err)
+			default:
+				if why := unarchived(chore, first, goesBack, plan.Head); why != "" {
+					obstacles[i] = fmt.Sprintf("%s: %s", leader, why)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	return cmp.Or(obstacles...)
+}
+
+// firstUnbroken gives a node's leader, and its archiver.FirstUnbroken.
+func firstUnbroken(ctx context.Context, node config.Node) (fleet.ServerName, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	conn, leader, err := database.ConnectLeader(ctx, node, "handoff")
+	if err != nil {
+		return "", 0, err
+	}
+	defer database.Close(conn)
+	first, err := archiver.FirstUnbroken(ctx, conn)
+	return leader.Name, first.Number, err
+}
+
+func archiveChore(status *wire.ProcessStatus) *wire.Chore {
+	for _, chore := range status.GetChores() {
+		if chore.Name == wire.ChoreArchive {
+			return chore
 		}
+	}
+	return nil
+}
+
+// unarchived says why one leader's archiving stands in the way, or is empty. The leader's history leads without a break from the
+// sync point first to its newest, and it can write segments from that history as a primary too. So all of these sync points are safe
+// once the archive is known to restore one of them. An agent that cannot reach the archive, or has not looked yet, does not know that.
+func unarchived(chore *wire.Chore, first uint64, goesBack bool, head fleet.Marker) string {
+	code := problem.Code(chore.GetFailure().GetCode())
+	switch {
+	case chore == nil:
+		return "its agent does not answer, or has not been started again since archive.url was set"
+	case goesBack && chore.Point < head.Number && (code == archive.Unavailable || code == archiver.Behind):
+		return chore.Failure.Fact
+	case chore.AwaitsBase || chore.Point < first:
+		return fmt.Sprintf("the archive is not known to have a base snapshot for the sync points from %d on, and a primary takes none", first)
 	}
 	return ""
 }

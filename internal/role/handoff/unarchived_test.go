@@ -8,9 +8,52 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/objectstore"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 )
+
+func TestASwitchoverAsksUnlessABaseSnapshotIsKnownToCoverTheHistory(t *testing.T) {
+	bucket := objectstore.Start(t)
+	bucket.Set(objectstore.ReadOnly)
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }})
+	ctx := t.Context()
+	// On a busy machine a switchover can be refused for other reasons too, but it must not be allowed.
+	expectRefusal := func() {
+		t.Helper()
+		pgtest.Eventually(t, "a switchover is refused for the archive's sake", func() bool {
+			_, err := o.Output(ctx, "switchover", "--dry-run", "--deadline", "3s")
+			if err == nil {
+				t.Fatal("the switchover would go ahead")
+			}
+			return strings.Contains(err.Error(), "--accept-unarchived")
+		})
+	}
+	expectConsent := func() {
+		t.Helper()
+		pgtest.Eventually(t, "a switchover would go ahead", func() bool {
+			_, err := o.Output(ctx, "switchover", "--dry-run", "--deadline", "3s")
+			return err == nil
+		})
+	}
+
+	t.Log("the very first base snapshot cannot be stored")
+	pointAfter(t, o.Lab, "CREATE TABLE public.notes AS SELECT 1 AS id")
+	expectRefusal()
+	bucket.Set(objectstore.Well)
+	expectConsent()
+
+	t.Log("the node is copied again while the archive is away")
+	bucket.Set(objectstore.Failing)
+	copies := o.timesLogged("agent:west-n0-a", "the copy is complete")
+	_, err := o.Output(ctx, "recopy", "--node", "n0", "--yes")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the copy ends", func() bool { return o.timesLogged("agent:west-n0-a", "the copy is complete") > copies })
+	pointAfter(t, o.Lab, "INSERT INTO public.notes VALUES (2)")
+	expectRefusal()
+	bucket.Set(objectstore.Well)
+	expectConsent()
+}
 
 func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) {
