@@ -13,5 +13,5 @@ also cleared its failure at each new attempt, before it had written anything, so
 
 **The cost.** After a new copy or a fork, a switchover needs the flag until the base snapshot is complete. An agent's status has a new field.
 
-**What was left.** A switchover asked only while a later base snapshot was running ([A4c, A4d](A4c-a-switchover-before-the-base-snapshot.md)). An archive that fails between the plan and the promotion still loses those points. And migrations that run while the new standby
-dumps its schema after a fork still move its base snapshot to a later point (A4b).
+**What was left.** A switchover asked only while a later base snapshot was running ([A4c, A4d](A4c-a-switchover-before-the-base-snapshot.md)). An archive that fails between the plan and the promotion lost those points ([W3b](W3b-an-outbox.md)). And migrations that ran while the new standby
+dumped its schema after a fork moved its base snapshot to a later point ([A4b](A4b-the-schema-of-a-fork.md)). All of these are mended.

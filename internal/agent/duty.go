@@ -144,7 +144,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
 		}
-		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Flush: d.archiver.Flush})
+		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Preserve: d.archiver.Preserve})
 	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set); err != nil || d.role.Publishes() {
 		return err

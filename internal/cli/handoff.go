@@ -105,11 +105,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	c.addFlags(cmd)
 	to := cmd.Flags().String("to", "", "the `CLUSTER` that should be the primary afterwards")
 	deadline := cmd.Flags().Duration("deadline", time.Minute, "how long it may take")
-	acceptUnarchived := cmd.Flags().Bool("accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	var acceptDamage, acceptDifferences bool
 	var holdFor time.Duration
 	var wish handoff.Wish
 	var at string
+	cmd.Flags().BoolVar(&wish.AcceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	if kind == fleet.Failover {
 		cmd.Flags().Uint64Var(&wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
 		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
@@ -160,7 +160,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			return err
 		}
 		requireArchived := func() error {
-			if *acceptUnarchived || kind != fleet.Switchover && wish.Point == 0 && wish.At.IsZero() {
+			if wish.AcceptUnarchived || kind != fleet.Switchover && wish.Point == 0 && wish.At.IsZero() {
 				return nil
 			}
 			return planner.RequireArchived(cmd.Context(), plan, kind, *deadline/2)
@@ -265,6 +265,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			}
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, Damaged: damaged, AcceptLoss: wish.AcceptLoss, Course: plan.Course, Target: plan.Target}
 			machine.Request.Discard = wish.Discard
+			machine.Request.AcceptUnarchived = wish.AcceptUnarchived
 			machine.Request.At = wish.Time()
 			machine.Request.Basis = plan.Basis(wish)
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {

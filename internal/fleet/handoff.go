@@ -49,6 +49,8 @@ type Handoff struct {
 	At Timestamp `json:"at,omitempty"`
 	// Discard is an operator's consent to the loss of commits that no report can list. See Role.Discard.
 	Discard bool `json:"discard,omitempty"`
+	// AcceptUnarchived is an operator's consent to sync points that can never be restored. See Role.AcceptUnarchived.
+	AcceptUnarchived bool `json:"accept_unarchived,omitempty"`
 	// Point is the sync point from whose rows the new reign started.
 	Point Marker `json:"point,omitzero"`
 	// Fork is the number of the record that the failover appended to the ledger, if it went back.

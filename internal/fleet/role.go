@@ -54,6 +54,8 @@ type Role struct {
 	// Discard says that a node of Primary may be restored from the archive in order to open, even if its tables are the only record
 	// of some commits.
 	Discard bool `json:"discard,omitempty"`
+	// AcceptUnarchived says that a node of Primary may undo sync points that it cannot keep for the archive.
+	AcceptUnarchived bool `json:"accept_unarchived,omitempty"`
 	// Diverged says that the reign began with a failover, so Standby may hold commits beyond Base.
 	Diverged bool `json:"diverged,omitempty"`
 	// CatchingUp is set in phase Revoked between a failover's two fences. The primary gets no more leases, but the standby

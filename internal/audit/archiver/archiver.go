@@ -77,6 +77,7 @@ type Progress struct {
 
 	segmentErr, choreErr error
 	oldest               fleet.Timestamp // the U of the oldest sync point in live history
+	cursor               fleet.Timestamp // the archive had all of the node's history up to this U when it was last seen
 	gapFrom              uint64          // the first sync point that, by the last listing, no base snapshot leads to; or 0
 	unlistedBase         uint64          // the sync point of a base snapshot that was stored after that listing; or 0
 }
@@ -116,7 +117,7 @@ func (a *Archiver) Flush(ctx context.Context) {
 	case <-done:
 	case <-ctx.Done():
 	case <-time.After(flushPatience):
-		a.log.Warn("the archive is behind, and the history that it lacks is about to be replaced")
+		a.log.Warn("the archive has not caught up with the node's history in time")
 	}
 }
 

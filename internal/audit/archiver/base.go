@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,12 +41,15 @@ type baseTaker struct {
 	base     archive.Base
 	manifest *wire.BaseManifest
 	contents history.Contents
+	// waitsForTwin says that the twin may yet write segments which this snapshot can use.
+	waitsForTwin bool
 }
 
 // takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
-func (s *shift) takeBase(ctx context.Context, earliest archive.Point) (err error) {
+func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTwin bool) (err error) {
 	perSecond := s.config.Archive.RateMiB << 20
 	t := &baseTaker{Archiver: s.Archiver, archive: s.archive, scratch: s.scratch, limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	t.waitsForTwin = waitsForTwin
 	if t.conn, err = database.Connect(ctx, s.server, "archive base"); err != nil {
 		return err
 	}
@@ -102,6 +106,11 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 	if err := t.conn.QueryRow(ctx, lastChange, int64(earliest)).Scan(&before); err != nil {
 		return err
 	}
+	if before != earliest {
+		if described, err := t.describeFork(ctx, earliest); err != nil || described {
+			return err
+		}
+	}
 	schema, err := seed.Describe(ctx, t.server)
 	if err != nil {
 		return err
@@ -117,6 +126,50 @@ func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) erro
 		}
 		for _, id := range slices.Sorted(maps.Keys(t.contents.Definitions)) {
 			schema.Definitions = append(schema.Definitions, t.contents.Definitions[id].JSON)
+		}
+		return nil
+	})
+}
+
+// describeFork is describe for the record of a fork at u, after which the schema has changed, so that no dump shows it any more. The
+// record has the schema of the sync point to which it goes back, and the archive has that. The result is false if there is no such
+// record, if the node's history no longer leads from it, or if the archive cannot restore that sync point.
+func (t *baseTaker) describeFork(ctx context.Context, u fleet.Timestamp) (bool, error) {
+	record, err := history.MarkerAt(ctx, t.conn, u)
+	if err != nil || record.U != u || record.BackTo == 0 {
+		return false, err
+	}
+	first, err := FirstUnbroken(ctx, t.conn)
+	if err != nil || first != archive.PointOf(record) {
+		return false, err
+	}
+	catalog, err := t.archive.Catalog(ctx, t.server.Node)
+	if err != nil {
+		return false, err
+	}
+	route, err := catalog.RouteTo(record.BackTo)
+	if _, based := catalog.BaseFor(record.BackTo); err != nil && based && t.waitsForTwin {
+		return false, problem.New(problem.Superseded, "the twin has yet to archive sync point %d", record.BackTo).WithHint("It is tried again by itself.")
+	}
+	var origin *archive.Itinerary
+	if err == nil {
+		origin, err = t.archive.Follow(ctx, route)
+	}
+	if problem.Has(err, archive.Unavailable) || ctx.Err() != nil {
+		return false, cmp.Or(err, context.Cause(ctx))
+	} else if err != nil || origin.Marker.Checksum != record.Checksum {
+		t.log.Error("the archive lacks the schema of a fork, so the sync points before the last migration since then can never be restored", "error", err)
+		return false, nil
+	}
+	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		if err := t.settleOn(ctx, tx, u, origin.Manifest.Schema); err != nil {
+			return err
+		}
+		if t.base.At != first {
+			return problem.New(problem.Superseded, "the node's history no longer leads from sync point %d", first.Number).WithHint("It is tried again by itself.")
+		}
+		for _, statement := range origin.SchemaChanges {
+			t.manifest.SchemaChanges = append(t.manifest.SchemaChanges, &wire.ArchivedChange{Delta: statement})
 		}
 		return nil
 	})

@@ -233,6 +233,7 @@ func (s *shift) review(ctx context.Context) {
 		prunable = min(prunable, s.baseAt.U)
 	}
 	s.update(func(p *Progress) {
+		p.cursor = s.cursor.U
 		p.gapFrom = 0
 		if !s.gapSince.IsZero() {
 			p.gapFrom = run.From.Number
@@ -249,7 +250,8 @@ func (s *shift) review(ctx context.Context) {
 
 func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
 	s.baseAt = earliest
-	s.startChore(func() error { return s.takeBase(ctx, earliest) })
+	waitsForTwin := time.Since(s.gapSince) < twinPatience
+	s.startChore(func() error { return s.takeBase(ctx, earliest, waitsForTwin) })
 }
 
 func (s *shift) startChore(work func() error) {

@@ -54,6 +54,8 @@ type Archive interface {
 	Retention() history.Retention
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
+	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.
+	Preserve(ctx context.Context, role fleet.Role, u fleet.Timestamp) error
 	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It tries the
 	// archive's schema on the node's server, under term, in a transaction that it rolls back.
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
@@ -157,7 +159,10 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 		if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
 		}
-		s.Archive.Flush(ctx)
+		// An operator has ordered this copy, perhaps because the node is damaged, so nothing holds it back.
+		if err := s.Archive.Preserve(ctx, s.role, 0); err != nil && ctx.Err() == nil {
+			s.Log.Error("the sync points that are not archived yet are lost with the copy that is replaced", "error", err)
+		}
 	}
 	return s.copy(ctx, nil)
 }

@@ -28,6 +28,8 @@ type Wish struct {
 	Force bool
 	// Discard consents to the loss of commits that no report can list.
 	Discard bool
+	// AcceptUnarchived consents to sync points that can never be restored.
+	AcceptUnarchived bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -99,9 +101,10 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 	if plan.rejoin, err = p.Store.RejoinRevision(ctx, role.Reign); err != nil {
 		return plan, err
 	}
-	// A consent to discard that the first command did not give takes a new failover.
+	// A consent that the first command did not give takes a new failover.
 	p.mayBeRepeat = role.Diverged && wish.To == ""
-	repeated := role.Diverged && wish.repeats(began.Handoff) && !(len(unopened) > 0 && wish.Discard && !role.Discard)
+	consentsToMore := wish.Discard && !role.Discard || wish.AcceptUnarchived && !role.AcceptUnarchived
+	repeated := role.Diverged && wish.repeats(began.Handoff) && !(len(unopened) > 0 && consentsToMore)
 	switch stuck := len(unopened) > 0; {
 	case stuck && wish.To == role.Standby:
 		err = p.planBack(ctx, &plan, wish)

@@ -22,6 +22,7 @@ func choose(s situation, m *store.Move) {
 	h.At = s.Request.At
 	m.AtHead = s.Request.Basis.Head
 	h.Discard = s.Request.Discard
+	h.AcceptUnarchived = s.Request.AcceptUnarchived
 	m.Rejoin = s.Request.Basis.Rejoin
 	if h.Course == fleet.Again {
 		h.To = s.Role.Primary
@@ -49,6 +50,7 @@ func setOrigin(s situation, m *store.Move) {
 	}
 	r.Course, h.Point = h.Course, r.Origin()
 	r.Discard = h.Discard
+	r.AcceptUnarchived = h.AcceptUnarchived
 	// After a handoff that got stuck, the old primary's disks are still judged by the ceilings of its own reign.
 	if h.Course == fleet.Across {
 		m.Forget = s.Role.Reign

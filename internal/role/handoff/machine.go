@@ -43,6 +43,8 @@ type Request struct {
 	At fleet.Timestamp
 	// Discard lets the nodes give up commits that no report can list, if they must to reach Target.
 	Discard bool
+	// AcceptUnarchived lets the nodes undo sync points that they cannot keep for the archive.
+	AcceptUnarchived bool
 	// Basis is what Course and Target were chosen on.
 	Basis Basis
 	// AcceptLoss lets a failover promote a point below the secured watermark if the standby cannot catch up in time.

@@ -16,7 +16,7 @@ import (
 )
 
 // goBack takes a node's tables to the earlier sync point of a fork, and opens its books at the fork's record. Published
-// commits are about to be undone, so they are first saved, and offered to the archive. It can be interrupted and repeated.
+// commits are about to be undone, so they are first saved, and preserved for the archive. It can be interrupted and repeated.
 func goBack(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Term, role fleet.Role, archive Archive) error {
 	to := role.Fork.To
 	rollBack := func(u fleet.Timestamp) (history.Batch, error) {
@@ -38,7 +38,12 @@ func goBack(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 		return err
 	}
 	if top.U > to.U {
-		archive.Flush(ctx)
+		err := archive.Preserve(ctx, role, to.U)
+		if err != nil && !role.AcceptUnarchived {
+			return err
+		} else if err != nil {
+			env.Log.Warn("some sync points that are given up can never be restored", "error", err)
+		}
 	}
 	reach, err := history.ReachOf(ctx, conn, to.U)
 	if err != nil {

@@ -46,8 +46,8 @@ func Settle(ctx context.Context, env lease.Env, conn *pgx.Conn, revoked fleet.Ro
 type Archive struct {
 	// Refill brings a node that lacks the reign's origin there.
 	Refill func(context.Context) error
-	// Flush waits a little for all that the node has published to be archived.
-	Flush func(context.Context)
+	// Preserve sees to it that the published history from a U on reaches the archive, now or later, although the node destroys it.
+	Preserve func(context.Context, fleet.Role, fleet.Timestamp) error
 }
 
 // Open makes the leader of a node of role's primary cluster the primary of role's reign, unless it is already.

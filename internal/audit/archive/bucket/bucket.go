@@ -37,6 +37,9 @@ type Entry struct {
 // Open understands file:///path and s3://bucket/prefix. It does no I/O.
 func Open(address string) (Bucket, error) { return open(address, stallTimeout) }
 
+// Folder is the bucket in a folder of this machine.
+func Folder(path string) Bucket { return folder{path, stallTimeout} }
+
 func open(address string, timeout time.Duration) (Bucket, error) {
 	u, err := url.Parse(address)
 	switch {
