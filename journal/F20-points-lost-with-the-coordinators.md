@@ -15,4 +15,4 @@ It costs one synced write of a sector in the age of every sync point, and 128 Ki
 
 **An attack** found that this fix let one hung disk under the elected coordinator stop all sync points for good, since the write had no bound and the coordinator kept its term.
 It now waits 10 s, once, and then goes on without its file. `TestADiskThatHangsHoldsAProposalBackOnlySoLong` never ends without that.
-By reading, that leaves a gap: the file is removed only once the disk answers, so after a reset of the machine in between, the next process loads a list that lacks some proposals.
+That left a gap, which [is closed](F20c-a-list-with-a-hole.md).

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -48,6 +49,8 @@ type recentPoints struct {
 	points []*wire.Marker
 
 	hung atomic.Bool // a write has outlasted diskPatience, and no more are made
+	// onDisk says that the next process may find the files. It is shared by the two lists, and nil if they are not stored.
+	onDisk *atomic.Bool
 
 	writing sync.Mutex // guards the rest
 	dir     string
@@ -59,6 +62,10 @@ type recentPoints struct {
 // StorePoints has the service keep its recent markers in a folder, and takes up those that an earlier process left there. It must be
 // called before the service is used. If the folder cannot be written, sync points go on without it.
 func (s *Service) StorePoints(dir string, log *slog.Logger) {
+	onDisk := new(atomic.Bool)
+	onDisk.Store(true)
+	s.recent.onDisk = onDisk
+	s.proposed.onDisk = onDisk
 	for name, points := range map[string]*recentPoints{"overheard": &s.recent, "proposed": &s.proposed} {
 		points.dir = dir
 		points.log = log
@@ -119,40 +126,52 @@ func (s *Service) KeepRecentPoints(ctx context.Context, from *store.Store) error
 
 // NoteProposal must be told of a marker before etcd is, so that nobody can learn of a sync point that this process does not know.
 // It returns once the marker is durable, or the disk has been given up.
-func (s *Service) NoteProposal(m fleet.Marker) { s.proposed.add(m, true) }
+//
+// It fails if the disk has taken neither the marker nor the removal of the files. The next process may then find a list that looks
+// complete and is not. A rebuild would go by that list, and take a rival of the marker for the sync point that was published.
+func (s *Service) NoteProposal(m fleet.Marker) error {
+	r := &s.proposed
+	if r.add(m, true) || r.onDisk == nil || !r.onDisk.Load() {
+		return nil
+	}
+	return problem.New(problem.Unreachable, "could not store the proposal of sync point %d in %s, nor remove the files there", m.Number, r.dir).
+		WithHint("Another coordinator takes over if there is one. Otherwise mend that disk, or start this coordinator with another state_dir.")
+}
 
-func (r *recentPoints) add(m fleet.Marker, durably bool) {
+// add reports whether the marker has reached the file.
+func (r *recentPoints) add(m fleet.Marker, durably bool) bool {
 	message := wire.NewMarker(m)
 	r.mu.Lock()
 	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], message)
 	r.mu.Unlock()
 
 	if r.hung.Load() {
-		return
+		return false
 	}
-	stored := make(chan struct{})
-	go func() {
-		defer close(stored)
-		r.store(message, durably)
-	}()
+	result := make(chan bool, 1)
+	go func() { result <- r.store(message, durably) }()
 	select {
-	case <-stored:
+	case stored := <-result:
+		return stored
 	case <-time.After(diskPatience):
 		// The coordinator keeps its term while it waits, so no other would publish in its place.
 		r.hung.Store(true)
 		go r.abandon()
+		return false
 	}
 }
 
-func (r *recentPoints) store(m *wire.Marker, durably bool) {
+func (r *recentPoints) store(m *wire.Marker, durably bool) bool {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	if r.file == nil {
-		return
+		return false
 	}
-	if err := r.write(m, durably); err != nil {
+	err := r.write(m, durably)
+	if err != nil {
 		r.giveUpFile(err)
 	}
+	return err == nil
 }
 
 // abandon gives up the file once the disk answers again, since markers have been left out of it meanwhile.
@@ -196,11 +215,7 @@ func (r *recentPoints) open(path string) (err error) {
 	if _, err := r.file.WriteAt(text, 0); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(r.file.Sync(), dir.Sync(), dir.Close())
+	return errors.Join(r.file.Sync(), syncFolder(filepath.Dir(path)))
 }
 
 // parseSlots gives the markers in the order in which they were written, and the last serial number. It passes over damaged slots.
@@ -245,7 +260,24 @@ func (r *recentPoints) giveUpFile(cause error) {
 		_ = r.file.Close()
 		r.file = nil
 	}
+	removed := false
 	for _, name := range []string{"overheard", "proposed"} {
-		_ = os.Remove(filepath.Join(r.dir, name))
+		path := filepath.Join(r.dir, name)
+		if os.Remove(path) == nil {
+			removed = true
+		} else if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) && !errors.Is(err, unix.ENOTDIR) {
+			return
+		}
 	}
+	if !removed || syncFolder(r.dir) == nil {
+		r.onDisk.Store(false)
+	}
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

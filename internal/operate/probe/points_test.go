@@ -54,7 +54,9 @@ func TestADiskThatHangsHoldsAProposalBackOnlySoLong(t *testing.T) {
 	go func() {
 		defer close(noted)
 		s.NoteProposal(fleet.Marker{Number: 1})
-		s.NoteProposal(fleet.Marker{Number: 2})
+		if s.NoteProposal(fleet.Marker{Number: 2}) == nil {
+			t.Error("a proposal passes for recorded, although the next process would find a list without it")
+		}
 	}()
 	select {
 	case <-noted:
@@ -64,6 +66,8 @@ func TestADiskThatHangsHoldsAProposalBackOnlySoLong(t *testing.T) {
 	if kept := s.proposed.list(); len(kept) != 2 {
 		t.Errorf("%d proposals are remembered", len(kept))
 	}
+	s.proposed.writing.Unlock()
+	pgtest.Eventually(t, "the files are removed, so that proposals need no record", func() bool { return s.NoteProposal(fleet.Marker{Number: 3}) == nil })
 }
 
 func FuzzParseSlots(f *testing.F) {

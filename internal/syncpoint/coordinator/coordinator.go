@@ -28,7 +28,8 @@ type Coordinator struct {
 	// OnPublish is told of each marker once it is in the ledger. It must not block, or be changed after Run.
 	OnPublish func(fleet.Marker)
 	// OnPropose is told of each marker before it is first sent to the ledger, which waits for it. It must not be changed after Run.
-	OnPropose func(fleet.Marker)
+	// An error says that the marker could not be recorded. See publisher.run.
+	OnPropose func(fleet.Marker) error
 	// Now gives the time of publication, from which D follows. D never goes back, so this should not be one machine's own.
 	Now func() time.Time
 	// Keys checks the primary's word. It is nil in plain text.
@@ -52,7 +53,7 @@ type Coordinator struct {
 
 // New gives a coordinator that does nothing until Run.
 func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator {
-	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) {}, Now: time.Now, self: self, store: s, log: log}
+	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
 }
 
 // Register adds the Barrier service to a gRPC server.

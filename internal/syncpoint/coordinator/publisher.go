@@ -20,7 +20,7 @@ const sendGap = 2 * time.Millisecond
 type publisher struct {
 	// append must be safe to repeat, and must refuse a marker that does not follow the head.
 	append    func(context.Context, fleet.Marker) error
-	proposed  func(fleet.Marker) // may be nil
+	proposed  func(fleet.Marker) error // may be nil
 	published func(fleet.Marker)
 	log       *slog.Logger
 
@@ -36,7 +36,11 @@ type flight struct {
 
 // run calls published for each marker, in order. It keeps trying until it knows the outcome, because no node can be
 // welcomed before then.
+//
+// An earlier run, here or in another coordinator, may have proposed a rival to the first marker, so that one is not sent unless it
+// has been recorded. The others follow markers of this run and can have no earlier rival, so they go out even if the disk hangs.
 func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) error {
+	first := true
 	for ctx.Err() == nil {
 		var oldest flight
 		if len(p.flights) > 0 {
@@ -46,8 +50,11 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 		case <-ctx.Done():
 		case m := <-proposals:
 			if p.proposed != nil {
-				p.proposed(m)
+				if err := p.proposed(m); err != nil && first {
+					return err
+				}
 			}
+			first = false
 			p.send(ctx, m)
 		case err := <-oldest.result:
 			if err == nil {

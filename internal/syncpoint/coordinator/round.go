@@ -40,7 +40,7 @@ type round struct {
 	authority store.Authority
 	inbox     chan func()
 	onPublish func(fleet.Marker)
-	onPropose func(fleet.Marker)
+	onPropose func(fleet.Marker) error
 	now       func() time.Time
 	flowing   chan struct{} // holds a token once the round has published
 	holdings  holdings
