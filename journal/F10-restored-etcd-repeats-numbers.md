@@ -16,3 +16,5 @@ It costs a round trip after a restart of etcd or of a coordinator, or 1.5 s with
 
 **An attack** found that this fix stopped a deployment that was begun from nothing after one whose timestamps had been ahead: the coordinators took the old one's last sync point
 for the new one's. They now go by the time of day at which a point was published. `TestAnEarlierDeploymentWhoseTimestampsWereAheadIsNotThisOnesPast` fails without that.
+
+The primary now has a say too ([F10c](F10c-the-primary-remembers-the-ledger.md)).

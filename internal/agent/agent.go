@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,7 @@ type Agent struct {
 	seeds     *seed.Service
 	audits    *verify.Service
 	archiver  *archiver.Archiver
+	status    *probe.Service
 	time      *truetime.Clock
 	clocks    *gossip.Service
 	sessions  session.Monitor
@@ -99,6 +101,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	primaryPage := &health{server: a.server}
 	pages.Handle("/primary", primaryPage)
 	status := probe.New(a.transport, a.describe)
+	status.StoreOverheard(filepath.Join(a.config.StateDir, string(a.server.Name), "points"), a.log)
+	a.status = status
 	status.Register(server)
 	metrics.MountAgent(pages, a.config.Deployment, a.server, status)
 

@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/resolver"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 )
 
 // pollEvery is how soon an agent notices that its server has been promoted, or has gone.
@@ -234,6 +235,9 @@ func (d duty) leaseEnv() lease.Env {
 
 func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return d.feedTwin(ctx) })
+	if slices.Contains(coordinator.Listeners(d.role), d.server.Node) {
+		group.Go(func() error { return d.status.KeepRecentPoints(ctx, d.store) })
+	}
 	group.Go(func() error {
 		if d.role.Phase == fleet.Revoked {
 			return nil // no home has a lease to answer with

@@ -76,6 +76,17 @@ func (s *Service) StorePoints(dir string, log *slog.Logger) {
 	}
 }
 
+// StoreOverheard is StorePoints for an agent, which proposes nothing.
+func (s *Service) StoreOverheard(dir string, log *slog.Logger) {
+	r := &s.recent
+	r.dir = dir
+	r.log = log
+	r.onDisk = new(atomic.Bool)
+	if err := r.open(filepath.Join(dir, "overheard")); err != nil {
+		r.giveUpFile(err)
+	}
+}
+
 // RecallArchive gives a coordinator with a new disk the archive's newest sync point to remember, so that it too can tell an etcd that
 // has gone back. It does without one if the archive is slow, since sync points must not wait for that.
 func (s *Service) RecallArchive(ctx context.Context, cfg *config.Config) {
@@ -190,13 +201,16 @@ func (r *recentPoints) list() []*wire.Marker {
 	return r.points
 }
 
-// newest is nil if there is none. It goes by D, which unlike the numbers never begins again in a new deployment.
+// newest is nil if there is none. It goes by the time of publication. The numbers begin again in a new deployment, and the timestamps
+// of an earlier one may have been far ahead.
 func (r *recentPoints) newest() *wire.Marker {
 	points := r.list()
 	if len(points) == 0 {
 		return nil
 	}
-	return slices.MaxFunc(points, func(a, b *wire.Marker) int { return cmp.Or(cmp.Compare(a.D, b.D), cmp.Compare(a.Number, b.Number)) })
+	return slices.MaxFunc(points, func(a, b *wire.Marker) int {
+		return cmp.Or(a.Value().Time.Compare(b.Value().Time), cmp.Compare(a.Number, b.Number))
+	})
 }
 
 func (r *recentPoints) open(path string) (err error) {

@@ -74,3 +74,13 @@ func FuzzParseSlots(f *testing.F) {
 	f.Add(make([]byte, slotBytes+1))
 	f.Fuzz(func(_ *testing.T, text []byte) { parseSlots(text) })
 }
+
+func TestAnEarlierDeploymentWhoseTimestampsWereAheadHidesNoSyncPoint(t *testing.T) {
+	now := time.Now()
+	var r recentPoints
+	r.add(fleet.Marker{Number: 900, D: fleet.TimestampAt(now.Add(time.Hour)), Time: now.Add(-time.Minute)}, false)
+	r.add(fleet.Marker{Number: 7, D: fleet.TimestampAt(now), Time: now}, false)
+	if newest := r.newest(); newest.Number != 7 {
+		t.Errorf("the newest sync point is taken to be %d", newest.Number)
+	}
+}

@@ -26,6 +26,7 @@ func (s *Survey) contradiction() string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Agents)) {
 		pins := s.Agents[name].Status.GetDatabase().GetPins()
+		overheard := s.Agents[name].Status.GetOverheardPoint().Value()
 		switch known := pins.Version(); {
 		case known.Epoch == 0:
 		case s.Role.Epoch == 0:
@@ -36,6 +37,8 @@ func (s *Survey) contradiction() string {
 			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", name)
 		case pins.Point > s.Head.Number:
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s holds %d", s.Head.Number, name, pins.Point)
+		case s.Role.HasForgotten(overheard, s.Head):
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, but the agent of %s has seen %d", s.Head.Number, name, overheard.Number)
 		case known.Identity == s.Role.Identity.ID && pins.EtcdCluster != "" && pins.EtcdCluster != s.Cluster:
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", name)
 		}

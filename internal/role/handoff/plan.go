@@ -97,7 +97,7 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 	// etcd is read after the servers, so it is behind them only if it has gone back.
 	overheard := make(chan coordinator.Overheard, 1)
 	coordinators := p.Config.Cluster(plan.Role.Standby).Coordinators
-	go func() { overheard <- coordinator.NewestOverheard(ctx, p.Transport, coordinators) }()
+	go func() { overheard <- coordinator.AskOverheard(ctx, p.Transport, coordinators, nil) }()
 	standby := p.Config.Cluster(plan.Role.Standby).Servers()
 	known := database.PinsOf(ctx, standby)
 	seen := <-overheard

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
+	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -132,6 +134,39 @@ func TestLateNewsOfAFailoverMakesNoSecondPrimary(t *testing.T) {
 
 // The standby's only server has lost its disk, and so have the standby's coordinators. The primary's are down. So only the archive
 // knows of the lost sync points.
+func TestThePrimaryAloneCanTellThatEtcdHasGoneBack(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }}), t.Context()
+	pgtest.Must(t, lab.SnapshotEtcd(ctx))
+	lost := pointAfter(t, lab, "CREATE TABLE public.after_snapshot (id int PRIMARY KEY)")
+	cfg, err := config.Load(lab.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "the primary's agent has heard of the sync point", func() bool {
+		for _, point := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+			return int64(point.Number) > lost
+		}
+		return false
+	})
+
+	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
+	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.Start(ctx, "agent:east"))
+	pgtest.Eventually(t, "status advises a rebuild on the word of that agent's disk", func() bool {
+		said, _ := lab.Output(ctx, "status")
+		return strings.Contains(string(said), "tidemark rebuild") && strings.Contains(string(said), "the agent of east-n0-a has seen")
+	})
+	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:all"))
+	coordinators, err := lab.Select("coordinator:west")
+	pgtest.Must(t, err)
+	pgtest.Eventually(t, "a coordinator with a new disk refuses to publish", func() bool {
+		return slices.ContainsFunc(coordinators, func(p topology.Process) bool {
+			return strings.Contains(lab.LogTail(p.ID(), 1<<20), "has seen sync point")
+		})
+	})
+}
+
 func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 	t.Parallel()
 	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()

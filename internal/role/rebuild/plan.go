@@ -128,6 +128,8 @@ func (e evidence) finding() string {
 			return fmt.Sprintf("%s has taken writes as the primary under a record that etcd knows nothing of", r.Name)
 		case r.pins.Point > e.etcd.Head.Number:
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, and %s holds %d", e.etcd.Head.Number, r.Name, r.pins.Point)
+		case e.etcd.Role.HasForgotten(e.agents[r.Name].overheard, e.etcd.Head):
+			return fmt.Sprintf("etcd's ledger ends at sync point %d, and the agent of %s has seen %d", e.etcd.Head.Number, r.Name, e.agents[r.Name].overheard.Number)
 		case r.pins.Role.Identity == e.etcd.Role.Identity.ID && r.pins.Cluster != "" && r.pins.Cluster != e.etcd.Cluster:
 			return fmt.Sprintf("etcd is another cluster than the one that %s had its leases from", r.Name)
 		}

@@ -24,13 +24,17 @@ type securing struct {
 	uptime  time.Duration
 	// spooled is the newest cut on an agent's disk.
 	spooled fleet.Timestamp
+	// overheard is the newest sync point that the process has seen in etcd. An agent's word for it shows that etcd has gone back, and
+	// puts nothing into the ledger.
+	overheard fleet.Marker
 }
 
 func securingOf(status *wire.ProcessStatus) securing {
 	return securing{
-		through: fleet.Timestamp(status.GetMostSecured()),
-		uptime:  time.Duration(status.GetUptimeMs()) * time.Millisecond,
-		spooled: fleet.Timestamp(status.GetApplying().GetSpooled()),
+		through:   fleet.Timestamp(status.GetMostSecured()),
+		uptime:    time.Duration(status.GetUptimeMs()) * time.Millisecond,
+		spooled:   fleet.Timestamp(status.GetApplying().GetSpooled()),
+		overheard: status.GetOverheardPoint().Value(),
 	}
 }
 

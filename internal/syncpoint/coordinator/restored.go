@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,59 +18,79 @@ import (
 )
 
 // The standby's servers hear of a sync point late and store it unsynced, and may have lost their disks. So they may not show
-// that a restored etcd lacks some. The coordinators of both clusters follow the ledger and store its end, and any one of them does show it.
+// that a restored etcd lacks some. The coordinators of both clusters and the agents of some of the primary's leaders follow the ledger and
+// store its end, and any one of them does show it.
 
-// overheardTimeout leaves time for a TLS handshake across an ocean.
-const overheardTimeout = 1500 * time.Millisecond
+const (
+	// overheardTimeout leaves time for a TLS handshake across an ocean.
+	overheardTimeout = 1500 * time.Millisecond
+	// maxListeners spares etcd a watch for every node of a large fleet.
+	maxListeners = 5
+)
 
-// Overheard is the newest sync point that a coordinator has seen in etcd.
-type Overheard struct {
-	By    string
-	Point fleet.Marker
+// Listeners are the nodes whose agents follow the ledger while they lead on the primary's side.
+func Listeners(role fleet.Role) []fleet.NodeName {
+	return role.Nodes[:min(maxListeners, len(role.Nodes))]
 }
 
-// NewestOverheard asks these coordinators, and passes over those that do not answer in time.
-func NewestOverheard(ctx context.Context, t *transport.Transport, coordinators []config.Coordinator) (newest Overheard) {
+// Overheard has, by the name of a process, the newest sync point that it has seen in etcd.
+type Overheard map[string]fleet.Marker
+
+// AskOverheard asks these coordinators and the agents of these servers, and passes over those that do not answer in time.
+func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []config.Coordinator, servers []config.Server) Overheard {
 	ctx, cancel := context.WithTimeout(ctx, overheardTimeout)
 	defer cancel()
+	overheard := Overheard{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
+	ask := func(name, address string) {
+		conn, err := t.Shared(address)
+		if err != nil {
+			return
+		}
+		status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+		mu.Lock()
+		defer mu.Unlock()
+		overheard[name] = status.GetOverheardPoint().Value()
+	}
 	for _, coordinator := range coordinators {
-		all.Go(func() {
-			conn, err := t.Shared(coordinator.Address)
-			if err != nil {
-				return
-			}
-			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
-			mu.Lock()
-			defer mu.Unlock()
-			if m := status.GetOverheardPoint().Value(); m.D > newest.Point.D {
-				newest = Overheard{coordinator.Name, m}
-			}
-		})
+		all.Go(func() { ask(fmt.Sprintf("coordinator %q", coordinator.Name), coordinator.Address) })
+	}
+	for _, server := range servers {
+		all.Go(func() { ask(fmt.Sprintf("the agent of %q", server.Name), server.Address) })
 	}
 	all.Wait()
-	return newest
+	return overheard
 }
 
-// Check refuses a ledger that lacks the sync point. The head must have been read after the coordinators were asked.
+// Check refuses a ledger that lacks one of the sync points. The head must have been read after the processes were asked. Each is
+// judged by itself, since one of them may remember only an earlier deployment.
 func (o Overheard) Check(role fleet.Role, head fleet.Marker) error {
-	if !role.HasForgotten(o.Point, head) {
-		return nil
+	for _, name := range slices.Sorted(maps.Keys(o)) {
+		if role.HasForgotten(o[name], head) {
+			return problem.New(database.StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and %s has seen sync point %d",
+				head.Number, name, o[name].Number).WithHint(database.RebuildHint)
+		}
 	}
-	return problem.New(database.StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and coordinator %q has seen sync point %d",
-		head.Number, o.By, o.Point.Number).WithHint(database.RebuildHint)
+	return nil
 }
 
 // checkedHead is Store.HeadUnder, with a check that the ledger has not gone back. A restore restarts etcd's members, so after the
-// first time the coordinators are asked only if this process has had to connect to one of them again.
+// first time the others are asked only if this process has had to connect to one of them again.
 func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority) (fleet.Marker, error) {
 	head, err := c.store.HeadUnder(ctx, authority)
 	if err != nil || c.Transport == nil || !c.store.ConnectedSince(c.ledgerChecked) {
 		return head, err
 	}
 	asked := time.Now()
-	overheard := NewestOverheard(ctx, c.Transport, slices.Concat(c.Config.Clusters[0].Coordinators, c.Config.Clusters[1].Coordinators))
+	var servers []config.Server
+	// A failover must not depend on the primary, one of whose machines may have been stolen.
+	if role := authority.Role; !role.CatchingUp {
+		for _, node := range Listeners(role) {
+			servers = append(servers, c.Config.Cluster(role.Primary).Node(node).Servers...)
+		}
+	}
+	overheard := AskOverheard(ctx, c.Transport, slices.Concat(c.Config.Clusters[0].Coordinators, c.Config.Clusters[1].Coordinators), servers)
 	if overheard.Check(authority.Role, head) != nil { // a successor may have published it just now
 		if head, err = c.store.HeadUnder(ctx, authority); err != nil {
 			return head, err
