@@ -10,5 +10,5 @@ so `status` warns and history is kept.
 
 **The test.** `TestAnEmptyFolderDoesNotPassForTheArchive`.
 
-**The cost.** Two small requests for each segment. An archive that is emptied on purpose needs that file created again. An agent that has lost
-its `state_dir` while its machine lacks the mount cannot tell.
+**The cost.** Two small requests for each segment. An archive that is emptied on purpose needs that file created again. An agent that had never
+archived could not tell, which [is mended](A13b-a-new-agent-without-the-mount.md).

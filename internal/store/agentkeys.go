@@ -31,6 +31,7 @@ func agentKeys() []agentKey {
 		{pattern: "sync", valid: isEmpty},
 		{pattern: "leaders/{cluster}/{node}", valid: namesOwnServer},
 		{pattern: "vigil/{cluster}/{node}", valid: parses[fleet.Timestamp]},
+		{pattern: "archives/{cluster}/{node}", valid: parses[string]},
 		{pattern: "last-points/{node}", valid: isLastPointOfRetiredNode},
 		{pattern: "epochs/{epoch}/ceilings/{cluster}/{node}", side: fleet.Primary, valid: parses[fleet.Timestamp]},
 		{pattern: "epochs/{epoch}/leased/{cluster}/{node}", side: fleet.Primary, valid: namesOwnServer},

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
@@ -42,10 +43,12 @@ const (
 // Behind is the code for an archive that keeps history from being pruned.
 const Behind problem.Code = "archive_behind"
 
-// Ledger is the markers that etcd still has, and the role record that says whom new ones cover.
+// Ledger is the markers that etcd still has, the role record that says whom new ones cover, and the notes on which archive is in use.
 type Ledger interface {
 	Role(ctx context.Context) (fleet.Role, error)
 	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
+	NoteArchive(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, address string) error
+	ArchiveUsers(ctx context.Context, cluster fleet.ClusterName, address string) ([]fleet.NodeName, error)
 }
 
 // Archiver looks after one server. It lasts as long as its agent.
@@ -57,6 +60,8 @@ type Archiver struct {
 	server config.Server
 	ledger Ledger
 	log    *slog.Logger
+
+	notedUnder atomic.Value // the identity of the etcd that is known to have the note on the archive
 
 	mu       sync.Mutex
 	progress Progress

@@ -69,6 +69,7 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 	}
 
 	outbox := archive.NewOutbox(a.outboxDir(), a.config.Deployment)
+	outbox.Keys = a.Keys
 	s := &shift{Archiver: a, role: role, archive: outbox.Archive, conn: conn, scratch: a.outboxDir()}
 	written, err := s.writeAllFrom(ctx, first)
 	switch {

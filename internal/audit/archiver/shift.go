@@ -145,6 +145,7 @@ func (s *shift) survey(ctx context.Context) (err error) {
 	if err := s.requireSameArchive(ctx); err != nil {
 		return err
 	}
+	s.renewNote(ctx)
 	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
 		return err
 	}

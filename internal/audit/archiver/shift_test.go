@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,26 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
+// archiveNotes is an etcd that has only the notes on one cluster's archive.
+type archiveNotes struct {
+	Ledger
+	notes map[fleet.NodeName]string
+}
+
+func (a archiveNotes) NoteArchive(_ context.Context, _ fleet.ClusterName, node fleet.NodeName, address string) error {
+	a.notes[node] = address
+	return nil
+}
+
+func (a archiveNotes) ArchiveUsers(_ context.Context, _ fleet.ClusterName, address string) (nodes []fleet.NodeName, err error) {
+	for node, noted := range a.notes {
+		if noted == address {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, nil
+}
+
 // newShift is a standby's, with an archive in a folder and no server.
 func newShift(t *testing.T, folder string) *shift {
 	cfg := &config.Config{Deployment: "d", StateDir: t.TempDir(), Archive: config.Archive{URL: "file://" + folder}}
@@ -20,7 +41,7 @@ func newShift(t *testing.T, folder string) *shift {
 	pgtest.Must(t, os.Mkdir(filepath.Join(cfg.StateDir, "west-n0"), 0o700))
 	store, err := archive.Open(cfg)
 	pgtest.Must(t, err)
-	return &shift{Archiver: New(cfg, server, nil, slog.Default()), role: fleet.Role{Primary: "east", Standby: "west"}, archive: store}
+	return &shift{Archiver: New(cfg, server, archiveNotes{notes: map[fleet.NodeName]string{}}, slog.Default()), role: fleet.Role{Primary: "east", Standby: "west"}, archive: store}
 }
 
 func TestAnEmptyFolderDoesNotPassForTheArchive(t *testing.T) {
@@ -36,6 +57,26 @@ func TestAnEmptyFolderDoesNotPassForTheArchive(t *testing.T) {
 	pgtest.Must(t, os.Remove(mount))
 	pgtest.Must(t, os.Rename(away, mount))
 	pgtest.Must(t, s.survey(t.Context()))
+}
+
+func TestAnAgentThatHasNeverArchivedDoesNotTakeAnEmptyFolderForTheArchive(t *testing.T) {
+	for _, node := range []fleet.NodeName{"n0", "added"} {
+		mount := t.TempDir()
+		first := newShift(t, mount)
+		pgtest.Must(t, first.survey(t.Context()))
+		away := filepath.Join(t.TempDir(), "away")
+		pgtest.Must(t, os.Rename(mount, away))
+		pgtest.Must(t, os.Mkdir(mount, 0o700))
+		newcomer := newShift(t, mount)
+		newcomer.ledger = first.ledger
+		newcomer.server.Node = node
+		if err := newcomer.survey(t.Context()); !problem.Has(err, archive.Unavailable) {
+			t.Fatalf("with the mount gone, a new agent of %s listed it with %v", node, err)
+		}
+		pgtest.Must(t, os.Remove(mount))
+		pgtest.Must(t, os.Rename(away, mount))
+		pgtest.Must(t, newcomer.survey(t.Context()))
+	}
 }
 
 func TestNoBaseIsTakenForARunThatALaterOneHasOvertaken(t *testing.T) {
