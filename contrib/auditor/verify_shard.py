@@ -160,16 +160,20 @@ def value_of(column):
     return f"CASE WHEN pg_typeof(coalesce({c}, NULL)) = 'xml'::regtype THEN {c}::text WHEN num_nulls({c}) = 0 THEN format('%s', {c}) END"
 
 
+def spellings(schema, name):
+    """The ways in which a bundle may write a parent's name."""
+    return {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
+
+
 def own_images(args, d, node, schema, name, columns, sign=1):
     """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
     for values in copy_out(args.conninfo, f"SELECT {', '.join(value_of(c) for c in columns)} FROM {source}"):
         yield image([c["id"] for c in columns], values), sign
-    spellings = {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
-            if spellings.intersection(heir.get("parents", [])):
+            if spellings(schema, name).intersection(heir.get("parents", [])):
                 yield from own_images(args, d, node, shard["name"], heir["name"], columns, -sign)
 
 
@@ -188,6 +192,67 @@ def same_layout(conninfo, shard):
     for name in differing:
         print(f"DIFFERS {name}: the bundle has the columns {listed.get(name)}, and the server {found.get(name)}")
     return not differing and len(listed) == len(shard["tables"])
+
+
+def families(conninfo):
+    """Gives the ancestors of every table that has any. A query of an ancestor shows that table's rows too."""
+    ancestors = {}
+    for row in copy_out(conninfo, """
+        WITH RECURSIVE line (heir, ancestor) AS (
+            SELECT inhrelid, inhparent FROM pg_inherits UNION SELECT heir, inhparent FROM line JOIN pg_inherits ON inhrelid = ancestor)
+        SELECT hn.nspname, h.relname, an.nspname, a.relname FROM line
+        JOIN pg_class h ON h.oid = heir JOIN pg_namespace hn ON hn.oid = h.relnamespace
+        JOIN pg_class a ON a.oid = ancestor JOIN pg_namespace an ON an.oid = a.relnamespace
+        WHERE h.relkind IN ('r', 'f') AND h.relpersistence <> 't'"""):
+        schema, name, *ancestor = (field.decode() for field in row)
+        ancestors.setdefault((schema, name), set()).add(tuple(ancestor))
+    return ancestors
+
+
+def in_schema(parent, schema):
+    return parent.startswith((schema + ".", quote(schema) + "."))
+
+
+def same_families(conninfo, node, shard):
+    """Makes sure that the shard's tables show the rows of just those heirs that the bundle gives them, in whatever schema."""
+    ancestors, ours, same = families(conninfo), shard["name"], True
+    listed = {(s["name"], table["name"]): table.get("parents", []) for s in node["shards"] for table in s["tables"]}
+    for heir in sorted({*listed, *ancestors}):
+        found = {name for schema, name in ancestors.get(heir, ()) if schema == ours}
+        if heir in listed:
+            parents = {parent for parent in listed[heir] if in_schema(parent, ours)}
+            if len(parents) != len(found) or not all(spellings(ours, name) & parents for name in found):
+                print(f"DIFFERS {'.'.join(heir)}: in the bundle its rows show in {sorted(parents)}, and on the server in {sorted(found)}")
+                same = False
+        elif found and list(copy_out(conninfo, f"SELECT 1 FROM ONLY {quote(heir[0])}.{quote(heir[1])} LIMIT 1")):
+            print(f"DIFFERS {'.'.join(heir)}: the bundle lacks it, and its rows show in {sorted(found)}")
+            same = False
+    return same
+
+
+def is_that_restore(conninfo, marker):
+    """A target of "tidemark restore" records the marker that the archive had. If it can be read, it must be the bundle's."""
+    readable = """SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE (nspname, relname) = ('tidemark', 'restore') AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')"""
+    if not list(copy_out(conninfo, readable)):
+        return True
+    return all(found.decode() == marker_hash(marker) for found, in copy_out(conninfo, "SELECT encode(marker, 'hex') FROM tidemark.restore"))
+
+
+def hash_schema(args, d, node, schema, wanted):
+    """Hashes the tables that wanted accepts, and takes the bundle's word for the others. Gives the digest, and whether all were the same."""
+    tables, ok = [], True
+    for table in schema["tables"]:
+        digest, rows = table["digest"], table["rows"]
+        if wanted(table):
+            columns = sorted(table["columns"], key=lambda column: column["id"])
+            digest, rows = table_digest(own_images(args, d, node, schema["name"], table["name"], columns))
+            same = (digest, rows) == (table["digest"], table["rows"])
+            prefix = "" if schema["name"] == args.shard else schema["name"] + "."
+            print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {prefix}{table['name']}")
+            ok = ok and same
+        tables += [(table["name"], digest)] if rows else []
+    return roll_up("schema", tables), ok
 
 
 def main():
@@ -209,21 +274,25 @@ def main():
     listed = f"SELECT 1 FROM tidemark.sync_points WHERE (number, u, d) = ({int(marker['number'])}, {int(marker['u'])}, {int(marker['d'])})"
     if not args.restored and not list(copy_out(args.conninfo, listed)):
         sys.exit(f"the server has no sync point {marker['number']} with the bundle's U and D")
-    if not same_layout(args.conninfo, shard):
+    if args.restored and not is_that_restore(args.conninfo, marker):
+        sys.exit(f"the server was restored to another sync point than the bundle's {marker['number']}")
+    if not same_layout(args.conninfo, shard) or not same_families(args.conninfo, node, shard):
         print(f"That is NOT sync point {marker['number']}. If the tables have been altered since, restore it and use --restored.")
         return 1
-    tables, ok = [], True
-    for table in shard["tables"]:
-        columns = sorted(table["columns"], key=lambda column: column["id"])
-        digest, rows = table_digest(own_images(args, int(marker["d"]), node, shard["name"], table["name"], columns))
-        same = (digest, rows) == (table["digest"], table["rows"])
-        print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {table['name']}")
-        tables += [(table["name"], digest)] if rows else []
-        ok = ok and same
+
+    # A table of another schema is hashed too if its rows show in one of the shard's.
+    def is_heir(table):
+        return any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))
+
+    digests, ok = {}, True
+    for schema in node["shards"]:
+        if schema is shard or any(map(is_heir, schema["tables"])):
+            digests[schema["name"]], same = hash_schema(args, int(marker["d"]), node, schema, lambda table: schema is shard or is_heir(table))
+            ok = ok and same
 
     # From here up, the digests of the other shards and nodes are the bundle's.
-    ours, empty = roll_up("schema", tables), roll_up("schema", [])
-    shards = [(s["name"], ours if s is shard else s["digest"]) for s in node["shards"]]
+    ours, empty = digests[shard["name"]], roll_up("schema", [])
+    shards = [(s["name"], digests.get(s["name"], s["digest"])) for s in node["shards"]]
     node_digest = roll_up("node", [part for part in shards if part[1] != empty])
     checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
     ok = ok and checksum == marker["checksum"]
@@ -232,6 +301,7 @@ def main():
     if ok:
         print(f"Its U is {marker['u']}. That and its number rest on the signer's word, unless you know")
         print(f"from elsewhere that sync point {last['number']} has the hash {marker_hash(last)}.")
+        print("The names of columns, and which tables inherit from which, rest on the signer's word and on the server's.")
     return 0 if ok else 1
 
 

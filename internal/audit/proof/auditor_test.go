@@ -32,6 +32,7 @@ const awkwardTables = `
 	CREATE TABLE parent (id int);
 	CREATE TABLE child (more text) INHERITS (parent);
 	CREATE TABLE grandchild () INHERITS (child);
+	CREATE TABLE public.abroad () INHERITS (parent);
 	CREATE TABLE parted (id int) PARTITION BY RANGE (id);
 	CREATE TABLE part PARTITION OF parted DEFAULT`
 
@@ -51,6 +52,7 @@ const awkwardRows = `
 	INSERT INTO parent VALUES (1);
 	INSERT INTO child VALUES (1, 'one');
 	INSERT INTO grandchild VALUES (2, 'two');
+	INSERT INTO public.abroad VALUES (3);
 	INSERT INTO parted VALUES (1)`
 
 // It runs the commands of the reference page, with rows that came by the first copy and rows that came by the stream.
@@ -130,6 +132,21 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 		expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS (planted|empty)", "NOT sync point")
 		write(undo)
 	}
+	for added, undo := range map[string]string{
+		`CREATE UNLOGGED TABLE shard_0000.scratch () INHERITS (shard_0000.parent); INSERT INTO shard_0000.scratch VALUES (4)`: `DROP TABLE shard_0000.scratch`,
+		`CREATE TABLE public.more () INHERITS (shard_0000.parent); INSERT INTO public.more VALUES (4)`:                        `DROP TABLE public.more`,
+		`INSERT INTO public.abroad VALUES (4)`:                          `DELETE FROM public.abroad WHERE id = 4`,
+		`ALTER TABLE shard_0000.grandchild NO INHERIT shard_0000.child`: `ALTER TABLE shard_0000.grandchild INHERIT shard_0000.child`,
+	} {
+		write(added)
+		expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS .*(scratch|more|abroad|grandchild)", "NOT sync point")
+		write(undo)
+	}
+	expect(true, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "That is sync point")
+	pgtest.Must(t, trial.Exec(t.Context(), east.AdminConninfo, `SET tidemark.internal = on`,
+		`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, 'another', 'n0', '', '{}', 'done')`))
+	expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "`+east.AdminConninfo+`"`, "restored to another sync point")
+	pgtest.Must(t, trial.Exec(t.Context(), east.AdminConninfo, `SET tidemark.internal = on`, `DELETE FROM tidemark.restore`))
 	expect(true, `tidemark proof --key signing.key --out proof.json`, ".")
 
 	write(`DELETE FROM shard_0000.awkward WHERE b`)

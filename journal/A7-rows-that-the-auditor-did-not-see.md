@@ -1,0 +1,19 @@
+# A7: the auditor's script passed a shard whose tables showed rows that it had not hashed
+
+2027-01-05
+
+**How it showed.** A restored table got an unlogged child, or a child in another schema. A query of the table showed the added rows, and `verify_shard.py` said that this was the sync point.
+It also passed a proof in which the signer had edited the number and U of the last marker.
+
+**The cause.** It listed only the logged tables of one schema, and read each with `ONLY`. And a restored server was not asked which sync point it held.
+
+**The fix.** The script compares the inheritance of the shard's tables on the server with that in the proof. An heir that the proof lacks must be empty, and one that it has in another schema
+is hashed too. With `--restored` it compares the marker with the one that `tidemark restore` recorded, if its role may read that. Otherwise it says, as before, that the number rests on the signer's word.
+
+**The test.** `TestAnAuditorNeedsNoneOfOurCode`.
+
+**The cost.** A shard that has heirs in another shard no longer passes on a server that was restored with `--shard`, since its tables show too few rows there.
+
+**What is left (A7b).** Names of columns that are swapped in the proof alone, or on the server alone, make the hashes differ. If they are swapped in both, nothing that the script can see differs from a true
+sync point: the checksum covers the columns' ids and not their names. So no change to the script can mend it. Nor can `proof check` confirm a count of rows without the rows. The mend for both is a new checksum, in which a table's
+part in its schema is the hash of its columns' ids and names, its count and its digest. That has not been tried. The lab's oracle would have to know each table's columns at every sync point, amid migrations.
