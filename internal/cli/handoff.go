@@ -351,6 +351,9 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 			plan.Head.Number, plan.Head.TrueU().Format(milliseconds), max(now.Sub(plan.Head.TrueU()), 0).Round(time.Millisecond))
 		if plan.Forecast != nil {
 			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
+			if nodes := plan.Forecast.Unarchived; len(nodes) > 0 {
+				fmt.Fprintf(w, "The archive waits for a base snapshot of %s, and a primary takes none. The sync points that need it may never be restored.\n", handoff.NameNodes(nodes))
+			}
 		}
 	}
 }

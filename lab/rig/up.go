@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -65,8 +67,8 @@ func (o Options) say(step string) {
 	}
 }
 
-// Up starts a lab on this machine. In the mode Replicated it returns once a sync point is published. If it fails,
-// nothing is left running, and the logs stay in the folder.
+// Up starts a lab on this machine. In the mode Replicated it returns once a sync point is published and archived. If it
+// fails, nothing is left running, and the logs stay in the folder.
 func Up(ctx context.Context, o Options) (*Lab, error) {
 	t, err := topology.OneMachine(topology.Shape{Nodes: o.Nodes + o.Reserve, Shards: o.Shards, Replicas: o.Replicas})
 	if err != nil {
@@ -118,7 +120,27 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 		if err := l.awaitService(ctx, o); err != nil {
 			return err
 		}
+		l.awaitFirstBases(ctx, o)
 		return l.RequireEnrolment(ctx, "all")
+	})
+}
+
+// awaitFirstBases waits for a base snapshot of each node in the lab's own archive. A switchover is refused without them, and damage
+// that a test plants too early would keep them from ever being complete. It does not wait for those of a large lab.
+func (l *Lab) awaitFirstBases(ctx context.Context, o Options) {
+	const patience = 30 * time.Second
+	cfg, err := config.Load(l.ConfigPath())
+	if err != nil || !strings.HasSuffix(cfg.Archive.URL, l.path("archive")) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = until(ctx, "each node has a base snapshot", func() error {
+		bases, err := filepath.Glob(filepath.Join(l.path("archive"), cfg.Deployment, "nodes", "*", "bases", "[0-9]*"))
+		if err == nil && len(bases) < o.Nodes {
+			return fmt.Errorf("there are %d", len(bases))
+		}
+		return err
 	})
 }
 

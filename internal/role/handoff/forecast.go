@@ -35,6 +35,8 @@ type Forecast struct {
 	Delays []string `json:"delays,omitempty"`
 	// Obstacles say which nodes cannot reach the watermark unless somebody acts.
 	Obstacles []string `json:"obstacles,omitempty"`
+	// Unarchived are the nodes whose newest sync points wait for a base snapshot, which the failover may end.
+	Unarchived []fleet.NodeName `json:"unarchived,omitempty"`
 }
 
 // Takes is TakesMillis as a duration.
@@ -78,6 +80,9 @@ func (p Planner) Forecast(ctx context.Context, role fleet.Role) (Forecast, error
 
 // judge notes what stands in one node's way. leader is nil if its agent did not answer.
 func (f *Forecast) judge(node fleet.NodeName, leader *wire.ProcessStatus, lacksFrames bool) {
+	if archiveChore(leader).GetAwaitsBase() {
+		f.Unarchived = append(f.Unarchived, node)
+	}
 	a := leader.GetApplying()
 	switch code := problem.Code(a.GetFailure().GetCode()); {
 	case leader == nil:
