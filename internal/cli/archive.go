@@ -150,8 +150,10 @@ The hold keeps the base snapshot before the point, and the segments between the 
 				return err
 			}
 			defer done()
-			if h.Name, h.Placed = args[0], time.Now().UTC(); length > 0 {
-				h.Until = h.Placed.Add(length)
+			h.Name = args[0]
+			h.Placed = time.Now().UTC()
+			if length > 0 {
+				h.Until = choice.Archive.StartOfHold(cmd.Context(), h.Placed).Add(length)
 			}
 			if err := placeHold(cmd.Context(), choice, &h); err != nil {
 				return err
@@ -174,10 +176,9 @@ func placeHold(ctx context.Context, choice restore.Choice, h *archive.Hold) erro
 	_, _, err := choice.Find(ctx, func(m fleet.Marker) error {
 		h.Point = archive.PointOf(m)
 		holds, err := choice.Archive.Holds(ctx)
-		if i := slices.IndexFunc(holds, h.Same); i >= 0 && !holds[i].Lapsed(time.Now()) {
+		if i := slices.IndexFunc(holds, h.Same); i >= 0 {
+			// Also one that seems to have lapsed. This machine's clock may be ahead, and the hold all that keeps the point.
 			return renewHold(ctx, choice.Archive, holds[i], h)
-		} else if i >= 0 {
-			err = choice.Archive.Release(ctx, holds[i])
 		}
 		if err == nil {
 			err = choice.Archive.Place(ctx, *h)

@@ -56,8 +56,9 @@ func (a *Archive) Expire(ctx context.Context, node fleet.NodeName, retention tim
 	if err != nil {
 		return 0, err
 	}
-	// Either clock may have jumped ahead, so both must agree that a point is old.
-	horizon := min(fleet.TimestampAt(now), c.Span().To.U) - fleet.Timestamp(retention.Microseconds())
+	// Either clock may have jumped ahead, so both must agree that a point is old, and that a hold has lapsed.
+	now = min(fleet.TimestampAt(now), c.Span().To.U).Time()
+	horizon := fleet.TimestampAt(now) - fleet.Timestamp(retention.Microseconds())
 	holds, err := a.liveHolds(ctx, now)
 	if err != nil {
 		return 0, err

@@ -150,19 +150,38 @@ func TestAHoldThatRacesWithExpiryIsHonouredOrRefused(t *testing.T) {
 func TestHoldsLapseAndARestoreKeepsItsOwnBase(t *testing.T) {
 	t.Parallel()
 	s, a := agedShelf()
-	ctx, now := t.Context(), time.Now()
+	ctx, now := t.Context(), point(lastPoint).U.Time()
 	must(t, a.Place(ctx, Hold{Point: point(25), Name: "restore", Earlier: true, Until: now.Add(time.Hour)}))
 	_, err := a.Expire(ctx, "n", 10*time.Second, now)
 	if must(t, err); !restorable(t, s, a, 5) || !restorable(t, s, a, 25) {
 		t.Errorf("expiry left %v", s.objects)
 	}
-	_, err = a.Expire(ctx, "n", 10*time.Second, now.Add(2*time.Hour))
+	// Two hours later, with a retention that leaves the horizon where it was.
+	s.addSegment("n", lastPoint, lastPoint+7200)
+	_, err = a.Expire(ctx, "n", 2*time.Hour+10*time.Second, now.Add(2*time.Hour))
 	must(t, err)
 	if holds, err := a.Holds(ctx); err != nil || len(holds) > 0 || restorable(t, s, a, 25) || !restorable(t, s, a, 40) {
 		t.Errorf("after the hold has lapsed there are %v and %v, with error %v", holds, s.objects, err)
 	}
 	if _, left := s.objects[path.Join("d", Base{Node: "n", At: point(1)}.PartKey("0"))]; left {
 		t.Error("the rows of an expired base are still there")
+	}
+}
+
+func TestOneWrongClockEndsNoHold(t *testing.T) {
+	t.Parallel()
+	now := point(lastPoint).U.Time()
+	for name, clocks := range map[string]struct{ operator, agent time.Time }{
+		"the agent's is ahead":     {now, now.Add(24 * time.Hour)},
+		"the operator's is behind": {now.Add(-24 * time.Hour), now},
+	} {
+		s, a := agedShelf()
+		must(t, a.Place(t.Context(), Hold{Point: point(5), Name: "h", Until: a.StartOfHold(t.Context(), clocks.operator).Add(12 * time.Hour)}))
+		_, err := a.Expire(t.Context(), "n", 10*time.Second, clocks.agent)
+		must(t, err)
+		if !restorable(t, s, a, 5) {
+			t.Errorf("%s, and the held sync point has expired", name)
+		}
 	}
 }
 

@@ -52,6 +52,16 @@ func (h Hold) Same(other Hold) bool { return h.key() == other.key() }
 // Lapsed reports whether the hold no longer counts.
 func (h Hold) Lapsed(now time.Time) bool { return !h.Until.IsZero() && now.After(h.Until) }
 
+// StartOfHold gives the time from which a hold that is placed at now must last. That is no earlier than the archive's newest sync
+// point, in case this machine's clock is behind: the agents would take the hold for one that has lapsed.
+func (a *Archive) StartOfHold(ctx context.Context, now time.Time) time.Time {
+	view, err := a.View(ctx)
+	if err == nil && view.Span().To.U.Time().After(now) {
+		now = view.Span().To.U.Time()
+	}
+	return now.UTC()
+}
+
 var holdName = regexp.MustCompile(`^[0-9]{20}-`)
 
 // Holds lists the holds, by sync point. One that cannot be read is an error, so that nothing expires on a guess.

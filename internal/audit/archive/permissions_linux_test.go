@@ -120,7 +120,7 @@ func TestAFoldersPermissionsKeepANodeToItsOwnObjects(t *testing.T) {
 	}
 	held := Hold{Point: point(5), Name: "held"}
 	must(t, operator.Place(ctx, held))
-	must(t, operator.Place(ctx, Hold{Point: point(25), Name: "lapsed", Until: now.Add(-time.Hour)}))
+	must(t, operator.Place(ctx, Hold{Point: point(25), Name: "lapsed", Until: point(lastPoint).U.Time().Add(-time.Hour)}))
 
 	theirs := Base{Node: "n1", At: point(1)}.Key()
 	_, read := own.bucket.Get(ctx, path.Join(own.root, theirs))

@@ -183,7 +183,7 @@ const Interrupted problem.Code = "restore_interrupted"
 func hold(ctx context.Context, a *archive.Archive, m fleet.Marker, log *slog.Logger) (release func(), err error) {
 	place := func(ctx context.Context) (archive.Hold, error) {
 		h := archive.Hold{Point: archive.PointOf(m), Name: "restore-" + rand.Text()[:10], Reason: "a restore", Earlier: true, Placed: time.Now().UTC()}
-		h.Until = h.Placed.Add(holdFor)
+		h.Until = a.StartOfHold(ctx, h.Placed).Add(holdFor)
 		return h, a.Place(ctx, h)
 	}
 	held, err := place(ctx)
