@@ -255,7 +255,9 @@ func TestAFailoverLeavesNoSyncPointOutOfTheArchive(t *testing.T) {
 	pgtest.Must(t, s.Kill(ctx, "east"))
 	pgtest.Must(t, s.Kill(ctx, "coordinator:west"))
 	pgtest.Must(t, s.Start(ctx, "agent:"+n0.Name))
-	s.handOver("failover")
+	// With no coordinator the standby cannot catch up, and n0 may have secured an interval more than it had applied.
+	s.run(nil, "failover --yes --accept-loss")
+	s.primary = "west"
 	role, err := etcd.Role(ctx)
 	pgtest.Must(t, err)
 
