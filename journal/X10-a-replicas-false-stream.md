@@ -14,8 +14,8 @@ Each frame is signed alone. A running hash would break, because a spool that rel
 records can still be withheld, and the tags must catch that. They did for rows. Schema changes now have a tag too, which also fixes their order.
 A relay used to merge the samples that the other spool may lack into one cut. It now sends each with its own word, and the batch merges them.
 
-What such a key can still do is in [the guide to security](../docs/security.md#the-primarys-word). The start in the log is not checked during a
-failover, because two honest streams may disagree on it, and a refusal could then lose secured commits.
+What such a key can still do is in [the guide to security](../docs/security.md#the-primarys-word). At first the start in the log was not checked
+during a failover: see [X10b](X10b-a-late-stream-in-a-failover.md).
 
 `TestAReplicasStolenKeyCannotFeedItsLeaderAFalseStream` shows the attack in a lab. An earlier form of it had a data race of its own: two calls of its
 false `Relay` numbered the same frames, and each now has copies. `TestARelayedFrameMustBeAsThePrimarySentIt`,

@@ -800,9 +800,11 @@ type Word struct {
 	ReadFrom        uint64 `protobuf:"varint,5,opt,name=read_from,json=readFrom,proto3" json:"read_from,omitempty"`
 	FilteredThrough int64  `protobuf:"varint,6,opt,name=filtered_through,json=filteredThrough,proto3" json:"filtered_through,omitempty"`
 	// SHA-256 of the frame's records, of its cuts, and of what those say of sequences.
-	Records       []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
-	Cuts          []byte `protobuf:"bytes,8,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	Sample        []byte `protobuf:"bytes,9,opt,name=sample,proto3" json:"sample,omitempty"`
+	Records []byte `protobuf:"bytes,7,opt,name=records,proto3" json:"records,omitempty"`
+	Cuts    []byte `protobuf:"bytes,8,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Sample  []byte `protobuf:"bytes,9,opt,name=sample,proto3" json:"sample,omitempty"`
+	// SHA-256 of the Overlap that the caller gave, if it gave one.
+	Filter        []byte `protobuf:"bytes,10,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,13 @@ func (x *Word) GetSample() []byte {
 	return nil
 }
 
+func (x *Word) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
 var File_internal_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_wire_feed_proto_rawDesc = "" +
@@ -962,7 +971,7 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x06called\x18\x02 \x01(\bR\x06called\"[\n" +
 	"\x0eFormerPosition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x129\n" +
-	"\bposition\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\bposition\"\x84\x02\n" +
+	"\bposition\x18\x02 \x01(\v2\x1d.tidemark.v1.SequencePositionR\bposition\"\x9c\x02\n" +
 	"\x04Word\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12 \n" +
@@ -972,7 +981,9 @@ const file_internal_wire_feed_proto_rawDesc = "" +
 	"\x10filtered_through\x18\x06 \x01(\x03R\x0ffilteredThrough\x12\x18\n" +
 	"\arecords\x18\a \x01(\fR\arecords\x12\x12\n" +
 	"\x04cuts\x18\b \x01(\fR\x04cuts\x12\x16\n" +
-	"\x06sample\x18\t \x01(\fR\x06sample2@\n" +
+	"\x06sample\x18\t \x01(\fR\x06sample\x12\x16\n" +
+	"\x06filter\x18\n" +
+	" \x01(\fR\x06filter2@\n" +
 	"\x04Feed\x128\n" +
 	"\x04Ship\x12\x18.tidemark.v1.ShipRequest\x1a\x12.tidemark.v1.Frame(\x010\x01B/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 

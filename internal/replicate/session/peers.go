@@ -159,13 +159,24 @@ func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, role
 		return err
 	}
 	defer conn.Close()
+	r.mu.Lock()
 	into := r.spool.Begin()
+	leads := r.leader == r.server.Name
+	knowsStart := r.knowsStart(into)
+	var filter []byte
+	if leads {
+		filter = word.HashFilter(r.overlap)
+	}
+	r.mu.Unlock()
+	if leads && !knowsStart {
+		return nil // a stream that lacks commits could not be told from a true one before a session has said where to start
+	}
 	stream, err := wire.NewSpoolClient(conn).Relay(ctx, &wire.RelayOpen{Lineage: spool.NewLineage(into.Lineage), After: int64(into.From.U)})
 	if err != nil {
 		return streamError(ctx, string(name), err)
 	}
 	relayed := word.Relayed{
-		Checker: word.Checker{Keys: r.transport.Keyring(), Role: role, Node: r.server.Node}, At: into.From, CopiedAt: into.Lineage.Copy,
+		Checker: word.Checker{Keys: r.transport.Keyring(), Role: role, Node: r.server.Node}, At: into.From, CopiedAt: into.Lineage.Copy, Filter: filter,
 	}
 	return r.pour(ctx, string(name), into, func() (*wire.Frame, error) {
 		if r.spool.Holding().Received >= through {

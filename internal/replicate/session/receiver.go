@@ -243,7 +243,7 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 		if into.From.U >= into.Lineage.Copy {
 			overlap = nil
 		}
-		ready := !r.paused && into.Lineage.Reign == role.Reign && into.From.Resume != 0 && (r.checked || into.From.U >= into.Lineage.Copy)
+		ready := !r.paused && into.Lineage.Reign == role.Reign && r.knowsStart(into)
 		r.hangUp = cancel
 		changed := r.spool.Changed()
 		r.mu.Unlock()
@@ -266,6 +266,12 @@ func (r *Receiver) fetch(ctx context.Context, cfg *config.Config, role fleet.Rol
 		case <-time.After(holdingEvery): // a peer may have answered
 		}
 	}
+}
+
+// knowsStart reports whether the receiver knows where in the twin's log a stream must start, and which commits it must leave out. It is
+// called with the lock held.
+func (r *Receiver) knowsStart(into *spool.Stream) bool {
+	return into.From.Resume != 0 && (r.checked || into.From.U >= into.Lineage.Copy)
 }
 
 // attachment is a session's hold on the spool.

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -58,21 +59,55 @@ func run(dir string, log []logged, from fleet.Position, o *overlap, spillAfter i
 	return cuts, sent, nil
 }
 
+func randomLog(t *rapid.T) []logged {
+	var log []logged
+	var resolved fleet.Timestamp
+	for i := range rapid.IntRange(1, 80).Draw(t, "entries") {
+		l := logged{lsn: fleet.LSN(i + 1), table: change.TableID(rapid.IntRange(0, 3).Draw(t, "table"))}
+		if l.at = resolved + fleet.Timestamp(rapid.IntRange(1, 60).Draw(t, "ahead")); l.table == 0 {
+			resolved = l.at
+		}
+		log = append(log, l)
+	}
+	return append(log, logged{lsn: 1000, at: resolved + 100})
+}
+
+// A leader refuses a relayed stream that began later in the log than its own spool ends. That is safe only if honest streams agree.
+func TestACutDoesNotDependOnWhereItsStreamBegan(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		log := randomLog(t)
+		positionsFrom := func(from fleet.Position) (positions []fleet.Position) {
+			cuts, _, err := run(dir, log, from, &overlap{}, 10)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, cut := range cuts {
+				positions = append(positions, cut.Position.Value())
+			}
+			return positions
+		}
+		all := positionsFrom(fleet.Position{})
+		if !slices.IsSortedFunc(all, func(a, b fleet.Position) int { return cmp.Compare(a.Resume, b.Resume) }) {
+			t.Fatalf("the place to resume goes back in %v", all)
+		}
+		i := rapid.IntRange(0, len(all)-1).Draw(t, "cut")
+		from := all[i]
+		if i+1 < len(all) { // a batch may end at any line before the next cut
+			from.U = grid.Floor(fleet.Timestamp(rapid.Int64Range(int64(from.U), int64(all[i+1].U)-1).Draw(t, "line")))
+		}
+		if later := positionsFrom(from); !slices.Equal(later, all[i+1:]) {
+			t.Fatalf("from %+v the cuts are %v, and not %v", from, later, all[i+1:])
+		}
+	})
+}
+
 // Commits are far out of timestamp order. A stream that is opened again at any cut must send exactly the commits above
 // it, and its tags must be those of the commits between.
 func TestAStreamResumesAtAnyCut(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
-		var log []logged
-		var resolved fleet.Timestamp
-		for i := range rapid.IntRange(1, 80).Draw(t, "entries") {
-			l := logged{lsn: fleet.LSN(i + 1), table: change.TableID(rapid.IntRange(0, 3).Draw(t, "table"))}
-			if l.at = resolved + fleet.Timestamp(rapid.IntRange(1, 60).Draw(t, "ahead")); l.table == 0 {
-				resolved = l.at
-			}
-			log = append(log, l)
-		}
-		log = append(log, logged{lsn: 1000, at: resolved + 100})
+		log := randomLog(t)
 		spillAfter := rapid.IntRange(0, 10).Draw(t, "spill after")
 		all, _, err := run(dir, log, fleet.Position{}, &overlap{}, spillAfter)
 		if err != nil {

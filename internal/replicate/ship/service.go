@@ -163,7 +163,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	if err != nil {
 		return err
 	}
-	out, err := newSender(stream, &s.counters, &word.Signer{Keys: s.keys, Reign: role.Reign, From: from, FilteredThrough: copied.readyAt})
+	out, err := newSender(stream, &s.counters, &word.Signer{
+		Keys: s.keys, Reign: role.Reign, From: from, FilteredThrough: copied.readyAt, Filter: word.HashFilter(open.GetOverlap()),
+	})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -23,6 +24,8 @@ type Relayed struct {
 	At fleet.Position
 	// CopiedAt is the timestamp up to which the node's copy may hold commits that the stream rightly leaves out.
 	CopiedAt fleet.Timestamp
+	// Filter says which those are, as HashFilter gives it. It is nil on a replica, which does not know and believes its leader.
+	Filter []byte
 }
 
 // Admit fails unless the frame is as the primary sent it, and continues the spool.
@@ -67,12 +70,27 @@ func (r *Relayed) judge(f *wire.Frame) error {
 		return fmt.Errorf("it follows the cut at %v, and the spool ends at %v", fleet.Timestamp(w.After), r.At.U)
 	case fleet.Timestamp(w.FilteredThrough) > r.CopiedAt:
 		return errors.New("its stream was asked to leave out commits that the copy lacks")
-	case fleet.LSN(w.ReadFrom) > r.At.Resume && r.At.Resume != 0 && !r.Role.CatchingUp:
-		// Two honest streams can close one cut at different marks, so this may refuse too much. That costs nothing while the
-		// twin can send the frames again, but in a failover they may be the only copy.
+	case r.At.U < r.CopiedAt && r.Filter != nil && !bytes.Equal(w.Filter, r.Filter):
+		return errors.New("its stream was asked to leave out other commits than those that the copy holds")
+	case fleet.LSN(w.ReadFrom) > r.At.Resume && r.At.Resume != 0:
+		// This refuses no honest stream, which matters in a failover. A cut's Resume depends only on the log, and not on where its
+		// stream began. And it never falls from one cut to the next.
 		return fmt.Errorf("its stream began at %v in the log, and so may lack commits from %v on", fleet.LSN(w.ReadFrom), r.At.Resume)
 	}
 	return nil
+}
+
+// HashFilter stands for the commits that a stream leaves out because a copy holds them. It is nil if there is no copy.
+func HashFilter(overlap *wire.Overlap) []byte {
+	if overlap == nil {
+		return nil
+	}
+	hash := sha256.New()
+	fmt.Fprintln(hash, overlap.ReadyAt)
+	for _, copied := range overlap.Snapshots {
+		fmt.Fprintf(hash, "%q %d\n", copied.Snapshot, slices.Sorted(slices.Values(copied.Tables)))
+	}
+	return hash.Sum(nil)
 }
 
 func hashRecords(f *wire.Frame) []byte {

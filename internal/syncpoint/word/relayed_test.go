@@ -25,6 +25,10 @@ func addEarlier(f *wire.Frame) *wire.SignedSample {
 	return earlier
 }
 
+func filterOf(snapshot string) []byte {
+	return HashFilter(&wire.Overlap{ReadyAt: 15, Snapshots: []*wire.CopySnapshot{{Snapshot: snapshot, Tables: []int64{1}}}})
+}
+
 func TestARelayedFrameMustBeAsThePrimarySentIt(t *testing.T) {
 	t.Parallel()
 	issue := deployment(t)
@@ -35,24 +39,26 @@ func TestARelayedFrameMustBeAsThePrimarySentIt(t *testing.T) {
 		alter    func(*wire.Frame)
 		admitted bool
 	}{
-		"untouched":                     {admitted: true},
-		"with its records dropped":      {alter: func(f *wire.Frame) { f.Records, f.RecordsSize = nil, 0 }, admitted: true},
-		"with an earlier sample":        {alter: func(f *wire.Frame) { addEarlier(f) }, admitted: true},
-		"with a false earlier sample":   {alter: func(f *wire.Frame) { addEarlier(f).Sample.Sequences[2] = &wire.SequencePosition{} }},
-		"with an unsigned sample":       {alter: func(f *wire.Frame) { addEarlier(f).Word = nil }},
-		"with another sample":           {alter: func(f *wire.Frame) { f.Cuts[0].Sequences[1].Called = false }},
-		"with a false former position":  {alter: func(f *wire.Frame) { f.Cuts[0].FormerPositions = []*wire.FormerPosition{{Id: 1}} }},
-		"of a stream that began sooner": {ask: func(s *Signer) { s.From = fleet.Position{U: 3, Resume: 30} }, admitted: true},
-		"with no word":                  {alter: func(f *wire.Frame) { f.Word = nil }},
-		"with other records":            {alter: func(f *wire.Frame) { f.Records[0]++ }},
-		"with other checksums":          {alter: func(f *wire.Frame) { f.Cuts[0].Tags = nil }},
-		"with its word made to fit":     {alter: func(f *wire.Frame) { f.Records[0]++; f.Word.Records = hashRecords(f) }},
-		"after a cut that is withheld":  {ask: func(s *Signer) { frameThrough(t, s, 15, 1, 1) }},
-		"of a stream that skips log":    {ask: func(s *Signer) { s.From.Resume++ }},
-		"of a stream that is filtered":  {ask: func(s *Signer) { s.FilteredThrough = 6 }},
-		"signed by the thief":           {ask: func(s *Signer) { s.Keys = standby }},
+		"untouched":                      {admitted: true},
+		"with its records dropped":       {alter: func(f *wire.Frame) { f.Records, f.RecordsSize = nil, 0 }, admitted: true},
+		"with an earlier sample":         {alter: func(f *wire.Frame) { addEarlier(f) }, admitted: true},
+		"with a false earlier sample":    {alter: func(f *wire.Frame) { addEarlier(f).Sample.Sequences[2] = &wire.SequencePosition{} }},
+		"with an unsigned sample":        {alter: func(f *wire.Frame) { addEarlier(f).Word = nil }},
+		"with another sample":            {alter: func(f *wire.Frame) { f.Cuts[0].Sequences[1].Called = false }},
+		"with a false former position":   {alter: func(f *wire.Frame) { f.Cuts[0].FormerPositions = []*wire.FormerPosition{{Id: 1}} }},
+		"of a stream that began sooner":  {ask: func(s *Signer) { s.From = fleet.Position{U: 3, Resume: 30} }, admitted: true},
+		"with no word":                   {alter: func(f *wire.Frame) { f.Word = nil }},
+		"with other records":             {alter: func(f *wire.Frame) { f.Records[0]++ }},
+		"with other checksums":           {alter: func(f *wire.Frame) { f.Cuts[0].Tags = nil }},
+		"with its word made to fit":      {alter: func(f *wire.Frame) { f.Records[0]++; f.Word.Records = hashRecords(f) }},
+		"after a cut that is withheld":   {ask: func(s *Signer) { frameThrough(t, s, 15, 1, 1) }},
+		"of a stream that skips log":     {ask: func(s *Signer) { s.From.Resume++ }},
+		"of a stream that is filtered":   {ask: func(s *Signer) { s.FilteredThrough = 16 }},
+		"of a stream filtered otherwise": {ask: func(s *Signer) { s.Filter = filterOf("3:9:4") }},
+		"of a stream with no filter":     {ask: func(s *Signer) { s.Filter = nil }},
+		"signed by the thief":            {ask: func(s *Signer) { s.Keys = standby }},
 	} {
-		signer := &Signer{Keys: twin, Reign: 1, From: start, FilteredThrough: 5}
+		signer := &Signer{Keys: twin, Reign: 1, From: start, FilteredThrough: 15, Filter: filterOf("3:9:")}
 		if c.ask != nil {
 			c.ask(signer)
 		}
@@ -60,13 +66,17 @@ func TestARelayedFrameMustBeAsThePrimarySentIt(t *testing.T) {
 		if c.alter != nil {
 			c.alter(frame)
 		}
-		relayed := Relayed{Checker: Checker{Keys: standby, Role: fleet.Role{Primary: "east", Reign: 1}, Node: "n0"}, At: start, CopiedAt: 5}
-		err := relayed.Admit(frame)
-		if c.admitted && err == nil {
-			err = relayed.Admit(frameThrough(t, signer, 30, 8, 28))
-		}
-		if c.admitted && err != nil || !c.admitted && !problem.Has(err, problem.Forbidden) {
-			t.Errorf("a frame %s: %v", name, err)
+		next := frameThrough(t, signer, 30, 8, 28)
+		for _, inFailover := range []bool{false, true} {
+			role := fleet.Role{Primary: "east", Reign: 1, CatchingUp: inFailover}
+			relayed := Relayed{Checker: Checker{Keys: standby, Role: role, Node: "n0"}, At: start, CopiedAt: 15, Filter: filterOf("3:9:")}
+			err := relayed.Admit(frame)
+			if c.admitted && err == nil {
+				err = relayed.Admit(next)
+			}
+			if c.admitted && err != nil || !c.admitted && !problem.Has(err, problem.Forbidden) {
+				t.Errorf("a frame %s (in a failover: %t): %v", name, inFailover, err)
+			}
 		}
 	}
 }

@@ -25,17 +25,18 @@ import (
 
 // statement is what is signed. It cannot be taken for anything that the same key signs in a TLS handshake.
 func statement(signer identity.Identity, reign fleet.Epoch, w *wire.Word) []byte {
-	return fmt.Appendf(nil, "tidemark word 2\x00%s\x00%s\x00%s\x00%d\x00%d\x00%d\x00%d\x00%d\x00%x\x00%x\x00%x",
-		signer.Deployment, signer.Cluster, signer.Node, uint64(reign), w.Through, w.After, w.ReadFrom, w.FilteredThrough, w.Records, w.Cuts, w.Sample)
+	return fmt.Appendf(nil, "tidemark word 2\x00%s\x00%s\x00%s\x00%d\x00%d\x00%d\x00%d\x00%d\x00%x\x00%x\x00%x\x00%x",
+		signer.Deployment, signer.Cluster, signer.Node, uint64(reign), w.Through, w.After, w.ReadFrom, w.FilteredThrough, w.Filter, w.Records, w.Cuts, w.Sample)
 }
 
 // Signer gives the words of one stream. It is not safe for concurrent use.
 type Signer struct {
 	Keys  *identity.Keyring // nil without TLS, and then there are no words
 	Reign fleet.Epoch
-	// From and FilteredThrough are what the caller asked for. Either can make a stream lack commits, and a thief may be the caller.
+	// From, FilteredThrough and Filter are what the caller asked for. Each can make a stream lack commits, and a thief may be the caller.
 	From            fleet.Position
 	FilteredThrough fleet.Timestamp
+	Filter          []byte // from HashFilter
 
 	lastCut fleet.Timestamp
 }
@@ -47,7 +48,7 @@ func (s *Signer) Sign(f *wire.Frame) (err error) {
 	}
 	w := &wire.Word{
 		Through: int64(f.LastCut()), After: int64(max(s.From.U, s.lastCut)),
-		ReadFrom: uint64(s.From.Resume), FilteredThrough: int64(s.FilteredThrough),
+		ReadFrom: uint64(s.From.Resume), FilteredThrough: int64(s.FilteredThrough), Filter: s.Filter,
 		Records: hashRecords(f), Cuts: hashCuts(f.Cuts...), Sample: hashCuts(wire.MergeSamples(f.Cuts...)),
 	}
 	w.Signature, w.Certificate, err = s.Keys.Sign(statement(s.Keys.Identity(), s.Reign, w))
