@@ -35,7 +35,9 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (password 'fifth')`)
 	want := []string{ask[string](s, s.Leaders("east")[0], secrets), ask[string](s, s.Leaders("east")[1], secrets)}
 	const superuser = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'postgres'`
-	// Each side's superuser has a password of its own, and the statement above is still in history.
+	// Each side's superuser has a password of its own, and the statement above is still in history. It must have been
+	// replayed by now, or it would collide with the next one, or undo it.
+	s.fresh()
 	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, `ALTER ROLE postgres PASSWORD 'in the west'`))
 	wantSuperuser := ask[string](s, s.Leaders("west")[0], superuser)
 	point := s.archived()
