@@ -13,4 +13,4 @@ That covers the agents, the coordinators, and the clients of the witness. Expiry
 
 **What it cost.** One goroutine for each connection.
 
-An independent reading noted what is left: connections that are already open to a revoked member of etcd, and those between the members. Members are trusted in full.
+An independent reading found that connections to a revoked member of etcd stayed open. That is [M10b](M10b-a-revoked-member.md).

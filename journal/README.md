@@ -208,6 +208,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [K1: a node that had followed the new primary never came back from an older disk](K1-old-disk-after-following.md)
 - [K2: the last sync points before a switchover were nowhere, if etcd was lost as it swapped](K2-points-just-below-the-base.md)
 - [K4: a rejoin said that nothing was lost, of a disk that could not know](K4-disk-from-before-the-reign.md)
+- [M10b: a member of etcd went on serving after its certificate was revoked](M10b-a-revoked-member.md)
 - [M2: the way back to an old primary waited for ever behind a prepared transaction](M2-a-prepared-lock-on-the-way-back.md)
 - [M2b: on the way back, a sequence that a prepared transaction locked got no gap](M2b-no-gap-on-a-locked-sequence.md)
 - [M3: after an interrupted removal, a failover promoted a cluster of no nodes](M3-a-failover-of-no-nodes.md)

@@ -119,6 +119,9 @@ func (k *Keyring) Expires() time.Time { return k.current().own.Leaf.NotAfter }
 // Certificate is what the holder presents.
 func (k *Keyring) Certificate() *tls.Certificate { return &k.current().own }
 
+// Revocations counts the revoked certificates. Their list only grows, so this shows when it has changed.
+func (k *Keyring) Revocations() int { return len(k.current().revoked) }
+
 // Verify says who presented a chain, if it leads to a trusted authority and belongs to this deployment.
 func (k *Keyring) Verify(chain []*x509.Certificate) (Identity, error) {
 	who, err := k.Recheck(chain)

@@ -65,16 +65,17 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 	s.bound.replaced = make(chan struct{})
 	s.feeds.life, s.end = context.WithCancel(context.Background())
 	for _, m := range cfg.Etcd {
-		security, err := t.EtcdTLS(m)
+		security, err := t.EtcdCredentials(m)
 		if err != nil {
 			s.Close()
 			return nil, err
 		}
 		connected := new(connections)
 		client, err := clientv3.New(clientv3.Config{
-			Endpoints: []string{m.Client}, TLS: security, Logger: zap.NewNop(),
+			Endpoints: []string{m.Client}, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 			DialOptions: []grpc.DialOption{
+				grpc.WithTransportCredentials(security), // these options come last, and so replace the client's own
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
 				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept), grpc.WithStatsHandler(connected),
 			},

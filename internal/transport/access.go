@@ -180,6 +180,18 @@ func (t *Transport) EtcdTLS(member config.EtcdMember) (*tls.Config, error) {
 	return settings, nil
 }
 
+// EtcdCredentials are EtcdTLS for a connection that is closed once the member is revoked.
+func (t *Transport) EtcdCredentials(member config.EtcdMember) (credentials.TransportCredentials, error) {
+	settings, err := t.EtcdTLS(member)
+	switch {
+	case settings == nil:
+		return insecure.NewCredentials(), err
+	case settings.RootCAs != nil: // an etcd with an authority of its own, whose revocations we do not know
+		return credentials.NewTLS(settings), nil
+	}
+	return t.watchedTLS(settings), nil
+}
+
 func defaultPerson(dir string) string {
 	if f, err := os.Open(identity.File(dir, string(identity.Operator))); err == nil {
 		f.Close()

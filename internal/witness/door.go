@@ -33,6 +33,8 @@ type door struct {
 	mu     sync.Mutex
 	all    int
 	byHost map[string]int
+	// passing has the outer end of each connection, as its keys.
+	passing sync.Map
 }
 
 // serve returns when ctx has ended, and the listener and every connection are closed.
@@ -86,9 +88,18 @@ func (d *door) leave(host string) {
 	}
 }
 
+// closeConnections ends those that are open now. The door stays open.
+func (d *door) closeConnections() {
+	for conn := range d.passing.Range {
+		conn.(net.Conn).Close()
+	}
+}
+
 // pass copies both ways until either end closes. etcd closes a connection that is idle.
 func (d *door) pass(ctx context.Context, outer net.Conn) {
 	defer outer.Close()
+	d.passing.Store(outer, nil)
+	defer d.passing.Delete(outer)
 	inner, err := new(net.Dialer).DialContext(ctx, "tcp", d.inner)
 	if err != nil {
 		return

@@ -12,8 +12,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -56,11 +54,7 @@ func dialPeers(cfg *config.Config, self string, t *transport.Transport, log *slo
 			p.ownURL = peerURL(cfg, m.Peer).String()
 			continue
 		}
-		security := insecure.NewCredentials()
-		settings, err := t.EtcdTLS(m)
-		if settings != nil {
-			security = credentials.NewTLS(settings)
-		}
+		security, err := t.EtcdCredentials(m)
 		var conn *grpc.ClientConn
 		if err == nil {
 			conn, err = grpc.NewClient("passthrough:///"+m.Client, grpc.WithTransportCredentials(security), transport.Reconnect(), t.FollowEtcdMember(m),

@@ -85,6 +85,7 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 	}
 	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace || outdated}
 	m.serving = serving
+	m.keys = t.Keyring()
 	group, groupCtx := errgroup.WithContext(ctx)
 	began := disk.read()
 	group.Go(func() error { return m.watchStanding(groupCtx, began) })
@@ -105,6 +106,7 @@ type process struct {
 	member   config.EtcdMember
 	settings *embed.Config
 	others   *peers
+	keys     *identity.Keyring // nil in plain text
 	options  []grpc.ServerOption
 	replace  bool
 	started  atomic.Bool                            // etcd has been
@@ -173,11 +175,20 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	running.etcd = etcd.Server
 	// First of all, since an election takes only two round trips and a synced write.
 	cut := m.shun(running, lag)
+	var revocations int
+	if m.keys != nil {
+		revocations = m.keys.Revocations()
+	}
 	group.Go(func() error {
 		raft.serve(doorOpen, peerListener)
 		return nil
 	})
-	group.Go(func() error { return m.overcome(ctx, running, lag, cut) })
+	group.Go(func() error {
+		if err := m.overcome(ctx, running, lag, cut); err != nil || m.keys == nil {
+			return err
+		}
+		return m.shutOutRevoked(ctx, etcd.Server, raft, revocations)
+	})
 	group.Go(func() error { return m.others.keepBeating(ctx, m.pulses) })
 	group.Go(func() error {
 		select {
