@@ -13,6 +13,6 @@ A review found three more such rights: `USAGE` on the schema, `BYPASSRLS`, and o
 
 **Tests.** `TestARightThatIsGivenLaterDoesNotOpenThePast` and `TestALaterRightToTheSchemaOrToAllRowsDoesNotOpenThePast`.
 
-**What stays.** A superuser, and a role that is given `rows_at`, read all of history. Those rights are a superuser's to give. Grants that an extension's script makes are not noted, nor is the move of a table into a more open schema.
+**What stays.** A superuser, and a role that is given `rows_at`, read all of history. Those rights are a superuser's to give. Moves to another schema, and grants inside scripts, came [later](X22b-moves-and-nested-grants.md).
 
 **Cost.** Two small tables on the standby, and one more query for each read at D by a role that is no superuser. An auditor who is granted a table today needs `rows_at`, or a restore, for yesterday.

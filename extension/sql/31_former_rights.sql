@@ -9,6 +9,7 @@ CREATE TABLE tidemark.former_readers (
     readers      oid[]   NOT NULL, -- 0 stands for PUBLIC
     row_security boolean NOT NULL,
     exempt       oid,              -- the owner, unless row-level security was forced on it too
+    namespace    oid,              -- the schema that a table was in
     PRIMARY KEY (relid, is_schema, u)
 );
 CREATE INDEX ON tidemark.former_readers (u);
@@ -36,7 +37,7 @@ CREATE FUNCTION tidemark.note_readers(batch bigint, relids oid[]) RETURNS text L
 BEGIN
     DELETE FROM tidemark.former_readers WHERE u <= (SELECT min(u) FROM tidemark.batches);
     INSERT INTO tidemark.former_readers
-    SELECT false, oid, batch, tidemark.readers_of(oid), relrowsecurity, CASE WHEN NOT relforcerowsecurity THEN relowner END
+    SELECT false, oid, batch, tidemark.readers_of(oid), relrowsecurity, CASE WHEN NOT relforcerowsecurity THEN relowner END, relnamespace
     FROM pg_class WHERE oid = ANY (relids) AND relkind IN ('r', 'p')
     ON CONFLICT DO NOTHING;
     RETURN NULL;
@@ -49,7 +50,7 @@ $$;
 CREATE FUNCTION tidemark.note_users(batch bigint, namespaces oid[]) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     DELETE FROM tidemark.former_readers WHERE u <= (SELECT min(u) FROM tidemark.batches);
-    INSERT INTO tidemark.former_readers SELECT true, oid, batch, tidemark.users_of(oid), false, NULL FROM pg_namespace WHERE oid = ANY (namespaces)
+    INSERT INTO tidemark.former_readers SELECT true, oid, batch, tidemark.users_of(oid), false, NULL, NULL FROM pg_namespace WHERE oid = ANY (namespaces)
     ON CONFLICT DO NOTHING;
     RETURN NULL;
 END $$;
@@ -85,13 +86,14 @@ CREATE FUNCTION tidemark.lacked_right(table_oid oid, batch bigint, reader oid, l
 DECLARE
     now constant bigint = 9223372036854775807;
     former tidemark.former_readers;
-    namespace constant oid = (SELECT relnamespace FROM pg_class WHERE oid = table_oid);
+    present_schema constant oid = (SELECT relnamespace FROM pg_class WHERE oid = table_oid);
     users oid[];
     roles oid[];
     bypassed boolean;
 BEGIN
     SELECT * INTO former FROM tidemark.former_readers WHERE relid = table_oid AND NOT is_schema AND u > batch ORDER BY u LIMIT 1;
-    SELECT readers INTO users FROM tidemark.former_readers WHERE relid = namespace AND is_schema AND u > batch ORDER BY u LIMIT 1;
+    SELECT readers INTO users FROM tidemark.former_readers
+    WHERE relid = coalesce(former.namespace, present_schema) AND is_schema AND u > batch ORDER BY u LIMIT 1;
     IF former.u IS NULL AND users IS NULL AND NOT EXISTS (SELECT FROM tidemark.new_memberships WHERE u > batch) THEN
         RETURN NULL;
     END IF;
@@ -99,8 +101,8 @@ BEGIN
         RETURN 'The session could not take its present role then.';
     END IF;
     roles := tidemark.roles_at(reader, batch);
-    IF (users IS NOT NULL OR roles <> tidemark.roles_at(reader, now)) AND has_schema_privilege(reader, namespace, 'USAGE') AND
-       NOT (roles || 0::oid) && (coalesce(users, tidemark.users_of(namespace)) || '{pg_read_all_data,pg_write_all_data}'::regrole[]::oid[]) THEN
+    IF (users IS NOT NULL OR roles <> tidemark.roles_at(reader, now)) AND has_schema_privilege(reader, present_schema, 'USAGE') AND
+       NOT (roles || 0::oid) && (coalesce(users, tidemark.users_of(present_schema)) || '{pg_read_all_data,pg_write_all_data}'::regrole[]::oid[]) THEN
         RETURN 'The role could not use the table''s schema then.';
     END IF;
     IF (former.u IS NOT NULL OR roles <> tidemark.roles_at(reader, now)) AND

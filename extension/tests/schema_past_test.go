@@ -180,3 +180,25 @@ func TestALaterRightToTheSchemaOrToAllRowsDoesNotOpenThePast(t *testing.T) {
 	}
 	w.expect(w.standby.Connect("app"), fmt.Sprintf(`SELECT v FROM tidemark.at(NULL::s.b, %d)`, before), "secret")
 }
+
+func TestNeitherAMoveNorANestedGrantOpensThePast(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE analyst LOGIN; CREATE ROLE insider LOGIN; CREATE ROLE readers`)
+	w.installExtension("opener", map[string]string{"1": `GRANT SELECT ON s.scripted TO analyst; GRANT readers TO analyst`})
+	before := w.replicates(`CREATE SCHEMA vault; CREATE TABLE vault.moved AS SELECT 'secret' v; GRANT SELECT ON vault.moved TO analyst, insider;
+		GRANT USAGE ON SCHEMA vault TO insider; GRANT USAGE ON SCHEMA s TO PUBLIC;
+		CREATE TABLE scripted AS TABLE vault.moved; CREATE TABLE joined AS TABLE scripted; GRANT SELECT ON joined TO readers;
+		CREATE TABLE nested AS TABLE scripted`)
+	w.replicates(`ALTER TABLE vault.moved SET SCHEMA s; DROP SCHEMA vault`, `CREATE SCHEMA other GRANT SELECT ON s.nested TO analyst`)
+	w.exec(w.admin, `CREATE EXTENSION opener VERSION '1'`)
+	after := w.replicates()
+	read := func(table string, d int64) string {
+		return fmt.Sprintf(`SELECT v FROM tidemark.at(NULL::s.%s, %d)`, table, d)
+	}
+	analyst := w.standby.Connect("analyst")
+	for _, table := range []string{"moved", "scripted", "joined", "nested"} {
+		w.fails(analyst, read(table, before), "42501")
+		w.expect(analyst, read(table, after), "secret")
+	}
+	w.expect(w.standby.Connect("insider"), read("moved", before), "secret")
+}

@@ -673,6 +673,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 	Utility		utility = {plan, source, read_only_tree, context, params, environment, dest, completion};
 	Node	   *tree = plan->utilityStmt;
 	bool		maintains = rebuilds_indexes(tree);
+	int64		batch = is_replaying() && !tm_in_helper ? tm_replayed_batch() : 0;
 
 	if (context != PROCESS_UTILITY_SUBCOMMAND && tm_treatment_of(tree) == TM_REFUSE && tm_is_captured())
 		tm_refuse(CreateCommandName(tree), "This release of Tidemark does not know that kind of statement.",
@@ -686,6 +687,9 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		if (creating_extension)
 			tm_adapt_script_statement(utility.plan->utilityStmt);
 	}
+	/* Here we also see the statements inside a script or a CREATE SCHEMA. */
+	if (batch != 0)
+		tm_note_rights_before(tree, batch);
 
 	if (is_replaying() && !tm_in_helper && IsA(tree, AlterSeqStmt) && moves_bounds((AlterSeqStmt *) tree))
 		replay_new_bounds(&utility);
@@ -716,6 +720,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 
 	if (is_replaying() && IsA(tree, AlterEnumStmt))
 		tm_allow_new_label((AlterEnumStmt *) tree);
+	if (batch != 0)
+		tm_note_rights_after(tree, batch);
 }
 
 /*

@@ -153,6 +153,13 @@ set_time(TimestampTz transaction, TimestampTz statement)
 	ParallelWorkerNumber = worker;
 }
 
+/* The batch of the change that is being replayed, or 0 in a restore. */
+int64
+tm_replayed_batch(void)
+{
+	return replayed_batch;
+}
+
 /* Gives the addresses of what it created. */
 static List *
 run_tree(Node *tree, const char *sql, const char *dropped_constraints)
@@ -172,11 +179,7 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
 	PushActiveSnapshot(GetTransactionSnapshot());
 	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
-	if (replayed_batch != 0)
-		tm_note_rights_before(tree, replayed_batch);
 	tm_run_replayed(statement, plan, sql);
-	if (replayed_batch != 0)
-		tm_note_rights_after(tree, replayed_batch);
 	foreach(cell, tm_take_copied_indexes(statement))
 		performDeletion(&(ObjectAddress) {RelationRelationId, lfirst_oid(cell), 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
 	PopActiveSnapshot();

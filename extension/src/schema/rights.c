@@ -13,6 +13,7 @@
 #include "catalog/namespace.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_type.h"
+#include "commands/extension.h"
 #include "miscadmin.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
@@ -40,11 +41,27 @@ granted_tables(GrantStmt *grant)
 	return relids;
 }
 
+/* The tables that a statement moves to another schema, which other roles may be able to use. */
+static List *
+moved_tables(Node *tree)
+{
+	AlterObjectSchemaStmt *move = (AlterObjectSchemaStmt *) tree;
+
+	if (!IsA(tree, AlterObjectSchemaStmt))
+		return NIL;
+	if (move->relation != NULL)
+		return list_make1_oid(RangeVarGetRelid(move->relation, NoLock, true));
+	if (move->objectType == OBJECT_EXTENSION)
+		return tm_query_oids("SELECT ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND refobjid = $1"
+							 " AND classid = 'pg_class'::regclass AND deptype = 'e')", get_extension_oid(strVal(move->object), true));
+	return NIL;
+}
+
 /* The tables to which a statement may give somebody a right. */
 static List *
 opened_tables(Node *tree)
 {
-	List	   *relids = NIL;
+	List	   *relids = moved_tables(tree);
 	ListCell   *cell;
 
 	if (IsA(tree, GrantStmt))
@@ -66,6 +83,9 @@ opened_schemas(Node *tree)
 	List	   *namespaces = NIL;
 	ListCell   *cell;
 
+	/* The schema that a table leaves may be dropped, so its users are noted now. */
+	foreach(cell, moved_tables(tree))
+		namespaces = lappend_oid(namespaces, get_rel_namespace(lfirst_oid(cell)));
 	if (IsA(tree, GrantStmt) && ((GrantStmt *) tree)->is_grant && ((GrantStmt *) tree)->objtype == OBJECT_SCHEMA)
 		foreach(cell, ((GrantStmt *) tree)->objects)
 			namespaces = lappend_oid(namespaces, get_namespace_oid(strVal(lfirst(cell)), true));

@@ -122,6 +122,9 @@ extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char
 extern TmTreatment tm_treatment_of(Node *tree);
 extern bool tm_is_schema_change(Node *tree);
 
+/* replay.c */
+extern int64 tm_replayed_batch(void);
+
 /* rights.c */
 extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);
