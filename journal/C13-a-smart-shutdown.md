@@ -13,4 +13,4 @@ machines (`internal/agent/shutdown.go`). Until then they stay, so an application
 
 **What it cost.** One small query a second, on the connection of `GET /primary`, which is now always open.
 
-With the agent down, the coordinators' sessions still keep the server from stopping.
+With the agent down, the coordinators' sessions still kept the server from stopping. So [the extension now does this too](C13b-a-smart-shutdown-without-the-agent.md).

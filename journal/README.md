@@ -120,6 +120,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A15: archive list showed sync points that a retired node had never archived](A15-list-and-retired-nodes.md)
 - [A16: the record of a fork was refused as a gap in the archive, with no way forward](A16-the-number-of-a-fork.md)
 - [C1: a switchover or a restore undid the restart of a sequence](C1-restarted-sequences-went-back.md)
+- [C13b: while its agent was down, a server's smart shutdown never ended](C13b-a-smart-shutdown-without-the-agent.md)
 - [C2: a failover's gap took a sequence beyond its column](C2-gap-overflowed-the-column.md)
 - [C2c: a failover's gap took a sequence past a CHECK constraint](C2c-gap-passed-a-check.md)
 - [C3, related: a rejoin could ask a replaced leader about a transfer, and some identifiers could not be resolved](C3-resolving-after-a-failover.md)

@@ -143,8 +143,10 @@
 
 #if PG_VERSION_NUM >= 160000
 #define tm_superuser_reserved_connections SuperuserReservedConnections
+#define tm_local_backend_entry pgstat_get_local_beentry_by_index
 #else
 #define tm_superuser_reserved_connections ReservedBackends
+#define tm_local_backend_entry pgstat_fetch_stat_local_beentry
 #endif
 
 /* Rewrites a table that the caller has locked, in its present order. */

@@ -21,6 +21,7 @@
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
  * lock_waits.c	bounds the waits for our tables, and for abandoned transactions
+ * smart_shutdown.c	ends our own sessions when the server waits only for them
  * own_tables.c	keeps applications and publications away from our tables
  */
 #ifndef TIDEMARK_COMMIT_H
@@ -330,6 +331,10 @@ extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
 extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
 
 extern PGDLLEXPORT void tm_marker_main(Datum arg);
+
+/* smart_shutdown.c */
+extern void tm_smart_shutdown_init(void);
+extern void tm_let_smart_shutdown_end(void);
 extern PGDLLEXPORT void tm_keeper_main(Datum arg);
 
 #endif							/* TIDEMARK_COMMIT_H */

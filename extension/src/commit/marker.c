@@ -114,6 +114,7 @@ tm_marker_main(Datum arg)
 			ProcessConfigFile(PGC_SIGHUP);
 		}
 
+		tm_let_smart_shutdown_end();
 		if (tm_is_primary())
 		{
 			int64		sleep_us = try_to_mark();

@@ -215,6 +215,7 @@ tm_commit_init(void)
 	tm_stall_init();
 	tm_own_tables_init();
 	tm_lock_waits_init();
+	tm_smart_shutdown_init();
 	make_room_for_workers();
 	/* pg_upgrade drops and restores the database, and needs it to itself. */
 	if (IsBinaryUpgrade)

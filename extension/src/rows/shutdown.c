@@ -34,8 +34,8 @@ static TimeoutId timer = MAX_TIMEOUTS;
 static volatile sig_atomic_t ticks_since_shutdown;
 
 /* The flag that tells a WAL sender so is private, but the lock file says it too. */
-static bool
-server_is_stopping(void)
+bool
+tm_server_is_stopping(void)
 {
 	char		text[4 * MAXPGPATH];
 	int			file = open("postmaster.pid", O_RDONLY);
@@ -56,7 +56,7 @@ server_is_stopping(void)
 static void
 on_tick(void)
 {
-	if (!tm_marker_has_left() || !server_is_stopping() || ++ticks_since_shutdown <= TICKS_TO_FINISH)
+	if (!tm_marker_has_left() || !tm_server_is_stopping() || ++ticks_since_shutdown <= TICKS_TO_FINISH)
 		return;
 
 	/* Otherwise the message that says why we die could wait for the reader too. */

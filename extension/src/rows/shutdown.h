@@ -5,6 +5,7 @@
 #ifndef TIDEMARK_SHUTDOWN_H
 #define TIDEMARK_SHUTDOWN_H
 
+extern bool tm_server_is_stopping(void);
 extern void tm_watch_for_shutdown(void);
 extern void tm_stop_watching_for_shutdown(void);
 
