@@ -15,4 +15,6 @@ Writing the loop also showed that a watch keeps its key, which could be a megaby
 `TestWatchesThatAreNotReadTakeLittleMemory` shows it. A viewer or an agent can no longer watch with previous values or periodic progress, which none of
 Tidemark's processes asks for.
 
-**What is left.** In a later run on a loaded machine, the case saw the member grow by 121 MiB, where it allows 96. We have not found why, so X19 stays among the known issues.
+**A second cause.** In a later run the member still grew by 121 MiB. For watches that start from an old revision, etcd's store makes a copy of every event for each watch, for up to 512 watches
+in one go, before our loop sees any of them. So the revisions by which a certificate's new watches go back are now paced, and a stream that asks for more is ended. Tidemark's processes read a key and
+watch from that revision, which costs next to nothing. One that resumes its watches after a long break may have to read the keys again. `TestWatchesCannotAllGoFarBackAtOnce` shows it.

@@ -66,7 +66,7 @@ func (g guard) options() []grpc.ServerOption {
 			if etcd == nil {
 				return errStarting
 			}
-			return serveWatches(etcd, stream, g.costs.of(caller).unsent)
+			return serveWatches(etcd, stream, g.costs.of(caller))
 		}),
 	}
 }

@@ -31,6 +31,10 @@ const (
 	// What is stored stays until it is compacted, and a watch from an old revision has it read into memory for a moment.
 	storedPerSecond = 32 << 10
 	storedBurst     = maxRequest
+	// For a watch from an old revision, the store makes its own copy of every event since, before any of them can be counted as
+	// unsent. These bound the revisions that new watches may go back by, added up.
+	replayedPerSecond = 8 << 10
+	replayedBurst     = 32 << 10
 )
 
 // costs paces each viewer and agent by itself, so that one cannot crowd out the others.
@@ -40,10 +44,11 @@ type costs struct {
 }
 
 type allowance struct {
-	scanning chan struct{}
-	writing  *rate.Limiter
-	storing  *rate.Limiter
-	unsent   *semaphore.Weighted // bytes of replies to watches
+	scanning  chan struct{}
+	writing   *rate.Limiter
+	storing   *rate.Limiter
+	replaying *rate.Limiter
+	unsent    *semaphore.Weighted // bytes of replies to watches
 }
 
 func (c *costs) of(caller identity.Identity) *allowance {
@@ -54,10 +59,11 @@ func (c *costs) of(caller identity.Identity) *allowance {
 	}
 	if c.byHolder[caller] == nil {
 		c.byHolder[caller] = &allowance{
-			scanning: make(chan struct{}, maxScanning),
-			writing:  rate.NewLimiter(writesPerSecond, writesBurst),
-			storing:  rate.NewLimiter(storedPerSecond, storedBurst),
-			unsent:   semaphore.NewWeighted(maxUnsentBytes),
+			scanning:  make(chan struct{}, maxScanning),
+			writing:   rate.NewLimiter(writesPerSecond, writesBurst),
+			storing:   rate.NewLimiter(storedPerSecond, storedBurst),
+			replaying: rate.NewLimiter(replayedPerSecond, replayedBurst),
+			unsent:    semaphore.NewWeighted(maxUnsentBytes),
 		}
 	}
 	return c.byHolder[caller]

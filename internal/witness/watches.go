@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,7 +12,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -41,7 +41,7 @@ type watches struct {
 	etcd      *etcdserver.EtcdServer
 	source    mvcc.WatchStream
 	open      map[mvcc.WatchID]bool
-	allowance *semaphore.Weighted
+	allowance *allowance
 	unsent    chan unsentReply
 }
 
@@ -50,7 +50,7 @@ type unsentReply struct {
 	bytes int64
 }
 
-func serveWatches(etcd *etcdserver.EtcdServer, stream grpc.ServerStream, allowance *semaphore.Weighted) error {
+func serveWatches(etcd *etcdserver.EtcdServer, stream grpc.ServerStream, allowance *allowance) error {
 	w := &watches{
 		etcd: etcd, source: etcd.Watchable().NewWatchStream(), open: map[mvcc.WatchID]bool{},
 		allowance: allowance, unsent: make(chan unsentReply, maxUnsent),
@@ -103,7 +103,7 @@ func (w *watches) send(stream grpc.ServerStream) {
 		if err == nil {
 			err = stream.SendMsg(next.reply)
 		}
-		w.allowance.Release(next.bytes)
+		w.allowance.unsent.Release(next.bytes)
 	}
 }
 
@@ -140,6 +140,12 @@ func (w *watches) create(ctx context.Context, r *pb.WatchCreateRequest) error {
 	case r.PrevKv || r.ProgressNotify || r.WatchId != clientv3.AutoWatchID || r.StartRevision < 0:
 		return refuseWatch("cannot watch with previous values, periodic progress, a chosen id or a negative revision")
 	}
+	if r.StartRevision > 0 {
+		behind := min(max(w.source.Rev()-r.StartRevision+1, 0), replayedBurst)
+		if !w.allowance.replaying.AllowN(time.Now(), int(behind)) {
+			return refuseWatch("cannot open so many watches from old revisions: together they may go back by %d a second", replayedPerSecond)
+		}
+	}
 	// In the protocol, a zero byte stands for no upper bound. In the store an empty end does, and nil means a single key.
 	key, end := r.Key, r.RangeEnd
 	if len(key) == 0 {
@@ -172,7 +178,7 @@ func (w *watches) forward(changes mvcc.WatchResponse) error {
 func (w *watches) queue(revision int64, reply *pb.WatchResponse) error {
 	reply.Header = &pb.ResponseHeader{ClusterId: uint64(w.etcd.Cluster().ID()), MemberId: uint64(w.etcd.MemberID()), Revision: revision, RaftTerm: w.etcd.Term()}
 	bytes := int64(proto.Size(reply) + (1+len(reply.Events))*eventOverhead)
-	if len(w.unsent) == maxUnsent || !w.allowance.TryAcquire(bytes) {
+	if len(w.unsent) == maxUnsent || !w.allowance.unsent.TryAcquire(bytes) {
 		return refuseWatch("cannot keep over %d MiB, or %d replies, for watches that are behind", maxUnsentBytes>>20, maxUnsent)
 	}
 	w.unsent <- unsentReply{reply, bytes}

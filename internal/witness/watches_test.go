@@ -1,8 +1,11 @@
 package witness
 
 import (
+	"context"
 	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -79,4 +82,34 @@ func TestWatchesThatAreNotReadTakeLittleMemory(t *testing.T) {
 			t.Errorf("a watch with %s gave %v", what, err)
 		}
 	}
+}
+
+// The store would copy each event for each of these watches in one go, before anything could be counted as unsent.
+func TestWatchesCannotAllGoFarBackAtOnce(t *testing.T) {
+	t.Parallel()
+	as := startFleet(t)
+	operator, viewer := as("operator"), as("viewer")
+	var writers sync.WaitGroup
+	var revision atomic.Int64
+	for range 64 {
+		writers.Go(func() {
+			for revision.Load() < 2000 && t.Context().Err() == nil {
+				if reply, err := operator.Put(t.Context(), "/tidemark/d/busy", ""); err == nil {
+					revision.Store(reply.Header.Revision)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	pgtest.Eventually(t, "a stream of such watches is ended", func() bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		stream, err := pb.NewWatchClient(viewer.ActiveConnection()).Watch(ctx)
+		for i := 0; err == nil && i < maxWatches; i++ {
+			// The key has no events, so that no other bound is reached.
+			_ = stream.Send(create(&pb.WatchCreateRequest{Key: []byte("/tidemark/d/quiet"), StartRevision: 1}))
+			_, err = stream.Recv()
+		}
+		return problem.Has(wire.FromStatus(err), problem.Forbidden)
+	})
 }
