@@ -265,6 +265,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [X1: a schema that was merely named tidemark made its owner a superuser, or crashed the primary](X1-a-schema-with-our-name.md)
 - [X10b: during a failover, a replica's stolen key could give its leader a stream that lacked commits](X10b-a-late-stream-in-a-failover.md)
 - [X11: anybody who could write to the archive could plant a superuser on another node](X11-a-forged-manifest.md)
+- [X18b: in a fleet of two nodes, one server's false record still blocked a failover](X18b-one-against-one.md)
 - [X22b: moving a table to a more open schema, or a grant inside another statement, opened its past](X22b-moves-and-nested-grants.md)
 - [X3: The standby could read a statement's text in another way than the primary had](X3-statements-read-two-ways.md)
 - [X4: a parallel worker moved the standby's clock to the year 2100](X4-a-parallel-worker.md)

@@ -8,7 +8,7 @@ hint blamed etcd without naming the server.
 **The cause.** The newest record that any server showed was believed over etcd and all the other nodes.
 
 **The fix.** The records cannot tell a forgery from the one node that has heard of a handoff. But if the claim is only of a later epoch in this same etcd,
-passing over it loses nothing. So a lone node that at least two others outvote needs only `--accept-loss`, and stays closed. A claim of another identity
+passing over it loses nothing. So a lone node that another node contradicts ([X18b](X18b-one-against-one.md); at first it took two) needs only `--accept-loss`, and stays closed. A claim of another identity
 could mean two writable sides. That one is still refused, as is a claim that nobody outvotes, but the error names the server, and says that stopping it
 lets the failover go ahead.
 

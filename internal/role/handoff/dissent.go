@@ -12,15 +12,16 @@ import (
 )
 
 // A server that knows more than etcd shows that etcd has gone back, or else its machine is stolen and its records are forged. One
-// stolen machine must not keep the other nodes from being promoted. So a single node that the others outvote is treated like one that
+// stolen machine must not keep the other nodes from being promoted. So a single node that any other contradicts is treated like one that
 // does not answer: with --accept-loss a failover goes ahead, and that node stays closed. That holds only for a claim that can cost nothing
 // if it is true: a later epoch of this same etcd, in which the node took no writes and stored no sync point.
 //
 // Any other claim is never outvoted. There might be a second etcd that gives the primary its leases, or the numbers of sync points
 // might be used twice.
 
-// outvotedBy is how many other nodes must answer, and agree with etcd.
-const outvotedBy = 2
+// outvotedBy is how many other nodes must answer, and agree with etcd. It takes no majority, since the claim may be passed over
+// even if it is true. But with no other node, nobody could be promoted.
+const outvotedBy = 1
 
 // dissent is the claim of one node of the standby that etcd has gone back.
 type dissent struct {

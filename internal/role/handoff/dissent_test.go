@@ -21,7 +21,8 @@ func TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted(t *testing.T) {
 	}{
 		"all agree":             {[]database.Pins{honest, honest, honest}, false, false},
 		"one against two":       {[]database.Pins{honest, later, honest}, true, false},
-		"one against one":       {[]database.Pins{honest, later, silent}, false, true},
+		"one against one":       {[]database.Pins{honest, later, silent}, true, false},
+		"one against nobody":    {[]database.Pins{silent, later, silent}, false, true},
 		"two against two":       {[]database.Pins{honest, later, honest, later}, false, true},
 		"one has a later point": {[]database.Pins{honest, {Role: honest.Role, Point: 7}, honest}, false, true},
 		"one knows of another":  {[]database.Pins{honest, rebuilt, honest}, false, true},
