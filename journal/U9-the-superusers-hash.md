@@ -10,5 +10,11 @@
 attempt in place the twin kept the old password, so its agent and the operator were locked out of it, also after a failover. `TestARestoreAndARefillEraseNoPassword` showed that.
 Being locked out of the new primary is worse than the leak, so the bug is open.
 
-**What a fix needs.** A way for a deployment to say that the two sides' passwords differ, which the primary can see when it logs the statement. Until then, change such a password
-with `tidemark.internal` on, which keeps the statement out of the stream.
+**The second attempt.** The primary cannot know whether the two sides share the password, so it no longer guesses. If one of those roles has a password, a change of it is refused, and the hint says to make it on each side
+with `tidemark.internal` on (`extension/src/schema/own_passwords.c`). Nothing leaks, and nobody is locked out. That also mends a worse effect: in a deployment that follows the guide, the statement used to replace the
+twin's own password, and so lock its agent out. `TestAPasswordThatCommandsThePrimaryIsChangedOnEachSide` shows it.
+
+**The cost.** A statement that stock PostgreSQL takes is refused, for three kinds of role. Both other choices do harm without a word. From another database it is refused for every superuser, since that session cannot see which are the server's own.
+
+**What is left.** A role that has no password yet gets its first on both sides. A server that follows the guide has set these before `init`. For one that has not, the same statement from the same state is also how an operator gives both sides a
+password before asking for it in `pg_hba.conf`, and [D4](D4-refill-erased-passwords.md) relies on that. Sending the twin a hash with another salt would make the two differ, but would let a thief guess the password just as well.

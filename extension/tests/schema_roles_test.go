@@ -87,3 +87,23 @@ func TestSchemaReplayChecksTheRolesRights(t *testing.T) {
 	w.fails(w.standby.Connect("app"), "SELECT tidemark.apply_schema_change(1, NULL, 0, '{}')", "42501")
 	w.fails(w.applier, "SELECT tidemark.apply_schema_change(0, NULL, 0, '{}')", "TM001")
 }
+
+func TestAPasswordThatCommandsThePrimaryIsChangedOnEachSide(t *testing.T) {
+	w := startSchemaTwins(t)
+	const passwords = `SELECT string_agg(rolname || ' ' || rolpassword, ', ' ORDER BY rolname) FROM pg_authid WHERE rolname IN ('postgres', 'tidemark_lease')`
+	w.exec(w.applier, "ALTER ROLE postgres PASSWORD 'west'; CREATE ROLE tidemark_lease PASSWORD 'west'")
+	twins := w.text(w.reader, passwords)
+	w.exec(w.admin, "SET tidemark.internal = on", "ALTER ROLE postgres PASSWORD 'east'", "CREATE ROLE tidemark_lease PASSWORD 'east'", "RESET tidemark.internal")
+	elsewhere := connectTo(t, w.primary.Conninfo("postgres")+" dbname=template1")
+	for _, conn := range []*pgx.Conn{w.admin, elsewhere} {
+		w.refuses(conn, "ALTER ROLE CURRENT_USER PASSWORD 'rotated'")
+		w.refuses(conn, "ALTER USER tidemark_lease PASSWORD NULL")
+		w.exec(conn, "SET tidemark.internal = on", "ALTER ROLE postgres PASSWORD 'rotated'", "RESET tidemark.internal")
+	}
+	// The password of a superuser that is replicated still travels.
+	w.exec(w.admin, "CREATE ROLE dba SUPERUSER PASSWORD 'first'", "ALTER ROLE dba PASSWORD 'second'")
+	w.replicates()
+	const dba = `SELECT rolpassword FROM pg_authid WHERE rolname = 'dba'`
+	w.expect(w.reader, dba, w.text(w.admin, dba))
+	w.expect(w.reader, passwords, twins)
+}

@@ -193,6 +193,7 @@ tm_begin_change_elsewhere(Node *tree)
 		tm_refuse("a role's change of name that is made in another database",
 				  "Stored values can show the name, and this session cannot read them.",
 				  psprintf("Connect to database \"%s\" and run it there.", replicated_database()));
+	tm_check_password_change(tree, true);
 	(void) lock_roles(ExclusiveLock, true);
 	may_have_left_a_note = true;
 	tm_require_open_primary();

@@ -77,6 +77,7 @@ tm_check_before(TmStatement *statement)
 		refuse_mixture();
 	tm_check_extension_members(tree);
 	check_name_for_headings(tree);
+	tm_check_password_change(tree, false);
 	/* pg_dump reads every comment in UTF-8, even a local object's, so no copy could be made. */
 	if (IsA(tree, CommentStmt))
 		(void) tm_require_utf8(statement->sql);

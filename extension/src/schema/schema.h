@@ -122,6 +122,9 @@ extern void tm_run_replayed(TmStatement *replayed, PlannedStmt *plan, const char
 extern TmTreatment tm_treatment_of(Node *tree);
 extern bool tm_is_schema_change(Node *tree);
 
+/* own_passwords.c */
+extern void tm_check_password_change(Node *tree, bool elsewhere);
+
 /* replay.c */
 extern int64 tm_replayed_batch(void);
 
