@@ -238,6 +238,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S10: a standby that had stopped at a fork was overwritten once the slot was lost](S10-a-fork-is-not-a-gap.md)
 - [S11, D28, S12, D44, D29: a row or an index entry fitted only as the primary had stored it](S11-rows-that-fit-only-on-the-primary.md)
 - [S14: a replica that was added later got no spool](S14-a-replica-that-is-added-later.md)
+- [U12: a plain dump of the primary gives two errors on a server without Tidemark](U12-a-dump-names-the-extension.md)
 - [U2: `status` did not name a replica that could not follow its leader](U2-a-replica-that-cannot-follow.md)
 - [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md)
 - [U6: a transaction with 100,000 subtransactions held all sync points for minutes](U6-many-subtransactions.md)
