@@ -12,6 +12,11 @@ CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
 CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
 
+-- Has commits below a timestamp hold their replies: see src/commit/order.c.
+CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_hold_replies';
+REVOKE ALL ON FUNCTION tidemark.hold_replies FROM PUBLIC;
+
 -- The time that most of the deployment's machines agree on. It is NULL from a start until an agent has set it.
 CREATE FUNCTION tidemark.agreed_time() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_agreed_time';

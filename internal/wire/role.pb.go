@@ -248,8 +248,10 @@ func (x *BasePart) GetCallersResume() uint64 {
 
 // ClockReading is the fastest clock in the cluster, as far as the sender knows.
 type ClockReading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fastest       int64                  `protobuf:"varint,1,opt,name=fastest,proto3" json:"fastest,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Fastest int64                  `protobuf:"varint,1,opt,name=fastest,proto3" json:"fastest,omitempty"`
+	// Up to this timestamp, some node's clock is taken to lag behind the fastest.
+	UnevenUntil   int64 `protobuf:"varint,2,opt,name=uneven_until,json=unevenUntil,proto3" json:"uneven_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *ClockReading) GetFastest() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetUnevenUntil() int64 {
+	if x != nil {
+		return x.UnevenUntil
+	}
+	return 0
+}
+
 var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
@@ -315,9 +324,10 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"(\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"K\n" +
 	"\fClockReading\x12\x18\n" +
-	"\afastest\x18\x01 \x01(\x03R\afastest2\x85\x01\n" +
+	"\afastest\x18\x01 \x01(\x03R\afastest\x12!\n" +
+	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil2\x85\x01\n" +
 	"\x05Reign\x122\n" +
 	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
 	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +

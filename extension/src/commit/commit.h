@@ -116,6 +116,8 @@ typedef struct TmShared
 	pg_atomic_uint64 ceiling;	/* known to be durable; 0 at first */
 	pg_atomic_uint64 unbounded_until;	/* the clock when the ceiling began to
 										 * bind */
+	pg_atomic_uint64 uneven_until;	/* see order.c */
+	pg_atomic_uint32 uneven_delay_ms;
 	pg_atomic_uint64 grid;
 	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
 	pg_atomic_uint64 marking;	/* the same, but set before it is logged */
@@ -278,7 +280,7 @@ extern void tm_cut_off_client(const char *why);
 
 /* order.c */
 extern void tm_order_init(void);
-extern void tm_order_begin(void);
+extern void tm_order_begin(int64 ts);
 
 /* prepared.c */
 extern Size tm_prepared_size(void);

@@ -8,9 +8,13 @@
  * Spanner's commit wait does.  The time runs from the moment of the timestamp,
  * so the flush and the replica's answer count towards it.  The wait comes after
  * the locks are released, so a hot row keeps its rate.
+ *
+ * By default a reply is held only while the agents see that some node's clock
+ * lags, and for as long as they say (internal/role/gossip).
  */
 #include "postgres.h"
 
+#include "fmgr.h"
 #include "utils/guc.h"
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
@@ -20,14 +24,29 @@
 /* The wait cannot be cancelled, because the transaction has committed. */
 #define MAX_DELAY_MS 1000
 
-static int	order_delay_ms;
+#define AS_THE_AGENTS_SAY (-1)
+
+static int	order_delay_ms = AS_THE_AGENTS_SAY;
 static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
 
 /* An application's commit has just taken its timestamp. */
 void
-tm_order_begin(void)
+tm_order_begin(int64 ts)
 {
-	reply_at = order_delay_ms > 0 ? tm_monotonic() + (int64) order_delay_ms * 1000 : 0;
+	int			delay_ms = order_delay_ms;
+
+	if (delay_ms == AS_THE_AGENTS_SAY && ts < tm_get(&tm_shared->uneven_until))
+		delay_ms = pg_atomic_read_u32(&tm_shared->uneven_delay_ms);
+	reply_at = delay_ms > 0 ? tm_monotonic() + (int64) delay_ms * 1000 : 0;
+}
+
+PG_FUNCTION_INFO_V1(tm_hold_replies);
+Datum
+tm_hold_replies(PG_FUNCTION_ARGS)
+{
+	pg_atomic_write_u32(&tm_shared->uneven_delay_ms, Min(Max(PG_GETARG_INT32(1), 0), MAX_DELAY_MS));
+	tm_raise(&tm_shared->uneven_until, PG_GETARG_INT64(0));
+	PG_RETURN_VOID();
 }
 
 static void
@@ -47,8 +66,9 @@ tm_order_init(void)
 {
 	DefineCustomIntVariable("tidemark.order_delay",
 							"Holds a commit's reply until this long after its timestamp was taken.",
-							"Later commits on nodes whose clocks are behind by less than this are then ordered after it.",
-							&order_delay_ms, 0, 0, MAX_DELAY_MS,
+							"Later commits on nodes whose clocks are behind by less than this are then ordered after it. "
+							"-1 holds replies while the nodes' clocks are seen to differ.",
+							&order_delay_ms, AS_THE_AGENTS_SAY, AS_THE_AGENTS_SAY, MAX_DELAY_MS,
 							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
 	RegisterResourceReleaseCallback(on_release, NULL);
 }

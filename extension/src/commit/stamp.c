@@ -304,7 +304,7 @@ before_commit(void)
 		stamp(ts);
 	}
 	if (need == TM_NEED_OPEN)
-		tm_order_begin();
+		tm_order_begin(ts);
 
 	/*
 	 * PostgreSQL does not wait for a transaction that has no xid or has logged

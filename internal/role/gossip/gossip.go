@@ -1,12 +1,16 @@
 // Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
 //
-// No promise depends on it. But a commit is in a sync point only once every node's clock has passed it, and a restart
+// A commit is in a sync point only once every node's clock has passed it, and a restart
 // leaves a node's clock up to a second ahead. That second would be added to the age of each of its commits. A node follows
 // the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can do no more than that.
 //
 // Agents do not pass readings on, which would be stale by the length of the path. Each keeps an estimate of the fastest
 // clock that runs on by itself, and tells that to one peer at a time. Peers lie at distances 1, 2, 4 and so on, so news
 // reaches N nodes in log N rounds.
+//
+// A node whose wall clock is behind another's keeps falling back between rounds, so a commit there could get a lower timestamp than
+// one that was acknowledged earlier elsewhere. Its agent notices that, because it keeps having to raise the clock, and tells the
+// others. While that lasts, every node holds its commits' replies for longer than a clock can lag: see extension/src/commit/order.c.
 package gossip
 
 import (
@@ -33,7 +37,17 @@ const (
 	// An estimate loses one part in drag against real time, as a raised clock does in the extension. So they cannot
 	// drive each other ever further ahead, and once a wrong clock is put right the cluster drifts back to true time.
 	drag = 100
+	// An estimate is a lower bound, so a clock that is level never has to be raised to it, however slow the network is. One that
+	// has fallen back is raised by about round/drag each time. Less than leastLag is only a better reading of the same clock.
+	leastLag = round / drag / 4
+	// unevenFor is how long one such raise makes the fleet hold its replies.
+	unevenFor = 5 * time.Second
 )
+
+// orderDelay is about three times the lag of a clock that follows another: 3 ms with two nodes, and 1 ms more for each doubling.
+func orderDelay(nodes int) time.Duration {
+	return 8*time.Millisecond + 2*time.Millisecond*time.Duration(bits.Len(uint(nodes-1)))
+}
 
 // estimate is a lower bound on the fastest clock.
 type estimate struct {
@@ -69,8 +83,9 @@ type Service struct {
 	transport *transport.Transport
 	time      *truetime.Clock
 
-	mu      sync.Mutex
-	fastest estimate
+	mu          sync.Mutex
+	fastest     estimate
+	unevenUntil fleet.Timestamp
 }
 
 // NewService gives the service for one server.
@@ -83,7 +98,17 @@ func (s *Service) Register(server *grpc.Server) { wire.RegisterGossipServer(serv
 
 // Exchange implements wire.GossipServer.
 func (s *Service) Exchange(_ context.Context, r *wire.ClockReading) (*wire.ClockReading, error) {
-	return &wire.ClockReading{Fastest: int64(s.hear(fleet.Timestamp(r.Fastest)))}, nil
+	return s.exchange(r), nil
+}
+
+// exchange takes in what another agent knows, and gives all that is known here. It takes nil for nothing.
+func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
+	fastest := s.hear(fleet.Timestamp(r.GetFastest()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A false word must not outlast its teller.
+	s.unevenUntil = max(s.unevenUntil, min(fleet.Timestamp(r.GetUnevenUntil()), fastest+fleet.Timestamp(unevenFor.Microseconds())))
+	return &wire.ClockReading{Fastest: int64(fastest), UnevenUntil: int64(s.unevenUntil)}
 }
 
 // hear takes a reading, and gives the estimate.
@@ -101,8 +126,8 @@ func (s *Service) hear(reading fleet.Timestamp) fleet.Timestamp {
 // Run gossips for the leader of a primary node until ctx ends or its server fails.
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.steer(ctx) })
 	nodes := s.config.Cluster(s.server.Cluster).Nodes
+	group.Go(func() error { return s.steer(ctx, orderDelay(len(nodes))) })
 	if self := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == s.server.Node }); len(nodes) > 1 {
 		turn := 0
 		group.Go(func() error {
@@ -127,23 +152,33 @@ func (s *Service) tell(ctx context.Context, server config.Server) error {
 		return err
 	}
 	// A peer that is away misses a round.
-	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, &wire.ClockReading{Fastest: int64(s.hear(0))}); err == nil {
-		s.hear(fleet.Timestamp(reply.Fastest))
+	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, s.exchange(nil)); err == nil {
+		s.exchange(reply)
 	}
 	return nil
 }
 
-// steer raises the server's clock to the estimate, and the estimate to the server's clock.
-func (s *Service) steer(ctx context.Context) error {
+// steer raises the server's clock to the estimate, and the estimate to the server's clock. It has the server hold its replies for
+// delay while any node's clock lags.
+func (s *Service) steer(ctx context.Context, delay time.Duration) error {
 	conn, err := database.Connect(ctx, s.server, "gossip")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
 	return supervise.Every(ctx, round, func(ctx context.Context) error {
-		var clock fleet.Timestamp
-		err := conn.QueryRow(ctx, `SELECT tidemark.follow_clock($1)`, int64(s.hear(0))).Scan(&clock)
-		s.hear(clock)
-		return err
+		known := s.exchange(nil)
+		var before int64
+		var news wire.ClockReading
+		err := conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.follow_clock($1) FROM tidemark.hold_replies($2, $3)`,
+			known.Fastest, known.UnevenUntil, delay.Milliseconds()).Scan(&before, &news.Fastest)
+		if err != nil {
+			return err
+		}
+		if known.Fastest-before >= leastLag.Microseconds() {
+			news.UnevenUntil = known.Fastest + unevenFor.Microseconds()
+		}
+		s.exchange(&news)
+		return nil
 	})
 }
