@@ -6,12 +6,10 @@ A failover to an earlier sync point refilled a node from the archive. It proved 
 failed at a schema change (A2). The node had nothing left, and no side took writes (also D40).
 
 Before it drops anything, a refill now runs the drop, the base's schema and every schema change in one transaction, and rolls that back
-(`seed.Rehearse`). If that fails the node keeps its tables and its books, stays fenced, and names the statement. Both ways out of a stuck failover
+(`restore.Rehearse`). If that fails the node keeps its tables and its books, stays fenced, and names the statement. Both ways out of a stuck failover
 remain. A node whose stream has a gap makes the same rehearsal before it lets itself be copied again on the archive's word.
 `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild` shows it.
 
 The cost: a refill or an automatic copy builds an empty schema once or twice more, and readers of the node wait meanwhile.
 
-The rehearsal loads no rows, so it does not notice a row or an index that cannot be stored. It gives no verdict, and the refill goes ahead with a
-warning, if the schema has more objects than one transaction can lock, or if an extension's script fails outside a session of its own. Refusing then
-would leave large nodes with no way back to an earlier point.
+That rehearsal loaded no rows, and went ahead when it had no verdict. [A2f](A2f-a-rehearsal-with-rows.md) and [A2g](A2g-no-verdict-is-no-consent.md) mended both.

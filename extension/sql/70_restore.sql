@@ -20,6 +20,9 @@ CREATE FUNCTION tidemark.load_unchecked(term bigint, u bigint, step int, table_i
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_load_unchecked';
 REVOKE ALL ON FUNCTION tidemark.load_unchecked FROM PUBLIC;
 
+-- The sync points to which an operator lets a refill take this node without a rehearsal. The end of a refill empties it.
+CREATE TABLE tidemark.waived_rehearsals (point bigint PRIMARY KEY);
+
 -- The archive has no secrets. So a refill keeps here those that the node had, from before it drops anything until it has ended.
 CREATE TABLE tidemark.kept_passwords (
     role     name PRIMARY KEY,

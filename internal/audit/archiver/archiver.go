@@ -127,27 +127,27 @@ func (a *Archiver) Flush(ctx context.Context) {
 }
 
 // Holds gives nil if the archive can restore the node to the sync point at u or a later one, and else says why not. The node's
-// tables may be given up on this word, so it lists the archive anew, reads the indexes on the way to that point, and builds the
-// schema of that point once, as a refill would.
+// tables may be given up on this word, so it lists the archive anew, reads the indexes on the way to that point, and restores
+// that point once, as a refill would.
 func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error {
 	if !a.Enabled() {
 		return errors.New("there is no archive")
 	}
-	itinerary, err := a.newestItinerary(ctx, u)
+	store, err := archive.Open(a.config)
 	if err != nil {
 		return err
 	}
-	return restore.Rehearse(ctx, itinerary, a.server, term, a.log)
+	itinerary, err := a.newestItinerary(ctx, store, u)
+	if err != nil {
+		return err
+	}
+	return restore.Rehearse(ctx, a.config, store, itinerary, a.server, term)
 }
 
 // newestItinerary fails if the node's newest restorable sync point lies below u.
-func (a *Archiver) newestItinerary(ctx context.Context, u fleet.Timestamp) (*archive.Itinerary, error) {
+func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
 	defer cancel()
-	store, err := archive.Open(a.config)
-	if err != nil {
-		return nil, err
-	}
 	catalog, err := store.Catalog(ctx, a.server.Node)
 	if err != nil {
 		return nil, err

@@ -87,6 +87,8 @@ type node struct {
 	ahead   int // loads that may wait for a connection
 	wanted  map[change.TableID]bool
 	result  Result
+	// rehearsal is set if conn is inside its transaction, and is the only worker.
+	rehearsal *seed.Rehearsal
 
 	mu       sync.Mutex
 	progress Progress
@@ -104,8 +106,10 @@ func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
 	statements.Queue(`DELETE FROM tidemark.restore`)
 	statements.Queue(`DELETE FROM tidemark.restore_loads`)
 	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
-		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), int(max(memory/goneBytes, 1)), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs)}, StageSchema)
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs)}, StageSchema)
 }
+
+func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
 
 // run takes a node whose term we hold, and whose workers are connected, from wherever it is to a good check.
 func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
@@ -185,7 +189,7 @@ func (n *node) createSchema(ctx context.Context) error {
 	if err := seed.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil {
 		return err
 	}
-	if len(n.SchemaChanges) == 0 && n.shard == "" && !seed.RowsMayConflict(n.Manifest.Schema) {
+	if !n.needsWholeSchema() {
 		return nil
 	}
 	if err := seed.Complete(ctx, n.seedEnv(), n.workers); err != nil {
@@ -210,6 +214,11 @@ func (n *node) createSchema(ctx context.Context) error {
 		return nil
 	}
 	return n.dropOtherShards(ctx, conn)
+}
+
+// needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
+func (n *node) needsWholeSchema() bool {
+	return len(n.SchemaChanges) > 0 || n.shard != "" || seed.RowsMayConflict(n.Manifest.Schema)
 }
 
 // replay runs one of the itinerary's schema changes, and notes that it has.

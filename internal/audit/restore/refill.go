@@ -2,7 +2,6 @@ package restore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -21,7 +20,7 @@ import (
 
 // Refill restores the origin of a reign into a node of the new primary that lacks it, and opens the node's books there.
 // The node can then be promoted like the others. It gives up what the node has only once the archive's rows have been
-// found to add up and its schema has been built here once. It goes on where it stopped after an error.
+// found to add up and have been restored here once, in a rehearsal. It goes on where it stopped after an error.
 func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, role fleet.Role, log *slog.Logger) error {
 	a, it, err := Reach(ctx, cfg, server.Node, role.Origin())
 	if err != nil {
@@ -55,7 +54,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		if _, _, err := history.Settle(ctx, conn, n.term, math.MinInt64); err != nil {
 			return err
 		}
-		if err := Rehearse(ctx, it, server, n.term, log); err != nil {
+		if err := n.rehearseRefill(ctx, cfg); err != nil {
 			return err
 		}
 		statements := n.term.Statements()
@@ -67,7 +66,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 			return err
 		}
 		statements = n.term.Statements()
-		n.queueRecord(statements, "", int64(cfg.Agent.MemoryMiB)<<20/2)
+		n.queueRecord(statements, "", refillMemory(cfg))
 		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
@@ -96,26 +95,13 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
-		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy`)
+		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy; DELETE FROM tidemark.waived_rehearsals`)
 		return err
 	})
 }
 
-// Rehearse builds an itinerary's schema on a standby's server, and takes all of it back. The server's tables may be given up on its word.
-func Rehearse(ctx context.Context, it *archive.Itinerary, server config.Server, term history.Term, log *slog.Logger) error {
-	n := &node{Itinerary: it, server: server, term: term}
-	err := seed.Rehearse(ctx, n.seedEnv(), it.Manifest.Schema, func(q database.Querier) (err error) {
-		for i := 0; err == nil && i < len(it.SchemaChanges); i++ {
-			err = n.replay(ctx, q, i)
-		}
-		return err
-	})
-	if errors.Is(err, seed.ErrInconclusive) {
-		log.Warn("could not show beforehand that the archive's schema can be built", "error", err)
-		return nil
-	}
-	return err
-}
+// refillMemory is the part of an agent's memory that the sieves may take.
+func refillMemory(cfg *config.Config) int64 { return int64(cfg.Agent.MemoryMiB) << 20 / 2 }
 
 // refillMarkers gives the node as much of the ledger before the base as the other nodes keep, if that leads to the base.
 func refillMarkers(ctx context.Context, a *archive.Archive, node fleet.NodeName, conn *pgx.Conn, base fleet.Marker, kept time.Duration) error {

@@ -48,7 +48,19 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 	}
 	n.result.ResumedLoads = len(stored)
 
-	firstCounts, counts := map[change.TableID]int64{}, map[change.TableID]int64{}
+	firstCounts, counts := n.countRows(first)
+	if len(first) > 0 {
+		if err := n.loadTables(ctx, scanner, firstCounts, stored, true); err != nil {
+			return err
+		}
+	}
+	return n.loadTables(ctx, scanner, counts, stored, false)
+}
+
+// countRows gives the rows that each wanted table is to get: of those that are loaded first, and of the others.
+func (n *node) countRows(first map[change.TableID]bool) (firstCounts, counts map[change.TableID]int64) {
+	firstCounts = map[change.TableID]int64{}
+	counts = map[change.TableID]int64{}
 	for id := range n.wanted {
 		if first[id] {
 			firstCounts[id] = n.Contents.Tables[id].Rows
@@ -56,12 +68,7 @@ func (n *node) loadRows(ctx context.Context, scanner *scanner) error {
 			counts[id] = n.Contents.Tables[id].Rows
 		}
 	}
-	if len(first) > 0 {
-		if err := n.loadTables(ctx, scanner, firstCounts, stored, true); err != nil {
-			return err
-		}
-	}
-	return n.loadTables(ctx, scanner, counts, stored, false)
+	return firstCounts, counts
 }
 
 // loadTables gives some tables their rows. It has to sift from the start even if some loads are stored, but that is the cheap
@@ -154,6 +161,9 @@ func (n *node) reindex(ctx context.Context, conn *pgx.Conn, i index) error {
 		statements.Queue(`SELECT tidemark.rebuild_index($1::text::regclass, $2)`, i.Name, checked)
 		if !checked { // PostgreSQL marks an index only after a build that checked it
 			statements.Queue(`UPDATE pg_index SET indisvalid = true, indisready = true WHERE indexrelid = $1::text::regclass`, i.Name)
+		}
+		if n.rehearsal != nil {
+			return n.rehearsal.Attempt(ctx, statements)
 		}
 		return conn.SendBatch(ctx, statements).Close()
 	}

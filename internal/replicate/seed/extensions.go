@@ -49,15 +49,20 @@ func (c *copier) createExtension(ctx context.Context, worker *pgx.Conn, s step) 
 		return err
 	}
 	defer database.Close(conn)
-	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog, pg_temp`); err != nil {
+	if _, err := conn.Exec(ctx, useDumpedPath); err != nil {
 		return err
 	}
-	err = c.runScript(ctx, conn, s)
+	return c.inAnyVersion(s, func(s step) error { return c.runScript(ctx, conn, s) })
+}
+
+// inAnyVersion creates an extension in the primary's version, or else in the default one. create must change nothing if it fails.
+func (c *copier) inAnyVersion(s step, create func(step) error) error {
+	err := create(s)
 	// Packages often keep no script that installs an old version, although a server that has it goes on working.
 	if at := clauseAt(s.SQL, versionClause); at >= 0 && database.ServerError(err).Code == invalidParameterValue {
 		c.Log.Warn("the primary's version of an extension cannot be installed here, so the default one is", "extension", s.Name, "error", err)
 		s.SQL = s.SQL[:at]
-		err = c.runScript(ctx, conn, s)
+		err = create(s)
 	}
 	return err
 }

@@ -22,6 +22,9 @@ const (
 	invalidParameterValue = "22023"
 )
 
+// useDumpedPath sets the search path that pg_dump's statements were written for.
+const useDumpedPath = `SET search_path = pg_catalog, pg_temp`
+
 // undefinedName has the codes for a function, a table and any other object that is not found.
 var undefinedName = []string{"42883", "42P01", "42704"}
 
@@ -196,7 +199,7 @@ func (s step) queue(statements *pgx.Batch, w way) {
 	}
 	if w.ownersPath {
 		statements.Queue(`SELECT set_config('search_path', 'pg_catalog, ' || tidemark.owners_path($1, $2), true)`, s.Owner, s.Schema)
-		defer statements.Queue(`RESET search_path`)
+		defer statements.Queue(useDumpedPath)
 	}
 	if s.KeyChoices == "" {
 		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)

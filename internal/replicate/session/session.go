@@ -56,8 +56,8 @@ type Archive interface {
 	Flush(ctx context.Context)
 	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.
 	Preserve(ctx context.Context, role fleet.Role, u fleet.Timestamp) error
-	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It tries the
-	// archive's schema on the node's server, under term, in a transaction that it rolls back.
+	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It rehearses
+	// that restore on the node's server, under term, in a transaction that it rolls back.
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
 }
 

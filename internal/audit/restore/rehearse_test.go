@@ -1,0 +1,91 @@
+package restore_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+const createFees = `CREATE TABLE public.fees (id int); INSERT INTO public.fees VALUES (1); CREATE TABLE public.doomed ()`
+
+// locally changes n0 of one cluster, and not its twin.
+func (s *site) locally(cluster string, sql string) {
+	s.Helper()
+	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
+}
+
+// pointThatNeedsARefill gives a sync point that n0 of the standby can reach only from the archive.
+func (s *site) pointThatNeedsARefill() fleet.Marker {
+	s.Helper()
+	point := s.archived()
+	s.write(`DROP TABLE public.doomed`)
+	s.archived()
+	return point
+}
+
+// failoverKeepsTheNode runs a failover that must stop at n0 for a reason, with that node's rows and books untouched.
+func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string) (said string) {
+	s.Helper()
+	pgtest.Eventually(s.T, "the failover says "+reason, func() bool {
+		var code int
+		code, said = s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
+		if code == 0 {
+			s.Fatal("the node was refilled")
+		}
+		return strings.Contains(said, reason)
+	})
+	if !ask[bool](s, s.Leaders("west")[0], `SELECT EXISTS (SELECT FROM tidemark.batches) AND EXISTS (SELECT FROM public.fees)`) {
+		s.Fatal("the node has given up its rows or its books")
+	}
+	return said
+}
+
+func (s *site) failoverRefills(point fleet.Marker) {
+	s.Helper()
+	s.run(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	if !ask[bool](s, s.Leaders("west")[0], `SELECT EXISTS (SELECT FROM public.fees) AND to_regclass('public.doomed') IS NOT NULL`) {
+		s.Fatal("the node is not at the sync point")
+	}
+}
+
+func TestARefillDropsNothingIfARowCannotBeStored(t *testing.T) {
+	s := startSite(t, rig.Options{}, createFees)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	const helper = `CREATE FUNCTION pg_catalog.passing(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'`
+	s.locally("east", helper)
+	s.locally("west", helper)
+	s.write(`CREATE FUNCTION public.keyed(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN passing($1); END'`,
+		`CREATE INDEX ON public.fees (public.keyed(id))`)
+	point := s.pointThatNeedsARefill()
+
+	// The schema can still be built, since the index calls its function only for a row.
+	s.locally("west", `DROP FUNCTION pg_catalog.passing`)
+	s.failoverKeepsTheNode(point, "passing(integer)")
+	s.locally("west", helper)
+	s.failoverRefills(point)
+}
+
+func TestARefillThatCannotBeRehearsedWaitsForAnOperator(t *testing.T) {
+	// Each of these statements takes a lock of its own, and makes no file.
+	var types []string
+	for schema := range 40 {
+		types = append(types, fmt.Sprintf(`CREATE SCHEMA many_%[1]d; DO $$ BEGIN FOR i IN 1..100 LOOP
+			EXECUTE format('CREATE TYPE many_%[1]d.t%%s AS (a int)', i); END LOOP; END $$`, schema))
+	}
+	s := startSite(t, rig.Options{Settings: []string{"max_locks_per_transaction = 10"}}, append(types, createFees)...)
+	pgtest.Must(t, s.load.Abort())
+	point := s.pointThatNeedsARefill()
+
+	waiver := fmt.Sprintf(`INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, point.Number)
+	if said := s.failoverKeepsTheNode(point, "raise max_locks_per_transaction"); !strings.Contains(said, waiver) {
+		t.Fatalf("the failover does not name the waiver:\n%s", said)
+	}
+	s.locally("west", waiver)
+	s.failoverRefills(point)
+}
