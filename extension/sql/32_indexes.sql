@@ -116,6 +116,8 @@ END $$;
 
 -- A former primary may hold what a concurrent statement left half done: an invalid index, which can still refuse rows, or a
 -- partition that is being detached. Its twin has neither. Sessions that use those tables are ended.
+--
+-- The invalid indexes of an unfinished refill are no leftovers. It has switched them off, and builds them when it goes on.
 CREATE FUNCTION tidemark.finish_interrupted_changes() RETURNS void
     LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
 DECLARE
@@ -125,6 +127,7 @@ BEGIN
         SELECT ARRAY[indrelid] AS tables, format('DROP INDEX IF EXISTS %s', indexrelid::regclass) AS sql
         FROM pg_index JOIN tidemark.tables ON relid = indrelid
         WHERE NOT indisvalid AND indrelid NOT IN (SELECT p.relid FROM pg_stat_progress_create_index p WHERE command LIKE 'REINDEX%')
+          AND NOT EXISTS (SELECT FROM tidemark.restore WHERE stage <> 'done')
         UNION ALL
         SELECT ARRAY[inhparent, inhrelid], format('ALTER TABLE %s DETACH PARTITION %s FINALIZE', inhparent::regclass, inhrelid::regclass)
         FROM pg_inherits WHERE inhdetachpending

@@ -53,21 +53,28 @@ func (s *site) failoverRefills(point fleet.Marker) {
 	}
 }
 
+const createPassing = `CREATE FUNCTION pg_catalog.passing(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'`
+
+// pointWithAnIndexThatFails needs a refill of n0, which cannot index a row until createPassing is run there. The schema can be
+// built even so, since the index calls its function only for a row.
+func (s *site) pointWithAnIndexThatFails() fleet.Marker {
+	s.Helper()
+	s.archived()
+	s.locally("east", createPassing)
+	s.locally("west", createPassing)
+	s.write(`CREATE FUNCTION public.keyed(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN passing($1); END'`,
+		`CREATE UNIQUE INDEX ON public.fees (public.keyed(id))`)
+	point := s.pointThatNeedsARefill()
+	s.locally("west", `DROP FUNCTION pg_catalog.passing`)
+	return point
+}
+
 func TestARefillDropsNothingIfARowCannotBeStored(t *testing.T) {
 	s := startSite(t, rig.Options{}, createFees)
 	pgtest.Must(t, s.load.Abort())
-	s.archived()
-	const helper = `CREATE FUNCTION pg_catalog.passing(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'`
-	s.locally("east", helper)
-	s.locally("west", helper)
-	s.write(`CREATE FUNCTION public.keyed(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN passing($1); END'`,
-		`CREATE INDEX ON public.fees (public.keyed(id))`)
-	point := s.pointThatNeedsARefill()
-
-	// The schema can still be built, since the index calls its function only for a row.
-	s.locally("west", `DROP FUNCTION pg_catalog.passing`)
+	point := s.pointWithAnIndexThatFails()
 	s.failoverKeepsTheNode(point, "passing(integer)")
-	s.locally("west", helper)
+	s.locally("west", createPassing)
 	s.failoverRefills(point)
 }
 
@@ -88,4 +95,22 @@ func TestARefillThatCannotBeRehearsedWaitsForAnOperator(t *testing.T) {
 	}
 	s.locally("west", waiver)
 	s.failoverRefills(point)
+}
+
+func TestARefillThatWasInterruptedKeepsItsIndexes(t *testing.T) {
+	s := startSite(t, rig.Options{}, createFees)
+	pgtest.Must(t, s.load.Abort())
+	point := s.pointWithAnIndexThatFails()
+	s.locally("west", fmt.Sprintf(`INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, point.Number))
+	pgtest.Eventually(t, "the refill has failed at the index, and again after it went on", func() bool {
+		if code, _ := s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number); code == 0 {
+			t.Fatal("the node has opened without its index")
+		}
+		return strings.Count(s.LogTail("agent:"+s.Leaders("west")[0].Name, 1<<20), "could not build index") > 1
+	})
+	s.locally("west", createPassing)
+	s.failoverRefills(point)
+	if !ask[bool](s, s.Leaders("west")[0], `SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = 'public.fees'::regclass AND indisvalid)`) {
+		t.Fatal("the node has opened without its index")
+	}
 }

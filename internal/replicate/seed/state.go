@@ -77,6 +77,8 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 	// An older snapshot finds these empty too, so a read at D fails rather than miss its history.
 	statements.Queue(`TRUNCATE tidemark.batches, tidemark.history`)
 	statements.Queue(`DELETE FROM tidemark.sums`)
+	// A refill that was given up must not be resumed on top of what comes next.
+	statements.Queue(`DELETE FROM tidemark.restore`)
 	// The copy undoes these changes to roles, so a later promotion must not log them.
 	statements.Queue(`DELETE FROM tidemark.role_change_notes`)
 	queueStart(statements, stageClear)
