@@ -199,6 +199,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [H2: a rejoin listed 1 of 51 lost payments, and wiped the only copy of the rest](H2-rejoin-trusted-a-short-log.md)
 - [H3: A rolled-back change of a type left an index unusable, so a promoted node never opened](H3-rolled-back-type-changes.md)
 - [H4: if the new primary was lost before the old one followed it, no command promoted the old one](H4-no-way-to-the-old-primary.md)
+- [H5b: a return gave up commits that a rejoin had only listed](H5b-listed-is-not-undone.md)
 - [H6: a repeated failover went back to the old primary if the standby lagged](H6-a-repeat-failed-back.md)
 - [H7: a session gave out cached values of a sequence after a switch back](H7-cached-sequence-values.md)
 - [H8: a failover gave up the other nodes' commits while a node was being added](H8-a-node-that-is-being-added.md)

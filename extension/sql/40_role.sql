@@ -105,12 +105,14 @@ CREATE TABLE tidemark.reigns (
     recopy text,
     -- As the standby: it may have lost writes that tidemark.lost_writes lacks.
     incomplete boolean NOT NULL DEFAULT false,
+    -- As the standby: it stepped down with its own disk, and no rejoin has changed a row of its tables since.
+    untouched boolean NOT NULL DEFAULT false,
     -- As the primary: it went on with all its commits after a handoff that got stuck. base_u and pin are then those of before.
     resumed boolean NOT NULL DEFAULT false
 );
 
--- What this node had committed beyond the base of a reign that began with a failover, in log order. Tidemark never
--- removes these rows.
+-- What this node had committed beyond the base of a reign that began with a failover, in log order. Tidemark removes
+-- these rows only if the node becomes the primary again with all of those commits.
 CREATE TABLE tidemark.lost_writes (
     reign     bigint NOT NULL,
     position  bigint NOT NULL,

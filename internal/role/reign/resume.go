@@ -24,13 +24,17 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 		return false, "", err
 	}
 	if o.Side != fleet.Primary {
-		// A node that has stepped down waits for its twin before it changes a row. Once it is past the save, only one that lost
-		// nothing is as it was. A row with a pin is from a reign that the node led itself.
+		// A node that has stepped down waits for its twin before it changes a row, and may list its commits without undoing them.
+		// Otherwise only one that lost nothing is as it was. A row with a pin is from a reign that the node led itself.
 		var stage string
-		var lost bool
+		var untouched, lost bool
 		err := q.QueryRow(ctx, `
 			SELECT coalesce((SELECT todo FROM tidemark.reigns WHERE reign = $1 AND pin IS NULL AND recopy IS NULL), ''),
-			       EXISTS (SELECT FROM tidemark.lost_writes WHERE reign = $1)`, int64(o.Reign)).Scan(&stage, &lost)
+			       EXISTS (SELECT FROM tidemark.reigns WHERE reign = $1 AND untouched AND todo <> 'recopy'),
+			       EXISTS (SELECT FROM tidemark.lost_writes WHERE reign = $1)`, int64(o.Reign)).Scan(&stage, &untouched, &lost)
+		if untouched {
+			return true, "", err
+		}
 		if lost {
 			return false, "it has begun to undo its commits", err
 		}
@@ -77,6 +81,7 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 		return err
 	}
 	statements := term.Statements()
+	queueForgetRejoin(statements)
 	statements.Queue(`SELECT tidemark.advance_clock($1)`, int64(max(role.Base.U, role.Base.D)+1))
 	statements.Queue(`SELECT tidemark.take_side('primary', $1)`, int64(role.Reign))
 	statements.Queue(`
@@ -90,6 +95,18 @@ func resume(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	}
 	env.Log.Info("became the primary again, with all that it had committed", "reign", role.Reign)
 	return nil
+}
+
+// queueForgetRejoin takes back what an unfinished rejoin has stored on a node that resumes. Those commits are not lost after all,
+// so no report may list them, and no later rejoin may undo them by this history. The node's history from its time as the standby
+// ends at the base of the last reign that it led.
+func queueForgetRejoin(statements *pgx.Batch) {
+	const rejoin = `(SELECT reign FROM tidemark.node JOIN tidemark.reigns USING (reign) WHERE side = 'standby' AND untouched)`
+	statements.Queue(`
+		DELETE FROM tidemark.history WHERE EXISTS ` + rejoin + `
+		   AND u > coalesce((SELECT base_u FROM tidemark.reigns WHERE pin IS NOT NULL ORDER BY reign DESC LIMIT 1), 0)`)
+	statements.Queue(`DELETE FROM tidemark.lost_writes WHERE reign = ` + rejoin)
+	statements.Queue(`UPDATE tidemark.reigns SET recopy = NULL, incomplete = false WHERE reign = ` + rejoin)
 }
 
 // resolvedWithinLeases is how long one attempt to resume waits for the node's prepared transactions to end, in leases.

@@ -29,6 +29,13 @@ func (f *follower) rewind(ctx context.Context, base history.State) error {
 	if err != nil {
 		return err
 	}
+	// From here on the node cannot return as the primary with all its commits, unless it has none to undo.
+	statements := f.term.Statements()
+	statements.Queue(`UPDATE tidemark.reigns SET untouched = false WHERE reign = $1 AND EXISTS (SELECT FROM tidemark.history WHERE u > $2)`,
+		int64(f.role.Reign), int64(floor))
+	if err := f.conn.SendBatch(ctx, statements).Close(); err != nil {
+		return err
+	}
 	err = history.Undo(ctx, f.conn, f.term, floor)
 	if e := database.ServerError(err); e.Code == database.RowDiverged {
 		err = mismatch("its log does not explain its rows: " + e.Message)

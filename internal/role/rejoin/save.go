@@ -214,10 +214,11 @@ func (s *saver) note(lost Change, commit change.Commit) error {
 	return nil
 }
 
-// addRoleChanges takes the changes to roles that were made from another database, and had not reached the log. They have no
-// commit there, so the report files them under the first moment that was lost.
+// addRoleChanges lists the changes to roles that were made from another database, and had not reached the log. They have no
+// commit there, so the report files them under the first moment that was lost. The notes stay until the new copy
+// that follows, since a node that returns as the primary before then must still log them.
 func (s *saver) addRoleChanges(ctx context.Context) error {
-	rows, _ := s.tx.Query(ctx, `WITH taken AS (DELETE FROM tidemark.role_change_notes RETURNING *) SELECT note FROM taken ORDER BY number`)
+	rows, _ := s.tx.Query(ctx, `SELECT note FROM tidemark.role_change_notes ORDER BY number`)
 	notes, err := pgx.CollectRows(rows, pgx.RowTo[[]byte])
 	for i := 0; err == nil && i < len(notes); i++ {
 		err = s.add(ctx, &change.Record{Kind: change.KindSchema, Commit: change.Commit{Timestamp: s.u}, Schema: notes[i]})

@@ -43,8 +43,8 @@ func (f *follower) stepDown(ctx context.Context) error {
 	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
-	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete) VALUES ($1, $2, $3, nullif($4, ''), $5)`,
-		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete)
+	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete, untouched) VALUES ($1, $2, $3, nullif($4, ''), $5, $6)`,
+		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete, o.Side == fleet.Primary && first.recopy == "")
 	return f.conn.SendBatch(ctx, statements).Close()
 }
 
