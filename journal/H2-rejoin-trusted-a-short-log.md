@@ -14,8 +14,7 @@ A rejoin now gives up a node's tables only after these checks, and otherwise wai
 - The slot must still lie at or before the sync point's position, which the twin sends with its checksums. In a reign that had no sync point, that is the reign's start.
 - After a lost schema change the scan still runs. Each table's checksum must be that of the sync point plus that of the saved changes.
 
-All three are needed, because the twin does not always know the position: not if it lacked the last sync point and was refilled from the archive, as in this very
-case. Then a slot that somebody else has moved or made anew is noticed only if it skipped a change to a row.
+The twin did not know the position if it had been refilled from the archive, as in this very case, or had resumed. [H2c](H2c-the-position-outlives-a-refill.md) mended both.
 
 When the node asks, it has already stored what its log does show, so the report keeps that. The command says which nodes' reports may be incomplete.
 `TestARejoinDestroysNothingThatItCouldNotList` and `TestARejoinAfterAForkNoticesASlotThatSomebodyElseMadeAnew` show it.

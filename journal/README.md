@@ -197,6 +197,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [F22: A deposed primary that had been rebuilt twice outranked the forced failover](F22-parted-records-were-ranked-by-count.md)
 - [H1: a failover took a whole standby back in time, because its plan asked about an old head](H1-a-stale-head-in-the-plan.md)
 - [H2: a rejoin listed 1 of 51 lost payments, and wiped the only copy of the rest](H2-rejoin-trusted-a-short-log.md)
+- [H2c: a rejoin missed a lost statement, because its twin did not know the position in the log](H2c-the-position-outlives-a-refill.md)
 - [H3: A rolled-back change of a type left an index unusable, so a promoted node never opened](H3-rolled-back-type-changes.md)
 - [H4: if the new primary was lost before the old one followed it, no command promoted the old one](H4-no-way-to-the-old-primary.md)
 - [H5b: a return gave up commits that a rejoin had only listed](H5b-listed-is-not-undone.md)

@@ -20,6 +20,10 @@ CREATE FUNCTION tidemark.load_unchecked(term bigint, u bigint, step int, table_i
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_load_unchecked';
 REVOKE ALL ON FUNCTION tidemark.load_unchecked FROM PUBLIC;
 
+-- The sync point of the node's last refill, and where the commits above it begin in the old primary's log. That primary checks
+-- its slot against this when it rejoins. It is kept apart from the batch, because it is not enough to stream from.
+CREATE TABLE tidemark.refilled (u bigint PRIMARY KEY, resume bigint NOT NULL);
+
 -- The sync points to which an operator lets a refill take this node without a rehearsal. The end of a refill empties it.
 CREATE TABLE tidemark.waived_rehearsals (point bigint PRIMARY KEY);
 

@@ -131,11 +131,13 @@ func (x *SegmentBooks) GetBatches() []*ArchivedBatch {
 }
 
 type ArchivedBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	U             int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Summary       []byte                 `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	U       int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
+	Digest  []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Full    bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Summary []byte                 `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Where the commits above it begin in the log of the twin that sent it, or 0.
+	Resume        uint64 `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *ArchivedBatch) GetSummary() []byte {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *ArchivedBatch) GetResume() uint64 {
+	if x != nil {
+		return x.Resume
+	}
+	return 0
 }
 
 // ArchivedChanges is each later block of a segment, and each block of a base's part.
@@ -498,12 +507,13 @@ const file_internal_wire_archive_proto_rawDesc = "" +
 	"passedOver\x12B\n" +
 	"\x0eschema_changes\x18\x03 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\rschemaChanges\"D\n" +
 	"\fSegmentBooks\x124\n" +
-	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"c\n" +
+	"\abatches\x18\x01 \x03(\v2\x1a.tidemark.v1.ArchivedBatchR\abatches\"{\n" +
 	"\rArchivedBatch\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x18\n" +
-	"\asummary\x18\x04 \x01(\fR\asummary\"H\n" +
+	"\asummary\x18\x04 \x01(\fR\asummary\x12\x16\n" +
+	"\x06resume\x18\x05 \x01(\x04R\x06resume\"H\n" +
 	"\x0fArchivedChanges\x125\n" +
 	"\achanges\x18\x01 \x03(\v2\x1b.tidemark.v1.ArchivedChangeR\achanges\"v\n" +
 	"\x0eArchivedChange\x12\f\n" +

@@ -67,6 +67,23 @@ func (a *Archive) ContentsAt(ctx context.Context, s Segment, u fleet.Timestamp) 
 	return addUp(s.Key(), books.Batches[:end+1])
 }
 
+// ResumeAt gives where the commits above an itinerary's sync point begin in the log of the primary that made it, or 0.
+func (a *Archive) ResumeAt(ctx context.Context, it *Itinerary) (fleet.LSN, error) {
+	books := wire.SegmentBooks{Batches: []*wire.ArchivedBatch{it.Manifest.Batch}}
+	if len(it.Legs) > 0 {
+		books.Reset()
+		if err := a.readBlocks(ctx, it.Legs[len(it.Legs)-1].Key(), nil, &books); err != nil {
+			return 0, err
+		}
+	}
+	for _, b := range books.Batches {
+		if b.U == int64(it.Marker.U) {
+			return fleet.LSN(b.Resume), nil
+		}
+	}
+	return 0, nil
+}
+
 // addUp gives the contents at the last batch.
 func addUp(key string, batches []*wire.ArchivedBatch) (history.Contents, error) {
 	contents := history.NewContents()

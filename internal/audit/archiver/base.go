@@ -196,6 +196,11 @@ func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Time
 	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
 	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
 	t.manifest = m
+	batch, _, err := history.Newest(ctx, tx, point.U)
+	if err != nil {
+		return err
+	}
+	m.Batch.Resume = uint64(batch.Resume)
 	return tx.QueryRow(ctx, `SELECT shard_pattern, excluded_schemas, `+database.LocaleSQL+` FROM tidemark.node`).
 		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Locale)
 }

@@ -80,6 +80,10 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 	if err != nil {
 		return err
 	}
+	resume, err := a.ResumeAt(ctx, n.Itinerary)
+	if err != nil {
+		return err
+	}
 	if err := refillMarkers(ctx, a, server.Node, conn, role.Origin(), cfg.Retention.History); err != nil {
 		log.Warn("the node's table of sync points will have a gap", "error", err) // which is no reason to keep it closed
 	}
@@ -91,6 +95,8 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 			return err
 		}
 		statements := &pgx.Batch{}
+		statements.Queue(`DELETE FROM tidemark.refilled`)
+		statements.Queue(`INSERT INTO tidemark.refilled (u, resume) VALUES ($1, $2)`, int64(role.Origin().U), int64(resume))
 		seed.QueueReturnSecrets(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err

@@ -26,8 +26,8 @@ const sumsPerPart = 500
 // Base is a node's state at the base of its reign. Its position is where the reign starts in the node's own log.
 type Base struct {
 	history.State
-	// TwinResume is where the commits that this node never applied begin in the old primary's log. It is 0 if the node did not
-	// come that far by following the log, as after a refill.
+	// TwinResume is where the commits that this node never applied begin in the old primary's log. It is 0 if neither the node's
+	// books nor the archive that refilled it could tell.
 	TwinResume fleet.LSN
 }
 
@@ -48,7 +48,7 @@ func NewService(cfg *config.Config, server config.Server) *Service {
 // Register adds the service to a gRPC server.
 func (s *Service) Register(server *grpc.Server) { wire.RegisterReignServer(server, s) }
 
-// ErrResumed says that the twin went on with its own commits, and so has no books for the base.
+// ErrResumed says that the twin went on with its own commits, and so has no books for the base. Only TwinResume comes with it.
 var ErrResumed = errors.New("the twin has resumed")
 
 func (s *Service) admit(ctx context.Context, twin *wire.Twin) error {
@@ -71,7 +71,7 @@ func (s *Service) Base(twin *wire.Twin, stream wire.Reign_BaseServer) error {
 	}
 	state, err := s.load(ctx, fleet.Epoch(twin.Reign))
 	if err == ErrResumed {
-		return stream.Send(&wire.BasePart{Resumed: true})
+		return stream.Send(&wire.BasePart{Resumed: true, CallersResume: uint64(state.TwinResume)})
 	} else if err != nil {
 		return err
 	}
@@ -108,27 +108,30 @@ func (s *Service) load(ctx context.Context, reign fleet.Epoch) (state Base, err 
 	}); err != nil {
 		return state, err
 	}
-	if resumed {
-		return state, ErrResumed
-	}
 	err = pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-		if state.State, err = history.Load(ctx, tx, history.Batch{Position: start}); err != nil {
+		if state.TwinResume, err = twinResume(ctx, tx, reign, start.U); err != nil {
 			return err
 		}
-		batch, _, err := history.Newest(ctx, tx, start.U)
-		if err != nil {
-			return err
+		if resumed {
+			return ErrResumed
 		}
-		if batch.U == start.U && batch.Resume != 0 {
-			state.TwinResume = batch.Resume
-			return nil
-		}
-		// After a fork the twin reads its log only above the newest history that this node has saved.
-		return tx.QueryRow(ctx, `
-			SELECT coalesce(max(resume), 0) FROM tidemark.forks WHERE reign = $1 AND through = (SELECT max(through) FROM tidemark.forks)`,
-			int64(reign)).Scan(&state.TwinResume)
+		state.State, err = history.Load(ctx, tx, history.Batch{Position: start})
+		return err
 	})
 	return state, err
+}
+
+// twinResume gives Base.TwinResume for a reign of this node whose base is at u.
+func twinResume(ctx context.Context, q database.Querier, reign fleet.Epoch, u fleet.Timestamp) (resume fleet.LSN, err error) {
+	batch, _, err := history.Newest(ctx, q, u)
+	if err != nil || batch.U == u && batch.Resume != 0 {
+		return batch.Resume, err
+	}
+	// After a fork the twin reads its log only above the newest history that this node has saved.
+	err = q.QueryRow(ctx, `
+		SELECT coalesce((SELECT nullif(resume, 0) FROM tidemark.forks WHERE reign = $1 AND through = (SELECT max(through) FROM tidemark.forks)),
+		                (SELECT resume FROM tidemark.refilled WHERE u = $2), 0)`, int64(reign), int64(u)).Scan(&resume)
+	return resume, err
 }
 
 // FetchBase asks the twin of env.Server for its state at role's base.
@@ -144,6 +147,7 @@ func FetchBase(ctx context.Context, env lease.Env, role fleet.Role, twin config.
 		var part *wire.BasePart
 		part, err = stream.Recv()
 		if part.GetResumed() {
+			state.TwinResume = fleet.LSN(part.CallersResume)
 			return state, ErrResumed
 		} else if err == nil {
 			err = addPart(&state, part)

@@ -209,6 +209,7 @@ func (f *follower) run(ctx context.Context) error {
 		// The twin's log goes on as before the handoff, so this node's own books say where to read it from. A node that was
 		// refilled from the archive has no position in that log.
 		start, err = ownBase(ctx, f.conn, f.role.Origin().U)
+		start.resume = state.TwinResume
 		start.unknown = start.unknown || start.Resume == 0
 	}
 	if err != nil {
@@ -236,8 +237,8 @@ func (f *follower) runStages(ctx context.Context, base base) (err error) {
 		case at.stage == stageRecopy:
 			err = f.recopy(ctx)
 		case base.unknown:
-			// There is nothing to compare a scan with. But the node led a reign that had no sync point, and for such a reign the
-			// save has checked the slot's exact position.
+			// There is nothing to compare a scan with. But the save goes on with such a base only if it has checked the slot's
+			// exact position.
 			err = f.moveTo(ctx, progress{stage: stageRecopy, recopy: "it no longer holds the sync point that its twin went on from"})
 		case at.stage == stageRewind:
 			err = f.rewind(ctx, base.State)

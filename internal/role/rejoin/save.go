@@ -73,7 +73,11 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 		if err != nil {
 			return next, err
 		}
-		skips, err := slotSkips(ctx, tx, above, base.resume)
+		resume, err := resumeAbove(ctx, tx, above, base.resume)
+		if err != nil {
+			return next, err
+		}
+		skips, err := slotSkips(ctx, tx, above, resume)
 		switch {
 		case err != nil:
 			return next, err
@@ -84,6 +88,8 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 			next = doubt(fmt.Sprintf("its twin's history does not lead back to sync point %d", f.role.Origin().Number))
 		case skips:
 			next = doubt(fmt.Sprintf("its replication slot was made anew or moved after sync point %d", f.role.Origin().Number))
+		case resume == 0 && base.unknown:
+			next = doubt(fmt.Sprintf("nothing shows where sync point %d lies in its log, and there are no checksums to compare with", f.role.Origin().Number))
 		case s.schemaChanged:
 			next = progress{stage: stageCompare}
 		default:
@@ -110,19 +116,21 @@ func (f *follower) logReachesFork(ctx context.Context, q database.Querier, above
 	return above > led.baseU && first != 0 && first <= above, err
 }
 
+// resumeAbove gives where the commits above a timestamp begin in the node's log, or 0. told is the twin's word on that.
+func resumeAbove(ctx context.Context, q database.Querier, above fleet.Timestamp, told fleet.LSN) (fleet.LSN, error) {
+	led, err := lastLed(ctx, q)
+	if above <= led.baseU {
+		// No sync point covers any commit of the node's reign, so the slot must still lie before all of them.
+		return led.pin, err
+	}
+	return told, err
+}
+
 // slotSkips reports whether the slot is known to have passed commits that may lie above a timestamp. resume is where
 // those begin in the log, or 0 if that is not known.
 func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp, resume fleet.LSN) (bool, error) {
 	if gap, err := database.SlotGap(ctx, q, above); err != nil || gap {
 		return gap, err
-	}
-	led, err := lastLed(ctx, q)
-	if err != nil {
-		return false, err
-	}
-	if above <= led.baseU {
-		// No sync point covers any commit of the node's reign, so the slot must still lie before all of them.
-		resume = led.pin
 	}
 	slot, err := database.SlotPosition(ctx, q)
 	return resume != 0 && slot > resume, err
