@@ -15,6 +15,6 @@ user mapping, and made them again without their secrets. The rejoin's copy then 
 
 `TestARestoreAndARefillEraseNoPassword` shows all three.
 
-The archive still holds no secret. So a role keeps its newest password and not that of the sync point, and one that was dropped after
-the point comes back with none. An attack found that a renamed role did too, so a refill now follows the renames in its history. A new disk has no secrets of user mappings either, so a copy from it leaves the twin's in place.
+The archive still holds no secret. So a role keeps its newest password and not that of the sync point. One that was dropped after
+the point came back with none, until [D4b](D4b-a-dropped-roles-password.md). An attack found that a renamed role did too, so a refill now follows the renames in its history. A new disk has no secrets of user mappings either, so a copy from it leaves the twin's in place.
 The fix cost three small tables, and one more field in the roles that a copy sends.

@@ -148,6 +148,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D1: A table that was hash-partitioned by an enum was corrupt on the standby](D1-partition-keys-that-go-by-oids.md)
 - [D2: A table could be made without being captured, and a switchover lost its rows](D2-tables-that-were-never-captured.md)
 - [D4: a restore or a refill erased passwords, and the rejoin copied that to the other side](D4-refill-erased-passwords.md)
+- [D4b: a role that was dropped after the sync point came back with no password](D4b-a-dropped-roles-password.md)
 - [D5: An index whose function reads another table was filled before that table's rows had come](D5-functions-that-read-other-tables.md)
 - [D6: tidemark.at answered from another table, or from another field](D6-reads-of-a-past-that-no-longer-fits.md)
 - [D7: An interrupted REINDEX left a unique index valid on the primary alone](D7-interrupted-maintenance.md)

@@ -39,17 +39,49 @@ CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); --
 -- has not been changed, a copy does not let it replace the twin's, which may be the only right one.
 CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text);
 
--- Files the passwords that have just been set aside under the names that their roles had at u, as far as history shows.
-CREATE FUNCTION tidemark.rename_kept_passwords(u bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- The secrets that a standby's node had for objects which the primary has dropped. A refill to an earlier sync point makes those
+-- objects again. Tidemark never removes these rows, and an operator may.
+CREATE TABLE tidemark.dropped_passwords (u bigint, step int, role name, password text, current boolean NOT NULL, PRIMARY KEY (u, step, role));
+CREATE TABLE tidemark.former_options (object text PRIMARY KEY, options text[]);
+
+CREATE FUNCTION tidemark.keep_dropped_password(u bigint, step int, role text) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO tidemark.dropped_passwords
+    SELECT $1, $2, rolname, rolpassword,
+           NOT EXISTS (SELECT FROM tidemark.doubtful_passwords d WHERE d.role = r.oid AND d.password IS NOT DISTINCT FROM rolpassword)
+    FROM pg_authid r WHERE rolname = $3 ON CONFLICT DO NOTHING
+$$;
+
+-- Any drop may cascade to a user mapping or a foreign server, so this keeps the options of all of them.
+CREATE FUNCTION tidemark.keep_former_options() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO tidemark.former_options
+    SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping
+    UNION ALL SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server
+    EXCEPT TABLE tidemark.former_options
+    ON CONFLICT (object) DO UPDATE SET options = excluded.options
+$$;
+REVOKE ALL ON FUNCTION tidemark.keep_dropped_password, tidemark.keep_former_options FROM PUBLIC;
+
+-- Takes the passwords that have just been set aside back to the roles that there were at u. It undoes each later drop of a role,
+-- and each rename that history shows, newest first.
+CREATE FUNCTION tidemark.rewind_kept_passwords(u bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    change jsonb;
+    event record;
 BEGIN
-    FOR change IN
-        SELECT convert_from(delta, 'UTF8')::jsonb FROM tidemark.history h
-        WHERE h.u > $1 AND CASE WHEN table_id = 0 THEN position('"role_was"'::bytea IN delta) > 0 END ORDER BY h.u DESC, step DESC
+    FOR event IN
+        SELECT h.u, step, convert_from(delta, 'UTF8')::jsonb AS rename, NULL::tidemark.kept_passwords AS dropped FROM tidemark.history h
+        WHERE h.u > $1 AND CASE WHEN table_id = 0 THEN position('"role_was"'::bytea IN delta) > 0 END
+        UNION ALL
+        SELECT d.u, step, NULL, (role, password, current)::tidemark.kept_passwords FROM tidemark.dropped_passwords d
+        WHERE d.u > $1 AND (EXISTS (SELECT FROM tidemark.batches) OR role NOT IN (SELECT role FROM tidemark.kept_passwords))
+        ORDER BY 1 DESC, 2 DESC
     LOOP
-        DELETE FROM tidemark.kept_passwords WHERE role = change->>'role_was'; -- a later role has taken the name
-        UPDATE tidemark.kept_passwords SET role = change->>'role_was' WHERE role = change->>'role_is';
+        -- A later role may have taken the name.
+        DELETE FROM tidemark.kept_passwords WHERE role = coalesce(event.rename->>'role_was', (event.dropped).role);
+        IF event.rename IS NULL THEN
+            INSERT INTO tidemark.kept_passwords SELECT (event.dropped).*;
+        ELSE
+            UPDATE tidemark.kept_passwords SET role = event.rename->>'role_was' WHERE role = event.rename->>'role_is';
+        END IF;
     END LOOP;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.rename_kept_passwords FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.rewind_kept_passwords FROM PUBLIC;

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -407,6 +408,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	result := handoffResult{Primary: h.To, Epoch: h.Epoch + 1, Point: h.Point.Number, SyncPoint: h.Point, Kind: h.Kind, Timeline: h.Timeline}
 	result.Fork, result.Course = h.Fork, h.Course
 	result.Rebuild = o.forced
+	warnOfPasswords(ctx, o.commentary(), d, h)
 	return o.print(result, func(w io.Writer) {
 		p := h.Point
 		if h.Course == fleet.Back {
@@ -428,6 +430,21 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 			fmt.Fprintf(w, "%s is fenced. When it is back, \"tidemark rejoin\" lists what it committed after U.\n", v.Role.Standby)
 		}
 	})
+}
+
+// warnOfPasswords names the roles that a failover's refills have left without a password. Another process may have ended the handoff
+// before this one heard every report, so it reads them anew. The agents' logs say the same.
+func warnOfPasswords(ctx context.Context, w io.Writer, d *deployment, h fleet.Handoff) {
+	if h.Kind != fleet.Failover {
+		return
+	}
+	opened, _ := d.store.Reports(ctx, h.Epoch+1, store.Opened)
+	for _, node := range slices.Sorted(maps.Keys(opened)) {
+		if roles := opened[node].Passwordless; len(roles) > 0 {
+			fmt.Fprintf(w, "%s was restored from the archive, which has no passwords. Set those of these roles again, if they had one: %s.\n",
+				node, strings.Join(roles, ", "))
+		}
+	}
 }
 
 func printStep(w io.Writer, h fleet.Handoff, i int) {

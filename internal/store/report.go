@@ -48,6 +48,8 @@ type Report struct {
 	// Differs, with Holding, names a table in which the node could not apply up to DiffersAt, because its rows are not the primary's.
 	Differs   string          `json:"differs,omitempty"`
 	DiffersAt fleet.Timestamp `json:"differs_at,omitempty"`
+	// Passwordless, with Opened, names some roles that can log in, and for which a refill had no password.
+	Passwordless []string `json:"passwordless,omitempty"`
 	// Recopy, with Following, says why the node is being copied again and so is not at the base.
 	Recopy string `json:"recopy,omitempty"`
 	// Incomplete, with Following, says that the node may have lost writes which its report lacks.

@@ -38,6 +38,7 @@ static bool restoring = false;
 
 /* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
 static int64 replayed_batch;
+static int32 replayed_step;
 
 /* What the primary calls the database, or NULL if the change that is being replayed does not say. */
 static const char *primarys_database;
@@ -193,6 +194,29 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	return statement->created;
 }
 
+/* The archive has no secrets.  So those that a drop takes away are kept here, for a refill that goes back to before it. */
+static void
+keep_secrets(Node *tree)
+{
+	ListCell   *cell;
+
+	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt))
+		tm_query("SELECT tidemark.keep_former_options()::text", false, 0, NULL);
+	if (!IsA(tree, DropRoleStmt))
+		return;
+	foreach(cell, ((DropRoleStmt *) tree)->roles)
+	{
+		char	   *name = lfirst_node(RoleSpec, cell)->rolename;
+		TmArgument	args[] = {
+			{INT8OID, Int64GetDatum(replayed_batch)},
+			{INT4OID, Int32GetDatum(replayed_step)},
+			{TEXTOID, CStringGetTextDatum(name != NULL ? name : "")},
+		};
+
+		tm_query("SELECT tidemark.keep_dropped_password($1, $2, $3)::text", false, lengthof(args), args);
+	}
+}
+
 /* Gives the addresses of what it created. */
 static List *
 run_adapted(JsonbContainer *record, Node *tree, const char *sql)
@@ -208,6 +232,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 		defaults = tm_postpone_defaults(tree);
 		tree = tm_keep_passwords(tree);
 	}
+	else
+		keep_secrets(tree);
 	if (tree == NULL)
 		return NIL;
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
@@ -470,6 +496,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	exclude_readers(&change->root);
 	replayed_batch = u;
 	primarys_database = optional_string(&change->root, "database");
+	replayed_step = restoring ? 0 : PG_GETARG_INT32(2);
 
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};

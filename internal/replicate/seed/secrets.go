@@ -1,8 +1,11 @@
 package seed
 
 import (
+	"context"
+
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -19,8 +22,9 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 		INSERT INTO tidemark.kept_passwords
 		SELECT rolname, rolpassword, EXISTS (SELECT FROM tidemark.batches WHERE u >= $1) AND NOT `+doubtfulPassword+` FROM pg_authid r
 		ON CONFLICT DO NOTHING`, int64(u))
-	statements.Queue(`SELECT tidemark.rename_kept_passwords($1)`, int64(u)) // history goes together with the books
+	statements.Queue(`SELECT tidemark.rewind_kept_passwords($1)`, int64(u)) // history goes together with the books
 	queueKeepOptions(statements)
+	statements.Queue(`INSERT INTO tidemark.kept_options TABLE tidemark.former_options ON CONFLICT DO NOTHING`)
 }
 
 // QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each object of the same name that
@@ -33,6 +37,15 @@ func QueueReturnSecrets(statements *pgx.Batch) {
 		INSERT INTO tidemark.doubtful_passwords
 		SELECT oid, rolpassword FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
+}
+
+// Passwordless names some of the roles that can log in, and for which the node's last refill had no password.
+func Passwordless(ctx context.Context, q database.Querier) (roles []string, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT ARRAY(SELECT rolname::text FROM pg_authid r
+		             WHERE rolcanlogin AND rolpassword IS NULL AND oid NOT IN (SELECT tidemark.own_roles()) AND `+doubtfulPassword+` ORDER BY 1 LIMIT 20)`).
+		Scan(&roles)
+	return roles, err
 }
 
 // withKeptSecrets is an expression for a column of options, plus those of tidemark.kept_options k that it lacks and whose names match $1.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -54,7 +55,16 @@ func Acknowledge(ctx context.Context, env lease.Env, role fleet.Role) error {
 	}); err != nil {
 		return err
 	}
-	return env.Store.Report(ctx, role.Epoch, store.Opened, env.Server.Node, store.Report{Server: env.Server.Name})
+	report := store.Report{Server: env.Server.Name}
+	if role.Diverged {
+		if report.Passwordless, err = seed.Passwordless(ctx, conn); err != nil {
+			return err
+		}
+	}
+	if len(report.Passwordless) > 0 {
+		env.Log.Warn("the archive has no passwords, so these roles have none: set them again", "roles", report.Passwordless)
+	}
+	return env.Store.Report(ctx, role.Epoch, store.Opened, env.Server.Node, report)
 }
 
 func seal(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role) error {

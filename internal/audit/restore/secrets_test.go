@@ -1,0 +1,42 @@
+package restore_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	pgtest.Must(t, s.load.Abort())
+	s.asSuperuser(0, `CREATE ROLE pay LOGIN PASSWORD 'first'`, `CREATE ROLE fees LOGIN PASSWORD 'second'`, `CREATE ROLE cards LOGIN PASSWORD 'third'`,
+		`CREATE FOREIGN DATA WRAPPER nowhere`, `CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'fourth')`,
+		`CREATE USER MAPPING FOR pay SERVER far OPTIONS (password 'fifth')`)
+	s.asSuperuser(1, `CREATE ROLE ledger LOGIN PASSWORD 'sixth'`)
+	const secrets = `
+		SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) ||
+		       (SELECT concat(srvoptions, umoptions) FROM pg_foreign_server, pg_user_mapping)
+		FROM pg_authid WHERE rolname IN ('pay', 'fees', 'cards')`
+	want := ask[string](s, s.Leaders("east")[0], secrets)
+	s.archived()
+	point := s.archived()
+	s.asSuperuser(0, `DROP FOREIGN DATA WRAPPER nowhere CASCADE`, `ALTER ROLE fees RENAME TO oops`, `DROP ROLE pay, oops, cards`,
+		`CREATE ROLE cards LOGIN PASSWORD 'another'`)
+	s.archived()
+
+	pgtest.Must(t, s.Kill(t.Context(), "east"))
+	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
+	code, said := s.try(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
+	if code != 0 {
+		t.Fatalf("the failover ended with %d:\n%s", code, said)
+	}
+	if got := ask[string](s, s.Leaders("west")[0], secrets); got != want {
+		t.Errorf("the refilled node has\n%s, not\n%s", got, want)
+	}
+	if !strings.Contains(said, "ledger") {
+		t.Errorf("the failover does not name the role whose password went with n1's disk:\n%s", said)
+	}
+}
