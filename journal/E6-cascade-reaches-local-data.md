@@ -17,5 +17,4 @@ Two siblings were mended with it. A replayed `DROP` cascades on the standby, and
 points until an operator has saved the values (`TestAReplayedDropTakesNoValuesOfTheStandbysOwn`). And a refill, unlike a copy, dropped tables that
 Tidemark had not made. It now refuses as a copy does.
 
-An attack showed that a local materialized view over a replicated table is dropped like any other view. That stays: its rows are derived from the
-replicated ones, and refusing would keep every standby that has such a report from being copied or refilled.
+An attack showed that a local materialized view over a replicated table is dropped like any other view. [E6b](E6b-a-local-materialized-view.md) mended that.

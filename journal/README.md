@@ -173,6 +173,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [E4: Text that UTF-8 cannot carry was changed on the way, or blocked migrations and the copy](E4-text-that-utf8-cannot-carry.md)
 - [E5: the report of lost writes gave two different values as the same text](E5-lost-writes-keep-their-bytes.md)
 - [E6: a copy dropped a column of an excluded table, and the only copy of its values](E6-cascade-reaches-local-data.md)
+- [E6b: a copy dropped a materialized view of an excluded schema, with its rows](E6b-a-local-materialized-view.md)
 - [E7: `init` took in what no statement would have been allowed to make, and a switchover lost it](E7-what-init-finds.md)
 - [E9: Equal twins were called diverged because one had its own bytea_output](E9-settings-that-change-a-dump.md)
 - [E10: after `remove` and a migration, `init` wiped the standby and every copy failed](E10-init-after-a-migration.md)

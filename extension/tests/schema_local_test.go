@@ -31,3 +31,16 @@ func TestAReplayedDropTakesNoValuesOfTheStandbysOwn(t *testing.T) {
 	w.ship()
 	w.expect(w.reader, "SELECT amount FROM scratch.filings", "10")
 }
+
+func TestAReplayedDropTakesNoRowsOfALocalMaterializedView(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE payments (id int)")
+	w.exec(w.applier, "CREATE SCHEMA scratch; CREATE MATERIALIZED VIEW scratch.year_end AS SELECT count(*) FROM s.payments")
+	w.exec(w.app, "DROP TABLE payments")
+	w.read()
+	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "scratch.year_end") {
+		t.Fatalf("the standby gave %v", err)
+	}
+	w.exec(w.applier, "DROP MATERIALIZED VIEW scratch.year_end")
+	w.ship()
+}

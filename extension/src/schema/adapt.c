@@ -432,7 +432,7 @@ tm_check_local_values(Oid relid, int column)
 
 	if (tm_object_scope(RelationRelationId, relid) != TM_LOCAL || get_rel_persistence(relid) == RELPERSISTENCE_TEMP)
 		return;
-	if (kind == RELKIND_RELATION)
+	if (kind == RELKIND_RELATION || kind == RELKIND_MATVIEW)
 	{
 		Relation	rel = table_open(relid, NoLock);
 
@@ -445,7 +445,8 @@ tm_check_local_values(Oid relid, int column)
 				 errmsg("cannot drop %s, which is local to this server",
 						getObjectDescription(&(ObjectAddress) {RelationRelationId, relid, column}, false)),
 				 errdetail("It depends on what the primary has dropped, and this server may have the only copy of its values."),
-				 errhint("Here, with tidemark.internal on, give such a column a type that is not replicated, or save it and drop it.")));
+				 errhint("Here, with tidemark.internal on, give such a column a type that is not replicated, or save it and drop it. "
+						 "Save a materialized view's rows too, and drop it.")));
 }
 
 /*

@@ -12,8 +12,9 @@ import (
 const LocalData problem.Code = "local_data"
 
 // reachedLocalData follows pg_depend as DROP ... CASCADE does, from all that a copy drops. An object takes with it whatever depends on
-// it, and also the whole of which it is an internal part, as an expression takes its generated column. It lists the local tables and
-// columns that would go, unless the table has never had a row. An attribute of a composite type counts, since other tables store it.
+// it, and also the whole of which it is an internal part, as an expression takes its generated column. It lists the local tables,
+// materialized views and columns that would go, unless they have never had a row.
+// An attribute of a composite type counts, since other tables store it.
 //
 // It takes no lock on a table, as pg_relation_size would. A prepared batch may hold one until the copy has begun.
 const reachedLocalData = `
@@ -33,7 +34,7 @@ const reachedLocalData = `
 		SELECT pg_describe_object(class, object, part)
 		FROM dropped JOIN pg_class c ON (c.tableoid, c.oid) = (class, object) JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[])
-		  AND CASE relkind WHEN 'r' THEN (pg_stat_file(pg_relation_filepath(c.oid), true)).size > 0 ELSE relkind = 'c' AND part > 0 END
+		  AND CASE WHEN relkind IN ('r', 'm') THEN (pg_stat_file(pg_relation_filepath(c.oid), true)).size > 0 ELSE relkind = 'c' AND part > 0 END
 		ORDER BY 1 LIMIT 10)`
 
 // RequireNoLocalData fails if dropping the replicated schemas would take values of an excluded schema with them.
@@ -44,5 +45,6 @@ func RequireNoLocalData(ctx context.Context, q database.Querier) error {
 	}
 	return problem.New(LocalData, "cannot replace the replicated schemas: that would drop %s", strings.Join(reached, ", ")).
 		WithDetail("They are in an excluded schema and depend on a replicated object, so this server may have the only copy of their values.").
-		WithHint("On that server, with tidemark.internal on, give such a column a type that is not replicated, or save it and drop it. The agent then goes on by itself.")
+		WithHint("On that server, with tidemark.internal on, give such a column a type that is not replicated, or save it and drop it. " +
+			"Save a materialized view's rows too, and drop it. The agent then goes on by itself.")
 }

@@ -43,6 +43,12 @@ func TestACopyDestroysNoValueOfAnExcludedSchema(t *testing.T) {
 		}
 	}
 
+	// A materialized view holds rows of an earlier time, which cannot be computed again.
+	local(`CREATE MATERIALIZED VIEW "Local".year_end AS SELECT count(*) FROM public.payments`)
+	if err := seed.RequireNoLocalData(t.Context(), w.admin); !problem.Has(err, seed.LocalData) || !strings.Contains(err.Error(), "year_end") {
+		t.Fatalf("beside a materialized view the check gave %v", err)
+	}
+
 	// A prepared batch keeps its locks until the copy rolls it back, which comes after this check.
 	local(`CREATE TABLE "Local".filings AS SELECT 1::public.amount`)
 	_, err := w.admin.Exec(t.Context(), `BEGIN; LOCK public.payments, "Local".filings; PREPARE TRANSACTION 'locks'`)
@@ -58,7 +64,8 @@ func TestACopyDestroysNoValueOfAnExcludedSchema(t *testing.T) {
 
 	// These lose no value.
 	local(`CREATE TABLE "Local".filings (id int REFERENCES public.payments DEFAULT public.twice(1) CHECK (public.twice(id) > 0));
-		CREATE INDEX ON "Local".filings (public.twice(id)); CREATE VIEW "Local".report AS TABLE public.payments; INSERT INTO "Local".filings VALUES (1)`)
+		CREATE INDEX ON "Local".filings (public.twice(id)); CREATE VIEW "Local".report AS TABLE public.payments; INSERT INTO "Local".filings VALUES (1);
+		CREATE MATERIALIZED VIEW "Local".unfilled AS TABLE public.payments WITH NO DATA`)
 	w.finish()
 	if got := w.ask(`SELECT id FROM "Local".filings`); got != "1" {
 		t.Fatalf("the local table has %s", got)
