@@ -392,7 +392,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	case h.Step() == fleet.Aborted && asked == fleet.Failover:
 		return problem.New(problem.Superseded, "could not fail over: an aborted switchover ended epoch %d first", h.Epoch).WithHint("Run it again.")
 	case h.Step() == fleet.Aborted:
-		return problem.New(aborted, "could not switch over within the deadline: %s", h.Reason).
+		return problem.New(aborted, "could not switch over, and gave up because %s", h.Reason).
 			WithDetail("%s takes writes again, in epoch %d. Nothing was lost.", h.From, h.Epoch+1).WithHint(`"tidemark status" shows what holds it up.`)
 	case v.Role.Reign > h.Epoch+1 || v.Role.Phase == fleet.Revoked:
 		return problem.New(problem.Superseded, "could not leave %q as the primary: a later handoff has ended its epoch", h.To).

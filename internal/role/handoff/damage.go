@@ -13,6 +13,7 @@ import (
 
 // A failover's plan looks at the quarantine, but damage can also come to light later: applying the spools touches rows that nothing
 // has read for long. So the second fence looks again, and does not close on a damaged table without an operator's consent.
+// A switchover looks again before it stops the writes and before it closes, and is aborted if it finds any.
 
 // quarantineEvery paces the readings of the quarantine by a driver that is ready to close the second fence.
 const quarantineEvery = 500 * time.Millisecond
@@ -56,11 +57,18 @@ func acceptDamage(s situation, m *store.Move) {
 	note(m, s.By+" accepts damaged tables as they are")
 }
 
+func metDamage(s situation) (bool, string) { return len(s.Quarantined) > 0, "" }
+
+func reopenForDamage(s situation, m *store.Move) {
+	reopen(s, m)
+	m.Handoff.Reason = "a scan has found damage, and put in quarantine " + strings.Join(nameDamaged(s.Quarantined), ", ")
+}
+
 // decide is Step, with a fresh reading of the quarantine if the decision may rest on it.
 func (m *Machine) decide(ctx context.Context, s *store.Store, v *View) Decision {
 	d := m.Step(time.Now(), *v)
-	closing := v.Handoff.Step() == fleet.CatchingUp && d.Name == "close"
-	if !closing && (d.WaitingFor != waitsForConsent || time.Since(m.sawQuarantine) < quarantineEvery) {
+	advancing := d.Name == "close" || d.Name == "seal"
+	if !advancing && (d.WaitingFor != waitsForConsent || time.Since(m.sawQuarantine) < quarantineEvery) {
 		return d
 	}
 	tables, err := s.Quarantine(ctx, v.Role)

@@ -1,10 +1,15 @@
 package handoff_test
 
 import (
+	"context"
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -42,5 +47,34 @@ func TestDamageThatAFailoverMeetsNeedsConsent(t *testing.T) {
 	out, err := o.Output(ctx, "handoffs")
 	if err != nil || !strings.Contains(string(out), "public.notes on node n0 was promoted") {
 		t.Fatalf("the record does not name the table: %v %s", err, out)
+	}
+}
+
+func TestDamageThatASwitchoverMeetsAbortsIt(t *testing.T) {
+	o := withNotes(t, 1)
+	ctx := t.Context()
+	// The guard takes a table that is well off the list, so this one is really damaged.
+	o.admin("west", 0, "UPDATE public.notes SET note = 'damaged'")
+	pgtest.Eventually(t, "the table is in quarantine", func() bool {
+		_, _ = o.Output(ctx, "verify", "--deep")
+		tables, _ := o.store.Quarantine(ctx, o.role())
+		return len(tables) > 0
+	})
+
+	// The machine gets the request of a command that had looked at the quarantine before the scan ended.
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(t, err)
+	var ended fleet.Handoff
+	epoch := o.role().Epoch
+	pgtest.Eventually(t, "the switchover has ended", func() bool {
+		m := &handoff.Machine{Epoch: epoch, By: "test", Request: handoff.Request{Kind: fleet.Switchover, Deadline: time.Hour}}
+		driving, cancel := context.WithTimeout(ctx, pgtest.Patience)
+		defer cancel()
+		v, err := handoff.Drive(driving, o.store, handoff.AskServers(cfg), m, func(handoff.View, string) {})
+		ended = v.Handoff
+		return err == nil
+	})
+	if ended.Step() != fleet.Aborted || !strings.Contains(ended.Reason, "public.notes") {
+		t.Fatalf("the switchover is %s, with the reason %q", ended.Step(), ended.Reason)
 	}
 }

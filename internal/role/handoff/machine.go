@@ -27,7 +27,7 @@ type View struct {
 	Drains  Drains        // of that epoch, as the servers themselves tell it
 	Opened  store.Reports // in the next
 	Holding store.Reports // of the standby's nodes, after a failover's first fence
-	// Quarantined is read only when a failover's second fence is about to close.
+	// Quarantined is read only when a switchover is about to seal or close, or a failover's second fence to close.
 	Quarantined []store.DamagedTable
 }
 
@@ -103,6 +103,7 @@ var moves = []move{
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, mayClose, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
+	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, metDamage, reopenForDamage},
 	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
 	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, overdue, reopen},
 	{"seal", steps{fleet.Announced}, fleet.Sealing, flowing, nil},

@@ -21,6 +21,7 @@ import (
 //	sealed node=A clock=N [forged]    a report, which the node's server confirms unless it is forged
 //	server node=A [clock=N] [silent]  what the node's server says
 //	opened node=A
+//	quarantined node=A                a scan has found one of the node's tables damaged
 //	secured u=N                       the watermark
 //	rebuilt u=N                       etcd was rebuilt, with a lost watermark of at most this
 //	add node=A                        a new member
@@ -90,6 +91,8 @@ func TestTranscripts(t *testing.T) {
 						report.Stuck = "a statement fails"
 					}
 					etcd.Holding[fleet.NodeName(node)] = report
+				case "quarantined":
+					etcd.Quarantined = []store.DamagedTable{{Node: fleet.NodeName(node), Shard: "s", Table: "t"}}
 				case "opened":
 					etcd.Opened[fleet.NodeName(node)] = store.Report{}
 				case "step":
