@@ -269,6 +269,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [W3: a handoff made published sync points impossible to restore, and did not say so](W3-handoffs-that-outrun-the-archive.md)
 - [W4: damage that a failover met while it caught up was promoted without consent](W4-damage-met-while-catching-up.md)
 - [W4b: a switchover promoted a table that was put in quarantine while it was under way](W4b-damage-met-in-a-switchover.md)
+- [W4c: a failover to a chosen point promoted a table in which apply had met wrong rows](W4c-damage-and-a-chosen-point.md)
 - [W5: a switchover forgot that the primary's rows were damaged](W5-damage-forgotten-at-a-switchover.md)
 - [W6: repair of a zeroed page left the indexes wrong, and spoiled the intact replica](W6-repair-left-the-indexes.md)
 - [W8: one short listing of the store let expiry delete a held point](W8-a-short-listing.md)

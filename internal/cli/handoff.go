@@ -171,7 +171,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		var damaged []string
 		if (!plan.Begun || plan.Target.Number != 0) && !plan.Needless && plan.Course == fleet.Across {
-			if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
+			if damaged, err = planner.RequireWhole(cmd.Context(), plan, kind, acceptDamage); err != nil {
 				return err
 			}
 		}
@@ -255,7 +255,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				}
 			}
 			if (!plan.Begun || plan.Target.Number != 0) && plan.Course == fleet.Across && time.Since(asked) > time.Second { // a scan may have ended meanwhile
-				if damaged, err = planner.RequireWhole(cmd.Context(), plan.Role, kind, acceptDamage); err != nil {
+				if damaged, err = planner.RequireWhole(cmd.Context(), plan, kind, acceptDamage); err != nil {
 					return err
 				}
 			}

@@ -24,17 +24,40 @@ const waitsForConsent = "an operator to accept damaged tables"
 // damaged names the tables that are known to be wrong. A scan may take long to put one in quarantine, so a table counts as soon as
 // apply has failed in it, and until a sync point has passed that place.
 func (s situation) damaged() []string {
-	tables := slices.Clone(s.Quarantined)
-	for _, node := range s.Role.Covering() {
-		report := s.Holding[node]
-		if report.DiffersAt > s.Head.U {
+	names := nameDamaged(slices.Concat(s.Quarantined, metInCatchingUp(s.Role, s.Holding, s.Head.Marker)))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func metInCatchingUp(role fleet.Role, holding store.Reports, head fleet.Marker) (tables []store.DamagedTable) {
+	for _, node := range role.Covering() {
+		report := holding[node]
+		if report.DiffersAt > head.U {
 			schema, table, _ := strings.Cut(report.Differs, ".")
 			tables = append(tables, store.DamagedTable{Node: node, Shard: schema, Table: table})
 		}
 	}
-	names := nameDamaged(tables)
-	slices.Sort(names)
-	return slices.Compact(names)
+	return tables
+}
+
+// addMetByApply adds the tables in which apply has failed, and that no scan has put in quarantine yet. It is for a failover to a chosen
+// point, which closes both fences at once, and so hears no reports of its own. Those of a failover that it joins count.
+func (p Planner) addMetByApply(ctx context.Context, plan Plan, damaged []store.DamagedTable) ([]store.DamagedTable, error) {
+	holding, err := p.Store.Reports(ctx, plan.Role.Epoch, store.Holding)
+	if err != nil {
+		return nil, err
+	}
+	damaged = append(damaged, metInCatchingUp(plan.Role, holding, plan.Head)...)
+	standby := p.Config.Cluster(plan.Role.Standby)
+	statuses := p.askAgents(ctx, standby)
+	for _, server := range standby.Servers() {
+		failure := statuses[server.Name].GetApplying().GetFailure()
+		if failure.GetCode() == string(problem.Diverged) && failure.GetTable() != "" && slices.Contains(plan.Role.Nodes, server.Node) {
+			damaged = append(damaged, store.DamagedTable{Node: server.Node, Shard: failure.Shard, Table: failure.Table})
+		}
+	}
+	slices.SortFunc(damaged, func(a, b store.DamagedTable) int { return strings.Compare(a.String(), b.String()) })
+	return slices.CompactFunc(damaged, func(a, b store.DamagedTable) bool { return a.String() == b.String() }), nil
 }
 
 // mayClose is the guard of the second fence.

@@ -3,9 +3,12 @@ package handoff_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -76,5 +79,28 @@ func TestDamageThatASwitchoverMeetsAbortsIt(t *testing.T) {
 	})
 	if ended.Step() != fleet.Aborted || !strings.Contains(ended.Reason, "public.notes") {
 		t.Fatalf("the switchover is %s, with the reason %q", ended.Step(), ended.Reason)
+	}
+}
+
+func TestDamageThatApplyHasMetNeedsConsentForAChosenPoint(t *testing.T) {
+	o := withNotes(t, 1)
+	ctx := t.Context()
+	point, err := o.store.Head(ctx)
+	pgtest.Must(t, err)
+	o.admin("west", 0, "UPDATE public.notes SET note = 'damaged'")
+	// A lock on the list stands in for the hours that the scan of a large table takes.
+	scan, err := pgx.Connect(ctx, o.Leaders("west")[0].AdminConninfo)
+	pgtest.Must(t, err)
+	defer scan.Close(ctx)
+	_, err = scan.Exec(ctx, "SET tidemark.internal = on; BEGIN; LOCK tidemark.quarantine IN SHARE MODE")
+	pgtest.Must(t, err)
+	o.awaitWrite("east", 0, "UPDATE public.notes SET note = 'changed'")
+
+	pgtest.Eventually(t, "the failover asks for consent", func() bool {
+		_, err := o.Output(ctx, "failover", "--to", "west", "--dry-run", "--accept-loss", "--point", fmt.Sprint(point.Number))
+		return err != nil && strings.Contains(err.Error(), "--accept-damage") && strings.Contains(err.Error(), "public.notes")
+	})
+	if o.ask("west", 0, "SELECT count(*) FROM tidemark.quarantine") != 0 {
+		t.Fatal("the scan has ended, so the test shows nothing")
 	}
 }

@@ -132,14 +132,18 @@ func halfRemoved() error {
 
 // RequireWhole refuses to promote a standby that is known to hold wrong rows. A failover may be the lesser evil, so it goes
 // ahead if the operator has accepted that. It gives the damaged tables.
-func (p Planner) RequireWhole(ctx context.Context, role fleet.Role, kind fleet.HandoffKind, accepted bool) (tables []string, err error) {
+func (p Planner) RequireWhole(ctx context.Context, plan Plan, kind fleet.HandoffKind, accepted bool) (tables []string, err error) {
+	role := plan.Role
 	damaged, err := p.Store.Quarantine(ctx, role)
+	if err == nil && plan.Target.Number != 0 {
+		damaged, err = p.addMetByApply(ctx, plan, damaged)
+	}
 	tables = nameDamaged(damaged)
 	if err != nil || len(tables) == 0 || kind == fleet.Failover && accepted {
 		return tables, err
 	}
 	refusal := problem.New(problem.Refused, "cannot promote %q: it holds rows that are known to be wrong", role.Standby).
-		WithDetail("In quarantine: %s. Nothing was changed.", strings.Join(tables, ", "))
+		WithDetail("Damaged: %s. Nothing was changed.", strings.Join(tables, ", "))
 	if kind == fleet.Switchover {
 		return tables, refusal.WithHint(`Run "tidemark repair" first.`)
 	}
