@@ -271,6 +271,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [W4b: a switchover promoted a table that was put in quarantine while it was under way](W4b-damage-met-in-a-switchover.md)
 - [W4c: a failover to a chosen point promoted a table in which apply had met wrong rows](W4c-damage-and-a-chosen-point.md)
 - [W5: a switchover forgot that the primary's rows were damaged](W5-damage-forgotten-at-a-switchover.md)
+- [W5b: a new standby gave rows at D that were known to be damaged, until it had scanned them again](W5b-quarantine-from-the-start.md)
 - [W6: repair of a zeroed page left the indexes wrong, and spoiled the intact replica](W6-repair-left-the-indexes.md)
 - [W8: one short listing of the store let expiry delete a held point](W8-a-short-listing.md)
 - [X1: a schema that was merely named tidemark made its owner a superuser, or crashed the primary](X1-a-schema-with-our-name.md)

@@ -12,6 +12,6 @@ the standby reads the list of the reign before, and examines those tables at onc
 
 **The test.** `TestDamageOnThePrimaryIsRememberedAfterASwitchover`.
 
-**The cost.** Those tables are scanned again whenever the standby's agent starts in that reign. Until the first such scan has ended, they can still be read at D.
+**The cost.** Those tables are scanned again whenever the standby's agent starts in that reign. Until the first such scan had ended they could be read at D, which [W5b](W5b-quarantine-from-the-start.md) mended.
 
 **The attack.** A second reader went through the fix, without running anything against it, and found no way round it.

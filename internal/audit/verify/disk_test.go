@@ -78,6 +78,14 @@ func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
 	s.fresh()
 	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
 	s.expect("--deep", "primary shard_0000.cold")
+	// A trigger sees whether the table is on the list when the transaction that makes the node a standby commits.
+	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("east")[0].AdminConninfo, `SET tidemark.internal = on`, `
+		CREATE FUNCTION tidemark.note_quarantine() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE tidemark.reigns SET recopy = 'readable' WHERE NOT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'cold');
+			RETURN NULL;
+		END $$;
+		CREATE CONSTRAINT TRIGGER note AFTER INSERT ON tidemark.reigns INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tidemark.note_quarantine();
+		ALTER TABLE tidemark.reigns ENABLE ALWAYS TRIGGER note`))
 	pgtest.Eventually(t, "the switchover succeeds", func() bool {
 		_, err := s.Lab.Output(t.Context(), "switchover", "--yes", "--to", "west")
 		return err == nil
@@ -85,4 +93,7 @@ func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
 	pgtest.Eventually(t, "the new standby has put the table in quarantine", func() bool {
 		return ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.quarantine WHERE name = 'cold')`)
 	})
+	if ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE recopy = 'readable')`) {
+		t.Fatal("the node became a standby before the table was in quarantine")
+	}
 }

@@ -29,7 +29,8 @@ const (
 // Reads at D, proofs and handoffs consult that list. Sync points go on, since stopping them would mend nothing.
 //
 // Only examine puts a table's rows on the list or takes them off, and it looks only at the standby, in one snapshot. So
-// neither the primary's state nor a race with replication can raise a false alarm.
+// neither the primary's state nor a race with replication can raise a false alarm. But a primary that steps down begins with
+// the tables on the list that its twin had found damaged, until examine has looked at them.
 type quarantine struct {
 	// writing is held while a verdict is stored and copied to etcd. Of two looks at a table, the one that began later counts.
 	writing sync.Mutex

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"context"
+	"math"
 
 	"github.com/jackc/pgx/v5"
 
@@ -41,8 +42,20 @@ func (f *follower) stepDown(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	damaged, err := f.Store.DamagedAsPrimary(ctx, f.role, f.Server.Node)
+	if err != nil {
+		return err
+	}
 	statements := &pgx.Batch{}
 	statements.Queue(`SELECT tidemark.take_side('standby', $1)`, int64(f.role.Reign))
+	// These are known to read wrongly from the first moment. The scan that the standby begins at once lets out any that is well again.
+	for _, table := range damaged {
+		statements.Queue(`
+			INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
+			SELECT t.id, $1, $2, 'standby', nspname, relname
+			FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $3 AND relname = $4
+			ON CONFLICT (table_id, damaged) DO UPDATE SET reign = excluded.reign`, int64(f.role.Reign), int64(math.MaxInt64), table.Shard, table.Table)
+	}
 	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete, untouched) VALUES ($1, $2, $3, nullif($4, ''), $5, $6)`,
 		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete, o.Side == fleet.Primary && first.recopy == "")
 	return f.conn.SendBatch(ctx, statements).Close()
