@@ -252,6 +252,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U6: a transaction with 100,000 subtransactions held all sync points for minutes](U6-many-subtransactions.md)
 - [U23: a row that an extension's function stored from C was not checked](U23-rows-stored-from-c.md)
 - [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)
+- [U2b: a rejoin that waited for a synchronous replica did not say so](U2b-a-rejoin-names-the-replica.md)
 - [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)
 - [U7: one stolen machine could shut every agent out of `tidemark_peer`](U7-the-narrow-roles-password.md)
 - [U8: the archive kept a foreign server's password](U8-a-foreign-servers-password.md)

@@ -12,4 +12,4 @@
 
 **What it cost.** Nothing.
 
-A `rejoin` that waits for such a replica still does not name it.
+A `rejoin` that waited for such a replica did not name it, until [U2b](U2b-a-rejoin-names-the-replica.md).

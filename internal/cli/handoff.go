@@ -382,7 +382,8 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 			WithHint(`It may have begun all the same. "tidemark handoffs" will say, once etcd answers.`)
 	case err != nil && h.Step() == fleet.Swapped:
 		return problem.New(unfinished, "could not see the %s to its end: it is %s, and waits for %s", h.Kind, h.Step(), waiting.what).
-			WithDetail("%s", obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
+			WithDetail("%s%s", d.lackingReplicas(ctx, h.To, v.Opened.Missing(v.Role.Nodes)),
+				obstacles(v.Opened, "Nodes that are away do their part when they return, and are fenced until then.")).
 			WithHint(`It goes on without this command. "tidemark %s --to %s" follows it again. A node that cannot open leaves two ways out. %s`,
 				h.Kind, h.To, handoff.WaysOut(v.Role))
 	case err != nil:
@@ -504,6 +505,10 @@ func obstacles(reports store.Reports, otherwise string) string {
 		return otherwise
 	}
 	return errors.Join(failures...).Error()
+}
+
+func (d *deployment) lackingReplicas(ctx context.Context, cluster fleet.ClusterName, nodes []fleet.NodeName) string {
+	return handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}.LackingReplicas(ctx, cluster, nodes)
 }
 
 func handoffsCommand(o *options) *cobra.Command {

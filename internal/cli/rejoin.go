@@ -200,7 +200,8 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 		case head = <-heads:
 		case <-ctx.Done():
 			return problem.New(unfinished, "could not see a new sync point in time").
-				WithDetail("The report is complete, and %s is catching up.", role.Standby).WithHint(`"tidemark status" shows how far it has come.`)
+				WithDetail("%sThe report is complete, and %s is catching up.", d.lackingReplicas(ctx, role.Standby, role.Nodes), role.Standby).
+				WithHint(`"tidemark status" shows how far it has come.`)
 		}
 	}
 	step("following", "sync points are published again")
@@ -304,7 +305,7 @@ func (o *options) awaitFollowing(ctx context.Context, d *deployment, role fleet.
 		case <-ticks:
 		case <-ctx.Done():
 			return nil, problem.New(unfinished, "could not see the rejoin to its end: it waits for %s", handoff.NameNodes(working)).
-				WithDetail("%s", obstacles(reports, "Their servers and agents must be up, and able to reach etcd and their twins.")).
+				WithDetail("%s%s", d.lackingReplicas(ctx, role.Standby, working), obstacles(reports, "Their servers and agents must be up, and able to reach etcd and their twins.")).
 				WithHint("It goes on without this command. Run it again to follow it.")
 		}
 	}
