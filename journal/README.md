@@ -265,6 +265,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U18: a partition that was detached concurrently kept its parent in proofs](U18-a-detached-partition-kept-its-parent.md)
 - [U19: status led an operator towards the wrong action](U19-status-misled-in-drills.md)
 - [U20: a hold that was deleted looked like one that was released](U20-a-deleted-hold.md)
+- [U22: neither doctor nor a dry run noticed that a server's extension lacked a function](U22-an-extension-from-another-build.md)
 - [W1: a page that the standby could not read only made the scan fail, and was promoted](W1-an-unreadable-page.md)
 - [W2: one unreadable page on the old primary blocked the rejoin for good](W2-bad-page-blocks-the-rejoin.md)
 - [W3: a handoff made published sync points impossible to restore, and did not say so](W3-handoffs-that-outrun-the-archive.md)

@@ -118,6 +118,10 @@ func (c serverCheck) checkExtension() {
 	} else if _, loaded := c.Settings["tidemark.database"]; !loaded {
 		c.fail(Extension, "the library is not loaded", c.extend("shared_preload_libraries", "restart"))
 	}
+	if len(c.missing) > 0 {
+		c.fail(Extension, "the extension is from another build: it lacks "+strings.Join(c.missing, ", "),
+			"Run the programs of the build that created it. See docs/runbooks/upgrade.md.")
+	}
 	if served := c.Settings["tidemark.database"]; served != c.Database && (served != "" || c.Database != "postgres") {
 		c.fail(Extension, fmt.Sprintf("tidemark.database is not %q, the database in the conninfo", c.Database),
 			fmt.Sprintf("Add tidemark.database = '%s' to postgresql.conf; then restart.", c.Database))

@@ -74,6 +74,8 @@ type serverFacts struct {
 	identity error
 	// scope is what the server was told when it was enrolled, and goes by. It is nil before that.
 	scope *scope
+	// missing names some of what this build needs and the server's extension lacks.
+	missing []string
 	// unloadable is why an installed library would keep the server from starting.
 	unloadable string
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
@@ -185,6 +187,11 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 	defer database.Close(conn)
 	if err := conn.QueryRow(ctx, surveySQL, append([]string{}, cfg.ExcludeSchemas...)).Scan(f); err != nil {
 		return err
+	}
+	if f.Superuser && f.Created {
+		if f.missing, err = database.MissingObjects(ctx, conn); err != nil {
+			return err
+		}
 	}
 	if f.Superuser {
 		if err := f.gatherLibrary(ctx, conn); err != nil {

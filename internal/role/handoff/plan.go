@@ -324,6 +324,13 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	if state.State, err = database.ReadState(ctx, conn); err != nil {
 		return state, err
 	}
+	missing, err := database.MissingObjects(ctx, conn)
+	if err != nil {
+		return state, err
+	}
+	if len(missing) > 0 {
+		return state, fmt.Errorf("the extension of server %q is from another build: it lacks %s", server.Name, strings.Join(missing, ", "))
+	}
 	if cluster == role.Primary && !state.Writable {
 		return state, fmt.Errorf("server %q is not taking writes", server.Name)
 	}

@@ -23,6 +23,7 @@ func TestASwitchoverLeavesNoDataBehind(t *testing.T) {
 		{"CREATE TABLE payments AS SELECT 1", "payments"},
 		{"DROP TABLE payments; SELECT lo_create(777)", "large objects"},
 		{"SELECT lo_unlink(777)", "<nil>"},
+		{"ALTER FUNCTION tidemark.hold_roles RENAME TO from_another_build", "it lacks tidemark.hold_roles"},
 	} {
 		s.Exec("BEGIN; SET LOCAL tidemark.internal = on;" + step.unseen + "; COMMIT")
 		// A look has a time limit of its own, which a busy machine can exceed.
