@@ -27,7 +27,7 @@ agent:
   spool_mib: 4096  # on disk, on each server; what does not fit waits in the primary's WAL, where a failover loses it
   apply_workers: 4 # connections that apply changes on the standby
   copy_workers: 4  # connections that make the first copy
-  reader_patience: 2s # then a session on the standby that holds up a schema change is ended
+  reader_patience: 2s # then a session on the standby that holds up a schema change or a copy is ended
   keep_idle_transactions: false # true never ends one that sits idle on the primary while it holds half of max_slot_wal_keep_size
 
 # Optional. How far back sync points can be read.

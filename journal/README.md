@@ -303,3 +303,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D26: A box with a NaN stopped the stream](D26-a-box-with-a-nan.md)
 - [D10b: A migration could commit between the end of a concurrent build and its commit](D10b-the-end-of-a-concurrent-build.md)
 - [C10: with wall clocks that differ, a sync point held a commit and lacked an earlier one](C10-commits-out-of-order.md)
+- [S16: an idle reader on the standby kept a copy from starting](S16-a-reader-in-the-way-of-a-copy.md)

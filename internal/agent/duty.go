@@ -132,7 +132,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		if err != nil || state.Side == fleet.Primary && state.Reign == d.role.Reign {
 			return err
 		}
-		defer d.endBlockers(ctx)()
+		defer database.StartEndingBlockers(ctx, d.server, d.config.Agent.ReaderPatience, d.log)()
 		// A node that goes on with its own commits may have prepared transactions, which must end before it opens.
 		if d.role.Course == fleet.Back && state.Side == fleet.Primary {
 			resolving, stop := context.WithCancel(ctx)
@@ -151,22 +151,6 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		return err
 	}
 	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
-}
-
-// endBlockers keeps the server's readers from holding up its promotion, until stop has returned. A promotion that is quick does
-// not even cost a connection.
-func (d duty) endBlockers(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	done, patience := make(chan struct{}), d.config.Agent.ReaderPatience
-	go func() {
-		defer close(done)
-		if supervise.Pause(ctx, patience) == nil {
-			_ = supervise.Retry(ctx, d.log, "ending the sessions that block the promotion", func(ctx context.Context) error {
-				return session.EndBlockers(ctx, d.server, patience)
-			})
-		}
-	}()
-	return func() { cancel(); <-done }
 }
 
 // finish runs work until it has succeeded once, without ending the duty when it fails.
@@ -304,7 +288,7 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	if d.role.CatchingUp {
 		group.Go(func() error {
 			return supervise.Retry(ctx, d.log, "ending the sessions that block the failover", func(ctx context.Context) error {
-				return session.EndBlockers(ctx, d.server, d.config.Agent.ReaderPatience)
+				return database.EndBlockers(ctx, d.server, d.config.Agent.ReaderPatience)
 			})
 		})
 	}

@@ -38,7 +38,7 @@ type Agent struct {
 	SpoolMiB     int `yaml:"spool_mib,omitempty"`
 	ApplyWorkers int `yaml:"apply_workers,omitempty"`
 	CopyWorkers  int `yaml:"copy_workers,omitempty"`
-	// ReaderPatience is how long a reader on the standby may keep a schema change waiting before its session is ended.
+	// ReaderPatience is how long a reader on the standby may keep a schema change or a copy waiting before its session is ended.
 	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
 	// KeepIdleTransactions leaves an idle transaction on the primary alone, even if it is about to cost the node its slot.
 	KeepIdleTransactions bool `yaml:"keep_idle_transactions,omitempty"`

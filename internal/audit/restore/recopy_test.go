@@ -66,3 +66,21 @@ func TestACopyLeavesNoSyncPointOutOfTheArchive(t *testing.T) {
 	release()
 	expectAll()
 }
+
+// Before a node gives up its tables by itself, it rehearses their refill from the archive, which takes the same locks as the copy.
+func TestAnIdleReaderDoesNotHoldUpTheCopyAfterAGap(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	ctx, n0 := t.Context(), s.Leaders("west")[0]
+	s.archived()
+	reader, err := pgx.Connect(ctx, n0.Conninfo)
+	pgtest.Must(t, err)
+	defer reader.Close(ctx)
+	_, err = reader.Exec(ctx, `BEGIN; SELECT FROM shard_0000.notes`)
+	pgtest.Must(t, err)
+
+	const copiedAt = `SELECT coalesce(max(ready_at), 0) FROM tidemark.copy`
+	first := ask[int64](s, n0, copiedAt)
+	pgtest.Must(t, s.DropSlot(ctx, "east-n0"))
+	pgtest.Eventually(t, "the node has been copied again", func() bool { return ask[int64](s, n0, copiedAt) > first })
+	s.fresh()
+}

@@ -67,6 +67,7 @@ func Run(ctx context.Context, env Env) error {
 	if err := c.connectWorkers(ctx); err != nil {
 		return err
 	}
+	defer database.StartEndingBlockers(ctx, c.Server, c.Config.Agent.ReaderPatience, c.Log)()
 	ctx, cancel := context.WithCancel(ctx)
 	var skipping sync.WaitGroup
 	defer skipping.Wait()

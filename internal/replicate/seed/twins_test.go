@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
@@ -55,7 +56,7 @@ func newTwins(t testing.TB) *twins {
 
 func (w *twins) enrol() {
 	t := w.t
-	w.config = &config.Config{Deployment: "test", Shards: "shard_*", ExcludeSchemas: []string{"Local"}, Agent: config.Agent{CopyWorkers: 1}}
+	w.config = &config.Config{Deployment: "test", Shards: "shard_*", ExcludeSchemas: []string{"Local"}, Agent: config.Agent{CopyWorkers: 1, ReaderPatience: 2 * time.Second}}
 	w.config.TLS.Disabled = true
 	for _, side := range []config.Server{w.server("east", w.primary), w.server("west", w.standby)} {
 		w.admin = w.connect(side)
@@ -94,6 +95,8 @@ func (w *twins) connect(server config.Server) *pgx.Conn {
 
 func (w *twins) takeTerm() (*pgx.Conn, history.Term) {
 	conn := w.connect(w.server("west", w.standby))
+	_, err := conn.Exec(w.t.Context(), `SET application_name = 'tidemark seal'`) // as an agent's session calls it
+	pgtest.Must(w.t, err)
 	term, err := history.TakeTerm(w.t.Context(), conn)
 	pgtest.Must(w.t, err)
 	return conn, term

@@ -78,7 +78,11 @@ func (s *session) copyAfterGap(ctx context.Context, gap error) error {
 	} else if s.term != previous+1 {
 		return gap
 	}
-	if err := s.requireExpendable(ctx, gap); err != nil {
+	// The check rehearses a refill, which needs every table to itself, as the copy does.
+	stop := database.StartEndingBlockers(ctx, s.Server, s.Config.Agent.ReaderPatience, s.Log)
+	err = s.requireExpendable(ctx, gap)
+	stop()
+	if err != nil {
 		return err
 	}
 	s.Log.Error("the stream has a gap, so this node will be copied again", "error", gap)

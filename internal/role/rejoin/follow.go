@@ -265,6 +265,7 @@ func (f *follower) start(ctx context.Context, base history.State) error {
 
 func (f *follower) recopy(ctx context.Context) (err error) {
 	if f.refill == nil {
+		defer database.StartEndingBlockers(ctx, f.Server, f.Config.Agent.ReaderPatience, f.Log)()
 		err = seed.Reset(ctx, f.conn, f.term)
 	} else if err = f.refill(ctx); err == nil {
 		f.term, err = history.TakeTerm(ctx, f.conn) // the refill took one of its own
