@@ -69,12 +69,12 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
+	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-pglogical postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
 		postgresql-15-dirtyread postgresql-15-hll postgresql-15-hypopg postgresql-15-ip4r postgresql-15-orafce postgresql-15-periods \
-		postgresql-15-pglogical postgresql-15-pgtap postgresql-15-plpgsql-check postgresql-15-rum postgresql-15-semver \
+		postgresql-15-pgtap postgresql-15-plpgsql-check postgresql-15-rum postgresql-15-semver \
 		postgresql-15-tdigest postgresql-15-unit postgresql-plpython3-15 \
 		postgresql-15-partman python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
 	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/

@@ -304,3 +304,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D10b: A migration could commit between the end of a concurrent build and its commit](D10b-the-end-of-a-concurrent-build.md)
 - [C10: with wall clocks that differ, a sync point held a commit and lacked an earlier one](C10-commits-out-of-order.md)
 - [S16: an idle reader on the standby kept a copy from starting](S16-a-reader-in-the-way-of-a-copy.md)
+- [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md)

@@ -146,12 +146,13 @@ find_setting(const char *name)
  * place, as older servers lack it; some have none for the other setting.
  *
  * The transaction in which a backend starts has applied the role's settings, and
- * ends before anything is reported.
+ * ends before anything is reported.  MyProcPort does not tell a client's backend
+ * from a background worker: pglogical gives its workers an empty one.
  */
 static void
 withhold_hot_standby(XactEvent event, void *arg)
 {
-	if (event == XACT_EVENT_COMMIT && IsInitProcessingMode() && MyProcPort != NULL && !am_walsender &&
+	if (event == XACT_EVENT_COMMIT && IsInitProcessingMode() && MyBackendType == B_BACKEND && !am_walsender &&
 		announce_fence && !tm_internal && strcmp(MyProcPort->database_name, tm_database) == 0)
 		find_setting("in_hot_standby")->flags &= ~GUC_REPORT;
 }
