@@ -305,3 +305,5 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [C10: with wall clocks that differ, a sync point held a commit and lacked an earlier one](C10-commits-out-of-order.md)
 - [S16: an idle reader on the standby kept a copy from starting](S16-a-reader-in-the-way-of-a-copy.md)
 - [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md)
+- [S13: a copy that failed at an index kept its old snapshot, and never ended](S13-an-index-that-the-standby-refuses.md)
+- [D34b: rows that conflict only under the owner's settings held up a new copy](D34b-conflicting-rows-in-a-copy.md)

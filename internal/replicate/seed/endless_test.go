@@ -1,8 +1,10 @@
 package seed_test
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -30,4 +32,53 @@ func TestACopyEndsTheReadersInItsWay(t *testing.T) {
 	pgtest.Must(t, <-copied)
 	pgtest.Must(t, bystander.Ping(t.Context()))
 	w.mustBeEqual()
+}
+
+func TestACopyThatFailedAtAnIndexSeesTheMendOnThePrimary(t *testing.T) {
+	t.Parallel()
+	for name, mend := range map[string]string{
+		"the row is deleted":   `DELETE FROM t WHERE id = 0`,
+		"the table is dropped": `DROP TABLE t`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startTwins(t, `
+				CREATE FUNCTION fails_on_the_standby(i int) RETURNS int IMMUTABLE LANGUAGE sql
+					RETURN 1 / (i + (to_regnamespace('"Local"') IS NOT NULL)::int);
+				CREATE SCHEMA "Local";
+				CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (fails_on_the_standby(id)); INSERT INTO t VALUES (0), (1)`)
+			for range 2 {
+				if err := w.run(1 << 30); err == nil || !strings.Contains(err.Error(), "could not create INDEX") {
+					t.Fatalf("the copy should have failed at the index, and gave %v", err)
+				}
+			}
+			w.primary.Exec(mend)
+			w.finish()
+			w.mustBeEqual()
+		})
+	}
+}
+
+func TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]string{
+		"a unique index":          `CREATE UNIQUE INDEX ON days (public.day(at))`,
+		"an exclusion constraint": `ALTER TABLE days ADD EXCLUDE (public.day(at) WITH =)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startTwins(t, `
+				CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
+				ALTER DATABASE postgres SET TimeZone = 'UTC'; SET TimeZone = 'Asia/Tokyo';
+				CREATE TABLE days (at timestamptz PRIMARY KEY); INSERT INTO days VALUES ('2027-01-01 23:00'), ('2027-01-02 01:00');`+index)
+			if err := w.run(1 << 30); !problem.Has(err, seed.RowRefused) {
+				t.Fatalf("the first attempt should have named the conflict, and gave %v", err)
+			}
+			w.finish()
+			const held = `(SELECT count(*) FROM public.days), (SELECT count(*) FROM pg_index WHERE indrelid = 'public.days'::regclass AND indisvalid)`
+			if got := w.ask(held); got != "(2,2)" {
+				t.Fatalf("the rows and the valid indexes number %s", got) // mustBeEqual would find fault with the primary's index
+			}
+		})
+	}
 }

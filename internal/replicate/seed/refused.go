@@ -2,6 +2,7 @@ package seed
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,6 +24,14 @@ const (
 	featureNotSupported = "0A000"
 	uniqueViolation     = "23505"
 	exclusionViolation  = "23P01"
+)
+
+// Classes of SQLSTATEs.
+const (
+	transactionRollback   = "40"
+	insufficientResources = "53"
+	operatorIntervention  = "57"
+	systemError           = "58"
 )
 
 // refusedRow says from which page of a table on there is such a row.
@@ -100,21 +109,63 @@ func RowsMayConflict(schema *wire.CopySchema) bool {
 	})
 }
 
-// forgetIfConflicting has the next attempt copy a table again if two of its rows conflict in an index. They differed for the
-// primary, whose entries were made under other settings or by another function. Only a new snapshot can show the operator's mend.
-func (c *copier) forgetIfConflicting(ctx context.Context, cause error) error {
-	if !IsConflict(cause) {
+// refusedStep says which step the server has refused.
+type refusedStep struct {
+	step  step
+	cause error
+}
+
+func (r *refusedStep) Error() string { return r.cause.Error() }
+func (r *refusedStep) Unwrap() error { return r.cause }
+
+// prepareRetry follows the failure of a step that comes after the rows, and gives the error to report.
+//
+// The cause may be mended on the primary, and only a new snapshot can show that. So the next attempt takes one, and starts from
+// nothing if the schema has changed. If the step builds an index, a row may be at fault, so that table is copied again too.
+func (c *copier) prepareRetry(ctx context.Context, cause error) error {
+	refused, ok := errors.AsType[*refusedStep](cause)
+	e := database.ServerError(cause)
+	if !ok || hasClass(e.Code, transactionRollback, operatorIntervention) {
 		return cause
 	}
-	e := database.ServerError(cause)
 	statements := c.Term.Statements()
-	statements.Queue(`
-		UPDATE tidemark.copy_pieces SET sum = NULL WHERE table_id IN (
-			SELECT id FROM tidemark.tables WHERE relid = to_regclass(format('%I.%I', $1::text, $2::text)))`, e.SchemaName, e.TableName)
+	statements.Queue(`UPDATE tidemark.copy_snapshots SET handle = ''`)
+	table := refused.step.indexedTable()
+	if table != "" && !hasClass(e.Code, insufficientResources, systemError) {
+		statements.Queue(`UPDATE tidemark.copy_pieces SET sum = NULL WHERE table_id IN (SELECT id FROM tidemark.tables WHERE relid = to_regclass($1))`, table)
+	}
+	// Rows can differ for the primary and conflict here, if its entries were made under other settings or by another function. Apply
+	// does not enforce an index that calls an application's function, so the next attempt creates it while the table is empty.
+	early := IsConflict(cause) && table != "" && qualifiedCall.MatchString(refused.step.SQL)
+	if early {
+		statements.Queue(`UPDATE tidemark.copy_steps SET before_rows = true WHERE number = $1`, refused.step.Number)
+	}
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err
 	}
 	_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Failed: true}) // it only puts off the next snapshot
-	return problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings. %s", e.SchemaName, e.TableName, e.ConstraintName, e.Detail).
-		WithHint("On the primary, update or delete one of them, or give the index's function a SET clause for the settings that it needs. The copy goes on by itself.")
+	if !IsConflict(cause) {
+		return cause
+	}
+	conflict := problem.New(RowRefused, "could not copy %s.%s: two rows conflict in %q under its owner's settings. %s",
+		e.SchemaName, e.TableName, e.ConstraintName, e.Detail)
+	if early {
+		return conflict.WithHint("The table is copied again, and the index then takes both. Mend one of them on the primary before a migration rebuilds that index.")
+	}
+	return conflict.WithHint("On the primary, update or delete one of them. The copy goes on by itself.")
+}
+
+// indexedTable names the table whose rows a step indexes, or is empty.
+func (s step) indexedTable() string {
+	if s.Kind != "INDEX" && s.Kind != "CONSTRAINT" {
+		return ""
+	}
+	if strings.HasPrefix(s.SQL, "LOCK ") { // see keepIndexOrder
+		_, s.SQL, _ = strings.Cut(s.SQL, ";\n")
+	}
+	return s.table()
+}
+
+func hasClass(code string, classes ...string) bool {
+	return slices.ContainsFunc(classes, func(class string) bool { return strings.HasPrefix(code, class) })
 }

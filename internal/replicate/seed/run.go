@@ -92,7 +92,7 @@ func Run(ctx context.Context, env Env) error {
 		return err
 	}
 	if err := c.runSteps(ctx, "indexes", false); err != nil {
-		return c.forgetIfConflicting(ctx, err)
+		return c.prepareRetry(ctx, err)
 	}
 	if err := c.openBooks(ctx); err != nil {
 		return err
@@ -142,7 +142,7 @@ func (c *copier) copyTables(ctx context.Context) error {
 	if err := c.mayCopy(ctx, state); err != nil {
 		return err
 	}
-	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 && !state.wanted {
+	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 && state.handle != "" && !state.wanted {
 		return nil
 	}
 	c.startStage("snapshot", 0, 0)
@@ -201,6 +201,10 @@ func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan
 		if err := c.changeSnapshot(ctx, plan); err != nil {
 			return err
 		}
+	}
+	// Any that are left are indexes which prepareRetry has moved before the rows.
+	if err := c.runSteps(ctx, "schema", true); err != nil {
+		return err
 	}
 	return c.copyPieces(ctx, plan.Handle)
 }

@@ -230,8 +230,8 @@ func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
 		err = s.try(func(w way) error { return c.attempt(ctx, conn, s, w) })
 	}
 	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
-		return problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
-			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", c.Server.Name)
+		return &refusedStep{s, problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
+			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", c.Server.Name)}
 	}
 	if err == nil {
 		c.report(func(p *Progress) { p.Done++ })

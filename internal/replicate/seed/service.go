@@ -47,7 +47,7 @@ type Service struct {
 	opening    chan struct{} // holds a token while a snapshot is being taken
 	spoiled    atomic.Int32  // snapshots that were lost or failed since a copy last ended
 	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
-	conflicts  atomic.Int64  // the time.Duration for which the last copy that ended in a conflict put off the next
+	stepDelay  atomic.Int64  // the time.Duration for which the last copy that failed after its rows put off the next
 
 	refused atomic.Pointer[refusedRow] // the row that stopped the last copy, if one did
 
@@ -168,8 +168,8 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 	var delay time.Duration
 	if request.Failed && request.Handle == "" {
 		// The rows were copied, which ended the last delay, and then an index could not be built.
-		delay = nextDelay(&s.conflicts)
-		s.conflicts.Store(int64(delay))
+		delay = nextDelay(&s.stepDelay)
+		s.stepDelay.Store(int64(delay))
 	} else if request.Failed {
 		delay = nextDelay(&s.retryDelay)
 	}

@@ -31,7 +31,7 @@ type state struct {
 	reign       uint64
 	slot        uint64
 	fingerprint []byte
-	handle      string // of the newest snapshot
+	handle      string // of the newest snapshot; empty once a step has been refused under it
 	unfinished  int    // pieces
 	wanted      bool   // an operator has asked for a new copy
 }

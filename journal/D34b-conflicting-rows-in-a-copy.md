@@ -1,0 +1,16 @@
+# D34b: rows that conflict only under the owner's settings held up a new copy
+
+2027-01-05
+
+**How it showed.** A unique index on a function of the time zone was rebuilt under another zone, and then took a row that conflicts under its owner's. The stream carried
+the row, but a new copy of the node waited until somebody deleted it.
+
+**The cause.** Apply [does not enforce](D25-the-last-rows-that-stopped.md) an index that calls an application's function. A copy builds its indexes after the rows, and
+PostgreSQL checks as it builds.
+
+**The fix.** After such a conflict the copy empties the table, creates the index, and stores the rows again through apply. The standby ends as it would have by the stream. The
+attempt that met the conflict still reports the rows.
+
+**The test.** `TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings`.
+
+**The cost.** That table is read once more for each such index, and stored more slowly.
