@@ -307,3 +307,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md)
 - [S13: a copy that failed at an index kept its old snapshot, and never ended](S13-an-index-that-the-standby-refuses.md)
 - [D34b: rows that conflict only under the owner's settings held up a new copy](D34b-conflicting-rows-in-a-copy.md)
+- [S3: a periodic TRUNCATE kept a copy from ending](S3-a-table-that-is-emptied-during-a-copy.md)

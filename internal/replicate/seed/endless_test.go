@@ -2,6 +2,7 @@ package seed_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -81,4 +82,44 @@ func TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyEndsThoughATableIsEmptiedAfterEverySnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, twoTables, `CREATE TABLE staging AS SELECT 1 n`)
+	w.config.Agent.CopyWorkers = 3
+	primary := w.connect(w.server("east", w.primary))
+	snapshots, stage := 0, ""
+	w.onProgress = func(p seed.Progress) {
+		if p.Stage == "rows" && stage != "rows" && snapshots < 10 {
+			snapshots++
+			// It gives up if the copy makes it wait.
+			_, _ = primary.Exec(t.Context(), `SET LOCAL lock_timeout = 100; TRUNCATE public.staging`)
+		}
+		stage = p.Stage
+	}
+	w.finish()
+	if snapshots == 10 {
+		t.Error("the copy ended only when the table was no longer emptied")
+	}
+	w.mustBeEqual()
+}
+
+func TestATableThatIsRewrittenDoesNotCostTheTablesBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, twoTables)
+	w.config.Agent.CopyWorkers = 6 // every piece is in flight at once
+	var rewrite sync.Once
+	w.onProgress = func(p seed.Progress) {
+		if p.Stage == "rows" {
+			rewrite.Do(func() { w.primary.Exec(`VACUUM FULL second`) })
+		}
+	}
+	w.finish()
+	overlap, err := seed.Overlap(t.Context(), w.admin)
+	pgtest.Must(t, err)
+	if s := overlap.Snapshots; len(s) != 2 || len(s[0].Tables) != 1 {
+		t.Errorf("the first table should have been kept, and the overlap is %v", overlap)
+	}
+	w.mustBeEqual()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -83,7 +84,8 @@ func (c *copier) emptyUnfinished(ctx context.Context) error {
 	})
 }
 
-// copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time.
+// copyPieces stores every piece that is missing. It goes table by table, so that few are unfinished at any time. Small tables go
+// first: one that is emptied often must be read soon after the snapshot, and a new snapshot then costs little.
 // Extensions' own tables are finished first: PostGIS looks up the reference system of a value that it parses.
 func (c *copier) copyPieces(ctx context.Context, handle string) error {
 	var done, total int64
@@ -91,7 +93,8 @@ func (c *copier) copyPieces(ctx context.Context, handle string) error {
 	var table, first, pages int64
 	var stored, ofExtension bool
 	rows, _ := c.Conn.Query(ctx, `
-		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces ORDER BY 1, 2`)
+		SELECT table_id, first_page, pages, sum IS NOT NULL, table_id IN (`+ExtensionTables+`) FROM tidemark.copy_pieces
+		ORDER BY count(*) OVER (PARTITION BY table_id), 1, 2`)
 	if _, err := pgx.ForEachRow(rows, []any{&table, &first, &pages, &stored, &ofExtension}, func() error {
 		total += pages
 		piece := &wire.CopyPiece{Table: table, FirstPage: first, Pages: pages}
@@ -124,29 +127,49 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 		}
 		loads[len(loads)-1], room = append(loads[len(loads)-1], piece), room-piece.Pages
 	}
-	return inParallel(ctx, c.workers, loads, func(ctx context.Context, conn *pgx.Conn, load []*wire.CopyPiece) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := c.client.Read(ctx, &wire.SeedRead{Twin: c.TwinID, Handle: handle, Pieces: load})
-		if err != nil {
-			return wire.FromStatus(err)
-		}
-		in := newUnpacker(stream.Recv)
-		var pages int64
-		if err := holding(ctx, conn, c.Term, func(tx pgx.Tx) error {
-			for _, piece := range load {
-				if err := c.storePiece(ctx, tx, piece, in); err != nil {
-					return err
-				}
-				pages += piece.Pages
-			}
+	// When the snapshot can no longer read one table, the loads in flight are left to end, and no more are begun. They hold the last
+	// pieces of the tables before it, which would otherwise start again too.
+	var lost atomic.Pointer[error]
+	err := inParallel(ctx, c.workers, loads, func(ctx context.Context, conn *pgx.Conn, load []*wire.CopyPiece) error {
+		if lost.Load() != nil {
 			return nil
-		}); err != nil {
-			return err
 		}
-		c.report(func(p *Progress) { p.Done += pages })
-		return nil
+		err := c.copyLoad(ctx, conn, handle, load)
+		if problem.Has(err, SnapshotLost) {
+			lost.Store(&err)
+			return nil
+		}
+		return err
 	})
+	if err == nil && lost.Load() != nil {
+		return *lost.Load()
+	}
+	return err
+}
+
+// copyLoad stores some pieces in one transaction.
+func (c *copier) copyLoad(ctx context.Context, conn *pgx.Conn, handle string, load []*wire.CopyPiece) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.client.Read(ctx, &wire.SeedRead{Twin: c.TwinID, Handle: handle, Pieces: load})
+	if err != nil {
+		return wire.FromStatus(err)
+	}
+	in := newUnpacker(stream.Recv)
+	var pages int64
+	if err := holding(ctx, conn, c.Term, func(tx pgx.Tx) error {
+		for _, piece := range load {
+			if err := c.storePiece(ctx, tx, piece, in); err != nil {
+				return err
+			}
+			pages += piece.Pages
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	c.report(func(p *Progress) { p.Done += pages })
+	return nil
 }
 
 // storePiece applies a piece's deltas. The extension checks that each row that it stores has the image that it was

@@ -49,6 +49,8 @@ type Service struct {
 	retryDelay atomic.Int64  // a time.Duration; 0 unless the last copy failed
 	stepDelay  atomic.Int64  // the time.Duration for which the last copy that failed after its rows put off the next
 
+	firstSpoiled atomic.Pointer[snapshot] // since a copy last ended; it is closed, and says which files the tables had
+
 	refused atomic.Pointer[refusedRow] // the row that stopped the last copy, if one did
 
 	mu      sync.Mutex
@@ -61,6 +63,7 @@ type loan struct {
 	ended  context.Context // so that its readers, which hold the snapshot too, end with it
 	end    context.CancelFunc
 	expiry *time.Timer
+	stale  atomic.Bool      // it can no longer read some table, and is kept only for the reads that are under way
 	reads  map[pieceKey]int // under the Service's mutex
 }
 
@@ -94,7 +97,7 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		return ctx.Err()
 	}
 	lent := s.find(request.Handle)
-	if lent == nil || !lent.usable(ctx, s.server) {
+	if lent == nil || lent.stale.Load() || !lent.usable(ctx, s.server) {
 		s.Close()
 		if err := supervise.Pause(ctx, time.Duration(s.retryDelay.Load())); err != nil {
 			return err
@@ -102,7 +105,7 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		if err := s.recheck(ctx); err != nil {
 			return err
 		}
-		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield)
+		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield, s.firstSpoiled.Load())
 		if err != nil {
 			return err
 		}
@@ -139,8 +142,9 @@ func (s *Service) Read(request *wire.SeedRead, stream grpc.ServerStreamingServer
 	case <-lent.ended.Done():
 		return gone
 	case err := <-done:
-		if problem.Has(err, SnapshotLost) && s.drop(request.Handle) {
+		if problem.Has(err, SnapshotLost) && !lent.stale.Swap(true) {
 			s.spoiled.Add(1)
+			s.firstSpoiled.CompareAndSwap(nil, lent.snapshot)
 		}
 		if row, ok := errors.AsType[*refusedRow](err); ok {
 			s.refused.Store(row)
@@ -164,6 +168,7 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 		s.spoiled.Add(1)
 	} else {
 		s.spoiled.Store(0)
+		s.firstSpoiled.Store(nil)
 	}
 	var delay time.Duration
 	if request.Failed && request.Handle == "" {

@@ -39,8 +39,9 @@ type storedTable struct {
 // shieldLimit is the longest that a snapshot keeps migrations waiting once it is taken. The server enforces it.
 const shieldLimit = "15s"
 
-// takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while.
-func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *snapshot, err error) {
+// takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while, and
+// also locks the tables that have been emptied or rewritten since an earlier snapshot.
+func takeSnapshot(ctx context.Context, server config.Server, shielded bool, earlier *snapshot) (_ *snapshot, err error) {
 	guard, err := database.Connect(ctx, server, "copy guard")
 	if err != nil {
 		return nil, err
@@ -83,6 +84,11 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 	if err := database.HoldSchema(ctx, tx); err != nil {
 		return nil, err
 	}
+	if shielded && earlier != nil {
+		if err := earlier.lockRewritten(ctx, tx); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.describe(ctx, server); err != nil {
 		return nil, err
 	}
@@ -109,6 +115,22 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool) (_ *
 	}
 	// Else a promoted replica could lack commits that the snapshot saw, and give out their transaction ids again.
 	return s, database.MakeDurable(ctx, guard)
+}
+
+// lockRewritten locks the tables whose file is no longer the one that the snapshot saw. TRUNCATE is no schema change, so only that
+// lock makes it wait.
+func (s *snapshot) lockRewritten(ctx context.Context, tx pgx.Tx) error {
+	var ids, files []int64
+	for id, table := range s.tables {
+		ids = append(ids, int64(id))
+		files = append(files, int64(table.file))
+	}
+	statements := &pgx.Batch{}
+	statements.Queue(`SET LOCAL lock_timeout = ` + lockPatience)
+	statements.Queue(`
+		SELECT tidemark.page_images(id, 0, 0) FROM tidemark.tables JOIN unnest($1::bigint[], $2::bigint[]) was (id, file) USING (id)
+		WHERE kind = 'table' AND pg_relation_filenode(relid)::bigint <> file`, ids, files)
+	return tx.SendBatch(ctx, statements).Close()
 }
 
 func (s *snapshot) close() {

@@ -38,6 +38,7 @@ type twins struct {
 	admin            *pgx.Conn    // on the standby, past the fence
 	callsLeft        atomic.Int64 // the primary refuses once it has taken this many
 	progress         seed.Progress
+	onProgress       func(seed.Progress) // if set
 }
 
 // startTwins runs the SQL on the primary before it is enrolled.
@@ -108,7 +109,13 @@ func (w *twins) run(calls int64) error {
 	conn, term := w.takeTerm()
 	return seed.Run(w.t.Context(), seed.Env{
 		Config: w.config, Server: w.server("west", w.standby), Conn: conn, Term: term, Twin: w.link, TwinID: &wire.Twin{Reign: 1},
-		Progress: func(p seed.Progress) { w.progress = p }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Progress: func(p seed.Progress) {
+			w.progress = p
+			if w.onProgress != nil {
+				w.onProgress(p)
+			}
+		},
 	})
 }
 
