@@ -11,6 +11,9 @@ PostgreSQL checks as it builds.
 **The fix.** After such a conflict the copy empties the table, creates the index, and stores the rows again through apply. The standby ends as it would have by the stream. The
 attempt that met the conflict still reports the rows.
 
-**The test.** `TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings`.
+Two migrations stopped the stream on such rows, because the standby builds the index again where the primary does not: when it rids a table of deleted rows that a new
+index cannot hold, and when it puts two equal indexes in the primary's order. Those builds get the rows that the index already had, and are no longer checked.
+
+**The tests.** `TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings`, and the end of `TestAUniqueIndexMustNotDependOnItsBuildersSettings`.
 
 **The cost.** That table is read once more for each such index, and stored more slowly.

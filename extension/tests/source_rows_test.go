@@ -128,6 +128,14 @@ func TestAUniqueIndexMustNotDependOnItsBuildersSettings(t *testing.T) {
 	w.exec(w.app, `REINDEX TABLE keyed`, `INSERT INTO keyed VALUES (1, '2027-01-01 14:00 UTC')`)
 	w.ship()
 	w.expect(w.reader, `SELECT count(*) FROM s.keyed`, "202")
+
+	// The standby builds that index again when it rids the table of a deleted row that a new index cannot hold, and when it renews it.
+	w.exec(w.app, `INSERT INTO keyed VALUES (0, '1999-01-01 12:00')`)
+	w.ship()
+	w.exec(w.app, `DELETE FROM keyed WHERE i = 0`, `VACUUM FULL keyed`, `SET TimeZone = 'UTC'`, `CREATE INDEX ON keyed ((1 / i))`)
+	w.ship()
+	w.exec(w.applier, `SELECT tidemark.renew_index('s.keyed_day_idx')`)
+	w.expect(w.reader, `SELECT count(*) FROM s.keyed`, "202")
 }
 
 // JDBC sends its time zone as it connects, which makes that the session's default.

@@ -100,7 +100,9 @@ rewrite_live_rows(Oid relid)
 	UnregisterSnapshot(snapshot);
 	table_close(new, NoLock);
 	table_close(old, NoLock);
-	finish_heap_swap(relid, new_relid, false, false, true, true, RecentXmin, ReadNextMultiXactId(), persistence);
+
+	/* The indexes get the rows that they had, so none is checked.  One that calls an application's function may hold rows that conflict. */
+	finish_heap_swap(relid, new_relid, false, false, false, true, RecentXmin, ReadNextMultiXactId(), persistence);
 	CommandCounterIncrement();
 }
 

@@ -30,11 +30,12 @@ spare_name(Oid index, const char *label)
 
 /*
  * Merely loading an index's expressions can call an application's functions.
- * So all of this runs inside the gate.  Deferrable
- * constraints are not checked, as in any delta.
+ * So all of this runs inside the gate.  The copy gets the rows that the old index
+ * has, and is not checked: apply lets rows conflict in an index that is
+ * deferrable or calls an application's function.
  */
 static Oid
-build_copy(Relation rel, Oid old, bool is_checked)
+build_copy(Relation rel, Oid old)
 {
 	int			gate = tm_enter_code_of(rel);
 	Relation	index;
@@ -45,7 +46,7 @@ build_copy(Relation rel, Oid old, bool is_checked)
 	CommandCounterIncrement();
 	index = index_open(new, AccessExclusiveLock);
 	info = BuildIndexInfo(index);
-	info->ii_Unique &= is_checked;
+	info->ii_Unique = false;
 	index_build(rel, index, info, false, true);
 	index_close(index, NoLock);
 	index_set_state_flags(new, INDEX_CREATE_SET_READY);
@@ -61,14 +62,13 @@ tidemark_renew_index(PG_FUNCTION_ARGS)
 	Oid			old = PG_GETARG_OID(0);
 	Relation	rel = table_open(IndexGetRelation(old, false), AccessExclusiveLock);
 	Relation	index = index_open(old, AccessExclusiveLock);
-	bool		is_checked = index->rd_index->indimmediate;
 	Oid			new;
 
 	if (index->rd_rel->relkind != RELKIND_INDEX || !index->rd_index->indisvalid)
 		elog(ERROR, "cannot renew index \"%s\"", RelationGetRelationName(index));
 	index_close(index, NoLock);
 
-	new = build_copy(rel, old, is_checked);
+	new = build_copy(rel, old);
 	table_close(rel, NoLock);
 
 	index_concurrently_swap(new, old, spare_name(old, "old"));
