@@ -41,6 +41,9 @@
 #include "source/source.h"
 #include "tidemark.h"
 
+/* The agents hold a schema change whole, about four times over, and must stay within their memory. */
+#define MAX_RECORD_BYTES	32000000
+
 /* The settings that change how a statement or its constants are read, or whether its index entries fit. */
 static const char *const meaningful_settings[] = {
 	"array_nulls", "backslash_quote", "bytea_output", "DateStyle", "default_table_access_method",
@@ -134,6 +137,10 @@ begin_record(const char *sql, const char *environment)
 
 	put_member(json, "sql", sql);
 	appendStringInfo(json, ",%s", environment);
+	if (json->len > MAX_RECORD_BYTES)
+		tm_refuse(psprintf("a schema change that is longer than %d MB", MAX_RECORD_BYTES / 1000000),
+				  "The agents hold each statement whole, with the settings that it ran under, and their memory is bounded.",
+				  "Keep long data in the rows of a table, or use several statements.");
 	return json;
 }
 
