@@ -21,7 +21,7 @@ builds such an index without the check if it must, and warns. On the way we foun
 position is noted when the worker asks its connection for a message.
 
 **Rows from before `init` (D36).** `init` reads all the rows of the tables whose types or indexes allow a bad one, in pieces and with no writer waiting, and names the row
-(`TestInitRefusesABadRowWhereverItLies`). Any table can hold a row that is too long, and looking for those would read the database twice. So the primary also checks each piece as the copy reads it, and names
+(`TestInitRefusesABadRowWhereverItLies`). It [later came to look](D36b-a-long-row-from-before-init.md) for rows that are too long as well. The primary also checks each piece as the copy reads it, and names
 the row's `ctid`. Deleting a row that is too long would itself have stopped the stream, so the decoder writes a stand-in for an image that has no text, which
 the agent leaves out because the copy saw that change.
 

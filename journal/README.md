@@ -309,3 +309,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D34b: rows that conflict only under the owner's settings held up a new copy](D34b-conflicting-rows-in-a-copy.md)
 - [S3: a periodic TRUNCATE kept a copy from ending](S3-a-table-that-is-emptied-during-a-copy.md)
 - [S8: a statement of hundreds of megabytes took an agent past its memory](S8-a-statement-of-hundreds-of-megabytes.md)
+- [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)

@@ -51,11 +51,6 @@ CREATE FUNCTION tidemark.page_images(id bigint, first_page bigint, pages bigint)
 CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint) RETURNS void
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_admit_pages';
 
--- Could a row of this table be refused for anything but its size?
-CREATE FUNCTION tidemark.inspects_every_row(regclass) RETURNS boolean
-    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_inspects_every_row';
-REVOKE ALL ON FUNCTION tidemark.inspects_every_row FROM PUBLIC;
-
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
 

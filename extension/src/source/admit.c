@@ -461,18 +461,6 @@ tm_admit_rebuilt_indexes(Oid relid)
 	relation_close(rel, NoLock);
 }
 
-PG_FUNCTION_INFO_V1(tidemark_inspects_every_row);
-Datum
-tidemark_inspects_every_row(PG_FUNCTION_ARGS)
-{
-	Relation	rel = try_relation_open(PG_GETARG_OID(0), AccessShareLock);
-	bool		inspects = rel != NULL && rel->rd_rel->relkind == RELKIND_RELATION && tm_inspects_every_row(rel);
-
-	if (rel != NULL)
-		relation_close(rel, AccessShareLock);
-	PG_RETURN_BOOL(inspects);
-}
-
 /* The copy calls this before it reads the same pages, under the same snapshot. */
 PG_FUNCTION_INFO_V1(tidemark_admit_pages);
 Datum

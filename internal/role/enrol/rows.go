@@ -13,8 +13,8 @@ import (
 // pagesAtOnce is how much of a table is checked under one snapshot.
 const pagesAtOnce = 4096
 
-// checkOldRows refuses a primary that has a row which no standby could store. It reads the tables whose types or indexes allow
-// such a row, and keeps no writer waiting. One that is merely too long may be in any table, so the copy looks for those.
+// checkOldRows refuses a primary that has a row which no standby could store. It reads every table that could hold such a row,
+// which takes only a column of no fixed length, and keeps no writer waiting.
 //
 // A server gets its slot only after it has passed. So one that has a slot is not read again.
 func checkOldRows(ctx context.Context, conn *pgx.Conn, server config.Server) error {
@@ -22,8 +22,7 @@ func checkOldRows(ctx context.Context, conn *pgx.Conn, server config.Server) err
 		return err
 	}
 	rows, _ := conn.Query(ctx, `
-		SELECT id, pg_relation_size(relid) / current_setting('block_size')::int FROM tidemark.tables
-		WHERE kind = 'table' AND tidemark.inspects_every_row(relid)`)
+		SELECT id, pg_relation_size(relid) / current_setting('block_size')::int FROM tidemark.tables WHERE kind = 'table'`)
 	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ ID, Pages int64 }])
 	if err != nil {
 		return err

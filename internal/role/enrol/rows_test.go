@@ -33,3 +33,17 @@ func TestInitRefusesABadRowWhereverItLies(t *testing.T) {
 	s.Exec(`DELETE FROM zones WHERE radius(area) < 0`)
 	pgtest.Must(t, enrol.Server(t.Context(), conn, cfg, server, role))
 }
+
+func TestInitRefusesARowWhoseOnlyFaultIsItsLength(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`CREATE TABLE amounts (list numeric[]); INSERT INTO amounts VALUES (array_fill(1e131071, '{4000}'))`)
+	server := config.Server{Name: "east-n0", Cluster: "east", Node: "n0", Conninfo: s.Conninfo(pgserver.Superuser)}
+	conn, err := database.Connect(t.Context(), server, "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	err = enrol.Server(t.Context(), conn, &config.Config{Deployment: "d", Shards: "shard_*"}, server, fleet.Role{Reign: 1, Primary: "east", Standby: "west"})
+	if !problem.Has(err, problem.Refused) || !strings.Contains(fmt.Sprint(err), "amounts") {
+		t.Fatalf("enrolling gives %v", err)
+	}
+}
