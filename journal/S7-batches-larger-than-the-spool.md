@@ -16,7 +16,7 @@ itself back to the hole, and receives them again. A new session offers what fill
 **The tests.** `TestABatchOfManyCutsPassesThroughASmallSpool`, `TestASecondLargeTransactionBeforeTheCutIsFetchedAgain`,
 `TestANewSessionOffersWhatFillsTheDisk`.
 
-**The cost.** The primary reads a shed transaction from its log a second time. A disk that is smaller than `agent.spool_mib` still cannot take a
-backlog after a copy, since all that fits has been made durable.
+**The cost.** The primary reads a shed transaction from its log a second time. A disk that is smaller than `agent.spool_mib` was
+[mended later](S7b-a-disk-smaller-than-the-spool.md).
 
 **The review.** A reviewer read the fix in search of a way to break it, and found none.

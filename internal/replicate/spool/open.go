@@ -15,7 +15,7 @@ import (
 // Open takes up what an earlier process has left in dir, which need not exist. limit is about how many bytes the spool may
 // take. Open reads every file. Whatever is torn, damaged or missing becomes a hole or, at the end, is left out.
 func Open(dir string, limit int64) (*Spool, error) {
-	s := &Spool{dir: dir, limit: limit, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{}}
+	s := &Spool{dir: dir, allowed: limit, limit: limit, freeRoom: freeRoom, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{}}
 	names, err := os.ReadDir(dir) // sorted
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, diskTrouble(dir, err)

@@ -20,8 +20,21 @@ func syncNow(s fixture) {
 
 // After another node's copy, the first target lies beyond the whole backlog.
 func TestABatchOfManyCutsPassesThroughASmallSpool(t *testing.T) {
+	passBacklog(t, func(t *testing.T) fixture { return create(t, 4000) })
+}
+
+func TestABatchOfManyCutsPassesThroughADiskThatIsSmallerThanTheSpool(t *testing.T) {
+	passBacklog(t, func(t *testing.T) fixture {
+		s := create(t, 4<<30)
+		s.freeRoom = func(string) (int64, bool) { return 8000 - s.bytes, true }
+		return s
+	})
+}
+
+// passBacklog fails if the spool takes over 8,000 bytes.
+func passBacklog(t *testing.T, start func(*testing.T) fixture) {
 	synctest.Test(t, func(t *testing.T) {
-		s := create(t, 4000)
+		s := start(t)
 		var backlog []*wire.Frame
 		for i := range int64(100) {
 			backlog = append(backlog, frame(uint64(i), 10*i+5, 10*i+5, 10*i+10))

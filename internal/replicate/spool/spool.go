@@ -59,10 +59,12 @@ type Holding struct {
 // Spool is safe for concurrent use, by one Stream, one Reader and any number of relays.
 type Spool struct {
 	dir        string
-	limit      int64
+	allowed    int64                          // by the configuration
+	freeRoom   func(dir string) (int64, bool) // on the disk, if that is known
 	maxEntries int
 
 	mu      sync.Mutex
+	limit   int64         // allowed, or less on a small disk; see fitDisk
 	changed chan struct{} // closed and replaced on every change
 	lineage Lineage
 	final   fleet.Position // only its U is known until the node's tables have been read

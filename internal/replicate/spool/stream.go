@@ -52,6 +52,9 @@ func (t *Stream) Append(ctx context.Context, frame *wire.Frame) error {
 	}
 	setWindow(frame, max(fleet.Timestamp(frame.Low), t.From.U+1), fleet.Timestamp(frame.High))
 	if s.full() {
+		s.fitDisk()
+	}
+	if s.full() {
 		s.reader.offerAhead()
 	}
 	if err := s.waitUntil(ctx, func() bool { return s.stream != t || !s.full() || s.reader.isStarved() }); err != nil {
@@ -165,6 +168,7 @@ func (t *Stream) startSegment(frame *wire.Frame) (location, error) {
 	if err != nil {
 		return location{}, err
 	}
+	s.fitDisk()
 	at, err := segment.write(header, &s.buffer)
 	if err == nil {
 		at, err = segment.write(frame, &s.buffer)
