@@ -311,3 +311,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S8: a statement of hundreds of megabytes took an agent past its memory](S8-a-statement-of-hundreds-of-megabytes.md)
 - [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)
 - [S7b: a spool on a disk smaller than its limit stopped sync points after another node's copy](S7b-a-disk-smaller-than-the-spool.md)
+- [U5: a lost row of hundreds of megabytes took an agent past its memory in a rejoin](U5-a-long-row-in-a-rejoin.md)

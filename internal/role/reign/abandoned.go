@@ -3,7 +3,6 @@ package reign
 import (
 	"context"
 	"io"
-	"slices"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -16,6 +15,9 @@ import (
 
 // deltaPerPart bounds a message.
 const deltaPerPart = 1 << 20
+
+// longestHeld is how much of a table's delta FetchAbandoned gathers in memory.
+const longestHeld = 16 << 20
 
 // Abandoned implements wire.ReignServer. The twin has had the base by now, so the node has saved all that it will.
 func (s *Service) Abandoned(request *wire.AbandonedRequest, stream wire.Reign_AbandonedServer) error {
@@ -35,11 +37,20 @@ func (s *Service) Abandoned(request *wire.AbandonedRequest, stream wire.Reign_Ab
 	if err := stream.Send(&wire.AbandonedPart{Through: int64(extent.Through), Unbroken: extent.Unbroken}); err != nil {
 		return err
 	}
-	return EachAbandoned(ctx, conn, since, func(a Abandoned) error {
-		left := len(a.Delta)
-		for piece := range slices.Chunk(a.Delta, deltaPerPart) {
-			left -= len(piece)
-			if err := stream.Send(&wire.AbandonedPart{U: int64(a.U), Step: a.Step, Table: int64(a.Table), Delta: piece, More: left > 0}); err != nil {
+	var u, table, size int64
+	var step int32
+	rows, _ := conn.Query(ctx, `
+		SELECT u, step, table_id, octet_length(delta), tidemark.pieces(delta)
+		FROM (SELECT * FROM tidemark.abandoned WHERE reign >= $1 ORDER BY u, step, table_id) steps`, int64(since))
+	return database.EachDelta(rows, []any{&u, &step, &table, &size}, func(delta change.Flow) error {
+		in := delta.Reader()
+		for left := size; left > 0; {
+			piece := make([]byte, min(left, deltaPerPart))
+			if _, err := io.ReadFull(in, piece); err != nil {
+				return err
+			}
+			left -= int64(len(piece))
+			if err := stream.Send(&wire.AbandonedPart{U: u, Step: step, Table: table, Delta: piece, More: left > 0}); err != nil {
 				return err
 			}
 		}
@@ -47,7 +58,7 @@ func (s *Service) Abandoned(request *wire.AbandonedRequest, stream wire.Reign_Ab
 	})
 }
 
-// FetchAbandoned is ExtentOf and EachAbandoned, asked of the twin of env.Server.
+// FetchAbandoned is ExtentOf and EachAbandoned, asked of the twin of env.Server. visit must read a step's Rest to its end.
 func FetchAbandoned(ctx context.Context, env lease.Env, role fleet.Role, twin config.Server, since fleet.Epoch, visit func(Abandoned) error) (Extent, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -76,12 +87,42 @@ func FetchAbandoned(ctx context.Context, env lease.Env, role fleet.Role, twin co
 			return unreachable(err)
 		}
 		delta = append(delta, part.Delta...)
+		step := Abandoned{U: fleet.Timestamp(part.U), Step: part.Step, Table: change.TableID(part.Table), Delta: delta}
 		if part.More {
-			continue
+			if len(delta) < longestHeld || step.Table == 0 {
+				continue
+			}
+			step.Rest = &laterParts{stream: stream, more: true}
 		}
-		if err := visit(Abandoned{fleet.Timestamp(part.U), part.Step, change.TableID(part.Table), delta}); err != nil {
+		if err := visit(step); err != nil {
 			return Extent{}, err
 		}
 		delta = nil
 	}
+}
+
+// laterParts reads the rest of one step's delta from the twin.
+type laterParts struct {
+	stream wire.Reign_AbandonedClient
+	unread []byte
+	more   bool
+}
+
+func (p *laterParts) Read(b []byte) (int, error) {
+	for len(p.unread) == 0 {
+		if !p.more {
+			return 0, io.EOF
+		}
+		part, err := p.stream.Recv()
+		if err == io.EOF {
+			return 0, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return 0, wire.FromStatus(err)
+		}
+		p.unread = part.Delta
+		p.more = part.More
+	}
+	n := copy(b, p.unread)
+	p.unread = p.unread[n:]
+	return n, nil
 }

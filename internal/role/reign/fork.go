@@ -3,6 +3,7 @@ package reign
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/jackc/pgx/v5"
 
@@ -152,6 +153,8 @@ type Abandoned struct {
 	Step  int32
 	Table change.TableID // 0 for a schema change
 	Delta []byte
+	// Rest gives what follows Delta, if FetchAbandoned has found a table's delta too long to hold.
+	Rest io.Reader
 }
 
 // EachAbandoned visits, oldest first, the history that the node's forks have undone from one reign on. Delta is good only until

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/jackc/pgx/v5"
 
@@ -48,7 +49,7 @@ func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fl
 		if s.definitions, err = presentDefinitions(ctx, tx); err != nil {
 			return err
 		}
-		_, found, err := f.readLog(ctx, 0, func(r *change.Record) error { return s.list(ctx, r) })
+		_, found, err := f.readLog(ctx, 0, func(r *change.Record, long io.Reader) error { return s.list(ctx, r, long) })
 		if err != nil {
 			return err
 		}
@@ -77,7 +78,16 @@ func presentDefinitions(ctx context.Context, q database.Querier) (map[change.Tab
 }
 
 // list is add for a change that will not be undone, and so needs no history.
-func (s *saver) list(ctx context.Context, r *change.Record) (err error) {
+func (s *saver) list(ctx context.Context, r *change.Record, long io.Reader) (err error) {
+	if long != nil { // the operator's command has no budget of memory
+		delta, err := io.ReadAll(long)
+		if err != nil {
+			return err
+		}
+		if err := change.Delta(delta).Each(func(p change.Pair) { r.Row = p }); err != nil {
+			return err
+		}
+	}
 	if s.size >= storeAt {
 		if err := s.store(ctx); err != nil {
 			return err

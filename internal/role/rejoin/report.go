@@ -62,7 +62,12 @@ func columns(d change.Definition, image change.Image) map[string]*Text {
 	for id, text := range image.Columns() {
 		values[id] = new(Text(text))
 	}
-	row := make(map[string]*Text, len(d.Columns))
+	return byName(d, values)
+}
+
+// byName gives every column of the definition, and every value. It changes values.
+func byName[Value any](d change.Definition, values map[change.ColumnID]*Value) map[string]*Value {
+	row := make(map[string]*Value, len(d.Columns))
 	for _, column := range d.Columns {
 		row[column.Name] = values[column.ID]
 		delete(values, column.ID)

@@ -1,7 +1,10 @@
 package rejoin
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -32,6 +35,34 @@ func TestTheReportKeepsBytesThatAreNotUTF8(t *testing.T) {
 		got, _ := json.Marshal(describe(8, change.Definition{}, change.Pair{New: image}).After["#1"])
 		if string(got) != want {
 			t.Errorf("the report gives %q as %s, not %s", value, got, want)
+		}
+	}
+}
+
+func TestAChangeThatIsTooLongToHoldReadsLikeAnyOther(t *testing.T) {
+	known, err := change.ParseDefinition([]byte(`{"id": "7", "kind": "table", "schema": "s", "name": "t",
+		"columns": [{"id": 1, "name": "z<", "type": "text"}, {"id": 2, "name": "absent", "type": "text"}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored := func(image change.Image) *extent {
+		if image == nil {
+			return nil
+		}
+		return &extent{bytes.NewReader(image), 0, int64(len(image))}
+	}
+	// The pieces end at every place within a character.
+	for padding := range 5 {
+		for _, end := range []string{"", "\"\n\u2028", "\xfc", "\x80\x80\x80\x80\x80\x80"} {
+			value := strings.Repeat("x", textPiece-padding) + "\U0001F30A" + end
+			long := append(binary.AppendUvarint([]byte("\x09\x00\x01"), uint64(len(value))), value...)
+			for _, p := range []change.Pair{{New: long}, {Old: long}, {Old: change.Image{}, New: long}} {
+				var got bytes.Buffer
+				err := writeLongChange(&got, 7, known, stored(p.Old), stored(p.New))
+				if want, _ := json.Marshal(describe(7, known, p)); err != nil || !bytes.Equal(got.Bytes(), want) {
+					t.Fatalf("with %d and %q it wrote %.100s, not %.100s: %v", padding, end, got.Bytes(), want, err)
+				}
+			}
 		}
 	}
 }

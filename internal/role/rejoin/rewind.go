@@ -145,9 +145,8 @@ func (f *follower) compareRows(ctx context.Context, definitions map[change.Table
 			defer database.Close(conn)
 			for d := range tables {
 				var sum, want checksum.Sum
-				var delta []byte
-				rows, _ := conn.Query(ctx, `SELECT tidemark.images($1)`, int64(d.ID))
-				if _, err := pgx.ForEachRow(rows, []any{&delta}, func() error { return sum.Apply(delta) }); err != nil {
+				rows, _ := conn.Query(ctx, `SELECT tidemark.pieces(delta) FROM (SELECT tidemark.images($1) delta) deltas`, int64(d.ID))
+				if err := database.EachDelta(rows, nil, sum.ApplyFlow); err != nil {
 					return fmt.Errorf("could not scan %v: %w", d, err)
 				}
 				if theirs := expected[d.ID]; theirs != nil {

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"path/filepath"
 
 	"github.com/jackc/pgx/v5"
 
@@ -40,6 +42,7 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 	var unread string
 	err = f.endStage(ctx, func(tx pgx.Tx) (next progress, err error) {
 		s := &saver{tx: tx, reign: f.role.Reign, definitions: maps.Clone(base.Definitions), pairs: map[change.TableID][]change.Pair{}}
+		s.scratchDir = filepath.Join(f.Config.StateDir, string(f.Server.Name))
 		above := f.role.Base.U
 		twinHadAll := true
 		if f.role.Forked() && f.role.Course != fleet.Back {
@@ -49,8 +52,12 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 		}
 		s.u = max(above, floor) + 1
 		var unsaved error
-		first, found, err := f.readLog(ctx, above, func(r *change.Record) error {
-			unsaved = s.add(ctx, r)
+		first, found, err := f.readLog(ctx, above, func(r *change.Record, long io.Reader) error {
+			if long != nil {
+				unsaved = s.addLongRow(ctx, r, long)
+			} else {
+				unsaved = s.add(ctx, r)
+			}
 			return unsaved
 		})
 		switch e := database.ServerError(err); {
@@ -149,6 +156,9 @@ func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.T
 
 // addAbandoned files a step under its own batch. Its rows in the report have no transaction, since history has folded those.
 func (s *saver) addAbandoned(ctx context.Context, a reign.Abandoned) error {
+	if a.Rest != nil {
+		return s.addLong(ctx, a.U, int64(a.Step), a.Table, change.Commit{Timestamp: a.U}, change.Flow{Head: a.Delta, Rest: a.Rest}.Reader())
+	}
 	changes, err := describeStep(a, s.definitions)
 	if err != nil {
 		return err
@@ -180,6 +190,7 @@ type saver struct {
 	u             fleet.Timestamp // the batch that the history is filed under
 	definitions   map[change.TableID]change.Definition
 	schemaChanged bool
+	scratchDir    string // for a change that is too long to hold
 
 	commit         change.Commit
 	position, step int64
@@ -208,6 +219,16 @@ func (s *saver) add(ctx context.Context, r *change.Record) error {
 	}
 	s.pairs[r.Table] = append(s.pairs[r.Table], change.Pair{Old: bytes.Clone(r.Row.Old), New: bytes.Clone(r.Row.New)})
 	return s.note(describe(r.Table, s.definitions[r.Table], r.Row), r.Commit)
+}
+
+// addLongRow makes a step of its own for a change to one row. The record lacks the row, which delta gives as one pair.
+func (s *saver) addLongRow(ctx context.Context, r *change.Record, delta io.Reader) error {
+	if err := s.store(ctx); err != nil {
+		return err
+	}
+	s.commit = r.Commit
+	s.step++
+	return s.addLong(ctx, s.u, s.step, r.Table, r.Commit, delta)
 }
 
 // note adds a row to the report.

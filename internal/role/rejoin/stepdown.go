@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"context"
+	"io"
 	"math"
 
 	"github.com/jackc/pgx/v5"
@@ -157,7 +158,7 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 // committedBeyondBase checks a seal against the log. Only a session that passes the fence could have broken it. With no
 // slot left, the seal has to do.
 func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err error) {
-	_, _, err = f.readLog(ctx, f.role.Base.U, func(*change.Record) error {
+	_, _, err = f.readLog(ctx, f.role.Base.U, func(*change.Record, io.Reader) error {
 		beyond = true
 		return nil
 	})
@@ -166,7 +167,8 @@ func (f *follower) committedBeyondBase(ctx context.Context) (beyond bool, err er
 
 // readLog visits every change that was committed above a timestamp, in log order, without moving the slot. It is false if
 // there is no slot, or one that would skip commits. first is the time of the first commit or mark that the slot shows.
-func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(*change.Record) error) (first fleet.Timestamp, found bool, err error) {
+// A row that is too long to hold is not in its record, and long gives it as a delta.
+func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit func(r *change.Record, long io.Reader) error) (first fleet.Timestamp, found bool, err error) {
 	conn, err := database.Connect(ctx, f.Server, "rejoin")
 	if err != nil {
 		return 0, false, err
@@ -182,24 +184,51 @@ func (f *follower) readLog(ctx context.Context, above fleet.Timestamp, visit fun
 	if err != nil {
 		return 0, false, err
 	}
+	visitLost := func(r *change.Record, long io.Reader) error {
+		if first == 0 {
+			first = max(r.Commit.Timestamp, r.Mark.Resolved)
+		}
+		if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
+			return nil
+		}
+		return visit(r, long)
+	}
 	// Unlike a stream, this knows where the log ends.
-	var message []byte
-	rows, _ := conn.Query(ctx, `SELECT data FROM pg_logical_slot_peek_binary_changes($1, NULL, NULL, 'format', '1')`, database.SlotName)
-	_, err = pgx.ForEachRow(rows, []any{&message}, func() error {
-		return change.EachRecord(message, func(r *change.Record) error {
-			if first == 0 {
-				first = max(r.Commit.Timestamp, r.Mark.Resolved)
-			}
-			if r.Kind != change.KindRow && r.Kind != change.KindSchema || r.Commit.Timestamp <= above || r.Commit.LSN < led.pin {
-				return nil
-			}
-			return visit(r)
-		})
-	})
+	var size int64
+	rows, _ := conn.Query(ctx, `
+		SELECT octet_length(data), tidemark.pieces(data) FROM pg_logical_slot_peek_binary_changes($1, NULL, NULL, 'format', '1')`, database.SlotName)
+	err = database.EachDelta(rows, []any{&size}, func(message change.Flow) error { return eachRecord(message, size, visitLost) })
 	if database.ServerError(err).Code == database.SlotAhead {
 		return 0, false, nil
 	}
 	return first, true, err
+}
+
+// eachRecord visits the records of one message of the log, as readLog does.
+func eachRecord(message change.Flow, size int64, visit func(r *change.Record, long io.Reader) error) error {
+	visitHeld := func(r *change.Record) error { return visit(r, nil) }
+	if message.Rest == nil {
+		return change.EachRecord(message.Head, visitHeld)
+	}
+	in := message.Reader()
+	head := make([]byte, min(size, longestHeld))
+	if _, err := io.ReadFull(in, head); err != nil {
+		return err
+	}
+	if size > longestHeld {
+		if before, row := change.SplitLong(head, size); row != nil {
+			if err := change.EachRecord(before, visitHeld); err != nil {
+				return err
+			}
+			row.Delta.Rest = in
+			return visit(&change.Record{Kind: change.KindRow, Commit: row.Commit, Table: row.Table}, row.Delta.Reader())
+		}
+	}
+	rest, err := io.ReadAll(in) // of a schema change, whose length the primary bounds
+	if err != nil {
+		return err
+	}
+	return change.EachRecord(append(head, rest...), visitHeld)
 }
 
 // lead is the last reign in which the node was the primary.

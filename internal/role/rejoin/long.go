@@ -1,0 +1,271 @@
+package rejoin
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// This file saves changes that are too long to hold in memory. One row can be larger than an agent's whole budget.
+
+const (
+	// longestHeld is the size up to which a message, a delta or a changed row is read into memory. Describing it takes several times that.
+	longestHeld = 16 << 20
+	// textPiece is how much of a long value is encoded at once.
+	textPiece = 256 << 10
+)
+
+// addLong stores a delta as a step of history, and its changes as rows of the report. The report reads each value more than once, so
+// the delta is first put into a file that has no name.
+func (s *saver) addLong(ctx context.Context, u fleet.Timestamp, step int64, table change.TableID, commit change.Commit, delta io.Reader) error {
+	if err := os.MkdirAll(s.scratchDir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.scratchDir, "lost-row-")
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	size, err := io.Copy(file, delta)
+	if err != nil {
+		return fmt.Errorf("could not set a long lost change aside in state_dir: %w", err)
+	}
+	insert := fmt.Sprintf(`INSERT INTO tidemark.history (u, step, table_id, delta) VALUES (%d, %d, %d, $1)`, int64(u), step, int64(table))
+	if err := database.ExecLong(ctx, s.tx.Conn(), insert, size, func(server io.Writer) error {
+		_, err := io.Copy(server, io.NewSectionReader(file, 0, size))
+		return err
+	}); err != nil {
+		return err
+	}
+	for rest := (extent{file, 0, size}); rest.size > 0; {
+		before, err := rest.takeImage()
+		if err != nil {
+			return err
+		}
+		after, err := rest.takeImage()
+		if err != nil {
+			return err
+		}
+		if err := s.noteStored(ctx, table, commit, before, after); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteStored adds a row to the report for two images in a file. An insert has no before, and a delete no after.
+func (s *saver) noteStored(ctx context.Context, table change.TableID, commit change.Commit, before, after *extent) error {
+	if before.length()+after.length() > longestHeld {
+		return s.noteLong(ctx, table, commit, before, after)
+	}
+	old, err := before.read()
+	if err != nil {
+		return err
+	}
+	current, err := after.read()
+	if err != nil {
+		return err
+	}
+	if err := s.note(describe(table, s.definitions[table], change.Pair{Old: old, New: current}), commit); err != nil || s.size < storeAt {
+		return err
+	}
+	return s.store(ctx)
+}
+
+// noteLong encodes the change twice, since the server must be told its length first.
+func (s *saver) noteLong(ctx context.Context, table change.TableID, commit change.Commit, before, after *extent) error {
+	write := func(w io.Writer) error { return writeLongChange(w, table, s.definitions[table], before, after) }
+	var size byteCount
+	if err := write(&size); err != nil {
+		return err
+	}
+	s.position++
+	insert := fmt.Sprintf(`
+		INSERT INTO tidemark.lost_writes (reign, position, commit_ts, lsn, xid, change) VALUES (%d, %d, %d, %d, %d, convert_from($1, 'UTF8')::json)`,
+		int64(s.reign), s.position, int64(commit.Timestamp), int64(commit.LSN), int64(commit.XID))
+	if err := database.ExecLong(ctx, s.tx.Conn(), insert, int64(size), write); err != nil {
+		return fmt.Errorf("could not store the lost writes: %w", err)
+	}
+	return nil
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(b []byte) (int, error) {
+	*c += byteCount(len(b))
+	return len(b), nil
+}
+
+// writeLongChange writes the same JSON as json.Marshal makes of describe's Change.
+func writeLongChange(w io.Writer, table change.TableID, d change.Definition, before, after *extent) error {
+	// Empty images stand in for those that there are, which decides the operation.
+	var outline change.Pair
+	if before != nil {
+		outline.Old = change.Image{}
+	}
+	if after != nil {
+		outline.New = change.Image{}
+	}
+	c := describe(table, d, outline)
+	c.Before = nil
+	c.After = nil
+	head, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriterSize(w, textPiece) // it keeps errors of writing for Flush to give
+	out.Write(head[:len(head)-1])
+	if err := writeLongImage(out, "before", d, before); err != nil {
+		return err
+	}
+	if err := writeLongImage(out, "after", d, after); err != nil {
+		return err
+	}
+	out.WriteString("}")
+	return out.Flush()
+}
+
+func writeLongImage(out *bufio.Writer, member string, d change.Definition, image *extent) error {
+	if image == nil {
+		return nil
+	}
+	values := map[change.ColumnID]*extent{}
+	for rest := *image; rest.size > 0; {
+		id, err := rest.takeUvarint()
+		if err != nil {
+			return err
+		}
+		size, err := rest.takeUvarint()
+		if err != nil {
+			return err
+		}
+		if values[change.ColumnID(id)], err = rest.take(size); err != nil {
+			return err
+		}
+	}
+	row := byName(d, values)
+	fmt.Fprintf(out, `,%q:{`, member)
+	for i, name := range slices.Sorted(maps.Keys(row)) {
+		if i > 0 {
+			out.WriteString(",")
+		}
+		key, _ := json.Marshal(name) // a string always encodes
+		out.Write(append(key, ':'))
+		if err := writeLongText(out, row[name]); err != nil {
+			return err
+		}
+	}
+	out.WriteString("}")
+	return nil
+}
+
+// writeLongText follows Text.MarshalJSON.
+func writeLongText(out *bufio.Writer, text *extent) error {
+	if text == nil {
+		out.WriteString("null")
+		return nil
+	}
+	valid := true
+	if err := text.eachPiece(func(piece []byte) { valid = valid && utf8.Valid(piece) }); err != nil {
+		return err
+	}
+	if !valid {
+		out.WriteString(`{"hex":"`)
+		defer out.WriteString(`"}`)
+		return text.eachPiece(func(piece []byte) { out.WriteString(hex.EncodeToString(piece)) })
+	}
+	out.WriteString(`"`)
+	defer out.WriteString(`"`)
+	return text.eachPiece(func(piece []byte) {
+		quoted, _ := json.Marshal(string(piece))
+		out.Write(quoted[1 : len(quoted)-1])
+	})
+}
+
+// extent is a range of bytes in a file. A nil one is an image or a value that is absent.
+type extent struct {
+	file        io.ReaderAt
+	start, size int64
+}
+
+func (e *extent) length() int64 {
+	if e == nil {
+		return 0
+	}
+	return e.size
+}
+
+func (e *extent) read() ([]byte, error) {
+	if e == nil {
+		return nil, nil
+	}
+	b := make([]byte, e.size)
+	_, err := io.ReadFull(io.NewSectionReader(e.file, e.start, e.size), b)
+	return b, err
+}
+
+// take cuts so many bytes off the front.
+func (e *extent) take(size uint64) (*extent, error) {
+	if size > uint64(e.size) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	front := &extent{e.file, e.start, int64(size)}
+	e.start += front.size
+	e.size -= front.size
+	return front, nil
+}
+
+func (e *extent) takeUvarint() (uint64, error) {
+	b, err := (&extent{e.file, e.start, min(e.size, binary.MaxVarintLen64)}).read()
+	if err != nil {
+		return 0, err
+	}
+	value, n := binary.Uvarint(b)
+	if n <= 0 {
+		return 0, io.ErrUnexpectedEOF
+	}
+	_, err = e.take(uint64(n))
+	return value, err
+}
+
+// takeImage reads one half of a pair. See change.Delta.Append.
+func (e *extent) takeImage() (*extent, error) {
+	n, err := e.takeUvarint()
+	if err != nil || n == 0 {
+		return nil, err
+	}
+	return e.take(n - 1)
+}
+
+// eachPiece visits all the bytes, and cuts no character of UTF-8 in two.
+func (e extent) eachPiece(visit func([]byte)) error {
+	for e.size > 0 {
+		b, err := (&extent{e.file, e.start, min(e.size, textPiece+utf8.UTFMax)}).read()
+		if err != nil {
+			return err
+		}
+		end := min(len(b), textPiece)
+		for end < len(b) && !utf8.RuneStart(b[end]) {
+			end++
+		}
+		visit(b[:end])
+		e.start += int64(end)
+		e.size -= int64(end)
+	}
+	return nil
+}
