@@ -35,6 +35,9 @@ func (w *schemaTwins) shipsRows(table string, statements ...string) {
 
 func TestAnEntryFitsHoweverThePrimaryCompressedIt(t *testing.T) {
 	w := startSchemaTwins(t)
+	if w.text(w.admin, `SELECT 'lz4' = ANY (enumvals) FROM pg_settings WHERE name = 'default_toast_compression'`) != "true" {
+		t.Skip("this PostgreSQL has only one method of compression")
+	}
 	for table, index := range map[string]string{"plain": "(note)", "computed": "(lower(note))", "inverted": "USING gin ((ARRAY[note]))"} {
 		w.replicates(`CREATE TABLE `+table+` (id int PRIMARY KEY, note text)`, `CREATE INDEX ON `+table+` `+index)
 		w.exec(w.app, `SET default_toast_compression = pglz`)
