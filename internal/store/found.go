@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -42,11 +43,13 @@ func (s *Store) ChooseFounder(ctx context.Context, lostSites []string, parted bo
 
 // Found has a member give up its data, and start a new etcd of which it is the only member. It does so by starting
 // again, which can cut off its answer: after an error that is wire.Unanswered, the order may have been taken.
-func (s *Store) Found(ctx context.Context, name string, parted bool) error {
+//
+// The new etcd is dated later than after, since a member with an empty disk and a slow clock knows of no other date.
+func (s *Store) Found(ctx context.Context, name string, parted bool, after time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*requestTimeout)
 	defer cancel()
 	m := s.members[slices.IndexFunc(s.members, func(m member) bool { return m.Name == name })]
-	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{Parted: parted})
+	_, err := wire.NewWitnessClient(m.client.ActiveConnection()).Found(ctx, &wire.FoundRequest{Parted: parted, After: after.Unix()})
 	return wire.FromStatus(err)
 }
 

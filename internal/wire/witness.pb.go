@@ -214,7 +214,9 @@ type FoundRequest struct {
 	// Only say whether it would be done.
 	DryRun bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Do it although the member has a quorum, because the members may not have the same history.
-	Parted        bool `protobuf:"varint,2,opt,name=parted,proto3" json:"parted,omitempty"`
+	Parted bool `protobuf:"varint,2,opt,name=parted,proto3" json:"parted,omitempty"`
+	// The new etcd must count as later than one that was founded at this time, in seconds since 1970.
+	After         int64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *FoundRequest) GetParted() bool {
 		return x.Parted
 	}
 	return false
+}
+
+func (x *FoundRequest) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 type FoundReply struct {
@@ -537,10 +546,11 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\bFounding\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06forced\x18\x03 \x01(\bR\x06forced\"?\n" +
+	"\x06forced\x18\x03 \x01(\bR\x06forced\"U\n" +
 	"\fFoundRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06parted\x18\x02 \x01(\bR\x06parted\"\f\n" +
+	"\x06parted\x18\x02 \x01(\bR\x06parted\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x03R\x05after\"\f\n" +
 	"\n" +
 	"FoundReply\"$\n" +
 	"\n" +

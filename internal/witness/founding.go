@@ -62,7 +62,10 @@ func (s service) Found(_ context.Context, r *wire.FoundRequest) (*wire.FoundRepl
 		return &wire.FoundReply{}, nil
 	}
 	s.log.Warn("an operator has asked for a new etcd, of this member alone")
-	return &wire.FoundReply{}, s.pulses.change(func(c *counts) { c.Founding, c.Alone = newFounding(c.Founding, true), true })
+	return &wire.FoundReply{}, s.pulses.change(func(c *counts) {
+		c.Founding = newFounding(founding{At: max(c.Founding.At, r.After)}, true)
+		c.Alone = true
+	})
 }
 
 // watchStanding ends this life of the member once an operator has had it found a new etcd. While etcd runs, it also ends it

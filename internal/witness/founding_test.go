@@ -95,6 +95,25 @@ func TestTheOldMajorityJoinsAnEtcdThatOneMemberWasForcedToFound(t *testing.T) {
 	r.put(0, "third")
 }
 
+func TestAFoundingIsDatedAfterTheEtcdThatItReplaces(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	r.put(0, "first")
+	r.stops[1]()
+	r.stops[2]()
+	// To this member, whose clock is an hour behind, the operator's date lies in the future.
+	after := time.Now().Add(time.Hour).Unix()
+	member := wire.NewWitnessClient(r.clients[0].ActiveConnection())
+	pgtest.Eventually(t, "the member takes the order", func() bool {
+		_, err := member.Found(r.within(5*time.Second), &wire.FoundRequest{After: after})
+		return err == nil
+	})
+	pgtest.Eventually(t, "it tells the others of a later founding", func() bool {
+		reply, _ := member.Pulse(r.within(5*time.Second), &wire.PulseRequest{Member: r.cfg.Etcd[1].Name})
+		return reply.GetFounding().GetAt() > after
+	})
+}
+
 func TestAMemberMovesToANewAddress(t *testing.T) {
 	t.Parallel()
 	for _, withItsDisk := range []bool{false, true} {

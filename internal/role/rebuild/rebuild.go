@@ -146,7 +146,7 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 		after.etcd.Role.Revision = 0
 	}
 	if !after.quorum {
-		if etcd, err = b.found(ctx, parted); err != nil {
+		if etcd, err = b.found(ctx, parted, role.Identity.At.Time()); err != nil {
 			return Result{}, err
 		}
 		defer etcd.Close()
@@ -342,13 +342,13 @@ func (b Rebuilder) mayHaveParted(ctx context.Context, before evidence) bool {
 }
 
 // found gives a way to the new etcd. b.Store may be bound to the old one.
-func (b Rebuilder) found(ctx context.Context, parted bool) (*store.Store, error) {
+func (b Rebuilder) found(ctx context.Context, parted bool, after time.Time) (*store.Store, error) {
 	founder, err := b.Store.ChooseFounder(ctx, b.Without, parted)
 	if err != nil {
 		return nil, err
 	}
 	b.Say("making a new etcd on member %s; the others join it when they can", founder)
-	unanswered, ordered := b.Store.Found(ctx, founder, parted), time.Now()
+	unanswered, ordered := b.Store.Found(ctx, founder, parted, after), time.Now()
 	if unanswered != nil && !wire.Unanswered(unanswered) {
 		return nil, unanswered
 	}
@@ -371,7 +371,7 @@ func (b Rebuilder) found(ctx context.Context, parted bool) (*store.Store, error)
 		}
 		etcd.Close()
 		if unanswered != nil && time.Since(ordered) > orderAgainAfter {
-			unanswered, ordered = b.Store.Found(ctx, founder, parted), time.Now() // one that has a quorum by now refuses
+			unanswered, ordered = b.Store.Found(ctx, founder, parted, after), time.Now() // one that has a quorum by now refuses
 		}
 	}
 	return nil, problem.New(problem.Unreachable, "could not reach the new etcd on member %q", founder).WithHint("Read that member's log, and run this again.")
