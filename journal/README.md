@@ -112,6 +112,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A10: a stray file in the archive failed every restore](A10-stray-files-in-the-archive.md)
 - [A12: one empty file hid the archive from restores, and from its check](A12-a-false-horizon.md)
 - [A13: agents wrote beneath the archive's mount, and pruned what it never got](A13-an-archive-whose-mount-is-gone.md)
+- [A18: a node was copied again on the word of an archive whose rows nobody had read](A18-holds-did-not-read-rows.md)
 - [N6: a founder with an empty disk and a slow clock gave up the new etcd for the old one](N6-a-founders-slow-clock.md)
 - [U1: a sync point that is not yet archived is lost with the disk of a node that has no replica](U1-a-point-that-is-not-yet-archived.md)
 - [N5: one wrong wall clock ended a timed hold for good](N5-a-wrong-clock-ended-a-hold.md)

@@ -1,6 +1,9 @@
 package restore_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -83,4 +86,28 @@ func TestAnIdleReaderDoesNotHoldUpTheCopyAfterAGap(t *testing.T) {
 	pgtest.Must(t, s.DropSlot(ctx, "east-n0"))
 	pgtest.Eventually(t, "the node has been copied again", func() bool { return ask[int64](s, n0, copiedAt) > first })
 	s.fresh()
+}
+
+// Until a new copy is complete, the archive is all that a failover could use. Its indexes alone do not show that its rows are there.
+func TestANodeIsNotCopiedAgainByItselfWhileTheArchiveLacksItsRows(t *testing.T) {
+	s := startSite(t, rig.Options{}, createNotes)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	rows := filepath.Join(s.Dir, "archive", "lab", "nodes", "n0", "rows")
+	pgtest.Must(t, os.Rename(rows, rows+".away"))
+	copies := func() int { return strings.Count(s.LogTail("agent:west-n0-a", 1<<24), "the copy is complete") }
+	before := copies()
+
+	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
+	pgtest.Must(t, s.DropSlot(t.Context(), "server:east-n0"))
+	pgtest.Must(t, s.Start(t.Context(), "agent:east-n0"))
+	pgtest.Eventually(t, "status names the object that the archive lacks", func() bool {
+		if copies() > before {
+			t.Fatal("the node has given up its tables")
+		}
+		_, said := s.try(nil, "status")
+		return strings.Contains(said, "needs_recopy") && strings.Contains(said, "nodes/n0/rows/")
+	})
+	pgtest.Must(t, os.Rename(rows+".away", rows))
+	pgtest.Eventually(t, "the node is copied", func() bool { return copies() > before })
 }
