@@ -127,22 +127,30 @@ func (c *copier) copySome(ctx context.Context, handle string, missing []*wire.Co
 		}
 		loads[len(loads)-1], room = append(loads[len(loads)-1], piece), room-piece.Pages
 	}
-	// When the snapshot can no longer read one table, the loads in flight are left to end, and no more are begun. They hold the last
-	// pieces of the tables before it, which would otherwise start again too.
-	var lost atomic.Pointer[error]
-	err := inParallel(ctx, c.workers, loads, func(ctx context.Context, conn *pgx.Conn, load []*wire.CopyPiece) error {
-		if lost.Load() != nil {
+	// When the snapshot can no longer read one table, the loads before it are left to end, and no later one is begun. They hold the last
+	// pieces of other tables, which would otherwise start again too.
+	type loss struct {
+		load  int
+		cause error
+	}
+	var lost atomic.Pointer[loss]
+	numbers := make([]int, len(loads))
+	for i := range numbers {
+		numbers[i] = i
+	}
+	err := inParallel(ctx, c.workers, numbers, func(ctx context.Context, conn *pgx.Conn, i int) error {
+		if first := lost.Load(); first != nil && i > first.load {
 			return nil
 		}
-		err := c.copyLoad(ctx, conn, handle, load)
+		err := c.copyLoad(ctx, conn, handle, loads[i])
 		if problem.Has(err, SnapshotLost) {
-			lost.Store(&err)
+			lost.CompareAndSwap(nil, &loss{i, err})
 			return nil
 		}
 		return err
 	})
-	if err == nil && lost.Load() != nil {
-		return *lost.Load()
+	if first := lost.Load(); err == nil && first != nil {
+		return first.cause
 	}
 	return err
 }

@@ -36,8 +36,9 @@ func TestARejoinListsAndUndoesLongRowsWithinItsMemory(t *testing.T) {
 	if out := o.must("rejoin --yes --json --lost-writes " + path); strings.Contains(out, "recopied") {
 		t.Fatalf("the rejoin needed a copy: %s", out)
 	}
+	t.Logf("the agents peaked at %v MiB", peak())
 	if peak() > budgetMiB {
-		t.Errorf("an agent took %v MiB", peak())
+		t.Error("that is over their budget")
 	}
 	report, err := os.ReadFile(path)
 	pgtest.Must(t, err)
