@@ -8,8 +8,9 @@
 found spoiled counted towards making migrations wait, and a failure on the standby even set the count back.
 
 **The fix.** The primary's reader compares a table's enums and composite types with what the snapshot saw, and gives the snapshot up if their text has changed (`extension/src/copy/shapes.c`). That also catches
-a change after which the standby would have read the text as another value, such as two labels that swapped names. And every failure on the standby under a snapshot counts, which covers the renamed object of a `regclass`.
+a change after which the standby would have read the text as another value, such as two labels that swapped names. So does the check of its rows, if a `regclass` or its kin names an object that has been renamed since.
+And every failure on the standby under a snapshot counts.
 
-**The tests.** `TestACopyStartsOverIfATypeHasChangedItsText` and `TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting`.
+**The tests.** `TestACopyStartsOverIfATypeHasChangedItsText`, `TestACopyStartsOverIfANameInARowHasPassedToAnotherObject` and `TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting`.
 
 **What it cost.** From its third try on, a copy that fails for another reason keeps migrations waiting too, while it runs and for at most 15 s at a time.

@@ -8,6 +8,7 @@
 #include "postgres.h"
 
 #include "access/detoast.h"
+#include "access/genam.h"
 #include "access/heapam.h"
 #include "access/htup_details.h"
 #include "access/relation.h"
@@ -29,6 +30,7 @@
 #include "storage/lmgr.h"
 #include "utils/acl.h"
 #include "utils/array.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
@@ -54,6 +56,7 @@ struct TmAdmission
 	TmTrial    *trial;			/* NULL if no index calls an application's function */
 	bool		doubtful;		/* some column is */
 	bool		is_secret;		/* no application's code may see these rows */
+	bool		is_for_copy;	/* the rows are those of a snapshot that may be hours old */
 	bool		may_swell;
 	bool		may_be_too_wide;
 };
@@ -168,23 +171,73 @@ tm_stores_names(Oid relid)
 	return stores;
 }
 
+/* Has the object another name or schema than it has in the active snapshot? */
+static bool
+is_renamed(Oid class, Oid object)
+{
+	int			cache = get_object_catcache_oid(class);
+	AttrNumber	name = get_object_attnum_name(class);
+	AttrNumber	schema = get_object_attnum_namespace(class);
+	HeapTuple	is = object >= FirstNormalObjectId ? SearchSysCacheCopy1(cache, ObjectIdGetDatum(object)) : NULL;
+	Relation	catalog;
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	was;
+	bool		renamed;
+	bool		isnull;
+
+	if (is == NULL)
+		return false;
+	catalog = table_open(class, AccessShareLock);
+	ScanKeyInit(&key, get_object_attnum_oid(class), BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
+	scan = systable_beginscan(catalog, get_object_oid_index(class), true, GetActiveSnapshot(), 1, &key);
+	was = systable_getnext(scan);
+	renamed = was != NULL && strcmp(NameStr(*DatumGetName(SysCacheGetAttr(cache, was, name, &isnull))),
+									NameStr(*DatumGetName(SysCacheGetAttr(cache, is, name, &isnull)))) != 0;
+	if (was != NULL && !renamed && schema != InvalidAttrNumber)
+	{
+		Oid			namespace = DatumGetObjectId(SysCacheGetAttr(cache, is, schema, &isnull));
+
+		renamed = DatumGetObjectId(SysCacheGetAttr(cache, was, schema, &isnull)) != namespace || is_renamed(NamespaceRelationId, namespace);
+	}
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+	return renamed;
+}
+
+/* A value is printed with the present name.  In a copy's schema, that may be the name of another object. */
+static void
+check_name_for_copy(TmAdmission *admission, Oid class, Oid object)
+{
+	if (admission->is_for_copy && is_renamed(class, object))
+		ereport(ERROR,
+				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+				 errmsg("a row names an object that has been renamed since the snapshot")));
+}
+
 /* Does the value name anything that the standby lacks, or has under another name?  For a role that is on its way there, this waits. */
 static bool
-names_local_object(Oid type, Datum value)
+names_local_object(TmAdmission *admission, Oid type, Datum value)
 {
 	bool		found = false;
 
 	type = getBaseType(type);
 	for (int i = 0; i < lengthof(naming_types); i++)
 		if (type == naming_types[i][0])
+		{
+			check_name_for_copy(admission, naming_types[i][1], DatumGetObjectId(value));
 			return is_gone(naming_types[i][1], DatumGetObjectId(value)) || tm_standby_lacks(naming_types[i][1], DatumGetObjectId(value));
+		}
 	if (type == REGROLEOID)
 	{
+		check_name_for_copy(admission, AuthIdRelationId, DatumGetObjectId(value));
 		tm_await_logged_role(DatumGetObjectId(value));
 		return is_gone(AuthIdRelationId, DatumGetObjectId(value));
 	}
 	if (type == ACLITEMOID)
 	{
+		check_name_for_copy(admission, AuthIdRelationId, DatumGetAclItemP(value)->ai_grantee);
+		check_name_for_copy(admission, AuthIdRelationId, DatumGetAclItemP(value)->ai_grantor);
 		tm_await_logged_role(DatumGetAclItemP(value)->ai_grantee);
 		tm_await_logged_role(DatumGetAclItemP(value)->ai_grantor);
 	}
@@ -195,7 +248,7 @@ names_local_object(Oid type, Datum value)
 		bool		isnull;
 
 		while (!found && array_iterate(elements, &element, &isnull))
-			found = !isnull && names_local_object(get_element_type(type), element);
+			found = !isnull && names_local_object(admission, get_element_type(type), element);
 	}
 	else if (type_is_rowtype(type))
 	{
@@ -206,7 +259,7 @@ names_local_object(Oid type, Datum value)
 			bool		isnull;
 			Datum		field = GetAttributeByNum(DatumGetHeapTupleHeader(value), i + 1, &isnull);
 
-			found = !isnull && !TupleDescAttr(fields, i)->attisdropped && names_local_object(TupleDescAttr(fields, i)->atttypid, field);
+			found = !isnull && !TupleDescAttr(fields, i)->attisdropped && names_local_object(admission, TupleDescAttr(fields, i)->atttypid, field);
 		}
 	}
 	return found;
@@ -251,7 +304,7 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 	const char *name = NameStr(TupleDescAttr(RelationGetDescr(rel), column->index)->attname);
 	const char *failure;
 
-	if (names_local_object(column->type, value))
+	if (names_local_object(admission, column->type, value))
 		tm_refuse_row(rel, psprintf("Column \"%s\" names an index, or an object that the standby does not have. The table is in schema \"%s\".",
 									name, get_namespace_name(RelationGetNamespace(rel))),
 					  "Temporary objects, TOAST tables and excluded schemas are not replicated, and a row may not outlive the object that it names. "
@@ -353,6 +406,7 @@ typedef struct Sweep
 {
 	int64		limit;
 	bool		may_be_circular;
+	bool		is_for_copy;
 	Oid			built_index;	/* its entries are compared, if it is valid */
 	Relation	rel;
 	ItemPointerData current;
@@ -387,6 +441,7 @@ admit_scanned(Sweep sweep, TmScan *scan)
 	if (admission->is_secret)
 		admission->trial = NULL;
 
+	admission->is_for_copy = sweep.is_for_copy;
 	error_context_stack = &context;
 	MemoryContextSwitchTo(per_row);
 	if (admission->trial != NULL)
@@ -469,7 +524,7 @@ tidemark_admit_pages(PG_FUNCTION_ARGS)
 	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
 
 	if (tm_needs_admission(rel, true))
-		admit_scanned((Sweep) {.rel = rel,.limit = PG_INT64_MAX},
+		admit_scanned((Sweep) {.rel = rel,.limit = PG_INT64_MAX,.is_for_copy = IsolationUsesXactSnapshot()},
 					  tm_scan_pages(rel, GetActiveSnapshot(), PG_GETARG_INT64(1), PG_GETARG_INT64(2)));
 	table_close(rel, NoLock);
 	PG_RETURN_VOID();

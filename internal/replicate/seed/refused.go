@@ -21,9 +21,10 @@ const RowRefused problem.Code = "row_refused"
 
 // SQLSTATEs.
 const (
-	featureNotSupported = "0A000"
-	uniqueViolation     = "23505"
-	exclusionViolation  = "23P01"
+	featureNotSupported  = "0A000"
+	serializationFailure = "40001"
+	uniqueViolation      = "23505"
+	exclusionViolation   = "23P01"
 )
 
 // Classes of SQLSTATEs.
@@ -68,7 +69,12 @@ func (r refusedRow) check(ctx context.Context, conn *pgx.Conn, pages int64) erro
 // admit finds a bad row here, where its place is known, and before the standby has built an index that would fail on it.
 func (s *snapshot) admit(ctx context.Context, conn *pgx.Conn, piece *wire.CopyPiece) error {
 	place := refusedRow{table: s.tables[change.TableID(piece.Table)].Definition, page: piece.FirstPage, end: s.plan.Pages[piece.Table]}
-	return place.check(ctx, conn, piece.Pages)
+	err := place.check(ctx, conn, piece.Pages)
+	if database.ServerError(err).Code == serializationFailure {
+		return problem.New(SnapshotLost, "could not copy %v: %w", place.table, err).
+			WithHint("The copy goes on by itself. It ends sooner if migrations wait for it.")
+	}
+	return err
 }
 
 // recheck fails while the rest of the table that stopped the last copy has a bad row. Until then a new snapshot, and another

@@ -27,13 +27,31 @@ func TestACopyStartsOverIfATypeHasChangedItsText(t *testing.T) {
 	}
 }
 
+func TestACopyStartsOverIfANameInARowHasPassedToAnotherObject(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE SCHEMA live; CREATE SCHEMA staged; CREATE TABLE live.a (); CREATE TABLE staged.a (); CREATE TABLE staged.b ();
+		CREATE TABLE names AS SELECT ARRAY['staged.b'::regclass]`)
+	for _, sql := range []string{
+		`ALTER TABLE staged.a RENAME TO old; ALTER TABLE staged.b RENAME TO a`,
+		`ALTER SCHEMA live RENAME TO former; ALTER SCHEMA staged RENAME TO live`,
+		`DROP TABLE former.a; ALTER TABLE live.a SET SCHEMA former`,
+	} {
+		conn, term := w.takeTerm()
+		pgtest.Must(t, seed.Reset(t.Context(), conn, term))
+		w.interrupt(0)
+		w.primary.Exec(sql)
+		w.finish()
+		w.mustBeEqual()
+	}
+}
+
 func TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting(t *testing.T) {
 	t.Parallel()
-	w := startTwins(t, `CREATE TABLE t0 (); CREATE TABLE names AS SELECT 't0'::regclass`)
+	w := startTwins(t, `CREATE TABLE t0 (); CREATE FUNCTION f(t0) RETURNS int RETURN 1; CREATE TABLE names AS SELECT 'f(t0)'::regprocedure`)
 	for i := range 2 {
 		w.interrupt(0)
 		w.primary.Exec(fmt.Sprintf(`ALTER TABLE t%d RENAME TO t%d`, i, i+1))
-		if err := w.run(1 << 30); database.ServerError(err).Code != "42P01" {
+		if err := w.run(1 << 30); database.ServerError(err).Code != "42704" {
 			t.Fatalf("the copy should have failed on the new name, and gave %v", err)
 		}
 	}

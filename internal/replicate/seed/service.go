@@ -161,8 +161,8 @@ func (s *Service) Release(_ context.Context, request *wire.SeedRelease) (*wire.S
 		return nil, err
 	}
 	s.drop(request.Handle)
-	// A migration can spoil a copy without this side noticing: a regclass is printed as its object is called now, and the standby
-	// then cannot read it. So any failure under a snapshot counts. It also ends that snapshot's shield, so a copy that fails for another
+	// A migration can spoil a copy without this side noticing: a regprocedure shows its arguments' types as they are called now, and
+	// the standby then cannot read it. So any failure under a snapshot counts. It also ends that snapshot's shield, so a copy that fails for another
 	// reason keeps migrations waiting only while it runs.
 	if request.Failed && request.Handle != "" {
 		s.spoiled.Add(1)
