@@ -11,7 +11,7 @@ that record to mean that the disk was from a reign which etcd had forgotten.
 **The fix.** `Store.NeverLeasedFrom` tells the two apart. If etcd still has the records of the disk's reign, has not been rebuilt since, and knows no lease of the
 node in that reign or a later one, the node has shown no disk that this one could be older than. Admission already judged it so.
 
-**The test.** `TestTheWayBackReturnsANodeThatNeverHadALease` keeps the new node's agent from etcd, and gave the same refusal without the fix.
+**The test.** `TestTheWayBackReturnsANodeThatNeverHadALease` adds a node while nothing runs that could renew its lease, and gave the same refusal without the fix.
 `TestARebuiltEtcdKeepsWhatIsKnownAgainstDisksAndTables` has the cases in which the disk is still refused.
 
 **What it cost.** Nothing.

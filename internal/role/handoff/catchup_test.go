@@ -143,6 +143,7 @@ func TestAForcedFailoverAsksWhenASpoolIsLostToo(t *testing.T) {
 func TestTheWayBackReturnsANodeThatTheFailoverHadRetired(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
 	o.addNodeThatIsNeverCopied()
+	pgtest.Must(t, o.Kill(t.Context(), "east"))
 	o.failOverAndReturnWithTheAddedNode()
 }
 
@@ -152,8 +153,8 @@ func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
 	ctx := t.Context()
 	o.awaitPoint("east")
 
-	// While a server is down, init waits. That leaves time to end the new node's agent before the node joins.
-	pgtest.Must(t, o.Kill(ctx, "server:west-n0"))
+	// The node's agent and every coordinator could renew its lease. While a server is down, init waits, which leaves time to end that agent.
+	pgtest.Must(t, o.Kill(ctx, "server:west-n0", "coordinator:all"))
 	adding, giveUp := context.WithCancel(ctx)
 	var ended sync.WaitGroup
 	ended.Go(func() { _, _ = o.AddNode(adding) })
@@ -173,13 +174,14 @@ func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
 	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
 		t.Fatalf("the node has had a lease in epoch %d", epoch)
 	}
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
 	o.failOverAndReturnWithTheAddedNode()
 }
 
 func (o operator) failOverAndReturnWithTheAddedNode() {
 	t := o.t
 	ctx := t.Context()
-	pgtest.Must(t, o.Kill(ctx, "east"))
 	o.expect("west", 2, "failover --yes --to west --accept-loss")
 	pgtest.Must(t, o.Kill(ctx, "west"))
 	pgtest.Must(t, o.Heal(ctx))
