@@ -233,6 +233,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N2: a copy never ended while a composite type kept gaining attributes](N2-type-changes-starved-a-copy.md)
 - [N4: terminating a session in a schema change crashed the primary](N4-terminated-session-crashed-the-primary.md)
 - [N20: a node that was lost before its first lease was taken to have an old disk](N20-a-node-lost-before-its-first-lease.md)
+- [N7: `status` called a healthy fleet fenced, for the old failure of a retired node](N7-a-retired-nodes-lapsed-lease.md)
 - [R1: behind PgBouncer, every new connection went to the fenced side after a switchover](R1-behind-a-pooler.md)
 - [R2: a deposed leader's disk passed for the newest](R2-a-leader-that-woke.md)
 - [R3: an empty server took a healthy leader's place](R3-an-empty-server.md)

@@ -46,6 +46,9 @@ type duty struct {
 // serve runs one duty. life is the agent's own context.
 func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	retired := slices.Contains(role.Retired, a.server.Node)
+	if retired || role.SideOf(a.server.Cluster) != fleet.Primary {
+		a.renewal.set(nil) // it renews no lease now, so no later attempt would replace the last failure
+	}
 	if !retired && !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
 		<-ctx.Done()

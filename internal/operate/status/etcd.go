@@ -98,11 +98,17 @@ func (d *diagnosis) recordsHoldup() (Holdup, bool) {
 		h.Hint = `etcd has lost its data, or was restored from a snapshot. Run "tidemark rebuild". Nothing is lost meanwhile.`
 		return h, true
 	}
-	for _, server := range d.Config.Cluster(d.Role.Primary).Servers() {
-		said := d.Agents[server.Name].Status
-		if f := said.GetLeaseFailure(); f.GetCode() == codeLapsed && d.EtcdErr == nil && d.Role.Phase != fleet.Revoked && !said.GetDatabase().GetWritable() {
-			h.Code, h.Cause, h.Hint = f.Code, f.Fact, f.Hint
-			return h, true
+	if d.EtcdErr != nil || d.Role.Phase == fleet.Revoked {
+		return h, false
+	}
+	// The configuration may still list a node that is retired, and that node never takes writes.
+	for _, node := range d.Role.Nodes {
+		for _, server := range d.Config.Cluster(d.Role.Primary).Node(node).Servers {
+			said := d.Agents[server.Name].Status
+			if f := said.GetLeaseFailure(); f.GetCode() == codeLapsed && !said.GetDatabase().GetWritable() {
+				h.Code, h.Cause, h.Hint = f.Code, f.Fact, f.Hint
+				return h, true
+			}
 		}
 	}
 	return h, false
