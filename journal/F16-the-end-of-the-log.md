@@ -21,9 +21,4 @@ sound disk is not refused.
 An attack found that a life which was admitted and never had a lease hid the loss, since the short disk knew nothing of it. The last life with a lease now stands in for such a one
 (`TestALifeThatHadNoLeaseDoesNotHideThatADiskLacksAPublishedPoint`). That can refuse a sound disk, but only after two lives in a row have ended before their first lease.
 
-## K5 cannot be mended here
-
-In K5 the link is cut, a commit is acknowledged, and the disk goes back to just before it. Compare the run in which the server crashed at that earlier
-moment and the client never wrote. The disk, etcd, the standby and every agent are the same in both, byte for byte, because the commit left the machine only
-towards its client. Whatever refuses the first run refuses the second, which is an ordinary crash. So the only cures are an operator's consent after
-every crash, or a second machine that hears of each commit before the client does. The second is a synchronous replica, which Tidemark already supports: promote it.
+A commit that no sync point holds yet is the subject of [K5](K5-a-commit-that-only-its-client-knew.md).

@@ -316,3 +316,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)
 - [S7b: a spool on a disk smaller than its limit stopped sync points after another node's copy](S7b-a-disk-smaller-than-the-spool.md)
 - [U5: a lost row of hundreds of megabytes took an agent past its memory in a rejoin](U5-a-long-row-in-a-rejoin.md)
+- [K5: a disk went back to just before a commit that only its client knew of](K5-a-commit-that-only-its-client-knew.md)

@@ -59,11 +59,17 @@ ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
 -- The lives of a primary's server that have written to this disk, each with the last mark that the log held at its end.
 -- The newest is not here but in the ceiling's row, where "marked" is the last mark before the position "marked_by".
 -- See src/commit/lives.c.
-CREATE TABLE tidemark.lives (incarnation bigint PRIMARY KEY, last_mark bigint NOT NULL);
+CREATE TABLE tidemark.lives (
+    incarnation bigint PRIMARY KEY,
+    last_mark   bigint NOT NULL,
+    cut_short   boolean NOT NULL -- this disk is known to lack commits that the life acknowledged: see src/commit/acknowledged.c
+);
 ALTER TABLE tidemark.clock_ceiling ADD life bigint, ADD marked bigint NOT NULL DEFAULT 0, ADD marked_by pg_lsn;
 
 CREATE FUNCTION tidemark.newest_mark() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_newest_mark';
+CREATE FUNCTION tidemark.recovered_short_of(incarnation bigint) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_recovered_short_of';
 CREATE FUNCTION tidemark.last_mark_since(start pg_lsn, ceiling bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_last_mark_since';
 
@@ -81,7 +87,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF OLD.life <> tidemark.incarnation() THEN
         NEW.marked := tidemark.last_mark(OLD);
-        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked) ON CONFLICT DO NOTHING;
+        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked, tidemark.recovered_short_of(OLD.life)) ON CONFLICT DO NOTHING;
     END IF;
     NEW.life := tidemark.incarnation();
     -- In this order, so that no mark is missed by both.
@@ -89,7 +95,7 @@ BEGIN
     NEW.marked := greatest(NEW.marked, tidemark.newest_mark());
     RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.recovered_short_of, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
 
 CREATE TRIGGER note_life BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.note_life();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER note_life;

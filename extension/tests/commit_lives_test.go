@@ -1,9 +1,14 @@
 package extension_test
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // A disk that has lost nothing must show every mark that it logged, or its server would be refused after each crash.
@@ -31,4 +36,38 @@ func TestTheLastMarkOfALifeIsKnownAfterACrashAndAfterAPromotion(t *testing.T) {
 		commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
 		commitExpect(t, admin, lastMark, last)
 	}
+}
+
+func TestADiskThatLacksAnAcknowledgedCommitIsKnownToHoweverOftenItStarts(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	life := commitAsk(t, admin, `SELECT tidemark.incarnation()`)
+	commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
+	commitExpect(t, admin, `CHECKPOINT`, "")
+	// The commit begins a segment of the log, so that taking that segment away loses it.
+	commitAsk(t, admin, `SELECT pg_switch_wal()`)
+	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+	segment := filepath.Join("pg_wal", commitAsk(t, admin, `SELECT pg_walfile_name(pg_current_wal_flush_lsn())`))
+	s.Crash()
+	whole := filepath.Join(t.TempDir(), "whole")
+	copyFolder := func(from, to string) {
+		pgtest.Must(t, os.RemoveAll(to))
+		pgtest.Must(t, exec.Command("cp", "-a", from, to).Run())
+	}
+	copyFolder(s.Dir, whole)
+	expect := func(rows, short string) {
+		t.Helper()
+		s.Boot()
+		admin := s.Connect("postgres")
+		cutShort := `SET tidemark.internal = on; SELECT tidemark.lease_facts() -> 'cut_short' ? '` + life + `'`
+		commitExpect(t, admin, `SELECT count(*) FROM t`, rows, cutShort, short)
+		commitAwait(t, admin, `life = tidemark.incarnation() FROM tidemark.clock_ceiling`)
+		commitExpect(t, admin, cutShort, short, `CHECKPOINT`, "")
+		s.Crash()
+	}
+
+	pgtest.Must(t, os.Remove(filepath.Join(s.Dir, segment)))
+	expect("0", "t")
+	expect("0", "t")
+	copyFolder(whole, s.Dir)
+	expect("1", "f")
 }

@@ -18,6 +18,7 @@
  * logins.c		connections for the roles of Tidemark's other machines
  * marker.c		the worker that logs resolved marks
  * lives.c		how far the log of the last incarnation reaches
+ * acknowledged.c	how far it should reach, as the machine's memory has it
  * keeper.c		the worker that loads the node and renews the ceiling
  * stall.c		what a commit is told when a worker has failed
  * lock_waits.c	bounds the waits for our tables, and for abandoned transactions
@@ -277,6 +278,10 @@ extern void tm_durable_init(void);
 extern bool tm_has_replica(void);
 extern XLogRecPtr tm_replicated_lsn(void);
 extern void tm_cut_off_client(const char *why);
+
+/* acknowledged.c */
+extern void tm_acknowledged_attach(void);
+extern void tm_acknowledge(XLogRecPtr through);
 
 /* order.c */
 extern void tm_order_init(void);

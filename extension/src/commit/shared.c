@@ -110,6 +110,7 @@ attach_memory(void)
 	if (!found)
 	{
 		init_shared(tm_shared);
+		tm_acknowledged_attach();
 		for (int i = 0; i < MaxBackends; i++)
 			pg_atomic_init_u64(&tm_flights[i].floor, 0);
 	}

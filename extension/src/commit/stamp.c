@@ -48,6 +48,7 @@ static struct
 	bool		synchronous;	/* step 5 covers the replica */
 	bool		had_replica;
 	bool		unlogged;		/* it tried to write, but has no commit record */
+	XLogRecPtr	record;			/* a position within its record or at its end, or 0 */
 	int			saved_synchronous_commit;
 
 	bool		stamped;
@@ -196,6 +197,8 @@ confirm(XLogRecPtr end, bool may_wait)
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
 	}
+	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
+		tm_acknowledge(commit.record);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -211,6 +214,7 @@ confirm_prepare(void)
 {
 	XLogRecPtr	replicated = tm_replicated_lsn();
 
+	commit.record = ProcLastRecPtr + 1;
 	if (replicated <= ProcLastRecPtr)
 		confirm(GetFlushRecPtr(NULL), !commit.had_replica);
 	else if (replicated % XLOG_BLCKSZ == 0)
@@ -322,6 +326,7 @@ confirm_commit(void)
 {
 	if (commit.unlogged && commit.synchronous)
 		return confirm(GetFlushRecPtr(NULL), true);
+	commit.record = XactLastCommitEnd;
 	return confirm(XactLastCommitEnd, false);
 }
 
@@ -419,6 +424,7 @@ tm_finish_begin(bool committing, int64 ts)
 void
 tm_finish_end(void)
 {
+	commit.record = XactLastRecEnd;
 	confirm(XactLastRecEnd, false);
 	land();
 }

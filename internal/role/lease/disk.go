@@ -24,10 +24,15 @@ func Lacks(ctx context.Context, q database.Querier, o Observation, incumbent sto
 		return "", nil
 	}
 	_, found, err := lastMarkOf(ctx, q, incumbent.Leased)
-	if err != nil || found {
+	switch {
+	case err != nil:
 		return "", err
+	case !found:
+		return fmt.Sprintf("its disk has nothing of what server %q wrote under the node's last lease", incumbent.Leased.Server), nil
+	case slices.Contains(o.CutShort, incumbent.Leased.Incarnation):
+		return "its log ends before a commit that its machine remembers having acknowledged", nil
 	}
-	return fmt.Sprintf("its disk has nothing of what server %q wrote under the node's last lease", incumbent.Leased.Server), nil
+	return "", nil
 }
 
 // lacksShipped says how a primary's disk falls short of what its twin is known to hold, or gives "" if it does not.

@@ -39,6 +39,8 @@ type Observation struct {
 	EnrolledAs string
 	// KnowsTime says that this life of the server has been told the agreed time.
 	KnowsTime bool
+	// CutShort has the incarnations of which this disk is known to lack acknowledged commits.
+	CutShort []string
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:
