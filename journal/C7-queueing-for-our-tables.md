@@ -19,4 +19,4 @@ come to mean our table after that check, the marker also ends any backend that k
 
 **A crash that this fix caused.** A session that is terminated in the middle of a statement never stopped the timer that watches its waits. If the timer fired in the last moment of
 the process, after PostgreSQL had taken its `PGPROC` back, the handler crashed, and the server restarted. `TestHandoffsWithADetachPending` met that once on a loaded machine. The handler now
-returns at once in that state. No test can aim at so short a moment.
+returns at once in that state. `TestTheTimerOfATerminatedStatementCrashesNothing` holds a process in that moment.

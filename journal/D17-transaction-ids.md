@@ -57,7 +57,7 @@ PostgreSQL 17 names a prepared transaction's file by its 64-bit id, and could no
 `TestARaisedXidEpochSurvivesACrashAndReachesTheReplica` and `TestNoSnapshotLivesAcrossARaiseOfTheXidEpoch` try the raise itself.
 
 A review found that ids still went back when a failover returned to a primary that had never followed its twin. Such a node has no sample of that twin, so it now
-skips three epochs beyond its own (`TestTransactionIdsDoNotGoBackOnTheWayBack`).
+skips three epochs beyond its own (`TestTransactionIdsDoNotGoBackOnTheWayBack`, which fails without that).
 
-It also found that a replica did not start without the library after `remove`, since it replayed the raise. `remove` and `restore` now make a checkpoint, which has no test yet either. And
+It also found that a replica did not start without the library after `remove`, since it replayed the raise. `remove` and `restore` now make a checkpoint, which `TestNoServerHasToReplayARaiseAfterRemoval` and the restore's test of sequences check. And
 64 busy readers, which left the standby no quiet instant, cost a promotion 21 rounds of ending sessions and 3.3 s. [Those rounds now have a bound](D17e-prepared-across-a-raise.md#the-rounds-in-which-a-promotion-ends-readers).

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -122,4 +124,31 @@ func TestRemovalTakesNoWordFromAStandbysLeaderThatMayHaveBeenReplaced(t *testing
 		_, err := d.Output(ctx, "remove", "--dry-run")
 		return err == nil
 	})
+}
+
+// A raise of the transaction ids is a WAL record that only the library can replay, and "remove" lets an operator take the library out.
+func TestNoServerHasToReplayARaiseAfterRemoval(t *testing.T) {
+	d := start(t)
+	d.awaitPoint()
+	d.tidemark("switchover", "--yes")
+	epochOf := func(conn *pgx.Conn) (epoch int64) {
+		must(t, conn.QueryRow(t.Context(), `SELECT tidemark.next_xid() >> 32`).Scan(&epoch))
+		return epoch
+	}
+	var conns []*pgx.Conn
+	for i, server := range d.Leaders("west") {
+		primary := d.connect(server.AdminConninfo)
+		standby := d.connect(d.Leaders("east")[i].AdminConninfo)
+		// A standby stays one epoch above the first that its twin has not used.
+		pgtest.Eventually(t, "the standby has made its last raise", func() bool { return epochOf(standby) >= epochOf(primary)+2 })
+		conns = append(conns, primary, standby)
+	}
+	d.tidemark("remove", "--yes")
+	for _, conn := range conns {
+		var checkpointed int64
+		must(t, conn.QueryRow(t.Context(), `SELECT split_part(next_xid, ':', 1)::bigint FROM pg_control_checkpoint()`).Scan(&checkpointed))
+		if checkpointed != epochOf(conn) {
+			t.Errorf("the last checkpoint of the server on port %d is from before its last raise", conn.Config().Port)
+		}
+	}
 }

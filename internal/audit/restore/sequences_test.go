@@ -39,6 +39,11 @@ func TestARestoredSequenceIsBeyondItsRowsThoughItWasDroppedOrRestartedInABacklog
 	s.archived()
 
 	s.run(nil, "restore --point", point, s.into())
+	// Only the library can replay a raise of the transaction ids, and a restored server may be started without it.
+	const raiseIsCheckpointed = `SELECT split_part(next_xid, ':', 1)::bigint = txid_current() >> 32 AND txid_current() >> 32 > 0 FROM pg_control_checkpoint()`
+	if !ask[bool](s, s.target(), raiseIsCheckpointed) {
+		t.Error("the restore made no checkpoint after it had raised the transaction ids")
+	}
 	for _, table := range []string{"shard_0000.dropped", "shard_0000.restarted"} {
 		rows := ask[int64](s, s.target(), `SELECT count(*) FROM `+table)
 		if next := ask[int64](s, s.target(), `SELECT nextval('`+table+`_id_seq')`); rows != 500 || next != 501 {
