@@ -317,3 +317,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S7b: a spool on a disk smaller than its limit stopped sync points after another node's copy](S7b-a-disk-smaller-than-the-spool.md)
 - [U5: a lost row of hundreds of megabytes took an agent past its memory in a rejoin](U5-a-long-row-in-a-rejoin.md)
 - [K5: a disk went back to just before a commit that only its client knew of](K5-a-commit-that-only-its-client-knew.md)
+- [D3c: A schema change that was made while the library was not loaded never reached the standby](D3c-changes-without-the-library.md)
