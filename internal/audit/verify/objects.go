@@ -54,7 +54,9 @@ const readRoles = `
 	UNION ALL
 	SELECT 'PASSWORD', rolname, rolpassword FROM roles WHERE rolpassword IS NOT NULL AND rolcanlogin
 	UNION ALL
-	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole), admin_option::text FROM pg_auth_members JOIN roles r ON r.oid = member
+	SELECT 'MEMBERSHIP', format('%s in %s', rolname, roleid::regrole),
+	       (bool_or(admin_option), bool_or((to_jsonb(m) ->> 'inherit_option')::boolean), bool_or((to_jsonb(m) ->> 'set_option')::boolean))::text
+	FROM pg_auth_members m JOIN roles r ON r.oid = member GROUP BY 2
 	UNION ALL
 	SELECT 'SETTING', format('%s for %s%s', split_part(setting, '=', 1), coalesce(rolname, 'every role'), CASE WHEN setdatabase <> 0 THEN ' in this database' END), setting
 	FROM pg_db_role_setting LEFT JOIN roles r ON r.oid = setrole, unnest(setconfig) setting

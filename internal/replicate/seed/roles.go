@@ -21,8 +21,9 @@ const readRoles = `
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
-		                                           'admin', admin_option, 'grantor', g.rolname)
-		                 FROM pg_auth_members LEFT JOIN pg_authid g ON g.oid = grantor
+		                                           'admin', admin_option, 'grantor', g.rolname, 'by_bootstrap', grantor = 10,
+		                                           'inherit', to_jsonb(m) -> 'inherit_option', 'set', to_jsonb(m) -> 'set_option')
+		                 FROM pg_auth_members m LEFT JOIN pg_authid g ON g.oid = grantor
 		                 WHERE pg_get_userbyid(member) !~ '^pg_' OR pg_get_userbyid(roleid) !~ '^pg_' ORDER BY 1),
 		'settings', ARRAY(SELECT jsonb_build_object('role', r.rolname, 'here', setdatabase <> 0, 'config', setconfig)
 		                  FROM pg_db_role_setting LEFT JOIN pg_authid r ON r.oid = setrole WHERE setdatabase IN (0, d.oid) ORDER BY 1),
@@ -68,7 +69,18 @@ const strayRoles = `
 // with no way to log in, no members and no attributes. The strays in $3 lose their login, their memberships and their attributes,
 // in case the primary did drop them, and keep the rest: their passwords, settings and privileges.
 const roleStatements = `
-	WITH wanted AS (
+	WITH RECURSIVE server AS (
+		-- From version 16 on, each grantor's gift of a membership is a row of its own, with options.
+		SELECT current_setting('server_version_num')::int >= 160000 AS has_options
+	), memberships AS (
+		SELECT * FROM jsonb_to_recordset($1::jsonb -> 'members') m (role text, member text, admin boolean, grantor text, by_bootstrap boolean, inherit boolean, set boolean)
+	), admins (role, name, depth) AS (
+		-- There a grantor must have got the right to grant first. The depth is the number of hands that it has passed through.
+		SELECT role, member, 1 FROM memberships WHERE admin AND by_bootstrap
+		UNION
+		SELECT role, member, depth + 1 FROM admins JOIN memberships USING (role)
+		WHERE admin AND grantor = name AND depth < (SELECT count(*) FROM memberships WHERE admin)
+	), wanted AS (
 		SELECT r.*, role ->> 'comment' AS comment, l.oid IS NOT NULL AS present, l.rolvaliduntil IS NOT NULL AS expires,
 		       CASE WHEN role -> 'doubtful' = 'true' AND role ? 'rolpassword' THEN coalesce(l.rolpassword, r.rolpassword)
 		            WHEN role ? 'rolpassword' THEN r.rolpassword ELSE l.rolpassword END AS password
@@ -88,13 +100,16 @@ const roleStatements = `
 			rolconnlimit, password, 'VALID UNTIL ' || quote_literal(coalesce(rolvaliduntil, CASE WHEN expires THEN timestamptz 'infinity' END)), comment)
 		FROM wanted
 		UNION ALL
-		SELECT 2, format('REVOKE %s FROM %s', roleid::regrole, member::regrole) FROM pg_auth_members
+		SELECT 2, format('REVOKE %s FROM %s %s', roleid::regrole, member::regrole, CASE WHEN has_options THEN format('GRANTED BY %s CASCADE', grantor::regrole) END)
+		FROM pg_auth_members, server
 		WHERE member IN (SELECT oid FROM replaced) OR roleid IN (SELECT oid FROM replaced WHERE surplus OR pg_get_userbyid(member) ~ '^pg_')
 		UNION ALL
-		-- From version 16 on a grantor needs the right to grant, so there the membership is the superuser's gift.
-		SELECT 3, format('GRANT %I TO %I %s %s', role, member, CASE WHEN admin THEN 'WITH ADMIN OPTION' END,
-			CASE WHEN current_setting('server_version_num')::int < 160000 THEN 'GRANTED BY ' || quote_ident(grantor) END)
-		FROM jsonb_to_recordset($1::jsonb -> 'members') m (role text, member text, admin boolean, grantor text)
+		SELECT 3 + coalesce(depth / (depth + 1.0), 0), format('GRANT %I TO %I %s %s', role, member,
+			CASE WHEN has_options AND inherit IS NOT NULL THEN format('WITH ADMIN %s, INHERIT %s, SET %s', admin::text, inherit::text, set::text)
+			     WHEN admin THEN 'WITH ADMIN OPTION' END,
+			CASE WHEN NOT has_options OR depth IS NOT NULL THEN 'GRANTED BY ' || quote_ident(grantor) END)
+		FROM memberships m, server, LATERAL (
+			SELECT min(depth) AS depth FROM admins a WHERE has_options AND NOT by_bootstrap AND (a.role, name) = (m.role, grantor)) chain
 		UNION ALL
 		-- Privileges on what is not dropped with the replicated schemas. The dump grants those on PostgreSQL's own objects again.
 		SELECT 4, format('REVOKE ALL ON %s %s FROM %I CASCADE', word, identity, rolname)
