@@ -59,6 +59,23 @@ var unrepeatableSchema = []obstacleKind{
 	    AND EXISTS (SELECT FROM pg_class WHERE relkind = 'r' AND relpersistence = 'p'
 	                AND (oid = conrelid OR oid IN (SELECT relid FROM pg_partition_tree(conrelid))))`,
 		"a foreign key refers to an unlogged partition, which is empty on the standby", "Make both tables logged, or both unlogged."},
+	// A copy carries the rest of what can be done to pg_catalog: see keepCatalog in replicate/seed.
+	{`WITH added (class, object) AS (
+	      SELECT tableoid, oid FROM (
+	          SELECT tableoid, oid, typnamespace FROM pg_type UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
+	          UNION ALL SELECT tableoid, oid, opfnamespace FROM pg_opfamily UNION ALL SELECT tableoid, oid, opcnamespace FROM pg_opclass
+	          UNION ALL SELECT tableoid, oid, connamespace FROM pg_conversion UNION ALL SELECT tableoid, oid, cfgnamespace FROM pg_ts_config
+	          UNION ALL SELECT tableoid, oid, dictnamespace FROM pg_ts_dict UNION ALL SELECT tableoid, oid, prsnamespace FROM pg_ts_parser
+	          UNION ALL SELECT tableoid, oid, tmplnamespace FROM pg_ts_template
+	          UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc p WHERE oid >= 16384 AND (prokind = 'a' OR EXISTS (
+	              SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND refobjid >= 16384 AND (refclassid, refobjid) NOT IN (TABLE scripted)))
+	      ) objects (tableoid, oid, schema) WHERE oid >= 16384 AND schema = 'pg_catalog'::regnamespace
+	      EXCEPT TABLE scripted)
+	  SELECT pg_describe_object(class, object, 0) FROM added`,
+		"an object in pg_catalog would be missing from a copy", "Move it to a schema of your own with ALTER ... SET SCHEMA."},
+	{`SELECT DISTINCT mapcfg::regconfig::text FROM pg_ts_config_map WHERE mapcfg < 16384 AND mapdict >= 16384`,
+		"one of PostgreSQL's text search configurations uses a dictionary that was added, and a copy would lack that",
+		"Make a configuration of your own with CREATE TEXT SEARCH CONFIGURATION ... (COPY = ...), and take the dictionary out of this one."},
 	{`SELECT evtname::text FROM pg_event_trigger WHERE evtenabled IN ('A', 'R')
 	    AND (tableoid, oid) NOT IN (TABLE local) AND (tableoid, oid) NOT IN (TABLE scripted)`,
 		"an event trigger would fire on the standby too", "Run ALTER EVENT TRIGGER ... ENABLE, without ALWAYS or REPLICA."},

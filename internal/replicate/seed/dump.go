@@ -48,6 +48,10 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		}
 	}
 	keepExpressions(steps)
+	steps, err = keepCatalog(ctx, q, steps)
+	if err != nil {
+		return nil, err
+	}
 	return keepIndexOrder(ctx, q, steps)
 }
 

@@ -160,17 +160,22 @@ func keepMembers(ctx context.Context, q database.Querier, steps []*wire.CopyStep
 			slices.ContainsFunc(parts, func(p *wire.CopyStep) bool { return p.Kind == s.Kind && p.Schema == s.Schema && p.Name == s.Name })
 	})
 	// An index can rest on a dictionary's options.
-	afterExtensions := 0
-	for i, s := range steps {
-		if s.Kind == "EXTENSION" {
-			afterExtensions = i + 1
-		}
-	}
-	steps = slices.Insert(steps, afterExtensions, dictionaries...)
+	steps = slices.Insert(steps, afterExtensions(steps), dictionaries...)
 	// pg_dump puts foreign keys, which may rest on such an index, and privileges after all that an index or a trigger can need.
 	late := slices.IndexFunc(steps, func(s *wire.CopyStep) bool { return s.Kind == "FK CONSTRAINT" || s.Kind == "ACL" })
 	if late < 0 {
 		late = len(steps)
 	}
 	return slices.Concat(steps[:late], owners, parts, steps[late:]), err
+}
+
+// afterExtensions gives the place that follows the last step which creates an extension.
+func afterExtensions(steps []*wire.CopyStep) int {
+	place := 0
+	for i, s := range steps {
+		if s.Kind == "EXTENSION" {
+			place = i + 1
+		}
+	}
+	return place
 }

@@ -295,3 +295,20 @@ func TestACopyKeepsWhatPgDumpLeavesOut(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyKeepsWhatWasDoneToPgCatalogBeforeEnrolment(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE ROLE clerk;
+		CREATE FUNCTION pg_catalog.fee(int) RETURNS int IMMUTABLE RETURN $1 / 100; ALTER FUNCTION fee OWNER TO clerk; REVOKE ALL ON FUNCTION fee FROM PUBLIC;
+		ALTER TEXT SEARCH CONFIGURATION english DROP MAPPING FOR email;
+		ALTER TEXT SEARCH CONFIGURATION english ALTER MAPPING FOR word, tag WITH german_stem, simple;
+		ALTER TEXT SEARCH DICTIONARY english_stem (StopWords); ALTER TEXT SEARCH DICTIONARY simple (StopWords = russian);
+		CREATE TABLE t (cents int, charge int DEFAULT fee(500))`)
+	for _, copy := range []func(){w.finish, w.recopy} {
+		copy()
+		w.mustAgree(`SELECT (fee(700), proowner::regrole, proacl) FROM pg_proc WHERE proname = 'fee'`)
+		w.mustAgree(`SELECT ARRAY(SELECT (dictname, dictinitoption)::text FROM pg_ts_dict ORDER BY 1)`)
+		w.mustAgree(`SELECT ARRAY(SELECT m::text FROM pg_ts_config_map m ORDER BY 1)`)
+	}
+}

@@ -39,6 +39,9 @@ func TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling(t *testing.T) {
 		{"CREATE EXTENSION cube SCHEMA own; CREATE EXTENSION earthdistance SCHEMA own; CREATE TABLE s.t (e own.earth)", "needs type own.earth"},
 		{"CREATE UNLOGGED TABLE s.part PARTITION OF s.whole DEFAULT; CREATE TABLE s.t (i int REFERENCES s.whole)", "unlogged partition"},
 		{"CREATE EVENT TRIGGER e ON sql_drop EXECUTE FUNCTION s.fire(); ALTER EVENT TRIGGER e ENABLE ALWAYS", "event trigger"},
+		{"CREATE FUNCTION pg_catalog.label(s.mood) RETURNS text RETURN 'a'", "missing from a copy: function label(s.mood)"},
+		{"CREATE DOMAIN pg_catalog.feeling AS s.mood", "feeling"},
+		{"CREATE TEXT SEARCH DICTIONARY s.d (TEMPLATE = simple); ALTER TEXT SEARCH CONFIGURATION irish ALTER MAPPING FOR word WITH s.d", "irish"},
 		{"CREATE TABLE s.t (m s.mood[]) PARTITION BY HASH (m)", "partition key"},
 		{"CREATE TABLE s.t (r regclass) PARTITION BY RANGE (r)", "partition key"},
 	} {
