@@ -11,7 +11,8 @@ Only `doctor` compared the two sides, and not their locale providers. A restore 
 `database.Locale` now holds the encoding, the provider and all of its locales. The plan of each copy and the manifest of each base backup carry it, and
 `database.RequireLocale` is asked before a copy, a restore or a refill changes anything. `init` and `doctor` ask too. The refusal gives the options of
 `CREATE DATABASE` that would do. Names that the C library reads alike, such as `en_US.UTF-8` and `en_US.utf8`, count as equal. The versions of the
-collation libraries are not compared, since they differ for a while in every upgrade of the operating system.
+collation libraries are not compared, since they differ for a while in every upgrade of the operating system. Since
+[D1c](D1c-rows-in-the-wrong-partition.md) they are, where a partition key sorts by one.
 
 `TestNothingIsCopiedIntoAnotherEncodingOrLocale` and `TestATargetWithAnotherEncodingOrLocaleIsRefused` show it.
 

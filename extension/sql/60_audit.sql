@@ -30,3 +30,7 @@ CREATE TABLE tidemark.quarantine (
     found    timestamptz NOT NULL DEFAULT now(),
     PRIMARY KEY (table_id, damaged)
 );
+
+CREATE FUNCTION tidemark.misplaced_rows(id bigint, first_page bigint, pages bigint) RETURNS bigint
+    LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_misplaced_rows';
+REVOKE ALL ON FUNCTION tidemark.misplaced_rows FROM PUBLIC;

@@ -8,11 +8,15 @@
 #include "postgres.h"
 
 #include "access/heapam.h"
+#include "access/table.h"
+#include "executor/executor.h"
 #include "fmgr.h"
 #include "utils/snapmgr.h"
 
+#include "gate/gate.h"
 #include "rows/scan.h"
 
+PG_FUNCTION_INFO_V1(tidemark_misplaced_rows);
 PG_FUNCTION_INFO_V1(tidemark_page_images);
 
 static bool
@@ -69,4 +73,29 @@ Datum
 tidemark_page_images(PG_FUNCTION_ARGS)
 {
 	return tm_return_deltas(fcinfo, open_pages);
+}
+
+/* Counts the rows in a range of pages that this server would look for in another partition. */
+Datum
+tidemark_misplaced_rows(PG_FUNCTION_ARGS)
+{
+	Relation	rel = tm_open_table(PG_GETARG_INT64(0), AccessShareLock);
+	TmScan	   *scan = tm_scan_pages(rel, GetActiveSnapshot(), PG_GETARG_INT64(1), PG_GETARG_INT64(2));
+	EState	   *state = CreateExecutorState();
+	ResultRelInfo *target = makeNode(ResultRelInfo);
+	int			gate = tm_enter_keys_of(rel);
+	int64		misplaced = 0;
+
+	InitResultRelInfo(target, rel, 0, NULL, 0);
+	while (tm_scan_next(scan))
+	{
+		if (!ExecPartitionCheck(target, scan->slot, state, false))
+			misplaced++;
+		ResetPerTupleExprContext(state);
+	}
+	FreeExecutorState(state);
+	tm_gate_leave(gate);
+	tm_scan_end(scan);
+	table_close(rel, NoLock);
+	PG_RETURN_INT64(misplaced);
 }

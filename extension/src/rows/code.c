@@ -10,8 +10,10 @@
 
 #include "access/htup_details.h"
 #include "access/transam.h"
+#include "catalog/partition.h"
 #include "catalog/pg_index.h"
 #include "catalog/pg_language.h"
+#include "catalog/pg_partitioned_table.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
 #include "miscadmin.h"
@@ -212,6 +214,30 @@ choose_role(Relation rel, TmCode *code)
 	}
 	author = author_of_checks(rel);
 	return OidIsValid(author) ? author : rel->rd_rel->relowner;
+}
+
+/* As tm_enter_code_of, for the functions in the keys that lead to a partition. */
+int
+tm_enter_keys_of(Relation partition)
+{
+	TmCode		code = {0};
+	ListCell   *cell;
+	Oid			role;
+	int			gate;
+
+	foreach(cell, get_partition_ancestors(RelationGetRelid(partition)))
+	{
+		HeapTuple	key = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(lfirst_oid(cell)));
+		bool		isnull = true;
+		Datum		stored = key ? SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partexprs, &isnull) : 0;
+
+		if (!isnull)
+			(void) note_functions(stringToNode(TextDatumGetCString(stored)), &code);
+	}
+	role = choose_role(partition, &code);
+	gate = tm_gate_enter(has_privs_of_role(GetUserId(), role) ? role : GetUserId());
+	tm_gate_take_settings(tm_settings_of_role(role, RelationGetNamespace(partition)));
+	return gate;
 }
 
 /* For a trial that runs as another role than the standby's, and so would not notice. */

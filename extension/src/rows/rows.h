@@ -103,6 +103,7 @@ extern void tm_restore_settings(int level);
  * table's indexes.  Pass the result to tm_gate_leave.
  */
 extern int	tm_enter_code_of(Relation rel);
+extern int	tm_enter_keys_of(Relation partition);
 extern void tm_check_rights_to_code(Relation rel);
 
 /* A string as UTF-8 from which the standby will get the same bytes, or NULL if there is none. */

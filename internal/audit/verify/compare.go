@@ -113,6 +113,9 @@ func (a *audit) scanStandby(ctx context.Context, tables []int64, c comparison) (
 	if _, err := a.checkDefinitions(ctx, r, tables, contents, c.u); err != nil {
 		return contents, err
 	}
+	if err := r.watchPlacement(ctx, tables); err != nil {
+		return contents, err
+	}
 	return contents, r.countAt(ctx, tables, c.u)
 }
 
@@ -130,6 +133,7 @@ func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) 
 	for _, table := range c.primary.Untracked {
 		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
 	}
+	a.reportMisplaced(c)
 	// Before the rows are located, which takes longer and needs the primary.
 	wrong := a.foundIn(tables)
 	for i, id := range tables {

@@ -19,11 +19,16 @@ import (
 const askTimeout = 10 * time.Second
 
 // LastingDifferences gives the objects and roles that a verification has found to differ between the clusters, and that still do.
-// It compares them again only if a node remembers a difference, so it usually costs one query on each.
+// It compares them again only if a node remembers a difference, so it usually costs two queries on each.
+//
+// It also gives the partitions in which the last scan found misplaced rows, and the collations of keys whose versions differ now.
 func (f Fleet) LastingDifferences(ctx context.Context, role fleet.Role) ([]Mismatch, error) {
 	known, err := f.rememberedDifferences(ctx, role)
 	if err != nil || len(known) == 0 {
 		return nil, err
+	}
+	if misplaced := slices.DeleteFunc(slices.Clone(known), func(m Mismatch) bool { return m.In != InPartitions }); len(misplaced) > 0 {
+		return misplaced, nil
 	}
 	report, err := f.Run(ctx, Options{Schemas: true})
 	if err != nil {
@@ -55,13 +60,14 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 			defer database.Close(conn)
 			var found []Mismatch
 			err = conn.QueryRow(ctx, `SELECT mismatches FROM tidemark.scans WHERE reign = $1`, int64(role.Reign)).Scan(&found)
-			if errors.Is(err, pgx.ErrNoRows) {
-				return nil
+			if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+				return err
 			}
+			collations, err := f.differingCollations(ctx, conn, overview.Leader(role.Primary, node))
 			mu.Lock()
 			defer mu.Unlock()
-			for _, m := range found {
-				if m.isOfObjects() {
+			for _, m := range append(found, collations...) {
+				if m.isOfObjects() || m.In == InPartitions {
 					m.Node = node
 					known = append(known, m)
 				}
@@ -71,4 +77,29 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 	}
 	err = nodes.Wait()
 	return known, err
+}
+
+// differingCollations asks the primary only if the standby has a key that sorts by a library. An upgrade of the operating system
+// can come between a scan and the switchover that it is made for.
+func (f Fleet) differingCollations(ctx context.Context, standby *pgx.Conn, primary fleet.ServerName) (found []Mismatch, err error) {
+	ours, err := keyCollations(ctx, standby)
+	if err != nil || len(ours) == 0 {
+		return nil, err
+	}
+	server, err := f.Config.Server(primary)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := database.Connect(ctx, server, "verify")
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close(conn)
+	theirs, err := keyCollations(ctx, conn)
+	for name, version := range theirs {
+		if ours[name] != "" && ours[name] != version {
+			found = append(found, object{kind: kindKeyCollation, name: name}.mismatch("The twins' libraries have different versions."))
+		}
+	}
+	return found, err
 }

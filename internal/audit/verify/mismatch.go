@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -20,6 +21,8 @@ const (
 	InMarkers Place = "markers" // the standby's copy of the ledger
 	InSchema  Place = "schema"  // an object's definition, or a table that is not replicated
 	InRoles   Place = "roles"   // a role, or its password, memberships, settings or privileges on the database
+
+	InPartitions Place = "partitions" // the standby has the recorded rows, and would look for some of them in another partition
 )
 
 // Mismatch is one finding.
@@ -83,6 +86,11 @@ func (m Mismatch) Hint() string {
 		return `Run "tidemark repair".`
 	case m.In == InPrimary:
 		return `The standby may have the only good copy of these rows. Save them, then run "tidemark repair" to follow the primary.`
+	case m.In == InPartitions:
+		return `Give both twins the same settings and collation libraries, or make the key's function truly immutable. ` +
+			`If the primary has such rows too, delete them there and insert them again. Then run "tidemark verify --deep".`
+	case strings.HasPrefix(m.Object, strings.ToLower(kindKeyCollation)):
+		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
 	case m.In == InRoles:
 		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`
 	case m.Object != "":

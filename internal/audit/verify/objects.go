@@ -170,6 +170,13 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		}); err != nil {
 			return err
 		}
+		versions, err := keyCollations(ctx, tx)
+		if err != nil {
+			return err
+		}
+		for name, version := range versions {
+			texts[object{kind: kindKeyCollation, name: name}] = []string{version}
+		}
 		steps, err := seed.PlainDump(ctx, server, tx, export, dumpPurpose)
 		for _, step := range steps {
 			o := object{step.Kind, step.Schema, strings.TrimPrefix(step.Name, step.Schema+".")}

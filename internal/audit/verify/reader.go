@@ -179,6 +179,9 @@ func (r *reader) countStored(ctx context.Context, id change.TableID) error {
 			if err := count(`SELECT $1::bigint, tidemark.pieces(tidemark.page_images($1, $2, $3))`, int64(id), page, pagesPerQuery); err != nil {
 				return err
 			}
+			if err := r.countMisplaced(ctx, id, page); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -26,12 +26,14 @@ type tally struct {
 	room   int
 	// unreadable has the server's complaint about each table whose pages could not all be read. Only the reader's goroutine uses it.
 	unreadable map[change.TableID]string
+	// misplaced counts, for each partition that is watched, the rows that belong in another. The same goroutine uses it.
+	misplaced map[change.TableID]int64
 }
 
 func newTally(request *wire.ScanRequest) *tally {
 	t := &tally{
 		salt: request.Salt, sums: checksum.Sums{}, sketch: newSketch(int(min(request.Cells, largeSketch))),
-		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{},
+		images: map[uint64]change.Image{}, room: maxImageBytes, unreadable: map[change.TableID]string{}, misplaced: map[change.TableID]int64{},
 	}
 	for _, id := range request.Tables {
 		t.sums.Of(change.TableID(id))

@@ -1,0 +1,52 @@
+package verify_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// The standby's functions are replaced, to stand in for a setting and for a library that differ there.
+func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
+	t.Parallel()
+	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Populate: func(ctx context.Context, lab *rig.Lab) error {
+		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, `
+			CREATE SCHEMA shard_0;
+			SET search_path = shard_0;
+			CREATE FUNCTION bucket(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN id % 2; END';
+			CREATE TABLE balances (id int) PARTITION BY LIST (bucket(id));
+			CREATE TABLE even PARTITION OF balances FOR VALUES IN (0) PARTITION BY RANGE (id); CREATE TABLE all_even PARTITION OF even DEFAULT;
+			CREATE TABLE odd PARTITION OF balances FOR VALUES IN (1);
+			INSERT INTO balances SELECT generate_series(1, 8);
+
+			CREATE TABLE names (name text COLLATE "en-x-icu") PARTITION BY RANGE (name);
+			CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('m'); INSERT INTO names VALUES ('Ann');
+
+			-- This key cannot be worked out by anybody but the application.
+			SET app.shift = 0;
+			CREATE FUNCTION shifted(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN id + current_setting('app.shift')::int; END$$;
+			CREATE TABLE private (id int) PARTITION BY LIST (shifted(id)); CREATE TABLE one PARTITION OF private FOR VALUES IN (1);
+			INSERT INTO private VALUES (1)`)
+	}})}
+	refusal := func(want string) {
+		t.Helper()
+		if _, err := s.Output(t.Context(), "switchover", "--dry-run"); err == nil || !strings.Contains(err.Error(), want) {
+			t.Fatalf("a switchover should have named %s, and gave %v", want, err)
+		}
+	}
+	const bucket = `CREATE OR REPLACE FUNCTION shard_0.bucket(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS `
+	s.fresh()
+	s.tamper(bucket + `'BEGIN RETURN 1; END'`)
+	s.expect("--deep --shard shard_0", "partitions shard_0.all_even")
+	s.expectObjects("partitions: all_even", "schema: function shard_0.bucket(integer)")
+	refusal("shard_0.all_even on node n0")
+	s.tamper(bucket + `'BEGIN RETURN id % 2; END'`)
+	s.expectObjects()
+
+	s.tamper(`CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
+	refusal(`library version of collation "en-x-icu" on node n0`)
+}
