@@ -13,7 +13,7 @@ value, the primary compares the value that it reads back with the one that was s
 It costs a format: the image of an `xml` column is its cast to `text`, in `verify_shard.py` too. The refusal is of values that stock PostgreSQL takes,
 because their exact text would be one that no auditor could get from PostgreSQL.
 
-Three more differences remain, for types that are not tried at all because they are common or an extension's: the sign of a NaN, an empty array that has one
+Three more differences remained until [D8b](D8b-what-the-text-of-a-number-lacks.md), for types that are not tried at all because they are common or an extension's: the sign of a NaN, an empty array that has one
 dimension, and the digits of a `seg` beyond those that it prints. PostgreSQL takes all NaNs for equal, and on x86 plain arithmetic gives one with a sign, so
 refusing those would stop ordinary work.
 

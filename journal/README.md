@@ -321,3 +321,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U10: From PostgreSQL 16 on, a copy dropped a membership's INHERIT and SET](U10-the-options-of-a-membership.md)
 - [D12b: A copy lacked what had been done to pg_catalog before init](D12b-pg-catalog-before-init.md)
 - [D1c: A deep verification passed a standby that would look for rows in other partitions](D1c-rows-in-the-wrong-partition.md)
+- [D8b: The sign of a NaN, an empty array's dimension and the digits of a seg did not reach the standby](D8b-what-the-text-of-a-number-lacks.md)

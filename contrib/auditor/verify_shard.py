@@ -7,6 +7,7 @@ import argparse
 import base64
 import datetime
 import json
+import math
 import re
 import struct
 import subprocess
@@ -155,9 +156,45 @@ def copy_out(conninfo, query):
 
 
 def value_of(column):
-    """The text of a column. Of xml, or a domain over it, that is the stored text, whose declaration the output function would drop."""
+    """The text of a column. Of xml, or a domain over it, that is the stored text, whose declaration the output function would drop.
+
+    A space comes first. Where the text can hide a part, the value's binary form comes before that space, in hexadecimal.
+    """
     c = quote(column["name"])
-    return f"CASE WHEN pg_typeof(coalesce({c}, NULL)) = 'xml'::regtype THEN {c}::text WHEN num_nulls({c}) = 0 THEN format('%s', {c}) END"
+    kind, text = f"pg_typeof(coalesce({c}, NULL))", f"format('%s', {c})"
+    hides = f"{kind} = ANY ('{{float4,float8,float4[],float8[]}}'::regtype[]) AND {text} LIKE '%NaN%' OR {kind} = 'int4[]'::regtype AND {text} = '{{}}'"
+    binary = f"CASE WHEN {hides} THEN encode(record_send(ROW(coalesce({c}, NULL))), 'hex') ELSE '' END"
+    return f"CASE WHEN {kind} = 'xml'::regtype THEN ' ' || {c}::text WHEN num_nulls({c}) = 0 THEN {binary} || ' ' || {text} END"
+
+
+def nan_text(number):
+    """The text of a float4 or a float8 with its sign and its fraction, or None unless it is a NaN."""
+    bits, width = int.from_bytes(number, "big"), 23 if len(number) == 4 else 52
+    if not math.isnan(struct.unpack(">f" if len(number) == 4 else ">d", number)[0]):
+        return None
+    fraction = bits & (1 << width) - 1
+    return b"-" * (number[0] >> 7) + b"NaN" + (b"" if fraction == 1 << width - 1 else b"(%#x)" % fraction)
+
+
+def with_hidden_parts(field):
+    """Turns what value_of gave into the value of an image."""
+    if field is None:
+        return None
+    binary, _, text = field.partition(b" ")
+    value = bytes.fromhex(binary.decode())[12:]  # past the record's count of fields, and the field's type and length
+    if not value:
+        return text
+    if b"NaN" not in text:
+        return b"[1:0]={}" if value[:4] + value[12:] == struct.pack(">iii", 1, 0, 1) else text
+    numbers = [value]
+    if text.endswith(b"}"):
+        numbers, at = [], 12 + 8 * int.from_bytes(value[:4], "big")
+        while at < len(value):
+            length = max(int.from_bytes(value[at:at + 4], "big", signed=True), 0)
+            numbers.append(value[at + 4:at + 4 + length])
+            at += 4 + length
+    nans = filter(None, map(nan_text, filter(None, numbers)))
+    return re.sub(b"NaN", lambda _: next(nans), text)
 
 
 def spellings(schema, name):
@@ -170,7 +207,7 @@ def own_images(args, d, node, schema, name, columns, sign=1):
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
     for values in copy_out(args.conninfo, f"SELECT {', '.join(value_of(c) for c in columns)} FROM {source}"):
-        yield image([c["id"] for c in columns], values), sign
+        yield image([c["id"] for c in columns], [with_hidden_parts(v) for v in values]), sign
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
             if spellings(schema, name).intersection(heir.get("parents", [])):

@@ -180,6 +180,8 @@ parse_by_type(TmColumn *column, TmBytes text)
 {
 	char	   *string = pnstrdup(text.data, text.length);
 
+	if (column->type == INT4ARRAYOID && strcmp(string, TM_EMPTY_LIST) == 0)
+		return tm_empty_list();
 	if (column->extremes != 0 && unlikely(tm_mentions_extreme(column->extremes, string)))
 		return tm_parse_with_extremes(column->type, column->typmod, string);
 	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);

@@ -3,7 +3,7 @@
  *		Rows to images.
  *
  * An image is defined by the types' output functions under fixed settings,
- * except that an xml value is its stored text.
+ * except that an xml value is its stored text, and for the parts in hidden.c.
  * The commonest types are written here directly, with the same result, since
  * every change is encoded twice on each side.
  */
@@ -182,7 +182,7 @@ value_text(TmColumn *column, Datum value, char *small)
 		case TIMESTAMPTZOID:
 			return timestamp_text(DatumGetTimestamp(value), column->type == TIMESTAMPTZOID, small);
 	}
-	string = OutputFunctionCall(&column->output, value);
+	string = tm_show_hidden_parts(column->type, value, OutputFunctionCall(&column->output, value));
 	return (TmBytes) {string, strlen(string)};
 }
 
@@ -335,7 +335,8 @@ tm_image_size(TmLayout *layout, TmRow row)
 
 /*
  * For two values that have the same text.  That hides the declaration of an xml
- * value inside another value, and how a tsquery groups equal operators.
+ * value inside another value, how a tsquery groups equal operators, and the
+ * digits of a seg beyond those that it prints.
  */
 static bool
 differ_beneath_text(Oid type, Datum a, Datum b)
@@ -348,6 +349,8 @@ differ_beneath_text(Oid type, Datum a, Datum b)
 		return !tm_bytes_equal(tm_bytes_of(DatumGetTextPP(a)), tm_bytes_of(DatumGetTextPP(b)));
 	if (type == TSQUERYOID)
 		return DatumGetBool(DirectFunctionCall2(tsquery_ne, PointerGetDatum(PG_DETOAST_DATUM(a)), b));
+	if (tm_is_seg(type))
+		return memcmp(DatumGetPointer(a), DatumGetPointer(b), 2 * sizeof(float4)) != 0;	/* its bounds */
 	if (type_is_array(type))
 	{
 		ArrayIterator in_a = array_create_iterator(DatumGetArrayTypeP(a), 0, NULL);

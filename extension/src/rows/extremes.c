@@ -4,7 +4,7 @@
  *
  * Rounding to fewer digits takes the last timestamp into the year 294277, and an
  * interval may have the least number of microseconds.  A box with a NaN would be
- * read with its corners exchanged.
+ * read with its corners exchanged.  And hidden.c writes some NaNs in its own way.
  *
  * Any of these may lie at any depth in arrays, ranges and composite values, whose
  * input functions would pass it to the one that fails.  So the text of such a
@@ -37,6 +37,8 @@ tm_extremes_of(Oid type)
 {
 	if (type == TIMESTAMPOID || type == TIMESTAMPTZOID || type == INTERVALOID)
 		return TM_EXTREME_TIME;
+	if (type == FLOAT4OID || type == FLOAT8OID)
+		return TM_EXTREME_NAN;
 	return type == BOXOID ? TM_EXTREME_BOX : 0;
 }
 
@@ -45,7 +47,8 @@ bool
 tm_mentions_extreme(TmExtremes kinds, const char *string)
 {
 	return ((kinds & TM_EXTREME_TIME) && (strstr(string, END_OF_TIME) != NULL || strstr(string, LEAST_HOURS) != NULL)) ||
-		((kinds & TM_EXTREME_BOX) && strstr(string, "NaN") != NULL);
+		((kinds & TM_EXTREME_BOX) && strstr(string, "NaN") != NULL) ||
+		((kinds & TM_EXTREME_NAN) && (strstr(string, "-NaN") != NULL || strstr(string, "NaN(") != NULL));
 }
 
 static Datum
@@ -235,6 +238,8 @@ tm_parse_with_extremes(Oid type, int32 typmod, char *string)
 		return TimestampGetDatum(END_TIMESTAMP);
 	if (type == INTERVALOID)
 		return strstr(string, LEAST_HOURS) != NULL ? parse_least_interval(string) : parse_ordinarily(type, typmod, string);
+	if (type == FLOAT4OID || type == FLOAT8OID)
+		return tm_parse_nan(type, string);
 	if (type == BOXOID)
 		return parse_box(string);
 	if (type_is_range(type))

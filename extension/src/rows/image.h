@@ -32,6 +32,7 @@ typedef struct TmBytes
 typedef int TmExtremes;
 #define TM_EXTREME_TIME	0x01
 #define TM_EXTREME_BOX	0x02
+#define TM_EXTREME_NAN	0x04
 
 typedef struct TmColumn
 {
@@ -128,6 +129,13 @@ extern char *tm_server_string(TmBytes text);
 extern bool tm_parse_integer(TmBytes text, int64 *result);
 extern Datum tm_parse_value(TmColumn *column, TmBytes text);
 extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
+
+/* hidden.c */
+#define TM_EMPTY_LIST "[1:0]={}"
+extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
+extern Datum tm_parse_nan(Oid type, const char *text);
+extern Datum tm_empty_list(void);
+extern bool tm_is_seg(Oid type);
 
 /* extremes.c */
 extern TmExtremes tm_extremes_of(Oid type);

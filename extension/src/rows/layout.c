@@ -101,7 +101,7 @@ compare_ids(const void *a, const void *b)
 /*
  * Might a value of this type fail to read back from its text?  A domain's check
  * may refuse it, a name may be ambiguous, and some types have no input at all.
- * An extension's types are trusted, as pg_dump trusts them.
+ * An extension's types are trusted, as pg_dump trusts them, except for seg.
  */
 static bool
 is_doubtful(Oid type)
@@ -115,7 +115,7 @@ is_doubtful(Oid type)
 	char		kind = get_typtype(type);
 
 	if (kind != TYPTYPE_BASE || type >= FirstNormalObjectId)
-		return kind == TYPTYPE_DOMAIN;
+		return kind == TYPTYPE_DOMAIN || tm_is_seg(type);
 	for (int i = 0; i < lengthof(reliable); i++)
 		if (type == reliable[i])
 			return false;

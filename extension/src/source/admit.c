@@ -317,7 +317,7 @@ check_value(TmAdmission *admission, Relation rel, TmColumn *column, Datum value)
 	failure = try_round_trip(rel, column, value);
 	if (failure != NULL)
 		tm_refuse_row(rel, psprintf("The standby could not read column \"%s\" back from its text: %s.", name, failure),
-					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator. Cast a tsquery to text and back.");
+					  "Store the value as text. For regproc and regoper, use regprocedure and regoperator. Cast a tsquery or a seg to text and back.");
 }
 
 /* A row is encoded to learn its size only if the most that its values could grow to is over the limit. */

@@ -27,6 +27,8 @@ const awkwardTables = `
 		g int GENERATED ALWAYS AS (length(t)) STORED);
 	ALTER TABLE awkward DROP gone;
 	CREATE TABLE "Odd ""name"" ü" ("a,b" text);
+	CREATE EXTENSION intarray SCHEMA public;
+	CREATE TABLE hiding (f4 float4, f8 float8, fs float8[], a int[]);
 	CREATE TABLE no_columns ();
 	CREATE TABLE empty (id int);
 	CREATE TABLE parent (id int);
@@ -47,6 +49,7 @@ const awkwardRows = `
 		 '24 hours', 'null', '1e3', '<?xml version="1.0" encoding="UTF-8"?><a>&amp;</a>', '::ffff:1.2.3.4/100', '0010', '(1,2)', 'empty', '{}', '{}', 'sad', '(,,)', 'pg_class');
 	INSERT INTO awkward (t) SELECT repeat('x', n) FROM unnest('{55,56,57,1014,1015,1016,2038,2039,2040,3100,7200,100000}'::int[]) n;
 	INSERT INTO awkward (t) VALUES (NULL), (NULL);
+	INSERT INTO hiding VALUES ('-NaN', '-NaN', '{{NaN,NULL},{1,-NaN(0x5)}}', '{1}'::int[] OPERATOR(public.-) 1), ('NaN', 'NaN(0x1)', '{}', '{}');
 	INSERT INTO "Odd ""name"" ü" VALUES (''), (NULL), ('\N');
 	INSERT INTO no_columns SELECT FROM generate_series(1, 3);
 	INSERT INTO parent VALUES (1);

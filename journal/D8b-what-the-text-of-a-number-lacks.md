@@ -1,0 +1,16 @@
+# D8b: The sign of a NaN, an empty array's dimension and the digits of a seg did not reach the standby
+
+2027-01-05
+
+These were the three differences that [D8](D8-values-that-hide-a-part.md) left. Both sides hashed the same text, so no checksum showed them.
+
+Refusing a NaN would stop ordinary work: arithmetic on x86 gives one with a sign, and Go's has a payload. So in columns of `float4`, `float8` and their arrays an image now spells out both, and in a column of `int4[]` the one
+dimension of the empty array that `intarray` gives (`extension/src/rows/hidden.c`). An auditor gets the same from the value's binary form, as `verify_shard.py` does. A `seg` has no binary form, so the primary
+refuses one whose bounds do not read back.
+
+`TestWhatTheTextOfANumberOrAnArrayLacksArrivesOrIsRefused` shows it, and the auditor's test has such values.
+
+It costs a format, for those values alone, and a trial of each `seg` that is written.
+
+D8c stays open: the same parts inside a geometric, range or composite value. Two ways were worked out, and neither was built. To carry them, the auditor's script would have to take apart the binary form of every type, or else
+fail on honest rows. To refuse them, every row with a point or such a composite would need a trial, and an old row would hold up a copy. No comparison, hash or text in SQL can tell two NaNs apart; only the binary form does.
