@@ -13,6 +13,7 @@
 #include "access/xact.h"
 #include "catalog/pg_publication.h"
 #include "tcop/utility.h"
+#include "utils/lsyscache.h"
 #include "utils/rel.h"
 
 #include "rows/registry.h"
