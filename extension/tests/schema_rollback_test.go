@@ -34,3 +34,26 @@ func TestARolledBackChangeOfATypeLeavesThePrimarysIndexSound(t *testing.T) {
 		w.replicates("DROP TABLE t; DROP TYPE pair")
 	}
 }
+
+func TestWritesAfterAChangeOfAnIndexedType(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE EXTENSION amcheck")
+	w.replicates(`CREATE TYPE pair AS (a int); CREATE TABLE t (id int PRIMARY KEY, p pair); CREATE INDEX by_p ON t (p);
+		INSERT INTO t SELECT i, ROW(i)::pair FROM generate_series(1, 90) i`)
+
+	// The index is in use when the first write comes.
+	w.replicates(`SET LOCAL enable_seqscan = off; ALTER TYPE pair ADD ATTRIBUTE b int;
+		DO $$DECLARE r record; BEGIN FOR r IN SELECT id FROM t ORDER BY p LOOP UPDATE t SET p.b = 1 WHERE id = r.id; END LOOP; END$$`)
+
+	// Here the type is in an expression alone.
+	w.replicates(`CREATE TABLE plain (i int); CREATE FUNCTION paired(int) RETURNS pair IMMUTABLE LANGUAGE plpgsql AS 'DECLARE p s.pair; BEGIN p.a = $1; RETURN p; END';
+		CREATE INDEX computed ON plain (paired(i))`)
+	w.exec(w.app, "BEGIN; ALTER TYPE pair ADD ATTRIBUTE c int; INSERT INTO plain SELECT generate_series(1, 900); ROLLBACK")
+	w.exec(w.admin, "SELECT bt_index_parent_check('s.computed', true, true)")
+
+	// The type's owner must not get another role's functions run in its session.
+	w.exec(w.admin, "CREATE ROLE keeper; GRANT USAGE ON SCHEMA s TO keeper; ALTER TABLE s.plain OWNER TO keeper; GRANT INSERT ON s.plain TO app")
+	w.refuses(w.app, "ALTER TYPE pair ADD ATTRIBUTE c int; INSERT INTO plain VALUES (1)")
+	w.exec(w.app, "ALTER TYPE pair ADD ATTRIBUTE c int", "INSERT INTO plain VALUES (1)")
+	w.ship()
+}

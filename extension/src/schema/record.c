@@ -883,6 +883,8 @@ tm_log_change(TmChange *change)
 		{
 			tm_admit_table(lfirst_oid(cell), PG_INT64_MAX);
 			tm_log_rows(lfirst_oid(cell), false);
+			if (list_member_oid(change->emptied, lfirst_oid(cell)))
+				tm_protect_indexes_early(lfirst_oid(cell));
 		}
 	foreach(cell, change->statements)
 	{

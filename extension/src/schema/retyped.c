@@ -26,7 +26,9 @@
 #include "catalog/pg_inherits.h"
 #include "common/string.h"
 #include "mb/pg_wchar.h"
+#include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
+#include "utils/acl.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -129,11 +131,14 @@ before_delta(int64 table_id, const char *delta, int length)
  * A client can roll back to a savepoint, so it is not enough that an index's
  * file is new in this transaction.  It must be newer than the type's shape.  An
  * invalid index is left alone, since a rebuild would make it valid.
+ *
+ * A rebuild runs the index's functions as the table's owner, in a session that
+ * can bend them.  So another role cannot have such an index rebuilt, and may not
+ * write to its table.
  */
 static void
-renew_files(Relation rel)
+renew_files(Relation rel, bool writes)
 {
-	ReindexParams options = {0};
 	ListCell   *cell;
 
 	foreach(cell, RelationGetIndexList(rel))
@@ -141,12 +146,21 @@ renew_files(Relation rel)
 		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
 		bool		rebuilds = index->rd_index->indisvalid && !list_member_oid(fresh_files, index->rd_rel->relfilenode) &&
 			is_at_risk(rel, index, false);
+		bool		in_use = index->rd_refcnt > 1;
+		bool		may_rebuild;
 		MemoryContext caller;
 
 		index_close(index, AccessShareLock);
 		if (!rebuilds)
 			continue;
-		tm_reindex_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence, &options);
+		may_rebuild = tm_owns_relation(RelationGetRelid(rel)) || !list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), lfirst_oid(cell));
+		if (!may_rebuild && !writes)
+			continue;
+		if (!may_rebuild || in_use)
+			tm_refuse(psprintf("a change to a type in index \"%s\" together with this use of its table", get_rel_name(lfirst_oid(cell))),
+					  "The index must be rebuilt first, or a rollback would spoil it. But a running query uses it, or it calls functions for another role.",
+					  "Change the type in a transaction of its own.");
+		tm_rebuild_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence);
 		CommandCounterIncrement();
 		index = index_open(lfirst_oid(cell), AccessShareLock);
 		caller = MemoryContextSwitchTo(TopTransactionContext);
@@ -176,9 +190,27 @@ tm_protect_indexes(Oid relid)
 		if (rel == NULL)
 			continue;
 		if (rel->rd_rel->relkind == RELKIND_RELATION)
-			renew_files(rel);
+			renew_files(rel, true);
 		table_close(rel, AccessShareLock);
 	}
+}
+
+/*
+ * Call this for a table whose rows a schema change has just logged again, and
+ * which it has locked.  By the time of a write its indexes may be in use, as in
+ * a loop over its rows.  That leaves to tm_protect_indexes only the tables that
+ * have the type in an index's expression alone.
+ */
+void
+tm_protect_indexes_early(Oid relid)
+{
+	Relation	rel;
+
+	if (reshaped_types == NIL)
+		return;
+	rel = table_open(relid, AccessShareLock);
+	renew_files(rel, false);
+	table_close(rel, AccessShareLock);
 }
 
 static void

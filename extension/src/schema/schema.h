@@ -278,6 +278,7 @@ extern void tm_allow_new_label(AlterEnumStmt *alter);
 extern void tm_allow_new_shape(Oid relid);
 extern bool tm_has_new_shapes(void);
 extern void tm_protect_indexes(Oid relid);
+extern void tm_protect_indexes_early(Oid relid);
 extern void tm_note_lost_field(Oid relid);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 
