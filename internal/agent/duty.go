@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archiver"
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -144,16 +145,32 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			defer running.Wait()
 			defer stop()
 		}
-		refill := func(ctx context.Context) error { return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log) }
+		refill := func(ctx context.Context) error {
+			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
+				return err
+			}
+			return restore.Refill(ctx, d.config, d.server, conn, d.role, d.log)
+		}
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
 		}
 		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Preserve: d.archiver.Preserve})
 	}
-	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set); err != nil || d.role.Publishes() {
+	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set, d.preserveHistory); err != nil || d.role.Publishes() {
 		return err
 	}
 	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
+}
+
+// preserveHistory keeps for the archive all the history of a node that is about to be filled anew. It fails only for lack of room,
+// since that can be made. Such a node may be too damaged for anything else to pass.
+func (d duty) preserveHistory(ctx context.Context) error {
+	err := d.archiver.Preserve(ctx, d.role, 0)
+	if err == nil || problem.Has(err, archiver.NoOutbox) || ctx.Err() != nil {
+		return err
+	}
+	d.log.Error("the sync points that are not archived yet are lost with the history that is replaced", "error", err)
+	return nil
 }
 
 // finish runs work until it has succeeded once, without ending the duty when it fails.

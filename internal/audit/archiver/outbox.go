@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// A failover to an earlier point and an operator's recopy both destroy published history, and neither can wait for an archive that
+// A failover to an earlier point, a refill and a new copy all destroy published history, and none can wait for an archive that
 // is away. So the segments that the archive lacks are first written to an outbox in state_dir, and delivered from there later.
 
 const (
@@ -81,7 +81,7 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 			_ = outbox.Drop(ctx, segment) // the spool needs the room
 		}
 		return problem.New(NoOutbox, "could not keep the sync points from %d on, which the archive lacks, in %s: %v", first.Number, s.scratch, err).
-			WithHint("Make room in state_dir, or bring the archive back. To give those sync points up, repeat the failover with --accept-unarchived.")
+			WithHint("Make room in state_dir, or bring the archive back. A failover to an earlier point gives them up if it is repeated with --accept-unarchived.")
 	case isDamage(err):
 		a.log.Error("some history that the archive lacks cannot be read, so its sync points can never be restored", "error", err)
 		return nil

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -45,6 +46,43 @@ func TestSyncPointsAroundAForkReachAnArchiveThatWasAway(t *testing.T) {
 	store.Set(objectstore.Well)
 	s.awaitRestorable(replaced)
 	s.expect(replaced)
+}
+
+func TestARejoinsCopyKeepsWhatTheNodeStillOwesTheArchive(t *testing.T) {
+	store := objectstore.Start(t)
+	s := startSite(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = store.URL }}, createNotes)
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	store.Set(objectstore.Failing)
+	owed := s.note("while the archive is away")
+	succeeds := func(command ...any) func() bool {
+		return func() bool {
+			code, _ := s.try(nil, command...)
+			return code == 0
+		}
+	}
+	pgtest.Eventually(t, "west takes over", succeeds("switchover --yes --to west"))
+	s.primary = "west"
+	before := s.note("in the second reign")
+
+	t.Log("west commits a schema change that its rejoin cannot undo")
+	pgtest.Must(t, s.Kill(t.Context(), "agent:east-n0"))
+	pgtest.Must(t, trial.Until(t.Context(), pgtest.Patience, func(ctx context.Context) error {
+		return trial.Exec(ctx, s.Leaders("west")[0].Conninfo, `CREATE INDEX ON shard_0000.notes (note)`)
+	}))
+	pgtest.Must(t, s.Kill(t.Context(), "west"))
+	pgtest.Must(t, s.Start(t.Context(), "agent:east-n0"))
+	pgtest.Eventually(t, "east takes over", succeeds("failover --yes --to east --accept-loss"))
+	s.primary = "east"
+	pgtest.Must(t, s.Start(t.Context(), "west"))
+	var report struct{ Recopied map[string]string }
+	s.run(&report, "rejoin --yes --deadline", trial.Patience)
+	if len(report.Recopied) == 0 {
+		t.Fatal("no node was copied again")
+	}
+	store.Set(objectstore.Well)
+	s.awaitRestorable(owed, before)
+	s.expect(owed)
 }
 
 // awaitRestorable is for sync points that later ones may overtake on their way into the archive. A restore does not wait for those.

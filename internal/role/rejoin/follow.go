@@ -66,6 +66,8 @@ type follower struct {
 	outdated int64
 	// waiting is told what the node needs from an operator, and then nil.
 	waiting func(error)
+	// preserve keeps for the archive the history that a new copy destroys. The node may still owe that from before its promotion.
+	preserve func(context.Context) error
 	// refill takes the place of a new copy on a node that has no twin to copy from. See Retract.
 	refill func(context.Context) error
 
@@ -75,7 +77,7 @@ type follower struct {
 
 // Follow returns once the leader of a node of role's standby cluster is ready to apply role's reign. If it has to wait
 // for an operator, it does, and tells waiting why.
-func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, waiting func(error)) error {
+func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, waiting func(error), preserve func(context.Context) error) error {
 	state, err := database.ReadState(ctx, conn)
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign), waiting: waiting}
+	f := &follower{Env: env, conn: conn, role: role, consents: env.Store.WatchRejoin(ctx, role.Reign), waiting: waiting, preserve: preserve}
 	if err := f.reviewEarlierRejoin(ctx); err != nil {
 		return err
 	}
@@ -265,6 +267,9 @@ func (f *follower) start(ctx context.Context, base history.State) error {
 
 func (f *follower) recopy(ctx context.Context) (err error) {
 	if f.refill == nil {
+		if err := f.preserve(ctx); err != nil {
+			return err
+		}
 		defer database.StartEndingBlockers(ctx, f.Server, f.Config.Agent.ReaderPatience, f.Log)()
 		err = seed.Reset(ctx, f.conn, f.term)
 	} else if err = f.refill(ctx); err == nil {
