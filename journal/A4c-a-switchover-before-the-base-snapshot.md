@@ -22,3 +22,5 @@ directly follows another waits about a second, until the promoted node has writt
 - Refusing, as a switchover does. A base snapshot can wait for a prepared schema change that only the failover would resolve, so the fleet would have no primary until somebody passed one more flag.
 - Letting the promoted node finish under the snapshot that it holds. That keeps an old snapshot on the new primary for hours, and fails at the first restart or rewritten table.
 - A base snapshot by the new standby that reads back through the archived segments. That needs a rejoin without a copy, which the loss of a region rules out.
+
+**An attack** found by reading that a node which had stored no marker since its copy passed. It no longer does (`TestASwitchoverWaitsForANodeThatHasStoredNoMarkerSinceItsCopy`).

@@ -48,6 +48,9 @@ type recentPoints struct {
 	mu     sync.Mutex
 	points []*wire.Marker
 
+	// patient says that nothing waits for the writes, so they may take as long as the disk does.
+	patient bool
+
 	hung atomic.Bool // a write has outlasted diskPatience, and no more are made
 	// onDisk says that the next process may find the files. It is shared by the two lists, and nil if they are not stored.
 	onDisk *atomic.Bool
@@ -82,6 +85,7 @@ func (s *Service) StoreOverheard(dir string, log *slog.Logger) {
 	r.dir = dir
 	r.log = log
 	r.onDisk = new(atomic.Bool)
+	r.patient = true
 	if err := r.open(filepath.Join(dir, "overheard")); err != nil {
 		r.giveUpFile(err)
 	}
@@ -156,6 +160,9 @@ func (r *recentPoints) add(m fleet.Marker, durably bool) bool {
 	r.points = append(r.points[max(0, len(r.points)-keptPoints+1):], message)
 	r.mu.Unlock()
 
+	if r.patient {
+		return r.store(message, durably)
+	}
 	if r.hung.Load() {
 		return false
 	}

@@ -104,6 +104,8 @@ func unarchived(chore *wire.Chore, first uint64, goesBack bool, head fleet.Marke
 		return "its agent does not answer, or has not been started again since archive.url was set"
 	case goesBack && chore.Point < head.Number && (code == archive.Unavailable || code == archiver.Behind):
 		return chore.Failure.Fact
+	case first == 0 && !goesBack:
+		return "it has stored no sync point since its copy"
 	case chore.AwaitsBase || chore.Point < first:
 		return fmt.Sprintf("the archive is not known to have a base snapshot for the sync points from %d on, and a primary takes none", first)
 	}
