@@ -15,6 +15,8 @@ With the same fault, none of 3,156 sync points in three runs was out of order.
 **Cost.** Nothing while the clocks agree. While they do not, and for 5 s after a restart has left one ahead, a commit is answered no sooner than 10 ms after its timestamp with two nodes, and 20 ms with sixty.
 Its locks are free meanwhile. `tidemark.order_delay = 0` turns that off. Gossip has a new field.
 
+A review by reading found nothing more.
+
 ## What is left (C10b)
 
 A lag that nobody measures is not covered: that of a node whose agent is down, a difference of a millisecond or two, and the first tenths of a second after a clock has jumped.

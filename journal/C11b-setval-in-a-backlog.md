@@ -8,7 +8,9 @@
 
 **The fix.** On the primary the planner is given `tidemark.setval` in place of the built-in one (`extension/src/rows/setval.c`). If the call moves the sequence back, it first stores the old position in
 `tidemark.former_positions`, as [a restart does](C11-sequence-dropped-in-a-backlog.md). The row is written frozen, because `setval` takes effect at once and outlasts a rollback. A call that
-the planner's hook does not see, as in an inlined SQL function, has the positions of all sequences stored before its statement.
+the planner's hook does not see, as in the arguments of a `CALL`, has the positions of all sequences stored before its statement.
+
+**The attack** found that an inlined SQL function around `setval` took that slow way: 1,500 calls took 52 s and left 243 MB. Such a function is now kept from being inlined.
 
 **Test.** `TestASequenceThatIsSetBackKeepsItsFormerPosition`.
 

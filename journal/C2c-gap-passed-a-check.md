@@ -8,7 +8,8 @@
 
 **The fix.** Each `CHECK` on a column or domain that the sequence fills is tried out, inside the gate and as its owner (`extension/sql/25_sequence_limits.sql`). If it takes the next value and refuses
 the furthest that matters, a binary search finds its last, and the gap takes a sixteenth of the way there. Reading the constants out of the constraint would have been shorter, and would miss `length(id::text) <= 5`.
-The constraint's other columns are NULL in the trial, so a bound that depends on the rest of the row is not one on the sequence.
+
+**The attack** passed a constraint that also names other columns, since those were NULL in the trial. It is now also tried with a filler, and with a hundred of the table's rows.
 
 **Test.** `TestTheGapStopsShortOfWhatACheckRefuses`.
 

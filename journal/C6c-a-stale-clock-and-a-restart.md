@@ -16,6 +16,8 @@ with another participant is proved by the ages, or by a timestamp that is over 3
 
 **Cost.** One more row for each prepared part, pruned with the decisions, and one more round trip when an agent asks a home. `peer_resolve` and `peer_decision` have other columns.
 
+A review by reading found nothing more.
+
 ## What is left, and why it cannot be mended (C6d)
 
 Let two transactions share an identifier and a home, and prepare on two different nodes before the home decides the first. Every server has then been sent just what one transaction

@@ -7,12 +7,15 @@ reading, PostgreSQL 17 could not have finished it at all, since it names the tra
 
 **The cause.** The raise looked for snapshots and ids in live processes only.
 
-**The fix.** A prepared transaction in any database is in the way of a raise too, which mends both. On the way back a node [first has its prepared transactions resolved](M2b-no-gap-on-a-locked-sequence.md).
+**The fix.** A prepared transaction is in the way of a raise too, which mends both. On the way back a node [first has its prepared transactions resolved](M2b-no-gap-on-a-locked-sequence.md).
 A promotion that still meets one names it, and keeps trying.
 
 **Tests.** `TestNoPreparedTransactionLivesAcrossARaiseOfTheXidEpoch` and `TestAPromotionNamesThePreparedTransactionThatKeepsItsIdsDown`. They were run on PostgreSQL 15 only.
 
-**Cost.** A prepared transaction that is forgotten in another database of a standby's server holds up its promotion, if the ids have not been raised by then.
+**The attack.** At first one in any database was in the way. An orphan in an unrelated database then left a switchover with no writable side, and could block a failover. So before 17 only those of the replicated
+database count (`TestAPreparedTransactionOfAnotherDatabaseHoldsUpNoRaise`). The old bug remains for such a transaction, in a database that Tidemark does not replicate, and is listed as D17f. To keep a region closed for it would be worse.
+
+**Cost.** From 17 on, a prepared transaction that is forgotten in another database of a standby's server holds up its promotion, if the ids have not been raised by then.
 
 ## The rounds in which a promotion ends readers
 

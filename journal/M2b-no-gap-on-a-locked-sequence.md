@@ -13,3 +13,5 @@ an old disk cannot use it. A node then opens only when nothing is prepared on it
 **Tests.** `TestPreparedMigrationsDoNotBlockTheWayBack` now asks for the gap, and fails without the fix. `TestAHomeAnswersWithoutALeaseOnlyWhileItResumes` shows the limits of the row.
 
 **Cost.** On the way back, a node with a prepared transaction stays fenced while that transaction's home is away, and says so. The way back needs every node anyway. There is one more table.
+
+A review by reading found nothing more.

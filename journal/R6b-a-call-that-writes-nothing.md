@@ -13,3 +13,5 @@ that is not in C. A plain query between a commit and the question still leaves i
 
 **Cost.** One look in the catalog's cache for each function that a reading statement calls. A procedure that commits by itself and then calls more such code leaves NULL.
 A client that gets NULL can wait for `tidemark.clock()` to be secured.
+
+An attack with an `INSTEAD OF` trigger and with a procedure that commits found nothing.

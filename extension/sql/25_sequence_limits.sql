@@ -17,10 +17,12 @@ DECLARE
     passes boolean;
 BEGIN
     WHILE failed - passed > 1 AND clock_timestamp() < give_up LOOP
+        passes := false;
         BEGIN
             passes := tidemark.probe(owner, query, used + step * tried);
+            RAISE 'this lets go of the locks that the query took';
         EXCEPTION WHEN OTHERS OR assert_failure THEN
-            passes := false;
+            NULL;
         END;
         IF passes THEN
             passed := tried;

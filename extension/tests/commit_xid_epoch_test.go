@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -88,4 +90,18 @@ func TestNoPreparedTransactionLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
 	admin = s.Connect("postgres")
 	commitExpect(t, admin, refused, "t", `SET tidemark.internal = on`, "", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
 	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
+}
+
+func TestAPreparedTransactionOfAnotherDatabaseHoldsUpNoRaise(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	if commitAsk(t, admin, `SELECT current_setting('server_version_num')::int >= 170000`) == "t" {
+		t.Skip("this version could not finish the transaction after a raise")
+	}
+	commitExpect(t, admin, `CREATE DATABASE other`, "")
+	other, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" dbname=other")
+	pgtest.Must(t, err)
+	defer other.Close(t.Context())
+	commitExpect(t, other, `BEGIN; PREPARE TRANSACTION 'orphan'`, "")
+	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
+	commitExpect(t, other, `COMMIT PREPARED 'orphan'`, "")
 }

@@ -36,7 +36,9 @@ func TestASequenceThatIsSetBackKeepsItsFormerPosition(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	s.Exec(`SELECT pg_create_logical_replication_slot('tidemark', 'pgoutput')`)
 	s.Exec(`CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE closed; GRANT ALL ON up, down TO app;
-		CREATE FUNCTION inlined(v bigint) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('up', v) $$`)
+		CREATE FUNCTION inlined(v bigint) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('up', v) $$;
+		CREATE FUNCTION parsed(v bigint) RETURNS bigint RETURN setval('up', v, true);
+		CREATE PROCEDURE nothing(v bigint) LANGUAGE sql AS ''`)
 	kept := func(sequence string) string {
 		return `SELECT coalesce(string_agg(value::text, ' ' ORDER BY clock), '') FROM tidemark.former_positions JOIN tidemark.tables USING (id)
 			WHERE relid = '` + sequence + `'::regclass`
@@ -48,8 +50,10 @@ func TestASequenceThatIsSetBackKeepsItsFormerPosition(t *testing.T) {
 		`SELECT setval('down', -50)`, "-50", `SELECT (SELECT setval('down', -5))`, "-5",
 		`SELECT setval('closed', 1, false)`, "42501")
 	commitExpect(t, admin, kept("up"), "500 400 300", kept("down"), "-50", kept("closed"), "")
-	commitExpect(t, app, `SELECT setval('up', 200)`, "200", `SELECT inlined(4)`, "4")
-	commitExpect(t, admin, kept("up"), "500 400 300 200", `REVOKE ALL ON FUNCTION pg_catalog.setval(regclass, bigint) FROM PUBLIC`, "")
+	commitExpect(t, app, `SELECT inlined(200)`, "200", `SELECT parsed(100)`, "100")
+	commitExpect(t, admin, kept("up"), "500 400 300 200", kept("down"), "-50")
+	commitExpect(t, app, `CALL nothing(setval('up', 4))`, "")
+	commitExpect(t, admin, kept("up"), "500 400 300 200 100", `REVOKE ALL ON FUNCTION pg_catalog.setval(regclass, bigint) FROM PUBLIC`, "")
 	commitExpect(t, app, `SELECT setval('up', 9)`, "42501", `SELECT tidemark.setval('up', 9)`, "42501")
 
 	s.Exec(`SELECT tidemark.void_lease(false)`)

@@ -96,8 +96,9 @@ const moveSequences = `
 // type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with its last
 // partition, unless that has no upper bound.
 //
-// A CHECK constraint on such a column or domain is tried out, from the position used and as far as the gap $3 could matter. The
-// constraint's other columns are NULL in that trial. Those of partitions and children are left out, since the rows go on in the next one.
+// A CHECK constraint on such a column or domain is tried out, from the position used and as far as the gap $3 could matter. If it
+// names other columns, it is tried with NULL in those, with '1', and with some of the table's rows. The constraints of partitions and
+// children are left out, since the rows go on in the next one.
 const columnLimits = `
 	WITH direct (class, number) AS (
 		SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
@@ -133,11 +134,12 @@ const columnLimits = `
 		SELECT typowner, format('SELECT WHERE $1::%s IS NOT NULL', type::regtype)
 		FROM types JOIN pg_type y ON y.oid = type AND typtype = 'd' AND typcategory = 'N'
 		UNION ALL
-		SELECT relowner, format('SELECT FROM (SELECT %s) t WHERE (%s) IS NOT FALSE', (
-			SELECT string_agg(format('%s::%s AS %I', CASE WHEN attnum = number THEN '$1' ELSE 'NULL' END,
+		SELECT relowner, format('SELECT WHERE NOT EXISTS (SELECT FROM (SELECT %s %s) t WHERE NOT (%s))', (
+			SELECT string_agg(format('%s::%s AS %I', CASE WHEN attnum = number THEN '$1' ELSE coalesce(filler, quote_ident(attname)) END,
 			                         coalesce(nullif(typbasetype, 0), atttypid)::regtype, attname), ', ')
 			FROM pg_attribute JOIN pg_type y ON y.oid = atttypid WHERE attrelid = class AND attnum = ANY (conkey)
-		), pg_get_expr(conbin, class))
+		), CASE WHEN filler IS NULL THEN format('FROM %s LIMIT 100', class::regclass) END, pg_get_expr(conbin, class))
 		FROM filled JOIN pg_constraint ON conrelid = class AND contype = 'c' AND number = ANY (conkey) JOIN pg_class c ON c.oid = class
+		JOIN (VALUES ('NULL'), ('''1'''), (NULL)) others (filler) ON filler = 'NULL' OR cardinality(conkey) > 1
 		WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = class)
 	) checks (owner, query)`

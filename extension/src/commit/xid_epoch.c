@@ -106,7 +106,11 @@ tm_xid_epoch_init(void)
 	RegisterCustomRmgr(TM_RMGR_ID, &manager);
 }
 
-/* The PGPROC of a prepared transaction keeps its xid when it is finished, but is then no longer in ProcGlobal->xids. */
+/*
+ * One of another database must not hold up a failover, unless the raise would
+ * leave it impossible to finish.  The PGPROC of a prepared transaction keeps its
+ * xid when it is finished, but is then no longer in ProcGlobal->xids.
+ */
 static bool
 any_prepared(void)
 {
@@ -115,7 +119,8 @@ any_prepared(void)
 		volatile PGPROC *proc = &PreparedXactProcs[i];
 		TransactionId xid = proc->xid;
 
-		if (TransactionIdIsValid(xid) && ProcGlobal->xids[proc->pgxactoff] == xid)
+		if (TransactionIdIsValid(xid) && ProcGlobal->xids[proc->pgxactoff] == xid &&
+			(proc->databaseId == MyDatabaseId || TM_PREPARED_FILES_HAVE_EPOCHS))
 			return true;
 	}
 	return false;

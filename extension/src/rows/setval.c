@@ -7,15 +7,17 @@
  * primary the planner is given tidemark.setval() in its place, which keeps the
  * position and then calls the real one.
  *
- * Some calls do not pass the planner's hook: those in an inlined SQL function,
- * a column's default or the arguments of a CALL.  Before such a statement the
- * positions of all sequences are kept, which is slower and as safe.
+ * The planner inlines SQL functions after its hook, so one that mentions setval
+ * is kept from being inlined.  A call in a column's default or in the arguments
+ * of a CALL still does not pass the hook.  Before such a statement the positions
+ * of all sequences are kept, which is slower and as safe.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_sequence.h"
 #include "catalog/pg_type_d.h"
@@ -26,6 +28,8 @@
 #include "utils/acl.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/formatting.h"
+#include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
 #include "gate/gate.h"
@@ -33,6 +37,7 @@
 #include "tidemark.h"
 
 static planner_hook_type next_planner;
+static needs_fmgr_hook_type next_needs_fmgr;
 static object_access_hook_type next_object_access;
 
 /* Set while tm_setval() tells the hooks, among them the fence's, of its call. */
@@ -85,6 +90,41 @@ plan(Query *query, const char *text, int options, ParamListInfo parameters)
 {
 	replace_calls((Node *) query, NULL);
 	return (next_planner ? next_planner : standard_planner) (query, text, options, parameters);
+}
+
+/* Is this a volatile SQL function that may call setval()?  A body in the standard's form is stored parsed, without names. */
+static bool
+mentions_setval(Oid function)
+{
+	HeapTuple	row = SearchSysCache1(PROCOID, ObjectIdGetDatum(function));
+	Form_pg_proc definition;
+	bool		mentions = false;
+
+	if (row == NULL)
+		return false;
+	definition = (Form_pg_proc) GETSTRUCT(row);
+	if (definition->prolang == SQLlanguageId && definition->provolatile == PROVOLATILE_VOLATILE)
+	{
+		bool		unparsed;
+		Datum		body = SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosqlbody, &unparsed);
+		bool		isnull;
+		char	   *source = TextDatumGetCString(unparsed ? SysCacheGetAttr(PROCOID, row, Anum_pg_proc_prosrc, &isnull) : body);
+
+		mentions = strstr(asc_tolower(source, strlen(source)), "setval") != NULL ||
+			strstr(source, ":funcid " CppAsString2(F_SETVAL_REGCLASS_INT8) " ") != NULL ||
+			strstr(source, ":funcid " CppAsString2(F_SETVAL_REGCLASS_INT8_BOOL) " ") != NULL;
+	}
+	ReleaseSysCache(row);
+	return mentions;
+}
+
+/* The planner inlines no function for which this hook says yes. */
+static bool
+needs_hook(Oid function)
+{
+	if (next_needs_fmgr != NULL && next_needs_fmgr(function))
+		return true;
+	return !tm_internal && IsTransactionState() && !HistoricSnapshotActive() && mentions_setval(function) && keeps_positions();
 }
 
 static bool
@@ -174,6 +214,8 @@ tm_setval_init(void)
 {
 	next_planner = planner_hook;
 	planner_hook = plan;
+	next_needs_fmgr = needs_fmgr_hook;
+	needs_fmgr_hook = needs_hook;
 	next_object_access = object_access_hook;
 	object_access_hook = on_object_access;
 }

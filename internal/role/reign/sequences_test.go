@@ -154,14 +154,16 @@ func TestTheGapStopsShortOfWhatACheckRefuses(t *testing.T) {
 	}
 	n.run(`CREATE ROLE app`)
 	for tables, want := range map[string]int64{
-		table(`id <= 99999`):                      short,
-		table(`id BETWEEN 1 AND 99999`):           short,
-		table(`id < 10 ^ 5 AND other <> ''`):      short,
-		table(`length(id::text) <= 5`):            short,
-		function(`ASSERT id < 1e5; RETURN true;`): short,
-		table(`id > 0`):                           whole,
-		table(`id::text <> other`):                whole,
-		table(`id > 0 AND other IS NOT NULL`):     whole,
+		table(`id <= 99999`):                       short,
+		table(`id BETWEEN 1 AND 99999`):            short,
+		table(`id < 10 ^ 5 AND other <> ''`):       short,
+		table(`length(id::text) <= 5`):             short,
+		function(`ASSERT id < 1e5; RETURN true;`):  short,
+		table(`id <= 99999 AND other IS NOT NULL`): short,
+		table(`other <> 'x' OR id <= 99999`) + `INSERT INTO t VALUES (1, 'y'), (2, 'x');`: short,
+		table(`id > 0`):                       whole,
+		table(`id::text <> other`):            whole,
+		table(`id > 0 AND other IS NOT NULL`): whole,
 
 		`CREATE DOMAIN d AS bigint CHECK (VALUE < 100000); CREATE DOMAIN e AS d; CREATE TABLE t (id e DEFAULT nextval('s'));`: short,
 		// The constraint runs as its table's owner, and not as the agent.

@@ -65,7 +65,7 @@ func insistOnXidEpoch(ctx context.Context, env lease.Env, conn *pgx.Conn, epoch 
 			return closeLogins(0)
 		case slices.Contains(busy, 0):
 			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: it holds a prepared transaction", env.Server.Name).
-				WithHint("It keeps trying. Commit or roll back what pg_prepared_xacts lists there, in every database.")
+				WithHint("It keeps trying. Commit or roll back what pg_prepared_xacts lists there.")
 		case round == xidRounds:
 			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: sessions keep taking snapshots", env.Server.Name).
 				WithDetail("They were ended %d times. The last were the processes %v.", xidRounds, busy).
