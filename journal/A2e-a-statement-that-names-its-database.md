@@ -12,3 +12,5 @@ is called `db`. So each change now carries the name of the primary's database. W
 `TestAStatementThatNamesItsDatabaseRunsInOneWithAnotherName` shows it.
 
 It costs a format, since a schema change has the new member `database`, and it relies on the layout of PostgreSQL's catalog cache.
+
+An attack, by reading alone, found nothing more.

@@ -11,3 +11,5 @@ commit. Every other transaction that has logged a schema change takes it, shared
 `TestAMigrationCannotOvertakeABuildThatHasBeenLogged` stops a build in that scan.
 
 It costs a migration's commit a wait for a build that is ending, and a build's end a wait for a prepared transaction that has changed the schema.
+
+An attack ran builds on a partition beside open migrations of its parent, and met no deadlock.

@@ -11,3 +11,5 @@ text search objects in `pg_catalog`, a function there that needs an application'
 `TestACopyKeepsWhatWasDoneToPgCatalogBeforeEnrolment` shows the first part, and three more cases of `TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling` the second.
 
 It costs a database with such an object its enrolment, until the object has been moved to a schema of its own.
+
+An attack tried privileges, a procedure, a cast and an index on an added function. The copy was equal.

@@ -15,3 +15,5 @@ Checking the rows in apply was rejected. The primary itself can hold such rows, 
 
 It costs a second pass over the cached pages of such partitions, and a switchover one more query on each node. A key that cannot be worked out under its owner's default settings is not checked.
 A switchover between two versions of such a collation needs `--accept-schema-differences`.
+
+An attack tried an old snapshot beside a new partition. A scan cannot have one, since it locks its tables first.

@@ -7,3 +7,5 @@ Arithmetic can give a box with a NaN corner. Its input function sorts the corner
 The text of a box that has a NaN is now read as that of a segment, which keeps the order, also inside arrays and composite values (`extension/src/rows/extremes.c`). `TestABoxWithANaNReplicates` shows it.
 
 It costs a search for "NaN" in the text of each value that holds a box.
+
+An attack tried arrays of two dimensions and composite values. The fix held.

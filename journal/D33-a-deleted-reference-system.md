@@ -12,3 +12,5 @@ values inside arrays and composite values, and constants in statements. Each sto
 `TestAGeographyOutlivesItsReferenceSystem` shows it.
 
 It costs a hook on each call of those two functions, and relies on where PostGIS keeps the number in a value and in a type modifier. Both are stored on disk, so they do not change.
+
+An attack tried empty, three-dimensional and nested values, and indexes on them. The fix held.

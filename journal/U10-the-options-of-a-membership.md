@@ -10,3 +10,5 @@ in which the right to grant was passed on. `verify` compares the options.
 `TestACopyKeepsTheOptionsAndGrantorsOfMemberships` shows it on 16.15, where it fails without the fix. On 15 it checks the grantors and `ADMIN`.
 
 It costs three more members for each membership in the plan of a copy and in the archive. Those that lack them are read as before.
+
+An attack, by reading alone, found nothing more.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
@@ -34,9 +35,14 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	}})}
 	refusal := func(want string) {
 		t.Helper()
-		if _, err := s.Output(t.Context(), "switchover", "--dry-run"); err == nil || !strings.Contains(err.Error(), want) {
-			t.Fatalf("a switchover should have named %s, and gave %v", want, err)
-		}
+		// After a stall the command may first refuse for another reason. It must never agree.
+		pgtest.Eventually(t, "a switchover names "+want, func() bool {
+			_, err := s.Output(t.Context(), "switchover", "--dry-run")
+			if err == nil {
+				t.Fatalf("a switchover should have named %s, and would go ahead", want)
+			}
+			return strings.Contains(err.Error(), want)
+		})
 	}
 	const bucket = `CREATE OR REPLACE FUNCTION shard_0.bucket(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS `
 	s.fresh()
