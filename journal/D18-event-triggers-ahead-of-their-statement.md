@@ -16,3 +16,5 @@ but no hook says for which event a trigger is about to fire.
 
 **What it cost.** Three more kinds of message in the WAL, which only the plugin reads. The held rows of one statement are in the WAL sender's memory.
 A trigger that writes to such a table, and afterwards alters it or drops or renames something, is refused.
+
+**The attack.** Upserts into an audit table were tried under renames, concurrent builds, savepoints, an extension's script and caught errors. All replicated.

@@ -12,3 +12,5 @@ checksums show that the standby has the same ones. A statement that keeps writer
 **The test.** `TestSchemaValidationPassesOverRowsThatCameMeanwhile`.
 
 **What it cost.** Nothing. Sync points no longer wait for that scan.
+
+**The attack.** It was tried with partitions, `NO INHERIT`, and an add and a validation in one statement. All replicated.

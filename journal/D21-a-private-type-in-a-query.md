@@ -14,3 +14,5 @@ and that can run an application's code.
 **The tests.** `TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema` and `TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused`.
 
 **What it cost.** One more member in the record of a schema change, and that refusal.
+
+**The attack.** Nobody else has yet tried to break this fix.

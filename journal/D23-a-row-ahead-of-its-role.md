@@ -12,3 +12,5 @@ A role is matched with its note by the transaction that wrote both, so rows that
 **The test.** `TestSchemaRowWaitsForARoleFromAnotherDatabase`.
 
 **What it cost.** Such a row waits about 100 ms. If the agent is down, or a long migration is running, it fails after 5 s with `55P03`.
+
+**The attack.** Nobody else has yet tried to break this fix.

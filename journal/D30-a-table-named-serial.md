@@ -11,3 +11,5 @@
 **The test.** `TestSchemaSerialColumnBesideATypeOfThatName`.
 
 **What it cost.** Nothing.
+
+**The attack.** Nobody else has yet tried to break this fix.

@@ -13,3 +13,5 @@ of locks as large as the primary's.
 **The tests.** `TestSchemaChangeSaysAboutHowManyLocksItNeeds` and `TestASchemaChangeCountsByItsLocks`.
 
 **What it cost.** One more member in the record, which the primary's agent now parses. A backlog of large statements takes more batches.
+
+**The attack.** Nobody else has yet tried to break this fix.

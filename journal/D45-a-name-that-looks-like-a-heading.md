@@ -12,3 +12,5 @@ Two can be left if the name of a schema or a role holds both `Type:` and `Schema
 **The tests.** `TestACopyTakesNamesThatLookLikeHeadings` and `TestSchemaWhoseNameWouldMakeADumpAmbiguousIsRefused`.
 
 **What it cost.** That refusal.
+
+**The attack.** Nobody else has yet tried to break this fix.

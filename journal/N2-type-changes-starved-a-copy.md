@@ -14,3 +14,5 @@ And every failure on the standby under a snapshot counts.
 **The tests.** `TestACopyStartsOverIfATypeHasChangedItsText`, `TestACopyStartsOverIfANameInARowHasPassedToAnotherObject` and `TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting`.
 
 **What it cost.** From its third try on, a copy that fails for another reason keeps migrations waiting too, while it runs and for at most 15 s at a time.
+
+**The attack.** Nobody else has yet tried to break this fix.

@@ -21,3 +21,5 @@ and `TestACopyTakesWhatFitsOnlyAsThePrimaryStoredIt`.
 **What it cost.** The standby compresses the values of a large row by both methods, and may hold a value compressed, or by lz4, where the primary does not. So if a server was built
 with lz4, its replicas must be too. An entry of varying length that an index computes is made in a subtransaction, which takes no transaction id. In a table of some 330 columns of text
 or 1,000 of numbers the primary measures each new row, and `ADD COLUMN` reads all rows.
+
+**The attack.** Values that fit only under lz4 were tried in a primary key, an `INCLUDE`, a composite value, `jsonb`, and expression, GIN and exclusion indexes, with updates and new columns. All replicated.

@@ -11,3 +11,5 @@
 **The test.** `TestSchemaEqualPartitionedIndexesArePairedInThePrimarysOrder`.
 
 **What it cost.** One more function in the extension, and one more reliance on how PostgreSQL caches a relation.
+
+**The attack.** Nobody else has yet tried to break this fix.

@@ -12,3 +12,5 @@ which makes it the largest (`extension/src/rows/spill.c`). There is then one sea
 **The test.** `TestManySubtransactionsAreSpilledTogether`.
 
 **What it cost.** Such a transaction writes up to a file for each subtransaction, where the last 64 MB of them stayed in memory before.
+
+**The attack.** The code was read by somebody else, who found nothing. No attack was run.

@@ -43,3 +43,12 @@ func TestARowThatAFunctionStoresFromCIsChecked(t *testing.T) {
 	w.replicates(`SELECT scratch.store('zones', circle(point(0, 0), 3))`)
 	w.expect(w.reader, `SELECT count(*) FROM s.zones`, "2")
 }
+
+// A language that was installed after initdb runs a DO block in a volatile function in C. Its queries have been checked one by one.
+func TestTheRowsOfADoBlockAreNotCheckedAgainWhenItEnds(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE FUNCTION s.runs_block(internal) RETURNS void LANGUAGE c AS '$libdir/plpgsql', 'plpgsql_inline_handler';
+		CREATE TRUSTED LANGUAGE added HANDLER plpgsql_call_handler INLINE s.runs_block`)
+	w.replicates(`CREATE TABLE names (name regclass); CREATE TABLE brief ()`,
+		`DO LANGUAGE added $$BEGIN INSERT INTO names VALUES ('brief'); DELETE FROM names; DROP TABLE brief; END$$`)
+}

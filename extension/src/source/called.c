@@ -14,6 +14,7 @@
 #include "access/xlog.h"
 #include "catalog/pg_language.h"
 #include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
 #include "fmgr.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
@@ -43,6 +44,9 @@ may_store_rows(Oid function)
 		return false;
 	form = (Form_pg_proc) GETSTRUCT(tuple);
 	may = form->prolang == ClanguageId && form->provolatile == PROVOLATILE_VOLATILE && form->pronamespace != tm_own_schema();
+
+	/* PostgreSQL itself calls such a one, as to run a DO block.  What that stores, it stores by queries. */
+	may &= form->pronargs != 1 || form->proargtypes.values[0] != INTERNALOID;
 	ReleaseSysCache(tuple);
 	return may;
 }
