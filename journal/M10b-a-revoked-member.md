@@ -13,3 +13,6 @@ and passes no message to or from a peer that has not shown a good one (`internal
 **The test.** `TestARevokedMemberLosesItsClientsAndItsPeers`.
 
 **The cost.** Each revocation, of anybody, breaks Raft's connections for about a tenth of a second. Once the list has an entry, a member that returns may wait a second longer for its peers.
+
+**An attack** found by reading that any member's certificate passed the check, so that a thief could hand that one connection on to an honest member. The name is now compared. It also found that a peer that hung
+delayed the check of the others, and they are now checked side by side.

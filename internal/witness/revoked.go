@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/url"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -29,31 +30,54 @@ const (
 // shutOutRevoked runs until ctx ends. Nothing else may cut or mend a peer meanwhile. revocations is how many certificates had been
 // revoked when the door opened.
 func (m *process) shutOutRevoked(ctx context.Context, etcd *etcdserver.EtcdServer, raft *door, revocations int) error {
-	shown := map[types.ID]bool{} // the peers whose certificates have passed since the list last changed
-	return supervise.Every(ctx, revokedEvery, func(ctx context.Context) error {
+	// Each peer is checked by itself, so that one that hangs does not keep another waiting.
+	type check struct {
+		revocations int
+		done        chan struct{}
+		passed      bool // to be read once done is closed
+	}
+	checks := map[types.ID]*check{}
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	return supervise.Every(ctx, revokedEvery, func(context.Context) error {
 		if now := m.keys.Revocations(); now != revocations {
 			revocations = now
 			raft.closeConnections()
-			clear(shown)
 		}
 		for _, peer := range etcd.Cluster().Members() {
-			if revocations == 0 || peer.ID == etcd.MemberID() || shown[peer.ID] {
+			if revocations == 0 || peer.ID == etcd.MemberID() {
 				continue
 			}
-			if err := checkCertificateAt(ctx, m.keys, peer.PeerURLs[0]); err != nil {
-				m.log.Debug("a peer has not shown a good certificate", "peer", peer.Name, "error", err)
-				etcd.CutPeer(peer.ID)
-				continue
+			if last := checks[peer.ID]; last != nil {
+				select {
+				case <-last.done:
+				default:
+					continue
+				}
+				if last.passed && last.revocations == revocations {
+					continue
+				}
 			}
-			shown[peer.ID] = true
-			etcd.MendPeer(peer.ID)
+			next := &check{revocations: revocations, done: make(chan struct{})}
+			checks[peer.ID] = next
+			checking.Go(func() {
+				defer close(next.done)
+				if err := checkCertificateAt(ctx, m.keys, peer.PeerURLs[0], peer.Name); err != nil {
+					m.log.Debug("a peer has not shown a good certificate", "peer", peer.Name, "error", err)
+					etcd.CutPeer(peer.ID)
+					return
+				}
+				next.passed = peer.Name != "" // one that has not run yet has no name, and is checked again
+				etcd.MendPeer(peer.ID)
+			})
 		}
 		return nil
 	})
 }
 
-// checkCertificateAt fails unless a member that is not revoked answers at a URL. It ignores expiry, which closes no connection.
-func checkCertificateAt(ctx context.Context, keys *identity.Keyring, peerURL string) error {
+// checkCertificateAt fails unless the member of this name answers at a URL, and is not revoked. Another member's certificate will not do,
+// since a thief could pass the connection on to that member. It ignores expiry, which closes no connection.
+func checkCertificateAt(ctx context.Context, keys *identity.Keyring, peerURL, name string) error {
 	address, err := url.Parse(peerURL)
 	if err != nil {
 		return err
@@ -64,8 +88,8 @@ func checkCertificateAt(ctx context.Context, keys *identity.Keyring, peerURL str
 		if err != nil {
 			return err
 		}
-		if who.Role != identity.Etcd {
-			return fmt.Errorf("%v is no member of etcd", who)
+		if who.Role != identity.Etcd || name != "" && who.Name != name {
+			return fmt.Errorf("%v answers in place of member %q", who, name)
 		}
 		_, _, err = keys.Signer(state.PeerCertificates[0].Raw)
 		return err

@@ -53,6 +53,12 @@ func TestARevokedMemberLosesItsClientsAndItsPeers(t *testing.T) {
 	}
 	await("all members serve", servedBy("east", "west", "north"))
 	await("east has a leader", hasLeader(true))
+	keys, err := identity.Open(cfg.TLS.Dir, "north")
+	pgtest.Must(t, err)
+	await("west's certificate does not pass for east's", func(ctx context.Context) bool {
+		err := checkCertificateAt(ctx, keys, "https://"+cfg.Etcd[1].Peer, "east")
+		return err != nil && strings.Contains(err.Error(), "in place of")
+	})
 
 	authority, err := identity.OpenAuthority(cfg.TLS.Dir, cfg.Deployment)
 	pgtest.Must(t, err)
