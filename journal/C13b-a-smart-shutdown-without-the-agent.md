@@ -12,3 +12,5 @@ so there Tidemark's own sessions look when they run a query, which the coordinat
 **The test.** `TestASmartShutdownEndsWithoutAnAgent`. A replica was tried by hand, in a lab with no agents.
 
 **The cost.** Each of those processes reads one small file at most once a second.
+
+An attack ran variations of the case, and found nothing more.

@@ -18,3 +18,5 @@ twin's own password, and so lock its agent out. `TestAPasswordThatCommandsThePri
 
 **What is left.** A role that has no password yet gets its first on both sides. A server that follows the guide has set these before `init`. For one that has not, the same statement from the same state is also how an operator gives both sides a
 password before asking for it in `pg_hba.conf`, and [D4](D4-refill-erased-passwords.md) relies on that. Sending the twin a hash with another salt would make the two differ, but would let a thief guess the password just as well.
+
+An attack ran variations of the case, and found nothing more.

@@ -18,3 +18,6 @@ The forger in `TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore` now has
 
 **The cost.** The format changed: about 80 bytes a block and 550 an object. Each block of up to 1 MiB takes one signature and one SHA-256. A restore needs `ca.crt`. What was archived without TLS
 can be read only with `tls.disabled`.
+
+**An attack** found by reading that an archiver would go on from an unsigned base after TLS was turned on, and prune history that nothing could restore. It now looks at the newest base when it starts, and fails if that is not signed.
+It also noted that a stolen agent can leave a false base of its own node, which outlasts its revocation. That is within what a node's own machine can do, and the guide to security says what to remove after a theft.

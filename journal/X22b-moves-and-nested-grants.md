@@ -11,3 +11,5 @@
 **The test.** `TestNeitherAMoveNorANestedGrantOpensThePast`.
 
 **The cost.** One more column in `tidemark.former_readers`, and a query or two for each grant in a script.
+
+An attack ran variations of the case, and found nothing more.

@@ -153,14 +153,15 @@ func (w *Writer) Store(ctx context.Context) error {
 
 // Reader reads one object, and gives out nothing that it has not checked.
 type Reader struct {
-	archive *Archive
-	signer  *x509.Certificate // from the first block
-	key     string
-	content io.ReadCloser
-	chain   chain
-	offset  int64
-	block   bytes.Buffer
-	plain   []byte
+	archive  *Archive
+	signer   *x509.Certificate // from the first block
+	unsigned bool              // a block was refused for having no signature
+	key      string
+	content  io.ReadCloser
+	chain    chain
+	offset   int64
+	block    bytes.Buffer
+	plain    []byte
 }
 
 // Read opens an object. Close must follow.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
@@ -68,6 +69,7 @@ func (r *Reader) authenticate(before chain, block []byte) ([]byte, error) {
 		return data, nil
 	}
 	if signature == nil {
+		r.unsigned = true
 		return nil, forged(r.key, "It is not signed.")
 	}
 	if r.signer == nil {
@@ -81,6 +83,22 @@ func (r *Reader) authenticate(before chain, block []byte) ([]byte, error) {
 		return nil, forged(r.key, "It is not what was signed.")
 	}
 	return data, nil
+}
+
+// RequireSigned fails if a base snapshot was written without TLS, and this deployment has it now. An archiver goes by names, so it would
+// take that base for one that can be restored. Any other trouble with the object is left for its readers to find.
+func (a *Archive) RequireSigned(ctx context.Context, b Base) error {
+	r, err := a.Read(ctx, b.Key())
+	if err != nil {
+		return nil
+	}
+	defer r.Close()
+	_, _ = r.Next(nil)
+	if !r.unsigned {
+		return nil
+	}
+	return problem.New(Damaged, "cannot go on from the archive's object %s: it is not signed", b.Key()).
+		WithHint("If TLS has just been turned on, give archive.url a new, empty place. If not, somebody else has written the object: move it away, and keep it as evidence.")
 }
 
 // knownSigner is a certificate that one of the deployment's authorities has issued.

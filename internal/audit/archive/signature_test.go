@@ -70,6 +70,9 @@ func TestOnlyANodesOwnAgentsCanWriteItsObjects(t *testing.T) {
 		if c.believed && (err != nil || !slices.Equal(deltas, sampleDeltas)) || !c.believed && (!problem.Has(err, Damaged) || len(deltas) > 0) {
 			t.Errorf("what %s wrote reads as %q: %v", c.writer, deltas, err)
 		}
+		if err := s.open(nil).RequireSigned(t.Context(), Base{Node: "n1", At: point(1)}); (err != nil) != (c.keys == nil) {
+			t.Errorf("going on from what %s wrote gives %v", c.writer, err)
+		}
 	}
 }
 

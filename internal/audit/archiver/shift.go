@@ -146,8 +146,14 @@ func (s *shift) survey(ctx context.Context) (err error) {
 		return err
 	}
 	s.renewNote(ctx)
+	first := s.catalog == nil
 	if s.catalog, err = s.archive.Catalog(ctx, s.server.Node); err != nil {
 		return err
+	}
+	if bases := s.catalog.Bases; first && s.Keys != nil && len(bases) > 0 {
+		if err := s.archive.RequireSigned(ctx, bases[len(bases)-1]); err != nil {
+			return err
+		}
 	}
 	// History below the horizon is pruned without being archived, so one that no expiry can have written is not believed.
 	s.catalog.Horizon = min(s.catalog.Horizon, fleet.TimestampAt(time.Now().Add(-s.config.Retention.Archive)))
