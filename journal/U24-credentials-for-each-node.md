@@ -15,3 +15,5 @@ run under the guide's policy for a bucket, as a few lines in the lab apply it. T
 
 **The cost.** The names of three kinds of object changed. The markers after a held sync point are kept once for each node, where they were kept once. A listing of the whole archive
 takes two more requests for each node.
+
+An independent reading of the fix found nothing more.

@@ -13,3 +13,5 @@ now covers which commits the stream was asked to leave out for a copy, and not o
 **The tests.** `TestARelayedFrameMustBeAsThePrimarySentIt` tries each frame in a failover too. `TestACutDoesNotDependOnWhereItsStreamBegan` checks on random logs that honest streams agree.
 
 **The cost.** One more field in the word, of 32 bytes while a copy catches up. A new leader with an empty spool waits for its first session before it takes a replica's frames.
+
+An independent reading of the fix found nothing more.

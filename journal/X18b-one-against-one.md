@@ -16,3 +16,5 @@ took no writes and stored no sync point, can be passed over even if the claim is
 **What cannot be mended (X18c).** A server may claim another identity of etcd, or a later sync point. Take two runs. In one the claim is forged. In the other etcd was restored from a snapshot, and that
 server alone had heard of the rebuild or of the sync point. The command gets the same answers from every machine in both. In the second, going on could leave two writable sides or use a number twice, so it must
 refuse in both. Only an operator can tell them apart, and the error says which server to stop. Records that their writer had signed would tell them apart, but today none is signed.
+
+An independent reading of the fix found nothing more.

@@ -18,3 +18,5 @@ Tidemark's processes asks for.
 **A second cause.** In a later run the member still grew by 121 MiB. For watches that start from an old revision, etcd's store makes a copy of every event for each watch, for up to 512 watches
 in one go, before our loop sees any of them. So the revisions by which a certificate's new watches go back are now paced, and a stream that asks for more is ended. Tidemark's processes read a key and
 watch from that revision, which costs next to nothing. One that resumes its watches after a long break may have to read the keys again. `TestWatchesCannotAllGoFarBackAtOnce` shows it.
+
+An independent reading of the fix found nothing more.
