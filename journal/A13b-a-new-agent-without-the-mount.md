@@ -12,3 +12,5 @@ if other nodes of its cluster have used the address. Agents write the note again
 **The test.** `TestAnAgentThatHasNeverArchivedDoesNotTakeAnEmptyFolderForTheArchive`.
 
 **The cost.** A new key in etcd that agents may write, `archives/CLUSTER/NODE`. An agent needs etcd once before it first archives.
+
+**An attack** with the other cluster's agents, after a failover with the mount lost, did not break it.

@@ -13,3 +13,5 @@ does the snapshot fall back to a dump, and log an error.
 **The test.** `TestSyncPointsAroundAForkReachAnArchiveThatWasAway`.
 
 **The cost.** Restores from such a base replay the older statements too, until the next base snapshot.
+
+An independent reading of the fix found nothing.

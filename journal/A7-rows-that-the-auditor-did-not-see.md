@@ -17,3 +17,5 @@ is hashed too. With `--restored` it compares the marker with the one that `tidem
 **What is left (A7b).** Names of columns that are swapped in the proof alone, or on the server alone, make the hashes differ. If they are swapped in both, nothing that the script can see differs from a true
 sync point: the checksum covers the columns' ids and not their names. So no change to the script can mend it. Nor can `proof check` confirm a count of rows without the rows. The mend for both is a new checksum, in which a table's
 part in its schema is the hash of its columns' ids and names, its count and its digest. That has not been tried. The lab's oracle would have to know each table's columns at every sync point, amid migrations.
+
+An independent reading of the fix found nothing.

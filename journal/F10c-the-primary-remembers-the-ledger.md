@@ -14,3 +14,5 @@ sync point won, was rightly ignored, and so hid the true ones. A process now goe
 **The tests.** `TestThePrimaryAloneCanTellThatEtcdHasGoneBack`, `TestAnEarlierDeploymentWhoseTimestampsWereAheadHidesNoSyncPoint` and `TestAProcessThatRemembersAnEarlierDeploymentDoesNotSpeakForTheOthers`.
 
 **The cost.** Five more watches in etcd, and 64 KiB in each agent's `state_dir`. If one of those agents is silent when a coordinator starts or etcd restarts, sync points wait 1.5 s.
+
+An independent reading found that one stall of the disk made an agent give up its file. Nothing waits for an agent's writes, so it now keeps it.

@@ -11,3 +11,5 @@ files are durably gone. Otherwise the coordinator gives up its term. In the midd
 **The tests.** `TestOnlyTheFirstMarkerOfARunWaitsForTheDisk` and `TestADiskThatHangsHoldsAProposalBackOnlySoLong`.
 
 **The cost.** Availability: a coordinator whose disk hangs or has turned read-only cannot begin a round, as after an election or a handoff. If the cluster has no other, sync points wait for that disk, and the error names it.
+
+An independent reading of the fix found nothing.

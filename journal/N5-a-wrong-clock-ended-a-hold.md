@@ -12,3 +12,5 @@ to renew. A hold now runs from the newest archived sync point if that is later t
 **The test.** `TestOneWrongClockEndsNoHold`.
 
 **The cost.** A hold does not lapse while sync points have stopped. Placing a timed hold lists the archive once more.
+
+An independent reading of the fix found nothing.

@@ -14,7 +14,7 @@ archive is back. So the failover does not wait for the archive. If the outbox ca
 **The test.** `TestSyncPointsAroundAForkReachAnArchiveThatWasAway`.
 
 **An attack** found a third place. A promoted node may still owe the reign before its promotion, and a rejoin that had it copied again destroyed that. A rejoin and a refill now fill the outbox too.
-`TestARejoinsCopyKeepsWhatTheNodeStillOwesTheArchive` fails without that.
+`TestARejoinsCopyKeepsWhatTheNodeStillOwesTheArchive` fails without that. An outbox that cannot be delivered shows only in the agent's log.
 
 **The cost.** While the archive is away, such a failover or `recopy` takes as much longer as it takes to compress that history, and needs that room in `state_dir`. The role record
 and the handoff record have a new field. The outbox is on one machine, so it is as safe as an unarchived sync point on a node without a replica.
