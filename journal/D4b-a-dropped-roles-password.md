@@ -15,3 +15,6 @@ in its log and in the output of `failover`.
 
 **The cost.** Two small tables, a query for each replayed drop, and a field in the report that a node has opened. The standby keeps those secrets until an operator deletes the rows.
 Only a superuser can read them, and they never reach the archive.
+
+**The attack.** A user mapping that was dropped, made again and dropped again came back with the later one's password. Its options are now kept for each drop, as a role's
+password is, and the first drop after the sync point counts. That takes a second query for each replayed drop.

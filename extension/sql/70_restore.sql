@@ -42,7 +42,7 @@ CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text);
 -- The secrets that a standby's node had for objects which the primary has dropped. A refill to an earlier sync point makes those
 -- objects again. Tidemark never removes these rows, and an operator may.
 CREATE TABLE tidemark.dropped_passwords (u bigint, step int, role name, password text, current boolean NOT NULL, PRIMARY KEY (u, step, role));
-CREATE TABLE tidemark.former_options (object text PRIMARY KEY, options text[]);
+CREATE TABLE tidemark.former_options (u bigint, step int, object text, options text[], PRIMARY KEY (u, step, object));
 
 CREATE FUNCTION tidemark.keep_dropped_password(u bigint, step int, role text) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO tidemark.dropped_passwords
@@ -51,15 +51,21 @@ CREATE FUNCTION tidemark.keep_dropped_password(u bigint, step int, role text) RE
     FROM pg_authid r WHERE rolname = $3 ON CONFLICT DO NOTHING
 $$;
 
--- Any drop may cascade to a user mapping or a foreign server, so this keeps the options of all of them.
-CREATE FUNCTION tidemark.keep_former_options() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    INSERT INTO tidemark.former_options
-    SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping
-    UNION ALL SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server
-    EXCEPT TABLE tidemark.former_options
-    ON CONFLICT (object) DO UPDATE SET options = excluded.options
+CREATE FUNCTION tidemark.present_options(OUT object text, OUT options text[]) RETURNS SETOF record
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping UNION ALL SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server
 $$;
-REVOKE ALL ON FUNCTION tidemark.keep_dropped_password, tidemark.keep_former_options FROM PUBLIC;
+
+-- Any drop may cascade to a user mapping or a foreign server. So the options of all of them are kept before it, and those of the
+-- ones that are still there are forgotten after it.
+CREATE FUNCTION tidemark.keep_former_options(u bigint, step int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO tidemark.former_options SELECT $1, $2, object, options FROM tidemark.present_options() ON CONFLICT DO NOTHING
+$$;
+CREATE FUNCTION tidemark.forget_present_options(u bigint, step int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM tidemark.former_options f WHERE (f.u, f.step) = ($1, $2) AND f.object IN (SELECT p.object FROM tidemark.present_options() p)
+$$;
+REVOKE ALL ON FUNCTION tidemark.keep_dropped_password, tidemark.present_options, tidemark.keep_former_options, tidemark.forget_present_options
+    FROM PUBLIC;
 
 -- Takes the passwords that have just been set aside back to the roles that there were at u. It undoes each later drop of a role,
 -- and each rename that history shows, newest first.

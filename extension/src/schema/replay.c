@@ -194,14 +194,23 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	return statement->created;
 }
 
+/* Calls a function on tidemark.former_options, if the statement may drop a user mapping or a foreign server. */
+static void
+track_options(Node *tree, const char *sql)
+{
+	TmArgument	args[] = {{INT8OID, Int64GetDatum(replayed_batch)}, {INT4OID, Int32GetDatum(replayed_step)}};
+
+	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt))
+		tm_query(sql, false, lengthof(args), args);
+}
+
 /* The archive has no secrets.  So those that a drop takes away are kept here, for a refill that goes back to before it. */
 static void
 keep_secrets(Node *tree)
 {
 	ListCell   *cell;
 
-	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt))
-		tm_query("SELECT tidemark.keep_former_options()::text", false, 0, NULL);
+	track_options(tree, "SELECT tidemark.keep_former_options($1, $2)::text");
 	if (!IsA(tree, DropRoleStmt))
 		return;
 	foreach(cell, ((DropRoleStmt *) tree)->roles)
@@ -240,6 +249,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
 	foreach(cell, defaults)
 		(void) run_tree(lfirst(cell), sql, NULL);
+	if (!restoring)
+		track_options(tree, "SELECT tidemark.forget_present_options($1, $2)::text");
 	return created;
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -16,7 +17,19 @@ const createFees = `CREATE TABLE public.fees (id int); INSERT INTO public.fees V
 // locally changes n0 of one cluster, and not its twin.
 func (s *site) locally(cluster string, sql string) {
 	s.Helper()
-	pgtest.Must(s.T, trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql))
+	pgtest.Must(s.T, s.despiteFullLocks(func() error {
+		return trial.Exec(s.Context(), s.Leaders(cluster)[0].AdminConninfo, `SET tidemark.internal = on`, sql)
+	}))
+}
+
+// despiteFullLocks repeats work that has met the instant at which a rehearsal has filled the server's table of locks.
+func (s *site) despiteFullLocks(work func() error) (err error) {
+	s.Helper()
+	pgtest.Eventually(s.T, "the server has locks to spare", func() bool {
+		err = work()
+		return database.ServerError(err).Code != "53200"
+	})
+	return err
 }
 
 // pointThatNeedsARefill gives a sync point that n0 of the standby can reach only from the archive.
@@ -39,7 +52,12 @@ func (s *site) failoverKeepsTheNode(point fleet.Marker, reason string) (said str
 		}
 		return strings.Contains(said, reason)
 	})
-	if !ask[bool](s, s.Leaders("west")[0], `SELECT EXISTS (SELECT FROM tidemark.batches) AND EXISTS (SELECT FROM public.fees)`) {
+	var kept bool
+	pgtest.Must(s.T, s.despiteFullLocks(func() (err error) {
+		kept, err = trial.Ask[bool](s.Context(), s.Leaders("west")[0].AdminConninfo, `SELECT EXISTS (SELECT FROM tidemark.batches) AND EXISTS (SELECT FROM public.fees)`)
+		return err
+	}))
+	if !kept {
 		s.Fatal("the node has given up its rows or its books")
 	}
 	return said

@@ -24,7 +24,9 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	s.archived()
 	point := s.archived()
 	s.asSuperuser(0, `DROP FOREIGN DATA WRAPPER nowhere CASCADE`, `ALTER ROLE fees RENAME TO oops`, `DROP ROLE pay, oops, cards`,
-		`CREATE ROLE cards LOGIN PASSWORD 'another'`)
+		`CREATE ROLE cards LOGIN PASSWORD 'another'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
+		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'a later one')`, `DROP SERVER far`,
+		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'the last one')`)
 	s.archived()
 
 	pgtest.Must(t, s.Kill(t.Context(), "east"))

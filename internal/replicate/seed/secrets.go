@@ -24,7 +24,10 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 		ON CONFLICT DO NOTHING`, int64(u))
 	statements.Queue(`SELECT tidemark.rewind_kept_passwords($1)`, int64(u)) // history goes together with the books
 	queueKeepOptions(statements)
-	statements.Queue(`INSERT INTO tidemark.kept_options TABLE tidemark.former_options ON CONFLICT DO NOTHING`)
+	// Of the objects that have had a name since u, the first to be dropped is the one that had it then.
+	statements.Queue(`
+		INSERT INTO tidemark.kept_options SELECT DISTINCT ON (object) object, options FROM tidemark.former_options WHERE u > $1 ORDER BY object, u, step
+		ON CONFLICT (object) DO UPDATE SET options = excluded.options`, int64(u))
 }
 
 // QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each object of the same name that
