@@ -46,6 +46,7 @@ type shift struct {
 	choreAfter time.Time
 	chorePause time.Duration
 	expiredAt  time.Time
+	justBased  bool // the last chore has stored a base snapshot
 	gapSince   time.Time
 }
 
@@ -216,12 +217,15 @@ func (s *shift) review(ctx context.Context) {
 		// No segment leads to the record of a fork, so after one there is nothing to wait for.
 		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
+		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
+		// A base snapshot that takes longer than the period is due again at once, and must leave expiry a turn.
+		baseDue := s.cursor.U.Sub(base.At.U) >= period && !(s.justBased && expiryDue)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
 			s.startBase(ctx, run.From)
-		case standby && anchored && s.cursor.U.Sub(base.At.U) >= period:
+		case standby && anchored && baseDue:
 			s.startBase(ctx, s.cursor)
-		case standby && anchored && time.Since(s.expiredAt) >= s.surveyEvery():
+		case standby && anchored && expiryDue:
 			s.expiredAt = time.Now()
 			s.startChore(func() error {
 				_, err := s.archive.Expire(ctx, s.server.Node, s.config.Retention.Archive, time.Now())
@@ -271,7 +275,7 @@ func (s *shift) startChore(work func() error) {
 func (s *shift) collectChore() bool {
 	select {
 	case err := <-s.choreDone:
-		based := s.baseAt.Number != 0 && err == nil
+		s.justBased = s.baseAt.Number != 0 && err == nil
 		s.choreDone, s.baseAt = nil, archive.Point{}
 		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
 			s.chorePause = 0
@@ -280,7 +284,7 @@ func (s *shift) collectChore() bool {
 		}
 		s.choreAfter = time.Now().Add(s.chorePause)
 		s.update(func(p *Progress) { p.choreErr = err })
-		return based
+		return s.justBased
 	default:
 		return false
 	}

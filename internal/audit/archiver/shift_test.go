@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -88,6 +89,33 @@ func TestNoBaseIsTakenForARunThatALaterOneHasOvertaken(t *testing.T) {
 	s.chores.Wait()
 	if s.choreDone != nil {
 		t.Error("a base snapshot was started")
+	}
+}
+
+func TestBaseSnapshotsThatAreAlwaysDueLeaveExpiryATurn(t *testing.T) {
+	s := newShift(t, t.TempDir())
+	s.config.Archive.RateMiB = 1
+	s.config.Archive.BaseEvery = time.Second
+	s.config.Retention.Archive = time.Hour
+	began := archive.Point{Number: 10, U: fleet.TimestampAt(time.Now().Add(-time.Minute))}
+	s.cursor = archive.Point{Number: 20, U: fleet.TimestampAt(time.Now())}
+	s.catalog = &archive.Catalog{Bases: []archive.Base{{At: began}}, Segments: []archive.Segment{{From: began, To: s.cursor}}}
+	s.baseAt = began
+	s.startChore(func() error { return nil }) // a base snapshot that has taken a minute
+	nextIsABase := func() bool {
+		s.chores.Wait()
+		s.collectChore()
+		s.choreAfter = time.Time{}
+		s.review(t.Context())
+		s.chores.Wait()
+		return s.baseAt.Number != 0
+	}
+	if nextIsABase() || s.expiredAt.IsZero() {
+		t.Fatal("expiry did not get its turn")
+	}
+	s.expiredAt = time.Time{}
+	if !nextIsABase() {
+		t.Error("an expiry that is always due keeps base snapshots waiting")
 	}
 }
 
