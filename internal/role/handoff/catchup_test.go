@@ -186,6 +186,7 @@ func (o operator) failOverAndReturnWithTheAddedNode() {
 	pgtest.Must(t, o.Kill(ctx, "west"))
 	pgtest.Must(t, o.Heal(ctx))
 	pgtest.Must(t, o.Start(ctx, "east"))
+	o.awaitQuorum()
 
 	o.expect("east", 3, "failover --yes --to east --accept-loss")
 	if r := o.role(); !slices.Contains(r.Nodes, "n1") || len(r.Retired) > 0 {
