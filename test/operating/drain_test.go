@@ -17,8 +17,10 @@ func TestAPrimarysStolenKeyCannotForgeItsDrain(t *testing.T) {
 	d.awaitPoint()
 	th := d.stealKey("east-n0-a", "east")
 	// This stands for a thief who keeps the true agent from hearing of the switchover: it goes on shipping, and does not seal.
+	// A function of that name must remain, or the switchover would be refused before it began.
 	admin := d.connect(d.Leaders("east")[0].AdminConninfo)
-	d.exec(admin, `SET tidemark.internal = on; ALTER FUNCTION tidemark.hold_roles RENAME TO hidden`)
+	d.exec(admin, `SET tidemark.internal = on; ALTER FUNCTION tidemark.hold_roles RENAME TO hidden;
+		CREATE FUNCTION tidemark.hold_roles() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RAISE undefined_function; END'`)
 
 	path := filepath.Join(t.TempDir(), "output")
 	output, err := os.Create(path)
@@ -49,7 +51,7 @@ func TestAPrimarysStolenKeyCannotForgeItsDrain(t *testing.T) {
 		t.Errorf("the switchover has closed on a forged drain: %+v, %v", role, err)
 	}
 
-	d.exec(admin, `ALTER FUNCTION tidemark.hidden RENAME TO hold_roles`)
+	d.exec(admin, `DROP FUNCTION tidemark.hold_roles; ALTER FUNCTION tidemark.hidden RENAME TO hold_roles`)
 	must(t, switchover.Wait())
 	must(t, d.connect(d.Leaders("west")[0].Conninfo).QueryRow(ctx, balance).Scan(&kept))
 	if kept < acknowledged {
