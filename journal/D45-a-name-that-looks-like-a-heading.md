@@ -13,4 +13,5 @@ Two can be left if the name of a schema or a role holds both `Type:` and `Schema
 
 **What it cost.** That refusal.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run, and a schema named `r; Owner: r` still stopped every copy, because a schema's name could pass for a role's. The two are now told apart
+(`TestACopyDoesNotTakeASchemaForAnOwner`), and the primary refuses a role whose name holds a semicolon and `Owner:`.

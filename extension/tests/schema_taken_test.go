@@ -93,6 +93,7 @@ func TestSchemaWhoseNameWouldMakeADumpAmbiguousIsRefused(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE SCHEMA "a; Type: b"; CREATE TABLE "x; Type: VIEW; Schema: s" ()`)
 	w.refuses(w.app, `CREATE SCHEMA "x; Type: VIEW; Schema: s"`)
+	w.refuses(w.admin, `CREATE ROLE "b; Owner: app"`)
 	w.refuses(w.app, "ALTER SCHEMA s RENAME TO \"x;\nType: VIEW; Schema: s\"")
 }
 

@@ -54,6 +54,7 @@ static void
 check_name_for_headings(Node *tree)
 {
 	RenameStmt *rename = IsA(tree, RenameStmt) ? (RenameStmt *) tree : NULL;
+	bool		is_role = IsA(tree, CreateRoleStmt) || (rename != NULL && rename->renameType == OBJECT_ROLE);
 	const char *name = NULL;
 
 	if (IsA(tree, CreateSchemaStmt))
@@ -62,7 +63,9 @@ check_name_for_headings(Node *tree)
 		name = ((CreateRoleStmt *) tree)->role;
 	else if (rename != NULL && (rename->renameType == OBJECT_SCHEMA || rename->renameType == OBJECT_ROLE))
 		name = rename->newname;
-	if (name != NULL && strchr(name, ';') != NULL && strstr(name, "Type:") != NULL && strstr(name, "Schema:") != NULL)
+	if (name == NULL || strchr(name, ';') == NULL)
+		return;
+	if ((strstr(name, "Type:") != NULL && strstr(name, "Schema:") != NULL) || (is_role && strstr(name, "Owner:") != NULL))
 		tm_refuse("a schema or a role whose name looks like a heading in a dump", "A copy of this node could not tell what kind its objects are.",
 				  "Choose a name without a semicolon.");
 }

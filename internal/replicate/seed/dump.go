@@ -93,13 +93,13 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 			WithHint("The agent needs the pg_dump of its server's version, beside the server's programs or on its path.")
 	}
 	// pg_dump writes a line break in a heading as a space.
-	var oddNames []string
+	var odd oddNames
 	if err := q.QueryRow(ctx, `
-		SELECT ARRAY(SELECT translate(name, E'\n\r', '  ') FROM (SELECT nspname FROM pg_namespace UNION SELECT rolname FROM pg_roles) n (name)
-		             WHERE strpos(name, ';') > 0)`).Scan(&oddNames); err != nil {
+		SELECT ARRAY(SELECT translate(nspname, E'\n\r', '  ') FROM pg_namespace WHERE strpos(nspname, ';') > 0),
+		       ARRAY(SELECT translate(rolname, E'\n\r', '  ') FROM pg_roles WHERE strpos(rolname, ';') > 0)`).Scan(&odd.schemas, &odd.roles); err != nil {
 		return nil, err
 	}
-	steps, err := splitScript(string(script), oddNames...)
+	steps, err := splitScript(string(script), odd)
 	if err == nil {
 		err = keepExtensions(ctx, q, steps)
 	}

@@ -11,3 +11,11 @@ func TestACopyTakesNamesThatLookLikeHeadings(t *testing.T) {
 	w.finish()
 	w.mustBeEqual()
 }
+
+// Whoever may create a schema could otherwise stop every copy.
+func TestACopyDoesNotTakeASchemaForAnOwner(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE r; CREATE SCHEMA "r; Owner: r" AUTHORIZATION r; SET ROLE r; CREATE TABLE "r; Owner: r".x (i int)`)
+	w.finish()
+	w.mustBeEqual()
+}

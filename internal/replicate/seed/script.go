@@ -13,8 +13,8 @@ import (
 // before the first, and psql's commands.
 //
 // It follows SQL's quoting, because a function's body or a string may hold text that looks like a heading, and what
-// followed that text would be run by a superuser. oddNames is for parseHeading.
-func splitScript(script string, oddNames ...string) ([]*wire.CopyStep, error) {
+// followed that text would be run by a superuser. odd is for parseHeading.
+func splitScript(script string, odd oddNames) ([]*wire.CopyStep, error) {
 	var steps []*wire.CopyStep
 	var sql strings.Builder
 	finish := func() {
@@ -31,7 +31,7 @@ func splitScript(script string, oddNames ...string) ([]*wire.CopyStep, error) {
 		token := rest[:n]
 		rest = rest[n:]
 		if heading, ok := strings.CutPrefix(token, "-- Name: "); ok {
-			step, err := parseHeading(heading, oddNames)
+			step, err := parseHeading(heading, odd)
 			if err != nil {
 				return nil, err
 			}
@@ -82,16 +82,24 @@ func inWord(c byte) bool {
 	return c == '_' || c >= 0x80 || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z'
 }
 
+// oddNames are the server's names that hold a semicolon.
+type oddNames struct {
+	schemas []string
+	roles   []string
+}
+
 // parseHeading reads "accounts; Type: TABLE; Schema: shard_0001; Owner: app". The names in it are not quoted, so one that holds a
 // separator could pass for another kind or owner. So every way to read it is tried. A kind has no semicolon, and a schema or an owner has one
-// only if it is among oddNames. That leaves one way, unless the name of a schema or a role holds two of the separators.
-func parseHeading(heading string, oddNames []string) (*wire.CopyStep, error) {
-	exists := func(name string) bool { return !strings.Contains(name, ";") || slices.Contains(oddNames, name) }
+// only if odd lists it as such. That leaves one way, unless a schema's name holds two of the separators, or a role's holds one.
+func parseHeading(heading string, odd oddNames) (*wire.CopyStep, error) {
+	exists := func(name string, among []string) bool {
+		return !strings.Contains(name, ";") || slices.Contains(among, name)
+	}
 	var readings []*wire.CopyStep
 	for name, afterName := range eachCut(heading, "; Type: ") {
 		kind, afterKind, _ := strings.Cut(afterName, "; Schema: ")
 		for schema, owner := range eachCut(afterKind, "; Owner: ") {
-			if !strings.Contains(kind, ";") && exists(schema) && exists(owner) {
+			if !strings.Contains(kind, ";") && exists(schema, odd.schemas) && exists(owner, odd.roles) {
 				readings = append(readings, &wire.CopyStep{Name: name, Kind: kind, Schema: schema, Owner: owner})
 			}
 		}
