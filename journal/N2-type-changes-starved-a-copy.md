@@ -15,4 +15,5 @@ And every failure on the standby under a snapshot counts.
 
 **What it cost.** From its third try on, a copy that fails for another reason keeps migrations waiting too, while it runs and for at most 15 s at a time.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run, and a copied `regprocedure` named another function after two types of arguments had swapped names. The copy now gives up its snapshot
+then, and for a `regoperator` too (`TestACopyStartsOverIfTheTypesOfArgumentsHaveSwappedNames`).

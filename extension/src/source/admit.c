@@ -205,11 +205,58 @@ is_renamed(Oid class, Oid object)
 	return renamed;
 }
 
+/* Has the type been renamed, and is its name that of another type in the active snapshot?  If not, the standby cannot mistake it. */
+static bool
+has_taken_a_name(Oid type)
+{
+	HeapTuple	is;
+	HeapTuple	was;
+	Relation	catalog;
+	ScanKeyData key;
+	SysScanDesc scan;
+	bool		taken = false;
+
+	if (OidIsValid(get_element_type(type)))
+		type = get_element_type(type);
+	if (!is_renamed(TypeRelationId, type))
+		return false;
+	is = SearchSysCacheCopy1(TYPEOID, ObjectIdGetDatum(type));
+	if (is == NULL)
+		return false;
+	catalog = table_open(TypeRelationId, AccessShareLock);
+	ScanKeyInit(&key, Anum_pg_type_typname, BTEqualStrategyNumber, F_NAMEEQ, NameGetDatum(&((Form_pg_type) GETSTRUCT(is))->typname));
+	scan = systable_beginscan(catalog, TypeNameNspIndexId, true, GetActiveSnapshot(), 1, &key);
+	while (!taken && (was = systable_getnext(scan)) != NULL)
+		taken = ((Form_pg_type) GETSTRUCT(was))->oid != type;
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+	return taken;
+}
+
+/* A function or an operator is printed with the types of its arguments. */
+static bool
+has_mistakable_argument(Oid class, Oid object)
+{
+	HeapTuple	tuple;
+	bool		found = false;
+
+	if (object < FirstNormalObjectId || (class != ProcedureRelationId && class != OperatorRelationId))
+		return false;
+	tuple = SearchSysCacheCopy1(get_object_catcache_oid(class), ObjectIdGetDatum(object));
+	if (tuple == NULL)
+		return false;
+	if (class == OperatorRelationId)
+		return has_taken_a_name(((Form_pg_operator) GETSTRUCT(tuple))->oprleft) || has_taken_a_name(((Form_pg_operator) GETSTRUCT(tuple))->oprright);
+	for (int i = 0; !found && i < ((Form_pg_proc) GETSTRUCT(tuple))->pronargs; i++)
+		found = has_taken_a_name(((Form_pg_proc) GETSTRUCT(tuple))->proargtypes.values[i]);
+	return found;
+}
+
 /* A value is printed with the present name.  In a copy's schema, that may be the name of another object. */
 static void
 check_name_for_copy(TmAdmission *admission, Oid class, Oid object)
 {
-	if (admission->is_for_copy && is_renamed(class, object))
+	if (admission->is_for_copy && (is_renamed(class, object) || has_mistakable_argument(class, object)))
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("a row names an object that has been renamed since the snapshot")));

@@ -64,3 +64,18 @@ func TestACopyThatFailsOnTheStandbyKeepsMigrationsWaiting(t *testing.T) {
 		t.Error("the next copy keeps migrations waiting from its start")
 	}
 }
+
+// A regprocedure or a regoperator shows the types of its arguments too.
+func TestACopyStartsOverIfTheTypesOfArgumentsHaveSwappedNames(t *testing.T) {
+	t.Parallel()
+	for _, value := range []string{`'f(a[])'::regprocedure`, `'!!(NONE, a[])'::regoperator`} {
+		w := startTwins(t, `CREATE TYPE a AS (); CREATE TYPE b AS ();
+			CREATE FUNCTION f(a[]) RETURNS int RETURN 1; CREATE OPERATOR !! (RIGHTARG = a[], FUNCTION = f);
+			CREATE FUNCTION f(b[]) RETURNS int RETURN 2; CREATE OPERATOR !! (RIGHTARG = b[], FUNCTION = f)`,
+			`CREATE TABLE names AS SELECT `+value)
+		w.interrupt(0)
+		w.primary.Exec(`ALTER TYPE a RENAME TO c; ALTER TYPE b RENAME TO a; ALTER TYPE c RENAME TO b`)
+		w.finish()
+		w.mustBeEqual()
+	}
+}
