@@ -15,4 +15,5 @@ and that can run an application's code.
 
 **What it cost.** One more member in the record of a schema change, and that refusal.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run with private enums, arrays, domains and collations, and the stream went on; but the refusal is wider than it need be, and also meets an
+index that `LIKE` copies with the default operator class of a type in a closed schema.

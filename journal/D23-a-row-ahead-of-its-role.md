@@ -13,4 +13,4 @@ A role is matched with its note by the transaction that wrote both, so rows that
 
 **What it cost.** Such a row waits about 100 ms. If the agent is down, or a long migration is running, it fails after 5 s with `55P03`.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run, and found nothing: roles that were made and altered in savepoints in `template1`, and at once stored in an array, all arrived.

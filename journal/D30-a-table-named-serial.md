@@ -12,4 +12,4 @@
 
 **What it cost.** Nothing.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run, and found nothing: a domain named `bigserial` was added beside real serial columns, and the table was then copied by a query.

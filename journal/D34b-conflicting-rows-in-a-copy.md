@@ -17,3 +17,6 @@ index cannot hold, and when it puts two equal indexes in the primary's order. Th
 **The tests.** `TestACopyTakesRowsThatConflictOnlyUnderTheOwnersSettings`, and the end of `TestAUniqueIndexMustNotDependOnItsBuildersSettings`.
 
 **The cost.** That table is read once more for each such index, and stored more slowly.
+
+**The attack.** It was run, and found nothing: a copy under writes took conflicting rows in a partition and in a table with a quoted name that a foreign key refers
+to; the two migrations were only read.

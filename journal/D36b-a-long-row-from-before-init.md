@@ -11,3 +11,5 @@
 **The test.** `TestInitRefusesARowWhoseOnlyFaultIsItsLength`.
 
 **The cost.** The first `init` of a server reads nearly all of its tables once, on one connection, with no writer waiting. That was not timed on a large database.
+
+**The attack.** The change was only read, and nothing was found.

@@ -14,4 +14,4 @@ of locks as large as the primary's.
 
 **What it cost.** One more member in the record, which the primary's agent now parses. A backlog of large statements takes more batches.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** The change was only read, and nothing was found.

@@ -13,3 +13,5 @@ client's backend. pglogical gives its workers one that is filled with zeroes.
 **The test.** `TestAnotherExtensionsWorkerMayHaveAnEmptyPort`, for which `make test` now installs pglogical.
 
 **The cost.** Nothing.
+
+**The attack.** The change was only read, and nothing was found.

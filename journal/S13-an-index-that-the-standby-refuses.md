@@ -14,3 +14,5 @@ only tried again.
 
 **The cost.** While such a step keeps failing, the primary is dumped, and one table read, up to every 30 s. If the cause was on the standby and a migration ran
 before it was mended, the copy starts from nothing, where it used to go on.
+
+**The attack.** The change was only read, and nothing was found.

@@ -14,3 +14,5 @@ by the same code as a promotion (`database.EndBlockers`). Tidemark's own session
 **The tests.** `TestACopyEndsTheReadersInItsWay` and `TestAnIdleReaderDoesNotHoldUpTheCopyAfterAGap`.
 
 **The cost.** A report on the standby is ended when its node is about to be copied, even if the check then puts the copy off. A copy takes one more connection.
+
+**The attack.** The change was only read, and nothing was found.

@@ -13,3 +13,5 @@ If something else takes that last room too, sync points still wait until it is g
 **The test.** `TestABatchOfManyCutsPassesThroughADiskThatIsSmallerThanTheSpool`.
 
 **The cost.** On such a disk the secured watermark stops up to 128 MiB sooner.
+
+**The attack.** The change was only read, and nothing was found.

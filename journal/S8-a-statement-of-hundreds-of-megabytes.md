@@ -13,3 +13,6 @@ do not count, and nor does its query.
 **The test.** `TestASchemaChangeThatAnAgentCouldNotHoldIsRefused`.
 
 **The cost.** That refusal.
+
+**The attack.** It was run, and found nothing: a statement that passes the limit only once it is escaped is refused, and short ones in the same query string as an
+insert of 33 MB are not.

@@ -12,4 +12,4 @@
 
 **What it cost.** One more function in the extension, and one more reliance on how PostgreSQL caches a relation.
 
-**The attack.** Nobody else has yet tried to break this fix.
+**The attack.** It was run, and found nothing: both sides paired alike when the partition also had a deleted row that a new index could not hold.

@@ -13,3 +13,6 @@ report's JSON, which is byte for byte what a short change gets. The same agent n
 **The tests.** `TestARejoinListsAndUndoesLongRowsWithinItsMemory` and `TestAChangeThatIsTooLongToHoldReadsLikeAnyOther`.
 
 **The cost.** Room in `state_dir` for the longest lost change. The operator's command, which has no budget, still holds one such change as it writes the report.
+
+**The attack.** It was run, and found nothing: one lost transaction updated, shortened, lengthened and deleted rows of 17 to 18 MB among short ones, with keys that
+changed hands and characters that need escapes, and both the report and the rewound rows were right; a fork's long history was only read.

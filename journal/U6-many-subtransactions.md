@@ -13,4 +13,5 @@ which makes it the largest (`extension/src/rows/spill.c`). There is then one sea
 
 **What it cost.** Such a transaction writes up to a file for each subtransaction, where the last 64 MB of them stayed in memory before.
 
-**The attack.** The code was read by somebody else, who found nothing. No attack was run.
+**The attack.** It was run, and found nothing: with 256 kB for decoding, thousands of nested subtransactions with rollbacks, upserts, long values and schema changes,
+beside a transaction that aborted, gave equal rows.
