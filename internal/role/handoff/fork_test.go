@@ -86,8 +86,9 @@ func TestTheWayBackFromAStuckSwitchoverAndAForkThatIsInterrupted(t *testing.T) {
 	pgtest.Must(t, err)
 	o.run("east", 1, "DELETE FROM public.notes")
 	o.awaitPoint("east")
-	o.blockOpening("west", 1)
 	command := fmt.Sprint("failover --yes --to west --accept-loss --point ", before.Number)
+	o.insist(command + " --dry-run") // it waits for the base snapshots that follow the rejoin, for which the short deadline leaves no time
+	o.blockOpening("west", 1)
 	o.expectError("(unfinished)", command+" --deadline 1s")
 	pgtest.Eventually(t, "the node is at the fork's record", func() bool {
 		return o.ask("west", 1, "SELECT count(*) FROM tidemark.batches WHERE u = "+o.role().Base.U.String()) == 1 && o.role().Forked()
