@@ -18,9 +18,11 @@ func (s *Store) ReportFenced(ctx context.Context, role fleet.Role, node fleet.No
 	for _, prefix := range prefixes {
 		reads = append(reads, clientv3.OpGet(prefix, clientv3.WithPrefix()))
 	}
-	reply, err := s.txn(ctx,
+	// The reads stand outside the condition. In both of its branches they would be more than etcd's guard allows an agent.
+	report := clientv3.OpTxn(
 		[]clientv3.Cmp{s.leads(role.Primary, node, l), clientv3.Compare(clientv3.Value(holder), "=", string(mine.ValueBytes()))},
-		append([]clientv3.Op{put(s.reportPrefix(role.Epoch, Fenced)+string(node), Report{Server: l.Server})}, reads...), reads...)
+		[]clientv3.Op{put(s.reportPrefix(role.Epoch, Fenced)+string(node), Report{Server: l.Server})}, nil)
+	reply, err := s.txn(ctx, nil, append([]clientv3.Op{report}, reads...))
 	if err != nil {
 		return nil, err
 	}

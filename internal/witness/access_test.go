@@ -15,12 +15,20 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 // startFleet runs one member of etcd for two clusters of three nodes. East is the primary, in epoch 3 of reign 2.
 func startFleet(t *testing.T) (as func(name string) *clientv3.Client) {
+	cfg := runFleetsMember(t)
+	return func(name string) *clientv3.Client {
+		return rawClient(t, cfg, presenting(t, identity.File(cfg.TLS.Dir, name)))
+	}
+}
+
+func runFleetsMember(t *testing.T) *config.Config {
 	cfg := newConfig(t)
 	cfg.Etcd, cfg.Clusters = cfg.Etcd[:1], nil
 	nodes := []fleet.NodeName{"n0", "n1", "n2"}
@@ -41,8 +49,26 @@ func startFleet(t *testing.T) (as func(name string) *clientv3.Client) {
 		_, err := operator.SwapRole(t.Context(), fleet.Role{Epoch: 3, Reign: 2, Primary: "east", Standby: "west", Nodes: nodes})
 		return err == nil
 	})
-	return func(name string) *clientv3.Client {
-		return rawClient(t, cfg, presenting(t, identity.File(cfg.TLS.Dir, name)))
+	return cfg
+}
+
+func TestAnAgentMayReportThatItsNodeHasEndedTheOldEpoch(t *testing.T) {
+	t.Parallel()
+	cfg := runFleetsMember(t)
+	ctx := t.Context()
+	agent := openStore(t, cfg, "east-n0")
+	role, err := agent.Role(ctx)
+	pgtest.Must(t, err)
+	leader := store.Leader{Server: "east-n0", Timeline: 1}
+	_, err = agent.Replace(ctx, role, "east", "n0", store.Incumbent{}, leader)
+	pgtest.Must(t, err)
+	if unfenced, err := agent.ReportFenced(ctx, role, "n0", leader); err != nil || !slices.Equal(unfenced, role.Nodes) {
+		t.Errorf("after the report of a server that never had the lease, %v are not fenced: %v", unfenced, err)
+	}
+	_, err = agent.Renew(ctx, store.Renewal{Role: role, Node: "n0", Leader: leader, Ceiling: 1})
+	pgtest.Must(t, err)
+	if unfenced, err := agent.ReportFenced(ctx, role, "n0", leader); err != nil || !slices.Equal(unfenced, role.Nodes[1:]) {
+		t.Errorf("after the report of the lease's holder, %v are not fenced: %v", unfenced, err)
 	}
 }
 
