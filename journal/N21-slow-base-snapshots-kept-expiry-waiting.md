@@ -6,7 +6,8 @@
 
 **The cause.** An agent runs one chore at a time, and a base snapshot that was due always came before expiry. One that took longer than the period was due again as soon as it ended.
 
-**The fix.** If both are due after a base snapshot has been stored, expiry goes first. So the two take turns.
+**The fix.** If both are due after an attempt at a base snapshot, expiry goes first. So the two take turns. A review found that the first form of this fix counted only
+snapshots that were stored, so that a full archive still never made room. One that fails now counts too.
 
 **The test.** `TestBaseSnapshotsThatAreAlwaysDueLeaveExpiryATurn`.
 

@@ -46,7 +46,7 @@ type shift struct {
 	choreAfter time.Time
 	chorePause time.Duration
 	expiredAt  time.Time
-	justBased  bool // the last chore has stored a base snapshot
+	justBased  bool // the last chore was a base snapshot, whether or not it was stored
 	gapSince   time.Time
 }
 
@@ -218,7 +218,7 @@ func (s *shift) review(ctx context.Context) {
 		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
-		// A base snapshot that takes longer than the period is due again at once, and must leave expiry a turn.
+		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
 		baseDue := s.cursor.U.Sub(base.At.U) >= period && !(s.justBased && expiryDue)
 		switch {
 		case !s.gapSince.IsZero() && !twinOwes:
@@ -275,7 +275,7 @@ func (s *shift) startChore(work func() error) {
 func (s *shift) collectChore() bool {
 	select {
 	case err := <-s.choreDone:
-		s.justBased = s.baseAt.Number != 0 && err == nil
+		s.justBased = s.baseAt.Number != 0
 		s.choreDone, s.baseAt = nil, archive.Point{}
 		if s.chorePause = min(max(2*s.chorePause, firstPause), lastPause); err == nil {
 			s.chorePause = 0
@@ -284,7 +284,7 @@ func (s *shift) collectChore() bool {
 		}
 		s.choreAfter = time.Now().Add(s.chorePause)
 		s.update(func(p *Progress) { p.choreErr = err })
-		return s.justBased
+		return s.justBased && err == nil
 	default:
 		return false
 	}

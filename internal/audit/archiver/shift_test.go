@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -116,6 +117,13 @@ func TestBaseSnapshotsThatAreAlwaysDueLeaveExpiryATurn(t *testing.T) {
 	s.expiredAt = time.Time{}
 	if !nextIsABase() {
 		t.Error("an expiry that is always due keeps base snapshots waiting")
+	}
+
+	s.collectChore()
+	s.baseAt = began
+	s.startChore(func() error { return syscall.ENOSPC })
+	if nextIsABase() {
+		t.Error("a base snapshot that fails keeps expiry from making room")
 	}
 }
 
