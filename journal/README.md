@@ -325,3 +325,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U21: The whole machine of a standby's leader can report any digest for its node](U21-a-leaders-digest.md)
 - [N21: nothing expired while a base snapshot took longer than `archive.base_every`](N21-slow-base-snapshots-kept-expiry-waiting.md)
 - [N22: after an aborted switchover, etcd's guard refused the agents' reports](N22-an-agents-report-after-an-abort.md)
+- [N23: on a slow disk, a member of etcd lost the order to found a new etcd, and then ended](N23-an-order-lost-between-two-lives.md)

@@ -18,6 +18,7 @@ type pulses struct {
 	path string
 
 	saving sync.Mutex // held from a change until it is durable
+	closed bool       // guarded by saving
 
 	mu     sync.Mutex
 	counts counts
@@ -82,10 +83,21 @@ func (p *pulses) discard(path string, since founding) error {
 	return os.RemoveAll(path)
 }
 
+// close waits for a change that is being saved, and refuses later ones. A call from outside can outlast the member's life, and the
+// next life must neither read the file before that change is in it, nor write beside it.
+func (p *pulses) close() {
+	p.saving.Lock()
+	defer p.saving.Unlock()
+	p.closed = true
+}
+
 // change returns once the change is durable.
 func (p *pulses) change(edit func(*counts)) error {
 	p.saving.Lock()
 	defer p.saving.Unlock()
+	if p.closed {
+		return errStartAgain
+	}
 	p.mu.Lock()
 	edit(&p.counts)
 	text, err := json.Marshal(p.counts)

@@ -52,3 +52,28 @@ func FuzzLoadPulses(f *testing.F) {
 		}
 	})
 }
+
+func TestTheNextLifeFindsAnOrderThatWasBeingSavedAndNoLaterOne(t *testing.T) {
+	dir := t.TempDir()
+	disk, err := loadPulses(dir)
+	pgtest.Must(t, err)
+	seen := make(chan struct{})
+	saved := make(chan error, 1)
+	go func() {
+		saved <- disk.change(func(c *counts) {
+			c.Alone = true
+			close(seen)
+		})
+	}()
+	<-seen
+	disk.close()
+	next, err := loadPulses(dir)
+	pgtest.Must(t, err)
+	if !next.read().Alone {
+		t.Error("the next life lacks the order")
+	}
+	pgtest.Must(t, <-saved)
+	if _, err := disk.beat(0); err == nil {
+		t.Error("a life that has ended wrote to the file")
+	}
+}

@@ -68,6 +68,7 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 	if err != nil {
 		return err
 	}
+	defer disk.close()
 	others, err := dialPeers(cfg, member.Name, t, log)
 	if err != nil {
 		return err
