@@ -3,6 +3,7 @@ package seed_test
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -247,18 +248,35 @@ func TestTheSnapshotWaitsForACommitThatIsLoggedButNotYetVisible(t *testing.T) {
 		w.primary.Exec(`SELECT pg_reload_conf()`)
 		until(`current_setting('synchronous_standby_names') = '` + name + `'`)
 	}
-	requireReplica("absent")
 	writer := w.connect(w.server("east", w.primary))
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
+	var writing sync.WaitGroup
+	write := func() {
 		for waited := false; !waited; { // until the checkpointer has seen the setting too
 			if writer.QueryRow(context.Background(), `INSERT INTO public.t VALUES (1) RETURNING current_setting('synchronous_standby_names') = ''`).Scan(&waited) != nil {
 				return
 			}
 		}
-	}()
-	until(`EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'tidemark test')`)
+	}
+	// The clock's ceiling needs the replica too. A commit that comes late waits for that before it is logged, so the scene is set again.
+	pid := writer.PgConn().PID()
+	for {
+		requireReplica("absent")
+		pgtest.Eventually(t, "the writer has the setting", func() (has bool) {
+			pgtest.Must(t, writer.QueryRow(ctx, `SELECT current_setting('synchronous_standby_names') <> ''`).Scan(&has))
+			return has
+		})
+		writing.Go(write)
+		var event string
+		pgtest.Eventually(t, "the writer waits", func() bool {
+			pgtest.Must(t, admin.QueryRow(ctx, `SELECT coalesce(wait_event, '') FROM pg_stat_activity WHERE pid = $1`, pid).Scan(&event))
+			return event == "SyncRep" || event == "Extension"
+		})
+		if event == "SyncRep" {
+			break
+		}
+		requireReplica("")
+		writing.Wait()
+	}
 	_, err := admin.Exec(ctx, `SELECT pg_replication_slot_advance('tidemark', pg_current_wal_flush_lsn())`)
 	pgtest.Must(t, err)
 	copied := make(chan error)
@@ -267,7 +285,7 @@ func TestTheSnapshotWaitsForACommitThatIsLoggedButNotYetVisible(t *testing.T) {
 	var before int
 	pgtest.Must(t, admin.QueryRow(ctx, `SELECT count(*) FROM t`).Scan(&before))
 	requireReplica("")
-	<-written
+	writing.Wait()
 	pgtest.Must(t, <-copied)
 	var stored int
 	if pgtest.Must(t, w.admin.QueryRow(ctx, `SELECT count(*) FROM public.t`).Scan(&stored)); stored <= before {

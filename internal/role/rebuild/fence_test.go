@@ -102,3 +102,29 @@ func TestAServerThatHasTakenWritesAcceptsNoEarlierReign(t *testing.T) {
 		t.Errorf("to a later reign from an etcd that was made before its own it said: %v", err)
 	}
 }
+
+// An agent that takes the term ends whoever holds it, and that may be the session that is fencing its server.
+func TestFencingOutlastsTheEndOfItsSession(t *testing.T) {
+	s := pgtest.Start(t)
+	ctx := t.Context()
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
+	leader.state.Side = fleet.Standby
+	role := fleet.Role{Primary: "east", Standby: "west", Epoch: 2, Reign: 1, Identity: fleet.NewIdentity(2, time.Now())}
+	pgtest.Must(t, fence(ctx, leader, role)) // an attempt that was ended late has left this
+
+	holder, err := database.Connect(ctx, leader.Server, "test")
+	pgtest.Must(t, err)
+	_, err = holder.Exec(ctx, `BEGIN; SELECT FROM tidemark.pins FOR UPDATE`)
+	pgtest.Must(t, err)
+	admin := s.Connect("postgres")
+	fenced := make(chan error, 1)
+	go func() { fenced <- fence(ctx, leader, role) }()
+	pgtest.Eventually(t, "the fence's session has been ended", func() (ended bool) {
+		pgtest.Must(t, admin.QueryRow(ctx, `
+			SELECT count(pg_terminate_backend(pid)) > 0 FROM pg_stat_activity WHERE application_name = 'tidemark rebuild' AND wait_event_type = 'Lock'`).Scan(&ended))
+		return ended
+	})
+	database.Close(holder)
+	pgtest.Must(t, <-fenced)
+}

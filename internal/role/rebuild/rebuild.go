@@ -243,8 +243,21 @@ func requireUnchanged(ctx context.Context, q database.Querier, surveyed record, 
 	return nil
 }
 
+const fenceAttempts = 5
+
 // fence is durable, on the node's replica too, before it returns. It compares and swaps: r is what the plan was made from.
-func fence(ctx context.Context, r record, role fleet.Role) error {
+// The server's agent may end its session, as when both reach for the term, and it then starts again.
+func fence(ctx context.Context, r record, role fleet.Role) (err error) {
+	for range fenceAttempts {
+		err = fenceOnce(ctx, r, role)
+		if database.ServerError(err).Code != "57P01" { // admin_shutdown
+			break
+		}
+	}
+	return err
+}
+
+func fenceOnce(ctx context.Context, r record, role fleet.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	conn, err := database.Connect(ctx, r.Server, "rebuild")
