@@ -36,7 +36,7 @@ check: deps-test build
 # Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
 # time limit includes that wait. The crowd judges leases by the clock and takes no turn, so it runs after the others.
 test: deps-test build lint
-	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m $$(go list ./... | grep -v /lab/crowd)
+	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m $$(go list ./... | grep -v '/lab/crowd$$')
 	go test -race -count=1 ./lab/crowd
 	test/known-bugs/run
 
