@@ -185,6 +185,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [F2: an install that followed the guide had no fence on a new disk](F2-the-fence-on-a-new-disk.md)
 - [F4: An etcd that was restored just after a failover gave the deposed primary its leases again](F4-restored-etcd-revives-a-primary.md)
 - [F5: a forced failover gave up secured commits without asking, if a spool was lost too](F5-the-watermark-after-a-rebuild.md)
+- [F5b: a forced failover asked for consent to a loss that could not have happened](F5b-consent-to-no-loss.md)
 - [F6: an old primary that was forced back stayed in its old reign, so the other side could never follow](F6-forced-back-into-an-old-reign.md)
 - [F7: A process that was frozen took an old failover for new, and made a second primary](F7-late-news-of-a-failover.md)
 - [F8: The founder of a rebuilt etcd returned with a disk from when it was alone, and renewed leases through a failover](F8-founder-returns-alone.md)

@@ -19,9 +19,10 @@ const clockSlack = time.Second
 
 // securing is what one process of the standby remembers of its part in the watermark. It is zero if the process did not answer.
 type securing struct {
-	// through is the most that it has passed on as secured since it started, uptime ago.
+	// through is the most that it has passed on as secured since it started.
 	through fleet.Timestamp
-	uptime  time.Duration
+	// started is by this machine's clock, and is never too early.
+	started time.Time
 	// spooled is the newest cut on an agent's disk.
 	spooled fleet.Timestamp
 	// overheard is the newest sync point that the process has seen in etcd. An agent's word for it shows that etcd has gone back, and
@@ -30,9 +31,12 @@ type securing struct {
 }
 
 func securingOf(status *wire.ProcessStatus) securing {
+	if status == nil {
+		return securing{}
+	}
 	return securing{
 		through:   fleet.Timestamp(status.GetMostSecured()),
-		uptime:    time.Duration(status.GetUptimeMs()) * time.Millisecond,
+		started:   time.Now().Add(-time.Duration(status.GetUptimeMs()) * time.Millisecond),
 		spooled:   fleet.Timestamp(status.GetApplying().GetSpooled()),
 		overheard: status.GetOverheardPoint().Value(),
 	}
@@ -71,7 +75,13 @@ func (e evidence) securedAtMost(role fleet.Role, head fleet.Marker) fleet.Timest
 	if head.Number != 0 {
 		lead += max(head.U.Time().Sub(head.Time), 0)
 	}
-	bound := func(s securing) fleet.Timestamp { return max(s.through, fleet.TimestampAt(e.now.Add(lead-s.uptime))) }
+	bound := func(s securing) fleet.Timestamp {
+		var uptime time.Duration
+		if !s.started.IsZero() {
+			uptime = e.gathered.Sub(s.started)
+		}
+		return max(s.through, fleet.TimestampAt(e.now.Add(lead-uptime)))
+	}
 	lowest := bound(securing{})
 	if e.etcd.Role.Epoch != 0 {
 		return lowest // this etcd still works, so its watermark may rise until its records are replaced

@@ -41,7 +41,8 @@ type evidence struct {
 	others []fleet.Marker
 	// coordinators has an entry for each that is configured. Their markers may have holes, so they only continue what the rest has.
 	coordinators []recollection
-	now          time.Time
+	// now is by the agreed time, and gathered is the same moment by this machine's clock.
+	now, gathered time.Time
 	// believed names the servers whose word the operator accepts, though no other node confirms it.
 	believed []string
 	// agents has what the agents remember. One may answer although its server does not.
@@ -108,6 +109,7 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 			return e, err
 		}
 	}
+	e.gathered = time.Now()
 	var agreed bool
 	if e.now, agreed = b.Time.Now(); !agreed {
 		e.now = time.Now()
