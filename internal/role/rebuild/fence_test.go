@@ -128,3 +128,38 @@ func TestFencingOutlastsTheEndOfItsSession(t *testing.T) {
 	database.Close(holder)
 	pgtest.Must(t, <-fenced)
 }
+
+// A session that is ended while its commit waits for the replica is told nothing: its connection is closed.
+func TestFencingOutlastsTheEndOfItsSessionInACommit(t *testing.T) {
+	s := pgtest.Start(t)
+	ctx := t.Context()
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
+	leader.state.Side = fleet.Standby
+	role := fleet.Role{Primary: "east", Standby: "west", Epoch: 2, Reign: 1, Identity: fleet.NewIdentity(2, time.Now())}
+	admin := s.Connect("postgres")
+	requireReplica := func(name string) {
+		_, err := admin.Exec(ctx, `ALTER SYSTEM SET synchronous_standby_names = '`+name+`'`)
+		pgtest.Must(t, err)
+		_, err = admin.Exec(ctx, `SELECT pg_reload_conf()`)
+		pgtest.Must(t, err)
+	}
+
+	requireReplica("absent")
+	fenced := make(chan error, 1)
+	go func() { fenced <- fence(ctx, leader, role) }()
+	pgtest.Eventually(t, "the fence's session has been ended", func() (ended bool) {
+		select {
+		case err := <-fenced: // The checkpointer had not yet read the setting, so nothing waited.
+			pgtest.Must(t, err)
+			go func() { fenced <- fence(ctx, leader, role) }()
+		default:
+		}
+		pgtest.Must(t, admin.QueryRow(ctx, `
+			SELECT count(pg_terminate_backend(pid, 30000)) > 0 FROM pg_stat_activity
+			WHERE application_name = 'tidemark rebuild' AND wait_event = 'SyncRep'`).Scan(&ended))
+		return ended
+	})
+	requireReplica("")
+	pgtest.Must(t, <-fenced)
+}

@@ -249,23 +249,30 @@ const fenceAttempts = 5
 // The server's agent may end its session, as when both reach for the term, and it then starts again.
 func fence(ctx context.Context, r record, role fleet.Role) (err error) {
 	for range fenceAttempts {
-		err = fenceOnce(ctx, r, role)
-		if database.ServerError(err).Code != "57P01" { // admin_shutdown
+		var ended bool
+		ended, err = fenceOnce(ctx, r, role)
+		if !ended {
 			break
 		}
 	}
 	return err
 }
 
-func fenceOnce(ctx context.Context, r record, role fleet.Role) error {
+// fenceOnce also says whether it failed because the server ended its session. That comes with no error code if a commit was waiting.
+func fenceOnce(ctx context.Context, r record, role fleet.Role) (ended bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	conn, err := database.Connect(ctx, r.Server, "rebuild")
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer database.Close(conn)
-	err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+	err = fenceOn(ctx, conn, r, role)
+	return err != nil && conn.IsClosed() && ctx.Err() == nil, err
+}
+
+func fenceOn(ctx context.Context, conn *pgx.Conn, r record, role fleet.Role) error {
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SELECT FROM tidemark.pins FOR UPDATE`); err != nil {
 			return err
 		}

@@ -1,0 +1,15 @@
+# N30: a rebuild gave up when its session was ended during a commit
+
+2027-01-05
+
+**How it showed.** In the outside check, seed 9000, on a fleet with replicas, `rebuild` failed twice with "could not fence every server: unexpected EOF",
+and left a sound primary fenced until a third try passed. With slow disks under the standby's replicas, it failed at the first try.
+
+**The cause.** It is what [N24](N24-an-agent-ended-the-rebuilds-fence.md) left. The agent ends the session that holds the term. If that session's commit is waiting for the replica, the extension closes
+the connection with no error code, and the command started again only after the code `57P01`.
+
+**The fix.** The command starts again whenever the server has closed the connection.
+
+**The test.** `TestFencingOutlastsTheEndOfItsSessionInACommit`.
+
+**What it cost.** Nothing.
