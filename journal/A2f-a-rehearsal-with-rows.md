@@ -19,4 +19,4 @@ A second database would have allowed several connections, but roles belong to th
 rehearsal does not begin unless twice the database's size is free. An operator who prefers the risk can waive it (A2g).
 
 **The attack.** A reader noted that the check for room goes by the database's present size. If a large table has been dropped since the sync point, the rehearsal can
-still fill the disk. It then fails and is tried again, and the server crashes if it cannot write its WAL. That is open, as A2i in `test/known-bugs`.
+still fill the disk. [A2i](A2i-a-rehearsal-filled-the-disk.md) mended that.

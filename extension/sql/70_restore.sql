@@ -27,6 +27,29 @@ CREATE TABLE tidemark.refilled (u bigint PRIMARY KEY, resume bigint NOT NULL);
 -- The sync points to which an operator lets a refill take this node without a rehearsal. The end of a refill empties it.
 CREATE TABLE tidemark.waived_rehearsals (point bigint PRIMARY KEY);
 
+-- The room on the disk that holds a path, which may be relative to the data directory.
+CREATE FUNCTION tidemark.free_bytes(path text) RETURNS bigint
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_free_bytes';
+
+-- Waits for the end of a rehearsal, which is the given transaction of the given backend. It ends that backend, and fails, if the
+-- disk of one of the paths has less than the reserve left. It runs in the server, so that it goes on while the agent is held up.
+CREATE FUNCTION tidemark.guard_room(rehearsal xid8, backend int, paths text[], reserve bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    path text;
+BEGIN
+    WHILE pg_xact_status(rehearsal) = 'in progress' LOOP
+        FOREACH path IN ARRAY paths LOOP
+            IF tidemark.free_bytes(path) < reserve THEN
+                PERFORM pg_terminate_backend(backend);
+                RAISE disk_full USING MESSAGE = format('the disk of %s had less than %s MiB left', path, reserve >> 20);
+            END IF;
+        END LOOP;
+        PERFORM pg_sleep(0.01);
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION tidemark.free_bytes, tidemark.guard_room FROM PUBLIC;
+
 -- The archive has no secrets. So a refill keeps here those that the node had, from before it drops anything until it has ended.
 CREATE TABLE tidemark.kept_passwords (
     role     name PRIMARY KEY,

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"syscall"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,6 +27,10 @@ const outOfMemory = "53200"
 func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *archive.Itinerary, server config.Server, term history.Term) error {
 	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1}
 	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
+	weight, err := weigh(ctx, a, it)
+	if err != nil {
+		return err
+	}
 	r, err := seed.BeginRehearsal(ctx, n.seedEnv(), it.Manifest.Schema)
 	if err != nil {
 		return err
@@ -36,29 +39,11 @@ func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *a
 	n.rehearsal = r
 	n.conn = r.Conn
 	n.workers = []*pgx.Conn{r.Conn}
-	if err := requireRoom(ctx, r.Conn); err != nil {
-		return err
-	}
-	err = n.rehearse(ctx)
+	err = n.rehearseWithinRoom(ctx, weight)
 	if database.ServerError(err).Code == outOfMemory {
 		return fmt.Errorf("the rehearsal needs more locks or memory than the server has; raise max_locks_per_transaction, and restart it: %w", err)
 	}
 	return err
-}
-
-// requireRoom keeps a rehearsal from filling the disk. It writes the rows once more as tables, and once as WAL. An agent that
-// cannot see the server's disk goes ahead.
-func requireRoom(ctx context.Context, q database.Querier) error {
-	var folder string
-	var size int64
-	if err := q.QueryRow(ctx, `SELECT current_setting('data_directory'), pg_database_size(current_database())`).Scan(&folder, &size); err != nil {
-		return err
-	}
-	var disk syscall.Statfs_t
-	if syscall.Statfs(folder, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < uint64(2*size) {
-		return fmt.Errorf("the rehearsal may need %d MiB in %s, and that much is not free", 2*size>>20+1, folder)
-	}
-	return nil
 }
 
 // rehearse takes the stages of run in the same order, on one connection.
