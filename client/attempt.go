@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,7 +111,6 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	t.home = t.legOf[0]
 	t.receipt.Node = t.home.node.name
 	if len(t.legs) > 1 {
-		t.gid = "tidemark:" + t.home.node.name + ":" + rand.Text()
 		// A node without a primary must not keep the others' connections from their other users.
 		for _, l := range t.legs {
 			if _, err := l.node.primary(ctx, deadline); err != nil {
@@ -124,11 +124,29 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 		}
 	}
 	t.receipt.Server, t.receipt.Cluster = t.home.route.name, t.home.route.cluster
+	if len(t.legs) > 1 {
+		t.gid = newIdentifier(t.home.node.name, t.home.conn.Conn().PgConn().ParameterStatus("session_authorization"))
+	}
 	return nil
 }
 
-// checkLogin refuses a part that an agent would not commit on the home's word. Any role can decide an identifier, so an agent
-// takes the decision of another login for a stranger's, and rolls the part back.
+// maxIdentifier is PostgreSQL's bound, less the room for the timestamp in COMMIT PREPARED.
+const maxIdentifier = 180
+
+// newIdentifier names the login that will decide, if an identifier can hold that name as it is. Each PREPARE is then spared
+// the wait for an agent to tell the home.
+func newIdentifier(home, login string) string {
+	gid := "tidemark:" + home + ":" + rand.Text()
+	named := gid + ":login=" + login
+	awkward := func(r rune) bool { return r < ' ' || r > '~' || strings.ContainsRune(`@'\`, r) }
+	if login == "" || len(named) > maxIdentifier || strings.ContainsFunc(login, awkward) {
+		return gid
+	}
+	return named
+}
+
+// checkLogin refuses a part that an agent would not commit on the home's word. Any role can read an identifier, so an agent
+// cannot tell the decision of another login from a stranger's.
 func (t *attempt) checkLogin(l *leg) error {
 	home := t.home.conn.Conn().PgConn()
 	decider := home.ParameterStatus("session_authorization")

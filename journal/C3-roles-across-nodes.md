@@ -18,4 +18,4 @@ prepared. The guide has always asked for one name, and the Go package and the Py
 **Cost.** `tidemark.decisions` and `peer_resolve` have other columns, and `tidemark.decider` is gone. A client with two logins is refused, unless, in the Go
 package, the home's is a superuser.
 
-A review by reading found nothing more. Two logins in hand-written SQL still lose a half if an agent has to finish the transaction: see [C3b](C3b-two-logins.md).
+A review by reading found nothing more. Two logins in hand-written SQL still lost a half if an agent had to finish the transaction, until [C3b](C3b-two-logins.md) was mended.

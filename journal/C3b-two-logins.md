@@ -1,24 +1,25 @@
-# C3b: with two logins in hand-written SQL, an abandoned transfer loses a half
+# C3b: with two logins in hand-written SQL, an abandoned transfer lost a half
 
 2027-01-05
 
-**This is open, and cannot be mended within the three steps of the protocol.**
+**How it showed.** A client prepared as one login, committed the home as another, was told of success, and went away. An agent rolled the prepared part back.
 
-**How it shows.** A client prepares as one login, commits the home as another, is told of success, and goes away. An agent rolls the prepared part back.
+**The cause.** The agent could not tell that client from a stranger who had read the identifier in `pg_prepared_xacts` and decided it ([C14](C14-a-strangers-decision.md)). Both send each
+server the same statements. We had concluded that nothing could be done, because the home does not know who prepared. But the participant knows the home, from the identifier, and can tell it.
 
-**Why no rule can mend it.** Compare two runs. In the first, one client does that. In the second, a client that keeps every rule prepares and dies, and a stranger with the other login, who has read the
-identifier in `pg_prepared_xacts` or guessed it, commits work of his own on the home and decides it. Each server receives the same statements from the same logins in both. The first run needs the part
-committed. The second needs it rolled back, or any role could commit half of anybody's transfer ([C14](C14-a-strangers-decision.md)). An agent must do the same in both, and it protects the client that kept the rules.
-Nor can either server refuse in time: the participant does not know who will decide, and the home does not know who has prepared, or where.
+**The fix.** It has two halves.
 
-We weighed, without building them, the ways to make the runs differ.
+- The home refuses such a decision before it commits, with `42501`, whether it is a client's or a stranger's. `PREPARE` first waits while the node's agent announces to the home which roles may speak for the
+  part (`extension/src/commit/announce.c`, `internal/role/resolver/announce.go`). If a stranger got there first, `PREPARE` fails. An identifier that ends in `:login=<name>` tells the home the same with no wait,
+  and the Go package uses that.
+- An agent never rolls a part back because of who decided it. If the announcement was not made or was lost, the part stays prepared, `status` names it, and an operator says which it was.
 
-| Way | Why not |
-|---|---|
-| Take the clock that the client passes as a password | It is a time within a few hundred microseconds that anybody can read. With several participants only the highest is passed. |
-| Hide identifiers from other roles | An identifier need only be unique. `payment-18` follows `payment-17`. |
-| Put the login into the identifier, or into `decide()` | That is what the guide's check does already. To enforce it, every client that is right today would have to be refused. |
-| Have the home ask all nodes before it commits | Each transfer would need every node of the fleet to answer. |
-| Leave the part prepared for a person | Any role could then stop sync points and keep another's rows locked ([misuse](misusing-the-protocol.md)). |
+The second half alone loses no data, but would let any role stop the sync points at will. The first alone would still lose a half when an agent is down. We did not take the client's clock for a password,
+since a stranger could guess it once in some hundred tries.
 
-**The way forward.** Use one login, as the Go package and the example insist. A client that must have two can make the home's login a member of the other on the participant, which tells the two runs apart.
+**Tests.** `TestTheHomeRefusesAnotherLoginBeforeItCommits`, `TestNothingIsPreparedUnderAnIdentifierThatTheHomeHasCommitted` and `TestAnUnannouncedPartThatAnotherLoginDecidedWaitsForAPerson` fail without the fix.
+Two older tests had a stranger's commit succeed and the part rolled back. Their stranger is now refused, and they still require that the part is rolled back with no operator.
+
+**Cost.** A hand-written `PREPARE` with a plain identifier waits for a round trip to the home through the agent, and for up to 50 ms more if the node has had none for 5 s. It waits 500 ms if the home is down. The Go
+package does not wait. Each decision makes one more lookup in an index. The agent of a primary's leader has one more connection, and asks its server 20 times a second. There is a new table, `tidemark.announcements`, and a new
+call for `tidemark_peer`. Hand-written SQL with two logins is now refused also when it would have finished by itself. Sync points can [wait for an operator](C3c-an-unannounced-part.md) where a half used to be lost.

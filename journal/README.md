@@ -132,7 +132,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [C2c: a failover's gap took a sequence past a CHECK constraint](C2c-gap-passed-a-check.md)
 - [C3, related: a rejoin could ask a replaced leader about a transfer, and some identifiers could not be resolved](C3-resolving-after-a-failover.md)
 - [C3: a transfer that took another role on each node lost a half, and was acknowledged](C3-roles-across-nodes.md)
-- [C3b: with two logins in hand-written SQL, an abandoned transfer loses a half](C3b-two-logins.md)
+- [C3b: with two logins in hand-written SQL, an abandoned transfer lost a half](C3b-two-logins.md)
+- [C3c: a part that was prepared without an agent, and decided by another login, waits for an operator](C3c-an-unannounced-part.md)
 - [C4: the last step of a committed transfer said that nothing was written, and to retry](C4-the-last-step.md)
 - [C5: PREPARE succeeded in a failed transaction, and the home committed alone](C5-nothing-to-prepare.md)
 - [C6: an identifier that was used again committed one half, while the home refused](C6-an-identifier-used-again.md)

@@ -22,6 +22,43 @@ CREATE TABLE tidemark.committed_parts (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 CREATE INDEX ON tidemark.committed_parts (expires);
 
+-- On the home: who may decide a transaction, with a row for each part that has been announced. See src/commit/announce.c. The C code
+-- knows the order of the columns.
+CREATE TABLE tidemark.announcements (
+    gid      text COLLATE "C" NOT NULL,
+    speakers text[] NOT NULL, -- the roles that could commit the part by hand on its own node
+    expires  bigint NOT NULL  -- the clock when it arrived
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
+CREATE INDEX announcements_by_gid ON tidemark.announcements (gid);
+CREATE INDEX ON tidemark.announcements (expires);
+
+-- On a participant: the transactions whose PREPARE waits to be announced, and the end of that wait. One that is "decided" fails.
+CREATE FUNCTION tidemark.unannounced_parts() RETURNS TABLE (xid bigint, gid text, owner oid)
+    LANGUAGE c ROWS 1 AS 'MODULE_PATHNAME', 'tm_unannounced_parts';
+CREATE FUNCTION tidemark.part_announced(xid bigint, decided boolean) RETURNS void
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_part_announced';
+
+-- Says whether the identifier has already been committed here by another transaction: one that may not speak for this part, or one
+-- that was given a clock, which must then be that of other parts. What is over a day old, such as 0, was never a reading of a clock.
+-- The caller waits for no disk, since the loss of an announcement loses no data.
+CREATE FUNCTION tidemark.announce(gid text, speakers text[]) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off AS $$
+BEGIN
+    PERFORM tidemark.require_home(gid), set_config('synchronous_commit', 'off', true);
+    IF tidemark.current_epoch() IS NULL THEN
+        RAISE read_only_sql_transaction USING MESSAGE = 'this server decides no transactions now';
+    END IF;
+    INSERT INTO tidemark.announcements VALUES (gid, speakers, tidemark.clock());
+    -- This waits for a commit that is under way, and makes a later one wait until it can see the announcement.
+    INSERT INTO tidemark.decisions VALUES (gid, NULL) ON CONFLICT ON CONSTRAINT decisions_pkey DO NOTHING;
+    IF FOUND THEN
+        DELETE FROM tidemark.decisions d WHERE d.gid = announce.gid;
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM tidemark.decisions d
+                    WHERE d.gid = announce.gid AND (NOT d.deciders && speakers OR d.after >= d.ts - 86400e6::bigint));
+END $$;
+
 CREATE FUNCTION tidemark.decide(gid text, after bigint, epoch bigint DEFAULT NULL) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_decide';
 CREATE FUNCTION tidemark.require_home(gid text) RETURNS void
@@ -64,6 +101,8 @@ LANGUAGE sql STRICT SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqscan = off SET enable_bitmapscan = off AS $$
     DELETE FROM tidemark.decisions WHERE expires <= through;
     DELETE FROM tidemark.committed_parts WHERE expires <= through;
+    DELETE FROM tidemark.announcements WHERE expires <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions,
+    tidemark.unannounced_parts, tidemark.part_announced, tidemark.announce FROM PUBLIC;

@@ -25,6 +25,12 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.resolve($1);
 $$;
 
+CREATE FUNCTION tidemark.peer_announce(gid text, speakers text[]) RETURNS boolean
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT tidemark.announce($1, $2);
+$$;
+
 -- age is how many microseconds old a commit is, or NULL if the server has started anew since.
 CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS TABLE (ts bigint, after bigint, deciders text[], age bigint)
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -12,6 +12,7 @@
  * durable.c	has the synchronous replica got it?
  * order.c		the delay that orders commits across nodes
  * prepared.c	the participants of a cross-node transaction
+ * announce.c	tells its home who may decide it
  * decision.c	its home
  * receipt.c	a commit's parameters, and the answer to them
  * message.c	our own entries in the WAL
@@ -303,6 +304,13 @@ extern int64 tm_prepared_floor(int64 limit);
 extern bool tm_prepared_before(int64 monotonic);
 
 #define TM_GID_PREFIX "tidemark:"
+
+/* announce.c */
+extern Size tm_announce_size(void);
+extern void tm_announce_attach(void);
+extern const char *tm_gid_login(const char *gid);
+extern void tm_announce(const char *gid);
+extern void tm_announce_withdraw(void);
 
 /* decision.c */
 extern void tm_decision_init(void);

@@ -6,13 +6,15 @@
  * tidemark.decisions.  It is the primary key, so only one of them can.  The
  * commit's row holds its timestamp, and so is written at the last moment.
  *
- * Any role can read a gid in pg_prepared_xacts, and we cannot know here whose
- * it is.  So the row also names the login that decided, and its current role.  On
- * their word a resolver commits only a transaction that one of them could have
+ * Any role can read a gid in pg_prepared_xacts, so we refuse a decision by one
+ * that may not speak for the parts (see announce.c).  We may not have been told of
+ * them all.  So the row also names the login that decided, and its current role.
+ * On their word a resolver commits only a transaction that one of them could have
  * committed by hand.
  */
 #include "postgres.h"
 
+#include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "catalog/indexing.h"
@@ -21,6 +23,7 @@
 #include "miscadmin.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
@@ -32,6 +35,10 @@ enum
 	DECISIONS_GID, DECISIONS_TS, DECISIONS_AFTER, DECISIONS_DECIDERS, DECISIONS_EXPIRES,
 	DECISIONS_MADE_AT, DECISIONS_MADE_IN, DECISIONS_NATTS
 };
+
+/* The attribute numbers of tidemark.announcements. */
+#define ANNOUNCEMENTS_GID		1
+#define ANNOUNCEMENTS_SPEAKERS	2
 
 static struct
 {
@@ -119,6 +126,52 @@ tm_decision_pending(void)
 	return decision.gid[0] != '\0';
 }
 
+static bool
+is_decider(const char *name)
+{
+	return strcmp(name, GetUserNameFromId(GetAuthenticatedUserId(), false)) == 0 ||
+		strcmp(name, GetUserNameFromId(GetUserId(), false)) == 0;
+}
+
+static bool
+has_decider(Datum names)
+{
+	Datum	   *elements;
+	bool	   *nulls;
+	int			count;
+
+	deconstruct_array(DatumGetArrayTypeP(names), TEXTOID, -1, false, TYPALIGN_INT, &elements, &nulls, &count);
+	for (int i = 0; i < count; i++)
+		if (!nulls[i] && is_decider(TextDatumGetCString(elements[i])))
+			return true;
+	return false;
+}
+
+/* May this session's login or role speak for every part of the transaction that we know of? */
+static bool
+speaks_for_all_parts(void)
+{
+	const char *login = tm_gid_login(decision.gid);
+	bool		speaks = login == NULL || is_decider(login);
+	Relation	table = table_open(tm_own_table("announcements"), AccessShareLock);
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	row;
+
+	ScanKeyInit(&key, ANNOUNCEMENTS_GID, BTEqualStrategyNumber, F_TEXTEQ, CStringGetTextDatum(decision.gid));
+	/* The transaction's own snapshot can be older than an announcement. */
+	scan = systable_beginscan(table, tm_own_table("announcements_by_gid"), true, SnapshotSelf, 1, &key);
+	while (speaks && HeapTupleIsValid(row = systable_getnext(scan)))
+	{
+		bool		isnull;
+
+		speaks = has_decider(heap_getattr(row, ANNOUNCEMENTS_SPEAKERS, RelationGetDescr(table), &isnull));
+	}
+	systable_endscan(scan);
+	table_close(table, AccessShareLock);
+	return speaks;
+}
+
 /* Inserts directly: the application has no rights to the table, and a plan would cost more. */
 void
 tm_decision_write(int64 ts)
@@ -152,6 +205,12 @@ tm_decision_write(int64 ts)
 		/* The last statement's snapshot is gone, and a table that has TOAST must be written under one. */
 		PushActiveSnapshot(GetTransactionSnapshot());
 		CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
+		if (!nulls[DECISIONS_DECIDERS] && !speaks_for_all_parts())
+			ereport(ERROR,
+					(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+					 errmsg("permission denied to decide transaction \"%s\"", decision.gid),
+					 errdetail("A part of it belongs to another login."),
+					 errhint("Nothing was committed. Use a login of the same name on all nodes.")));
 		PopActiveSnapshot();
 		LockTimeout = lock_timeout;
 	}
@@ -167,7 +226,7 @@ tm_decision_write(int64 ts)
 		if (code == ERRCODE_LOCK_NOT_AVAILABLE)
 			ereport(ERROR,
 					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-					 errmsg("cannot write: another session holds a lock on tidemark.decisions"),
+					 errmsg("cannot write: another session holds a lock on tidemark.decisions or tidemark.announcements"),
 					 errhint("Nothing was written. Find that session in pg_locks, and end its transaction.")));
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),

@@ -234,6 +234,7 @@ require_portable(const char *gid)
  * Adds the identifier to tidemark.committed_parts, as a write of the transaction
  * that is about to be prepared.  A resolver can then tell that a decision was
  * made for an earlier transaction with this identifier, also after a restart.
+ * Then has the part announced to its home.
  */
 void
 tm_prepared_record_identifier(void)
@@ -254,6 +255,10 @@ tm_prepared_record_identifier(void)
 	CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
 	PopActiveSnapshot();
 	table_close(table, NoLock);
+
+	/* The agent could not read every other identifier. */
+	require_portable(preparing_gid);
+	tm_announce(preparing_gid);
 }
 
 /* The caller's flight holds marks back until the entry does. */
@@ -288,6 +293,7 @@ tm_prepared_after_transaction(bool prepared)
 {
 	preparing_gid[0] = '\0';
 	finisher = InvalidOid;		/* an abort has restored the role */
+	tm_announce_withdraw();
 	/* We still hold a claim only if the statement failed, perhaps after it had done its work. */
 	if (mine != NULL)
 		release_mine(mine->claimed ? TransactionIdIsInProgress(mine->xid) : prepared);

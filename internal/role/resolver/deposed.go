@@ -22,7 +22,7 @@ type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 //
 // No home there has a lease any more, so none can refuse a transaction, and none needs to: a commit that it does not show
 // by now was never acknowledged. That holds only for the server that was last admitted as the home's leader, which admitted
-// names. With discard, a transaction whose home does not answer is rolled back.
+// names. With discard, a transaction whose home does not answer, or was committed by another login, is rolled back.
 func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
 	if err != nil {
@@ -34,7 +34,11 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
 				WithHint(`Start that node. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
 		}
-		if err := finish(ctx, local, d, log); err != nil {
+		err = finish(ctx, local, d, log)
+		if discard && errors.Is(err, errOtherLogin) {
+			err = finish(ctx, local, decision{GID: p.GID}, log)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // finish ends a prepared transaction as its home decided. It is the only place where Tidemark ends an application's.
 //
 // A client that has broken the protocol must not hold back the sync points of the whole fleet, so there is an outcome for
-// every case. The worst that it can do is to part the halves of that client's own transaction, which the client could do by
-// hand anyway. Each such case is logged as a warning. Only a home whose clock is far ahead makes it wait: see checkLead.
+// nearly every case, and each such case is logged as a warning. Two cases leave the part prepared: a home whose clock is far
+// ahead (checkLead), and a decision by another login that the home had not been told to refuse (errOtherLogin).
 func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
 	err := end(ctx, local, d, log)
 	const gone, busy = "42704", "55000"
@@ -27,6 +27,10 @@ func finish(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) 
 	}
 	return fmt.Errorf("could not finish %q: %w", d.GID, err)
 }
+
+// errOtherLogin says that neither outcome is safe. A commit could be a stranger's forgery, and a rollback could lose half of a
+// transaction whose client has been told of success.
+var errOtherLogin = errors.New("its home was committed by another login")
 
 func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) error {
 	run := func(verb, gid string) error {
@@ -41,12 +45,9 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 		return err
 	}
 	if !entitled {
-		err := run("ROLLBACK", d.GID)
-		if err == nil {
-			log.Warn("rolled back a prepared transaction that another role had decided", "gid", d.GID, "owner", owner, "decider", d.Deciders[0],
-				"hint", "If both roles are one client's, its home has committed alone. Give that client one login on all nodes.")
-		}
-		return err
+		return problem.New(problem.Refused, "%w, %q, which may be a stranger or the client of its owner %q", errOtherLogin, d.Deciders[0], owner).
+			WithHint("If they are one client, make that login a member of the owner here, and the agent commits the part. If not, roll it back. " +
+				"docs/runbooks/stalled-sync-points.md has both.")
 	}
 
 	if err := checkLead(ctx, local, *d.Timestamp); err != nil {

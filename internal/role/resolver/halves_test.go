@@ -28,7 +28,7 @@ func startPair(t *testing.T) *pair {
 	t.Parallel()
 	p := &pair{t: t}
 	start := func(name fleet.NodeName) *pgtest.Server {
-		s := pgtest.Start(t, "tidemark.stall_timeout = 2min")
+		s := pgtest.Start(t, "tidemark.stall_timeout = 20min")
 		s.Exec(fmt.Sprintf(`CREATE TABLE t (a int); GRANT ALL ON t TO PUBLIC;
 			CREATE ROLE tenant_%[1]s; CREATE ROLE app LOGIN IN ROLE tenant_%[1]s; CREATE ROLE intruder LOGIN`, name))
 		s.Exec(`SELECT tidemark.enrol('d', 'east', $1, 'primary', 1, 'shard_*', '{}')`, name)
@@ -67,19 +67,24 @@ func (p *pair) decide(after string) (timestamp string) {
 		`BEGIN; SET LOCAL ROLE tenant_n1; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT; SELECT tidemark.last_commit_ts()`, gid, after)
 }
 
-// resolve runs a resolver for the participant until nothing is prepared.
-func (p *pair) resolve(run func(context.Context, resolver.Env) error) {
+// start runs a resolver for the participant until stop is called.
+func (p *pair) start(run func(context.Context, resolver.Env) error) (stop func()) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	done := make(chan error)
-	defer func() {
-		cancel()
-		<-done
-	}()
 	members := []fleet.NodeName{"n0", "n1"}
 	go func() {
 		done <- run(ctx, resolver.Env{Server: p.cluster.Nodes[0].Servers[0], Cluster: p.cluster, Log: slog.Default(), Members: members,
 			Published: func(context.Context) (fleet.Timestamp, error) { return 0, nil }})
 	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
+
+// resolve runs a resolver for the participant until nothing is prepared.
+func (p *pair) resolve(run func(context.Context, resolver.Env) error) {
+	defer p.start(run)()
 	conn := p.local.Connect("postgres")
 	pgtest.Eventually(p.t, "nothing is prepared", func() bool { return p.lastValue(conn, `SELECT count(*) FROM pg_prepared_xacts`) == "0" })
 }
@@ -102,7 +107,7 @@ func TestALoginMayTakeAnotherRoleOnEachNode(t *testing.T) {
 
 func TestAStrangersDecisionRefusesTheClientForGood(t *testing.T) {
 	p := startPair(t)
-	clock := p.prepare()
+	clock := p.prepareAnnounced()
 	p.lastValue(p.home.Connect("intruder"), `SELECT tidemark.decide('%s', 0)`, gid)
 	p.resolve(resolver.Run)
 	p.home.Exec(`SELECT tidemark.forget_decisions(tidemark.clock())`)

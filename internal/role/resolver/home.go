@@ -31,11 +31,16 @@ type home struct {
 
 // resolve asks for all the decisions in one commit. Every resolver passes them sorted, so two cannot deadlock.
 func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
+	return askLeader(ctx, h, func(ctx context.Context, conn *pgx.Conn) ([]decision, error) { return ask(ctx, conn, gids) })
+}
+
+// askLeader puts a question that fails on every server of the home but the one with the lease.
+func askLeader[T any](ctx context.Context, h *home, question func(context.Context, *pgx.Conn) ([]T, error)) ([]T, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	if h.conn != nil {
-		if decisions, err := ask(ctx, h.conn, gids); err == nil {
-			return decisions, nil
+		if rows, err := question(ctx, h.conn); err == nil {
+			return rows, nil
 		}
 		h.close()
 	}
@@ -43,35 +48,39 @@ func (h *home) resolve(ctx context.Context, gids []string) ([]decision, error) {
 	// After a leader move two servers may call themselves the leader, and the old one may be the quicker. Only the one
 	// with the lease can answer, so all are asked.
 	type answer struct {
-		conn      *pgx.Conn
-		decisions []decision
-		err       error
+		conn *pgx.Conn
+		rows []T
+		err  error
 	}
 	answers := make(chan answer)
 	for _, server := range h.node.Servers {
 		go func() {
 			var a answer
 			if a.conn, a.err = database.Connect(ctx, server.As(database.PeerLogin), "resolver"); a.err == nil {
-				a.decisions, a.err = ask(ctx, a.conn, gids)
+				a.rows, a.err = question(ctx, a.conn)
 			}
 			answers <- a
 		}()
 	}
-	var decisions []decision
+	var rows []T
 	var failures []error
 	for range h.node.Servers {
 		a := <-answers
 		if a.err == nil && h.conn == nil {
-			h.conn, decisions = a.conn, a.decisions
+			h.conn = a.conn
+			rows = a.rows
 			cancel()
-		} else if failures = append(failures, a.err); a.conn != nil {
+			continue
+		}
+		failures = append(failures, a.err)
+		if a.conn != nil {
 			database.Close(a.conn)
 		}
 	}
 	if h.conn == nil {
 		return nil, fmt.Errorf("could not ask node %q about its transactions: %w", h.node.Name, errors.Join(failures...))
 	}
-	return decisions, nil
+	return rows, nil
 }
 
 // ask has the home decide, and then reads the decisions. The first reply comes only once they are durable. The wait for that

@@ -3,6 +3,8 @@
 // A prepared transaction holds back its node's marks, and so every sync point. The resolver never decides anything: it
 // asks the transaction's home, which either has committed it or now refuses to for good. So it is safe to ask too early,
 // twice, or beside a client that is only slow. That client is told to retry.
+//
+// It also tells a home who may decide a transaction, before a part of it is prepared here.
 package resolver
 
 import (
@@ -59,6 +61,7 @@ type Env struct {
 func Run(ctx context.Context, env Env) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return supervise.Retry(ctx, env.Log, "the resolver", env.watch) })
+	group.Go(func() error { return supervise.Retry(ctx, env.Log, "announcing transactions", env.announce) })
 	group.Go(func() error { return supervise.Retry(ctx, env.Log, "forgetting old decisions", env.forget) })
 	return group.Wait()
 }

@@ -40,10 +40,15 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 	}
 	prepare("undecided", `tidemark:n1:it''s a \`)
 	prepare("stray", "tidemark:nosuch:x")
-	for name, decider := range map[string]string{"superuser!": "postgres", "own!": "app", "member!": "service", "forged": "intruder"} {
+	for name, decider := range map[string]string{"superuser!": "postgres", "own!": "app", "member!": "service"} {
 		prepare(name, "tidemark:n1:"+name)
 		_, err := home.Connect(decider).Exec(t.Context(), `SELECT tidemark.decide($1, $2)`, "tidemark:n1:"+name, clock())
 		pgtest.Must(t, err)
+	}
+	prepare("forged", "tidemark:n1:forged:login=app")
+	_, refusal := home.Connect("intruder").Exec(t.Context(), `SELECT tidemark.decide('tidemark:n1:forged:login=app', $1)`, clock())
+	if database.ServerError(refusal).Code != "42501" {
+		t.Errorf("a stranger's decision gave %v", refusal)
 	}
 	var early int64
 	decider := home.Connect("postgres")
