@@ -12,8 +12,8 @@ A promotion that still meets one names it, and keeps trying.
 
 **Tests.** `TestNoPreparedTransactionLivesAcrossARaiseOfTheXidEpoch` and `TestAPromotionNamesThePreparedTransactionThatKeepsItsIdsDown`. They were run on PostgreSQL 15 only.
 
-**The attack.** At first one in any database was in the way. An orphan in an unrelated database then left a switchover with no writable side, and could block a failover. So before 17 only those of the replicated
-database count (`TestAPreparedTransactionOfAnotherDatabaseHoldsUpNoRaise`). The old bug remains for such a transaction, in a database that Tidemark does not replicate, and is listed as D17f. To keep a region closed for it would be worse.
+**The attack.** At first one in any database was in the way. An orphan in an unrelated database then left a switchover with no writable side, and could block a failover. So for a while only those of the replicated
+database counted before 17. That left the bug in the other databases, until [D17f](D17f-prepared-in-another-database.md) was mended.
 
 **Cost.** From 17 on, a prepared transaction that is forgotten in another database of a standby's server holds up its promotion, if the ids have not been raised by then.
 

@@ -164,6 +164,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D13: A regclass of a dropped table named an unrelated object on the standby](D13-names-of-dropped-objects.md)
 - [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
 - [D17e: a raise of the transaction ids passed over a prepared transaction](D17e-prepared-across-a-raise.md)
+- [D17f: snapshots called a transaction finished that was prepared in another database](D17f-prepared-in-another-database.md)
 - [D18, D19: what an event trigger did reached the standby ahead of the statement that fired it](D18-event-triggers-ahead-of-their-statement.md)
 - [D20: validating a check that calls now() stopped the stream](D20-validating-a-check-with-now.md)
 - [D21: CREATE TABLE AS from a view with a private type stopped the stream](D21-a-private-type-in-a-query.md)

@@ -156,7 +156,4 @@
 #define tm_cluster_rel(relid, options) cluster_rel(relid, InvalidOid, options)
 #endif
 
-/* From 17 on, the file of a prepared transaction is named by its 64-bit id. */
-#define TM_PREPARED_FILES_HAVE_EPOCHS (PG_VERSION_NUM >= 170000)
-
 #endif							/* TIDEMARK_COMPAT_H */

@@ -92,16 +92,15 @@ func TestNoPreparedTransactionLivesAcrossARaiseOfTheXidEpoch(t *testing.T) {
 	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
 }
 
-func TestAPreparedTransactionOfAnotherDatabaseHoldsUpNoRaise(t *testing.T) {
+func TestAPreparedTransactionOfAnotherDatabaseIsNotCalledFinished(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
-	if commitAsk(t, admin, `SELECT current_setting('server_version_num')::int >= 170000`) == "t" {
-		t.Skip("this version could not finish the transaction after a raise")
-	}
 	commitExpect(t, admin, `CREATE DATABASE other`, "")
 	other, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" dbname=other")
 	pgtest.Must(t, err)
 	defer other.Close(t.Context())
-	commitExpect(t, other, `BEGIN; PREPARE TRANSACTION 'orphan'`, "")
+	id := commitAsk(t, other, `BEGIN; SELECT pg_current_xact_id()::text`)
+	commitExpect(t, other, `PREPARE TRANSACTION 'orphan'`, "")
+	commitExpect(t, admin, `SELECT 0 = ANY (tidemark.raise_xid_epoch(1))`, "t")
+	commitExpect(t, other, `SELECT pg_visible_in_snapshot('`+id+`', pg_current_snapshot())`, "f", `COMMIT PREPARED 'orphan'`, "")
 	commitAwait(t, admin, `tidemark.raise_xid_epoch(1) = '{}'`)
-	commitExpect(t, other, `COMMIT PREPARED 'orphan'`, "")
 }

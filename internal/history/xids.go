@@ -32,6 +32,15 @@ func (e XidEpoch) Raise(ctx context.Context, q database.Querier) (busy []int32, 
 	return busy, err
 }
 
+// PreparedElsewhere names the oldest transaction that is prepared in another database of the server, or gives "". Only its own
+// application or an operator can end it, and until then it is in the way of every raise.
+func PreparedElsewhere(ctx context.Context, q database.Querier) (name string, err error) {
+	err = q.QueryRow(ctx, `
+		SELECT coalesce((SELECT format('%L in database %I', gid, database) FROM pg_prepared_xacts
+		                  WHERE database <> current_database() ORDER BY prepared LIMIT 1), '')`).Scan(&name)
+	return name, err
+}
+
 // RaiseWithin is Raise, tried again after each pause until the timeout has passed.
 func (e XidEpoch) RaiseWithin(ctx context.Context, q database.Querier, pause, timeout time.Duration) (busy []int32, err error) {
 	for deadline := time.Now().Add(timeout); ; {

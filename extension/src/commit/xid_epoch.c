@@ -107,9 +107,9 @@ tm_xid_epoch_init(void)
 }
 
 /*
- * One of another database must not hold up a failover, unless the raise would
- * leave it impossible to finish.  The PGPROC of a prepared transaction keeps its
- * xid when it is finished, but is then no longer in ProcGlobal->xids.
+ * Those of every database count, since all share the ids.  The PGPROC of a
+ * prepared transaction keeps its xid when it is finished, but is then no longer
+ * in ProcGlobal->xids.
  */
 static bool
 any_prepared(void)
@@ -119,8 +119,7 @@ any_prepared(void)
 		volatile PGPROC *proc = &PreparedXactProcs[i];
 		TransactionId xid = proc->xid;
 
-		if (TransactionIdIsValid(xid) && ProcGlobal->xids[proc->pgxactoff] == xid &&
-			(proc->databaseId == MyDatabaseId || TM_PREPARED_FILES_HAVE_EPOCHS))
+		if (TransactionIdIsValid(xid) && ProcGlobal->xids[proc->pgxactoff] == xid)
 			return true;
 	}
 	return false;

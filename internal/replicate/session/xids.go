@@ -17,6 +17,7 @@ const raiseXidsEvery = time.Second
 // an instant without snapshots. It ends nobody's query, and its failures do not end the session.
 func (s *session) keepXidsAhead(ctx context.Context, unused func() history.XidEpoch) error {
 	var reached history.XidEpoch
+	var inTheWay, reported string // the prepared transaction that the last attempt met, and the last that two in a row met
 	return supervise.Retry(ctx, s.Log, "keeping transaction ids ahead of the primary's", func(ctx context.Context) error {
 		return supervise.Every(ctx, raiseXidsEvery, func(ctx context.Context) error {
 			needed := unused()
@@ -29,9 +30,20 @@ func (s *session) keepXidsAhead(ctx context.Context, unused func() history.XidEp
 			}
 			defer database.Close(conn)
 			busy, err := (needed + 1).Raise(ctx, conn)
-			if err == nil && len(busy) == 0 {
-				reached = needed + 1
+			if err != nil {
+				return err
 			}
+			if len(busy) == 0 {
+				reached = needed + 1
+				return nil
+			}
+			name, err := history.PreparedElsewhere(ctx, conn)
+			if name != "" && name == inTheWay && name != reported {
+				reported = name
+				s.Log.Warn("a prepared transaction keeps this server's transaction ids from being raised", "transaction", name,
+					"hint", "Commit it or roll it back. A switchover may be refused for it, and a failover may wait for it.")
+			}
+			inTheWay = name
 			return err
 		})
 	})

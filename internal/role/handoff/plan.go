@@ -270,6 +270,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	var mu sync.Mutex
 	var clock fleet.Timestamp
 	var replaying []fleet.NodeName
+	xids := map[fleet.ClusterName]map[fleet.NodeName]xidState{role.Standby: {}, role.Primary: {}}
 	group, checks := errgroup.WithContext(ctx)
 	group.SetLimit(parallelChecks)
 	group.Go(func() error { return p.reachCoordinator(checks, role.Primary) })
@@ -277,7 +278,9 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 		for _, node := range role.Nodes {
 			group.Go(func() error {
 				state, err := p.checkNode(checks, role, cluster, node, admitted.Leader(cluster, node))
-				if mu.Lock(); cluster == role.Primary {
+				mu.Lock()
+				xids[cluster][node] = state.xids
+				if cluster == role.Primary {
 					clock = max(clock, state.Clock)
 				} else if state.replaying {
 					replaying = append(replaying, node)
@@ -289,6 +292,11 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 	}
 	if err := group.Wait(); err != nil {
 		return 0, err
+	}
+	for _, node := range role.Nodes {
+		if err := xids[role.Standby][node].checkCanPass(xids[role.Primary][node]); err != nil {
+			return 0, fmt.Errorf("node %s could not open: %w", node, err)
+		}
 	}
 	head, err := p.Store.Head(ctx)
 	if err != nil {
@@ -307,6 +315,7 @@ func (p Planner) fitness(ctx context.Context, role fleet.Role) (age time.Duratio
 type nodeState struct {
 	database.State
 	replaying bool
+	xids      xidState
 }
 
 func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.ClusterName, node fleet.NodeName, leader fleet.ServerName) (state nodeState, err error) {
@@ -336,6 +345,9 @@ func (p Planner) checkNode(ctx context.Context, role fleet.Role, cluster fleet.C
 	}
 	if slot, err := database.SlotPosition(ctx, conn); err != nil || slot == 0 {
 		return state, fmt.Errorf("server %q has no replication slot", server.Name)
+	}
+	if state.xids, err = readXids(ctx, conn); err != nil {
+		return state, err
 	}
 	if cluster == role.Primary {
 		return state, checkAllReplicated(ctx, conn, server, p.Config.ExcludeSchemas)

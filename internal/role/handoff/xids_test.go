@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -71,5 +72,28 @@ func TestTransactionIdsDoNotGoBackOnTheWayBack(t *testing.T) {
 	})
 	if id := o.ask("east", 0, "SELECT txid_current()"); id <= seen {
 		t.Fatalf("on the way back, transaction id %d came after %d", id, seen)
+	}
+}
+
+func TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	o.awaitPoint("east")
+	other := o.Leaders("west")[0].AdminConninfo + " dbname=template1"
+	pgtest.Must(t, trial.Exec(ctx, other, "BEGIN; PREPARE TRANSACTION 'orphan'"))
+	pgtest.Eventually(t, "the primary's ids are raised", func() bool {
+		o.ask("east", 0, "SELECT count(pg_terminate_backend(active_pid)) FROM pg_replication_slots WHERE slot_type = 'logical'")
+		return o.ask("east", 0, "SELECT cardinality(tidemark.raise_xid_epoch(40))") == 0
+	})
+	// On a busy machine it can first be refused for another reason.
+	pgtest.Eventually(t, "the refusal names the transaction", func() bool {
+		_, err := o.Output(ctx, "switchover", "--yes", "--dry-run")
+		return err != nil && strings.Contains(err.Error(), "'orphan' in database template1")
+	})
+	pgtest.Must(t, trial.Exec(ctx, other, "ROLLBACK PREPARED 'orphan'"))
+	o.awaitPoint("east")
+	o.expect("west", 2, "switchover --yes")
+	if epoch := o.ask("west", 0, "SELECT txid_current() >> 32"); epoch <= 40 {
+		t.Errorf("the new primary's ids are in epoch %d", epoch)
 	}
 }

@@ -64,8 +64,7 @@ func insistOnXidEpoch(ctx context.Context, env lease.Env, conn *pgx.Conn, epoch 
 		case len(busy) == 0:
 			return closeLogins(0)
 		case slices.Contains(busy, 0):
-			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: it holds a prepared transaction", env.Server.Name).
-				WithHint("It keeps trying. Commit or roll back what pg_prepared_xacts lists there.")
+			return refuseForPrepared(ctx, env, conn)
 		case round == xidRounds:
 			return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: sessions keep taking snapshots", env.Server.Name).
 				WithDetail("They were ended %d times. The last were the processes %v.", xidRounds, busy).
@@ -80,4 +79,17 @@ func insistOnXidEpoch(ctx context.Context, env lease.Env, conn *pgx.Conn, epoch 
 			return err
 		}
 	}
+}
+
+func refuseForPrepared(ctx context.Context, env lease.Env, conn *pgx.Conn) error {
+	what := "a prepared transaction"
+	name, err := history.PreparedElsewhere(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if name != "" {
+		what = "the prepared transaction " + name
+	}
+	return problem.New(problem.Refused, "cannot raise the transaction ids of server %q: it holds %s", env.Server.Name, what).
+		WithHint("It keeps trying. Commit or roll back what pg_prepared_xacts lists there.")
 }
