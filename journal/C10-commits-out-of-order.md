@@ -17,10 +17,4 @@ Its locks are free meanwhile. `tidemark.order_delay = 0` turns that off. Gossip 
 
 A review by reading found nothing more.
 
-## What is left (C10b)
-
-A lag that nobody measures is not covered: that of a node whose agent is down, a difference of a millisecond or two, and the first tenths of a second after a clock has jumped.
-
-Only a wait for the worst case covers those. A node that has not heard from another knows just that both wall clocks are within 250 ms of the agreed time, and that a client may have pushed its own a
-second further. Nothing passes between the two commits but the client, so the first reply would have to wait for that much, on every node, whenever any one agent is silent. At 300,000 commits a second, half a
-second is 150,000 waiting connections: the loss of one agent would stop the primary, which Tidemark promises it does not. We did not build that. An application that needs the order through such faults passes timestamps, which costs no wait.
+A node whose agent is down was not covered until [C10b](C10b-order-while-an-agent-is-down.md). [C10c](C10c-a-difference-that-nobody-has-seen.md) is what is left.

@@ -311,6 +311,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D26: A box with a NaN stopped the stream](D26-a-box-with-a-nan.md)
 - [D10b: A migration could commit between the end of a concurrent build and its commit](D10b-the-end-of-a-concurrent-build.md)
 - [C10: with wall clocks that differ, a sync point held a commit and lacked an earlier one](C10-commits-out-of-order.md)
+- [C10b: while an agent was down, a sync point held a commit and lacked an earlier one](C10b-order-while-an-agent-is-down.md)
+- [C10c: a difference between clocks that no agent has seen puts commits out of order](C10c-a-difference-that-nobody-has-seen.md)
 - [S16: an idle reader on the standby kept a copy from starting](S16-a-reader-in-the-way-of-a-copy.md)
 - [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md)
 - [S13: a copy that failed at an index kept its old snapshot, and never ended](S13-an-index-that-the-standby-refuses.md)

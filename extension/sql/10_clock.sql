@@ -13,9 +13,12 @@ CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
 
 -- Has commits below a timestamp hold their replies: see src/commit/order.c.
-CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int) RETURNS void
+CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_hold_replies';
-REVOKE ALL ON FUNCTION tidemark.hold_replies FROM PUBLIC;
+-- The wall clock if it is believed, or else the agreed time, or else 0. A clock that nobody raises falls back to this.
+CREATE FUNCTION tidemark.believed_time() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_believed_time';
+REVOKE ALL ON FUNCTION tidemark.hold_replies, tidemark.believed_time FROM PUBLIC;
 
 -- The time that most of the deployment's machines agree on. It is NULL from a start until an agent has set it.
 CREATE FUNCTION tidemark.agreed_time() RETURNS bigint

@@ -253,7 +253,8 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 			return supervise.Retry(ctx, d.log, "guarding the slot", func(ctx context.Context) error { return ship.EndForgottenTransactions(ctx, d.server, d.log) })
 		})
 	}
-	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", d.clocks.Run) })
+	gossip := func(ctx context.Context) error { return d.clocks.Run(ctx, d.role.Nodes) }
+	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", gossip) })
 	d.finish(ctx, group, "the handoff", reign.Acknowledge)
 	d.finish(ctx, group, "logging changes to roles", reign.LogRoleChanges)
 	d.finish(ctx, group, "refreshing materialized views", reign.RefreshViews)

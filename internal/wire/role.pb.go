@@ -251,7 +251,15 @@ type ClockReading struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Fastest int64                  `protobuf:"varint,1,opt,name=fastest,proto3" json:"fastest,omitempty"`
 	// Up to this timestamp, some node's clock is taken to lag behind the fastest.
-	UnevenUntil   int64 `protobuf:"varint,2,opt,name=uneven_until,json=unevenUntil,proto3" json:"uneven_until,omitempty"`
+	UnevenUntil int64 `protobuf:"varint,2,opt,name=uneven_until,json=unevenUntil,proto3" json:"uneven_until,omitempty"`
+	// The fastest wall clock, which no client or other node has raised.
+	FastestWall int64 `protobuf:"varint,3,opt,name=fastest_wall,json=fastestWall,proto3" json:"fastest_wall,omitempty"`
+	// How far the slowest wall clock is behind that, and how far a node with a silent agent may have fallen back. Each of the two
+	// fades by 1% of the time that passes, and is given as the timestamp at which it has faded away.
+	SpreadUntil int64 `protobuf:"varint,4,opt,name=spread_until,json=spreadUntil,proto3" json:"spread_until,omitempty"`
+	DriftUntil  int64 `protobuf:"varint,5,opt,name=drift_until,json=driftUntil,proto3" json:"drift_until,omitempty"`
+	// The sender is keeping its server's clock level.
+	Steering      bool `protobuf:"varint,6,opt,name=steering,proto3" json:"steering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +308,34 @@ func (x *ClockReading) GetUnevenUntil() int64 {
 	return 0
 }
 
+func (x *ClockReading) GetFastestWall() int64 {
+	if x != nil {
+		return x.FastestWall
+	}
+	return 0
+}
+
+func (x *ClockReading) GetSpreadUntil() int64 {
+	if x != nil {
+		return x.SpreadUntil
+	}
+	return 0
+}
+
+func (x *ClockReading) GetDriftUntil() int64 {
+	if x != nil {
+		return x.DriftUntil
+	}
+	return 0
+}
+
+func (x *ClockReading) GetSteering() bool {
+	if x != nil {
+		return x.Steering
+	}
+	return false
+}
+
 var File_internal_wire_role_proto protoreflect.FileDescriptor
 
 const file_internal_wire_role_proto_rawDesc = "" +
@@ -324,10 +360,15 @@ const file_internal_wire_role_proto_rawDesc = "" +
 	"\x0ecallers_resume\x18\x05 \x01(\x04R\rcallersResume\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xce\x01\n" +
 	"\fClockReading\x12\x18\n" +
 	"\afastest\x18\x01 \x01(\x03R\afastest\x12!\n" +
-	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil2\x85\x01\n" +
+	"\funeven_until\x18\x02 \x01(\x03R\vunevenUntil\x12!\n" +
+	"\ffastest_wall\x18\x03 \x01(\x03R\vfastestWall\x12!\n" +
+	"\fspread_until\x18\x04 \x01(\x03R\vspreadUntil\x12\x1f\n" +
+	"\vdrift_until\x18\x05 \x01(\x03R\n" +
+	"driftUntil\x12\x1a\n" +
+	"\bsteering\x18\x06 \x01(\bR\bsteering2\x85\x01\n" +
 	"\x05Reign\x122\n" +
 	"\x04Base\x12\x11.tidemark.v1.Twin\x1a\x15.tidemark.v1.BasePart0\x01\x12H\n" +
 	"\tAbandoned\x12\x1d.tidemark.v1.AbandonedRequest\x1a\x1a.tidemark.v1.AbandonedPart0\x012J\n" +

@@ -403,6 +403,13 @@ tm_set_time(PG_FUNCTION_ARGS)
 	PG_RETURN_VOID();
 }
 
+PG_FUNCTION_INFO_V1(tm_believed_time);
+Datum
+tm_believed_time(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(believed_time());
+}
+
 PG_FUNCTION_INFO_V1(tm_agreed_time);
 Datum
 tm_agreed_time(PG_FUNCTION_ARGS)

@@ -120,6 +120,8 @@ typedef struct TmShared
 										 * bind */
 	pg_atomic_uint64 uneven_until;	/* see order.c */
 	pg_atomic_uint32 uneven_delay_ms;
+	pg_atomic_uint64 wall_spread;
+	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
 	pg_atomic_uint64 grid;
 	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
 	pg_atomic_uint64 marking;	/* the same, but set before it is logged */

@@ -10,7 +10,10 @@
  * the locks are released, so a hot row keeps its rate.
  *
  * By default a reply is held only while the agents see that some node's clock
- * lags, and for as long as they say (internal/role/gossip).
+ * lags, and for as long as they say (internal/role/gossip).  If our own agent falls
+ * silent while wall clocks differ, the others no longer hear of our clock, and
+ * fall back from it by 1% of the time that passes, until they have reached their
+ * own wall clocks.  So the delay grows by as much.
  */
 #include "postgres.h"
 
@@ -29,15 +32,28 @@
 static int	order_delay_ms = AS_THE_AGENTS_SAY;
 static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
 
+/* In microseconds. */
+static int64
+delay_by_the_agents(int64 ts)
+{
+	int64		delay = (int64) pg_atomic_read_u32(&tm_shared->uneven_delay_ms) * 1000;
+	int64		spread = tm_get(&tm_shared->wall_spread);
+	int64		drift;
+
+	/* After Tidemark has been removed, no agent comes back to end the delay. */
+	if (spread == 0 || tm_mode() != TM_ARMED)
+		return ts < tm_get(&tm_shared->uneven_until) ? delay : 0;
+	drift = (tm_monotonic() - tm_get(&tm_shared->steered_at)) / 100;
+	return Min(delay + Min(drift, spread), MAX_DELAY_MS * 1000);
+}
+
 /* An application's commit has just taken its timestamp. */
 void
 tm_order_begin(int64 ts)
 {
-	int			delay_ms = order_delay_ms;
+	int64		delay = order_delay_ms == AS_THE_AGENTS_SAY ? delay_by_the_agents(ts) : (int64) order_delay_ms * 1000;
 
-	if (delay_ms == AS_THE_AGENTS_SAY && ts < tm_get(&tm_shared->uneven_until))
-		delay_ms = pg_atomic_read_u32(&tm_shared->uneven_delay_ms);
-	reply_at = delay_ms > 0 ? tm_monotonic() + (int64) delay_ms * 1000 : 0;
+	reply_at = delay > 0 ? tm_monotonic() + delay : 0;
 }
 
 PG_FUNCTION_INFO_V1(tm_hold_replies);
@@ -46,6 +62,8 @@ tm_hold_replies(PG_FUNCTION_ARGS)
 {
 	pg_atomic_write_u32(&tm_shared->uneven_delay_ms, Min(Max(PG_GETARG_INT32(1), 0), MAX_DELAY_MS));
 	tm_raise(&tm_shared->uneven_until, PG_GETARG_INT64(0));
+	pg_atomic_write_u64(&tm_shared->steered_at, tm_monotonic());
+	pg_atomic_write_u64(&tm_shared->wall_spread, Max(PG_GETARG_INT64(2), 0));
 	PG_RETURN_VOID();
 }
 

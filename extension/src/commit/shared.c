@@ -72,6 +72,8 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->unbounded_until, 0);
 	pg_atomic_init_u64(&s->uneven_until, 0);
 	pg_atomic_init_u32(&s->uneven_delay_ms, 0);
+	pg_atomic_init_u64(&s->wall_spread, 0);
+	pg_atomic_init_u64(&s->steered_at, 0);
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
 	pg_atomic_init_u64(&s->resolved, 0);
 	pg_atomic_init_u64(&s->marking, 0);

@@ -11,10 +11,15 @@
 // A node whose wall clock is behind another's keeps falling back between rounds, so a commit there could get a lower timestamp than
 // one that was acknowledged earlier elsewhere. Its agent notices that, because it keeps having to raise the clock, and tells the
 // others. While that lasts, every node holds its commits' replies for longer than a clock can lag: see extension/src/commit/order.c.
+//
+// A node whose agent is silent is not raised at all, and is not heard. Clocks then drift apart by one part in drag, until they are
+// as far apart as the wall clocks. So agents also measure that spread. One whose peer has fallen silent has all nodes hold their
+// replies for longer by what may have drifted since, and the silent agent's own server does the same.
 package gossip
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
@@ -42,6 +47,8 @@ const (
 	leastLag = round / drag / 4
 	// unevenFor is how long one such raise makes the fleet hold its replies.
 	unevenFor = 5 * time.Second
+	// widestSpread is how far apart two wall clocks can be, and both be used.
+	widestSpread = 2 * truetime.Tolerance
 )
 
 // orderDelay is about three times the lag of a clock that follows another: 3 ms with two nodes, and 1 ms more for each doubling.
@@ -70,6 +77,34 @@ func (e *estimate) hear(now time.Time, reading fleet.Timestamp) {
 	}
 }
 
+// fading is a span of time that shrinks by one part in drag, kept as the timestamp at which nothing is left of it. Agents can so
+// pass on the greatest that any has seen, and it still goes away when none sees it any more.
+type fading fleet.Timestamp
+
+func fadingFrom(now fleet.Timestamp, span time.Duration) fading {
+	return fading(now + fleet.Timestamp((min(span, widestSpread) * drag).Microseconds()))
+}
+
+func (f fading) read(now fleet.Timestamp) time.Duration {
+	return max(fleet.Timestamp(f).Sub(now), 0) / drag
+}
+
+// hear takes another's word, which must not outlast its teller for long if it is false.
+func (f *fading) hear(now fleet.Timestamp, word int64) {
+	*f = max(*f, min(fading(word), fadingFrom(now, widestSpread)))
+}
+
+// sighting is the last time that a peer's agent said that it steers its clock, and the spread of the wall clocks then.
+type sighting struct {
+	at     time.Time
+	spread time.Duration
+}
+
+// drift is how far that peer's clock and the others may have moved apart since.
+func (s sighting) drift(now time.Time) time.Duration {
+	return min(s.spread, now.Sub(s.at)/drag)
+}
+
 // peer is the node to talk to in a round. There must be at least two nodes.
 func peer(self, nodes, turn int) int {
 	return (self + 1<<(turn%bits.Len(uint(nodes-1)))) % nodes
@@ -85,12 +120,17 @@ type Service struct {
 
 	mu          sync.Mutex
 	fastest     estimate
+	fastestWall estimate
 	unevenUntil fleet.Timestamp
+	spread      fading
+	drift       fading
+	steeredAt   time.Time
+	sightings   map[fleet.NodeName]sighting
 }
 
 // NewService gives the service for one server.
 func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
-	return &Service{config: cfg, server: server, transport: t, time: agreed}
+	return &Service{config: cfg, server: server, transport: t, time: agreed, sightings: map[fleet.NodeName]sighting{}}
 }
 
 // Register adds the service to a gRPC server.
@@ -103,36 +143,60 @@ func (s *Service) Exchange(_ context.Context, r *wire.ClockReading) (*wire.Clock
 
 // exchange takes in what another agent knows, and gives all that is known here. It takes nil for nothing.
 func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
-	fastest := s.hear(fleet.Timestamp(r.GetFastest()))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// A false word must not outlast its teller.
-	s.unevenUntil = max(s.unevenUntil, min(fleet.Timestamp(r.GetUnevenUntil()), fastest+fleet.Timestamp(unevenFor.Microseconds())))
-	return &wire.ClockReading{Fastest: int64(fastest), UnevenUntil: int64(s.unevenUntil)}
-}
-
-// hear takes a reading, and gives the estimate.
-func (s *Service) hear(reading fleet.Timestamp) fleet.Timestamp {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	// A reading that is far ahead would stay in the estimates for a hundred times as long.
 	if agreed, known := s.time.Now(); known {
-		s.fastest.hear(now, min(reading, fleet.TimestampAt(agreed.Add(fleet.ClockBound))))
+		s.fastest.hear(now, min(fleet.Timestamp(r.GetFastest()), fleet.TimestampAt(agreed.Add(fleet.ClockBound))))
+		s.fastestWall.hear(now, min(fleet.Timestamp(r.GetFastestWall()), fleet.TimestampAt(agreed.Add(widestSpread))))
 	}
-	return s.fastest.read(now)
+	fastest := s.fastest.read(now)
+	// A false word must not outlast its teller.
+	s.unevenUntil = max(s.unevenUntil, min(fleet.Timestamp(r.GetUnevenUntil()), fastest+fleet.Timestamp(unevenFor.Microseconds())))
+	s.spread.hear(fastest, r.GetSpreadUntil())
+	s.drift.hear(fastest, r.GetDriftUntil())
+	for _, seen := range s.sightings {
+		if seen.spread > 0 {
+			s.drift.hear(fastest, int64(fadingFrom(fastest, seen.drift(now))))
+		}
+	}
+	return &wire.ClockReading{
+		Fastest: int64(fastest), FastestWall: int64(s.fastestWall.read(now)), UnevenUntil: int64(s.unevenUntil),
+		SpreadUntil: int64(s.spread), DriftUntil: int64(s.drift), Steering: now.Sub(s.steeredAt) < 2*round,
+	}
+}
+
+// hearPeer takes the reply of an agent of another node.
+func (s *Service) hearPeer(node fleet.NodeName, reply *wire.ClockReading) {
+	known := s.exchange(reply)
+	if !reply.Steering {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sightings[node] = sighting{time.Now(), fading(known.SpreadUntil).read(fleet.Timestamp(known.Fastest))}
+}
+
+// keepSightings forgets the nodes that have left the fleet. Their silence does no harm.
+func (s *Service) keepSightings(members []fleet.NodeName) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.sightings, func(node fleet.NodeName, _ sighting) bool { return !slices.Contains(members, node) })
 }
 
 // Run gossips for the leader of a primary node until ctx ends or its server fails.
-func (s *Service) Run(ctx context.Context) error {
+func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
 	group, ctx := errgroup.WithContext(ctx)
 	nodes := s.config.Cluster(s.server.Cluster).Nodes
 	group.Go(func() error { return s.steer(ctx, orderDelay(len(nodes))) })
 	if self := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == s.server.Node }); len(nodes) > 1 {
 		turn := 0
+		defer s.keepSightings(nil) // an agent that no longer asks would find every peer silent
 		group.Go(func() error {
 			return supervise.Every(ctx, round, func(ctx context.Context) error {
 				turn++
+				s.keepSightings(members)
 				// Which server leads is not worth a watch: the agent of a replica just answers with what it has heard.
 				for _, server := range nodes[peer(self, len(nodes), turn)].Servers {
 					group.Go(func() error { return s.tell(ctx, server) })
@@ -153,13 +217,13 @@ func (s *Service) tell(ctx context.Context, server config.Server) error {
 	}
 	// A peer that is away misses a round.
 	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, s.exchange(nil)); err == nil {
-		s.exchange(reply)
+		s.hearPeer(server.Node, reply)
 	}
 	return nil
 }
 
 // steer raises the server's clock to the estimate, and the estimate to the server's clock. It has the server hold its replies for
-// delay while any node's clock lags.
+// delay while any node's clock lags, and for longer by what a silent node may have drifted.
 func (s *Service) steer(ctx context.Context, delay time.Duration) error {
 	conn, err := database.Connect(ctx, s.server, "gossip")
 	if err != nil {
@@ -168,16 +232,28 @@ func (s *Service) steer(ctx context.Context, delay time.Duration) error {
 	defer database.Close(conn)
 	return supervise.Every(ctx, round, func(ctx context.Context) error {
 		known := s.exchange(nil)
+		now := fleet.Timestamp(known.Fastest)
+		hold := delay + fading(known.DriftUntil).read(now)
+		spread := fading(known.SpreadUntil).read(now)
 		var before int64
 		var news wire.ClockReading
-		err := conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.follow_clock($1) FROM tidemark.hold_replies($2, $3)`,
-			known.Fastest, known.UnevenUntil, delay.Milliseconds()).Scan(&before, &news.Fastest)
+		err := conn.QueryRow(ctx, `
+			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.believed_time() FROM tidemark.hold_replies($2, $3, $4)`,
+			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds()).
+			Scan(&before, &news.Fastest, &news.FastestWall)
 		if err != nil {
 			return err
 		}
 		if known.Fastest-before >= leastLag.Microseconds() {
 			news.UnevenUntil = known.Fastest + unevenFor.Microseconds()
 		}
+		wallLag := fleet.Timestamp(known.FastestWall).Sub(fleet.Timestamp(news.FastestWall))
+		if news.FastestWall != 0 && wallLag >= leastLag {
+			news.SpreadUntil = int64(fadingFrom(now, wallLag))
+		}
+		s.mu.Lock()
+		s.steeredAt = time.Now()
+		s.mu.Unlock()
 		s.exchange(&news)
 		return nil
 	})
