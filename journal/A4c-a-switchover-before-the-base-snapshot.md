@@ -17,10 +17,6 @@ A failover to an earlier point asks the same. Both ask again after the operator'
 since the last handoff or since an agent started. The command waits for half of its deadline before it refuses, where it waited for a sixth. A switchover that
 directly follows another waits about a second, until the promoted node has written its last segment. A lab is now up only when its first base snapshots are complete.
 
-**What is left (A4e).** An ordinary failover ends such a base snapshot too. Its plan now names the nodes, so that an operator who can wait may do so, but it goes ahead. Three mends were worked out, and none was built:
-
-- Refusing, as a switchover does. A base snapshot can wait for a prepared schema change that only the failover would resolve, so the fleet would have no primary until somebody passed one more flag.
-- Letting the promoted node finish under the snapshot that it holds. That keeps an old snapshot on the new primary for hours, and fails at the first restart or rewritten table.
-- A base snapshot by the new standby that reads back through the archived segments. That needs a rejoin without a copy, which the loss of a region rules out.
+An ordinary failover ended such a base snapshot too. [It now waits or asks](A4e-a-failover-before-the-base-snapshot.md).
 
 **An attack** found by reading that a node which had stored no marker since its copy passed. It no longer does (`TestASwitchoverWaitsForANodeThatHasStoredNoMarkerSinceItsCopy`).

@@ -119,6 +119,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N5: one wrong wall clock ended a timed hold for good](N5-a-wrong-clock-ended-a-hold.md)
 - [A7: the auditor's script passed a shard whose tables showed rows that it had not hashed](A7-rows-that-the-auditor-did-not-see.md)
 - [A13b: an agent that had never archived took the empty folder of a lost mount for a new archive](A13b-a-new-agent-without-the-mount.md)
+- [A4e: an ordinary failover ended a base snapshot that published sync points needed, and did not ask](A4e-a-failover-before-the-base-snapshot.md)
 - [F10c: numbers were published twice when etcd went back while the standby and every coordinator lost their disks](F10c-the-primary-remembers-the-ledger.md)
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
 - [A4b: migrations after a fork moved the base snapshot past the first sync points of the reign](A4b-the-schema-of-a-fork.md)

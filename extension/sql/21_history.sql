@@ -24,7 +24,8 @@ CREATE TABLE tidemark.batches (
     digest     bytea,
     is_full    boolean NOT NULL DEFAULT false,
     summary    bytea,
-    opens      boolean NOT NULL DEFAULT false -- no history leads to it from the batch before
+    opens      boolean NOT NULL DEFAULT false, -- no history leads to it from the batch before
+    based      boolean NOT NULL DEFAULT false  -- it opens, and the node has stored a base snapshot for the history after it
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 
 -- The ledger.

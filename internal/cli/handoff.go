@@ -74,7 +74,10 @@ If a node cannot open after all, there are two ways out. --to with the old prima
 followed it, --to with the old primary returns there too.
 
 It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage. If damage is found
-while the standby catches up, the failover waits until you run it again with that flag.`,
+while the standby catches up, the failover waits until you run it again with that flag.
+
+After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
+command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
@@ -217,6 +220,18 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if err := plan.RequireConsent(wish); err != nil {
 			return err
 		}
+		requireBases := func() error {
+			if kind != fleet.Failover || wish.AcceptUnarchived {
+				return nil
+			}
+			return planner.RequireBases(cmd.Context(), plan, *deadline/2, func(nodes []fleet.NodeName) {
+				fmt.Fprintf(o.commentary(), "Waiting up to %v for a base snapshot of %s. To go ahead at once, pass --accept-unarchived.\n",
+					*deadline/2, handoff.NameNodes(nodes))
+			})
+		}
+		if err := requireBases(); err != nil {
+			return err
+		}
 		for _, loss := range plan.Losses {
 			fmt.Fprintf(o.commentary(), "Accepted: %s\n", loss)
 		}
@@ -251,6 +266,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			}
 			if time.Since(asked) > time.Second { // a node may have been copied again meanwhile
 				if err := requireArchived(); err != nil {
+					return err
+				}
+				if err := requireBases(); err != nil {
 					return err
 				}
 			}
@@ -353,7 +371,7 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		if plan.Forecast != nil {
 			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
 			if nodes := plan.Forecast.Unarchived; len(nodes) > 0 {
-				fmt.Fprintf(w, "The archive waits for a base snapshot of %s, and a primary takes none. The sync points that need it may never be restored.\n", handoff.NameNodes(nodes))
+				fmt.Fprintf(w, "The archive waits for a base snapshot of %s, and a primary takes none. Until that is stored, the failover needs --accept-unarchived.\n", handoff.NameNodes(nodes))
 			}
 		}
 	}

@@ -74,6 +74,9 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 			p.Through = t.base.At
 		}
 	})
+	if err := noteBased(ctx, t.conn, t.base.At.U); err != nil {
+		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
+	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
 	return nil
 }

@@ -38,6 +38,35 @@ func FirstUnbroken(ctx context.Context, q database.Querier) (archive.Point, erro
 	return firstStop(ctx, q, floor)
 }
 
+// noteBased records that a base snapshot at u has been stored, for whoever must know that while the archive or the agent is away.
+func noteBased(ctx context.Context, q database.Querier, u fleet.Timestamp) error {
+	_, err := q.Exec(ctx, `
+		UPDATE tidemark.batches SET based = true
+		WHERE u = (SELECT max(u) FROM tidemark.batches WHERE opens AND u <= $1) AND NOT based
+		  AND NOT EXISTS (SELECT FROM tidemark.copy WHERE ready_at > $1)`, int64(u))
+	return err
+}
+
+// UnbasedFrom is for a node whose history begins with a copy or with the record of a fork, to which no segment can lead. If the node has
+// stored no base snapshot since, it gives the lowest U that a sync point of that history can have. Otherwise it gives 0. Such a
+// beginning is not pruned before it has a base snapshot.
+func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (fleet.Timestamp, error) {
+	var opening fleet.Timestamp
+	var based bool
+	err := q.QueryRow(ctx, `SELECT u, based FROM tidemark.batches WHERE opens ORDER BY u DESC LIMIT 1`).Scan(&opening, &based)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return 0, nil
+	case err != nil || based:
+		return 0, err
+	case opening == 0:
+		return history.WholeFrom(ctx, q)
+	case role.Forked() && opening == role.Base.U:
+		return opening + 1, nil
+	}
+	return 0, nil
+}
+
 func lastStop(ctx context.Context, q database.Querier) (archive.Point, error) {
 	return onePoint(q.QueryRow(ctx, `SELECT number, u FROM `+stops+` ORDER BY number DESC LIMIT 1`))
 }

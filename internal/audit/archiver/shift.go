@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// twinPatience is how long a new standby waits for the promoted node to finish archiving the reign before. Then it
+	// TwinPatience is how long a new standby waits for the promoted node to finish archiving the reign before. Then it
 	// takes a base snapshot of its own.
-	twinPatience = time.Minute
+	TwinPatience = time.Minute
 	// The pause after a failed chore doubles from firstPause to lastPause.
 	firstPause = time.Second
 	lastPause  = 5 * time.Minute
@@ -215,7 +215,7 @@ func (s *shift) review(ctx context.Context) {
 
 	if s.choreDone == nil && time.Now().After(s.choreAfter) {
 		// No segment leads to the record of a fork, so after one there is nothing to wait for.
-		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < twinPatience
+		twinOwes := found && !s.role.Forked() && run.From.Number == s.role.Base.Number && time.Since(s.gapSince) < TwinPatience
 		period := min(s.config.Archive.BaseEvery, s.config.Retention.Archive)
 		expiryDue := time.Since(s.expiredAt) >= s.surveyEvery()
 		// A base snapshot that fails, or takes longer than the period, is due again at once, and must leave expiry a turn.
@@ -261,7 +261,7 @@ func (s *shift) review(ctx context.Context) {
 
 func (s *shift) startBase(ctx context.Context, earliest archive.Point) {
 	s.baseAt = earliest
-	waitsForTwin := time.Since(s.gapSince) < twinPatience
+	waitsForTwin := time.Since(s.gapSince) < TwinPatience
 	s.startChore(func() error { return s.takeBase(ctx, earliest, waitsForTwin) })
 }
 

@@ -44,6 +44,103 @@ func (p Planner) RequireArchived(ctx context.Context, plan Plan, kind fleet.Hand
 	}
 }
 
+// RequireBases refuses a failover that would end a base snapshot which published sync points need. It waits up to patience for the
+// snapshot, and calls waiting first.
+//
+// Unlike RequireArchived it needs a sign that a snapshot is owed, so an archive or a node that is merely away holds up no failover.
+func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Duration, waiting func([]fleet.NodeName)) error {
+	if p.Config.Archive.URL == "" || plan.Begun || plan.Needless || plan.Course != fleet.Across {
+		return nil
+	}
+	giveUp := time.Now().Add(patience)
+	for look := 0; ; look++ {
+		nodes := p.owingBases(ctx, plan)
+		if len(nodes) == 0 {
+			return context.Cause(ctx)
+		}
+		if time.Now().After(giveUp) {
+			return problem.New(problem.Refused, "cannot fail over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
+				WithDetail("The archive lacks a base snapshot of %s, and a primary takes none. The failover has not begun.", NameNodes(nodes)).
+				WithHint(`If you cannot wait until "tidemark status" shows that they are archived, pass --accept-unarchived. The new primary loses no rows by that.`)
+		}
+		if look == 0 {
+			waiting(nodes)
+		}
+		if err := supervise.Pause(ctx, lookEvery); err != nil {
+			return err
+		}
+	}
+}
+
+// owingBases names the nodes of the standby that are known to owe the archive a base snapshot.
+func (p Planner) owingBases(ctx context.Context, plan Plan) (nodes []fleet.NodeName) {
+	standby := p.Config.Cluster(plan.Role.Standby)
+	asked := make(chan map[fleet.ServerName]*wire.ProcessStatus, 1)
+	go func() { asked <- p.askAgents(ctx, standby) }()
+	starts := make([]historyStart, len(plan.Role.Nodes))
+	var group errgroup.Group
+	group.SetLimit(parallelChecks)
+	for i, node := range plan.Role.Nodes {
+		group.Go(func() error {
+			starts[i] = readHistoryStart(ctx, standby.Node(node), plan.Role)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	statuses := <-asked
+	for i, start := range starts {
+		if start.owesBase(archiveChore(statuses[start.leader]), plan, time.Now()) {
+			nodes = append(nodes, plan.Role.Nodes[i])
+		}
+	}
+	return nodes
+}
+
+// historyStart is where a node's unbroken history begins. It is zero if the node's leader does not answer.
+type historyStart struct {
+	leader      fleet.ServerName
+	first       uint64          // see archiver.FirstUnbroken
+	unbasedFrom fleet.Timestamp // see archiver.UnbasedFrom
+}
+
+func readHistoryStart(ctx context.Context, node config.Node, role fleet.Role) historyStart {
+	ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
+	defer cancel()
+	conn, leader, err := database.ConnectLeader(ctx, node, "handoff")
+	if err != nil {
+		return historyStart{}
+	}
+	defer database.Close(conn)
+	first, err := archiver.FirstUnbroken(ctx, conn)
+	if err != nil {
+		return historyStart{}
+	}
+	unbasedFrom, err := archiver.UnbasedFrom(ctx, conn, role)
+	if err != nil {
+		return historyStart{}
+	}
+	return historyStart{leader: leader.Name, first: first.Number, unbasedFrom: unbasedFrom}
+}
+
+// owesBase goes by the node's agent if that has listed the archive, and otherwise by the node's own note. chore may be nil.
+func (s historyStart) owesBase(chore *wire.Chore, plan Plan, now time.Time) bool {
+	role := plan.Role
+	// The sync points that the failover publishes as it catches up need the snapshot too.
+	newest := plan.Head.U
+	if plan.Forecast != nil {
+		newest = max(newest, plan.Forecast.Reach)
+	}
+	// Just after a handoff the archive lacks only the twin's last segments, and the node takes no snapshot.
+	twinOwes := s.first == role.Base.Number && !role.Forked() && now.Sub(role.Base.Time) < archiver.TwinPatience
+	switch {
+	case s.first != 0 && chore.GetAwaitsBase():
+		return !twinOwes
+	case s.first != 0 && chore.GetPoint() >= s.first:
+		return false
+	}
+	return s.unbasedFrom != 0 && s.unbasedFrom <= newest
+}
+
 // archivingObstacle names one node of the standby that stands in the way, or is empty.
 func (p Planner) archivingObstacle(ctx context.Context, plan Plan, goesBack bool) string {
 	standby := p.Config.Cluster(plan.Role.Standby)

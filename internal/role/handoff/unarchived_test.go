@@ -90,4 +90,22 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	back := fmt.Sprint("failover --dry-run --deadline 3s --to west --point ", earlier)
 	pgtest.Eventually(t, "going back is refused", isRefused(back))
 	pgtest.Eventually(t, "the operator can go ahead", succeeds(back+" --accept-unarchived"))
+
+	// A failover that began would end the base snapshot. With no agent to ask, the node's own note must show that.
+	const failover = "failover --yes --to west --accept-loss --deadline 2s"
+	expectRefusal := func() {
+		t.Helper()
+		pgtest.Eventually(t, "an ordinary failover is refused", func() bool {
+			_, err := o.Output(ctx, strings.Fields(failover)...)
+			if err == nil || strings.Contains(err.Error(), "(unfinished)") {
+				t.Fatalf("the failover has begun: %v", err)
+			}
+			return strings.Contains(err.Error(), "--accept-unarchived")
+		})
+	}
+	expectRefusal()
+	pgtest.Must(t, o.Kill(ctx, "agent:west"))
+	expectRefusal()
+	pgtest.Must(t, o.Start(ctx, "agent:west"))
+	o.insist("failover --yes --to west --accept-loss --accept-unarchived")
 }
