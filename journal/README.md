@@ -115,11 +115,12 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A13: agents wrote beneath the archive's mount, and pruned what it never got](A13-an-archive-whose-mount-is-gone.md)
 - [A18: a node was copied again on the word of an archive whose rows nobody had read](A18-holds-did-not-read-rows.md)
 - [N6: a founder with an empty disk and a slow clock gave up the new etcd for the old one](N6-a-founders-slow-clock.md)
-- [U1: a sync point that is not yet archived is lost with the disk of a node that has no replica](U1-a-point-that-is-not-yet-archived.md)
 - [N5: one wrong wall clock ended a timed hold for good](N5-a-wrong-clock-ended-a-hold.md)
 - [A7: the auditor's script passed a shard whose tables showed rows that it had not hashed](A7-rows-that-the-auditor-did-not-see.md)
 - [A13b: an agent that had never archived took the empty folder of a lost mount for a new archive](A13b-a-new-agent-without-the-mount.md)
 - [A4e: an ordinary failover ended a base snapshot that published sync points needed, and did not ask](A4e-a-failover-before-the-base-snapshot.md)
+- [U1: a sync point that was not yet archived was lost with the disk of a node that had no replica](U1-a-point-that-is-not-yet-archived.md)
+- [U1b: sync points are lost with a node's disk if the archive is away or far behind, or the primary is lost too](U1b-a-lost-disk-and-an-archive-that-is-away.md)
 - [F10c: numbers were published twice when etcd went back while the standby and every coordinator lost their disks](F10c-the-primary-remembers-the-ledger.md)
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
 - [A4b: migrations after a fork moved the base snapshot past the first sync points of the reign](A4b-the-schema-of-a-fork.md)

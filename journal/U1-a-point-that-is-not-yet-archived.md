@@ -1,16 +1,20 @@
-# U1: a sync point that is not yet archived is lost with the disk of a node that has no replica
+# U1: a sync point that was not yet archived was lost with the disk of a node that had no replica
 
 2027-01-05
 
-This bug is open. No mend has been built; this entry says what one needs.
+**How it showed.** A node of the standby lost its disk, and was copied again. The sync points of its last seconds had been published, and could never be restored.
 
-**Why nothing small will do.** A sync point's changes for one node exist in two places: the primary's WAL, and that node's history. The primary lets go of its WAL when the point is published, and
-the archive gets the history up to `archive.every` later. In between, the node's machine has the only copy. A shorter `archive.every` narrows that window, and a replica of the node covers it.
-To close it, one of the two rules has to go.
+**The cause.** The primary's slot already kept those commits for a while, for the sake of a rejoin. But the copy began at once, and moved the slot on.
 
-- **Publish only what is archived.** Every sync point would wait for a write to the archive by each node, and an archive that is away would stop them all. That trades an audit of the last few seconds for the standby's freshness.
-- **Keep the WAL until it is archived.** A node that has lost its disk would be refilled from the archive, follow the twin from there, and seal a batch at every sync point that it had missed, where it now passes over them.
-  An archive that is away would then fill the primary's disks too, up to the slot's limit. This is the one to build.
+**The fix.** A copy that no operator has asked for is now preceded by a *salvage* (`internal/replicate/session/salvage.go`). The node restores the archive's last sync point into its own server, applies the twin's
+stream from there, seals a batch at every later sync point, and archives those. It needs a server for that, since the history of a schema change is made by replaying it. The copy still follows, because
+the archive has no passwords. The stream goes to a spool of its own, so the secured watermark never rests on tables that are about to be replaced.
 
-**F20b** has the same shape. A marker that etcd has shown to a follower is otherwise only in the coordinators' files. To outlive etcd and those disks together, it would have to be synced on the standby's nodes before etcd
-hears of it, which adds a round trip and a synced write to the age of every sync point. The primary's agents overhear the ledger too, but no sooner than a follower does, and one machine's word must not put a marker into it.
+**Two siblings.** A node with an old disk that the slot has left behind is salvaged in the same way. One whose disk is new enough to follow used to pass over the sync points that it had missed, in one batch. It now seals a batch at each.
+
+**The test.** `TestSyncPointsThatWereNotArchivedOutliveTheNodesDisk`, for all three.
+
+**The cost.** Availability: after a lost disk the fleet's sync points wait for a restore of that node as well as its copy, which about doubles the wait, and the primary keeps its log that much longer.
+An archive that hangs delays the copy by 20 s. `tidemark recopy` skips the salvage. `tidemark.copy` has a new column.
+
+**What is left** needs a second fault: [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).

@@ -11,7 +11,8 @@ CREATE TABLE tidemark.copy (
     ready_at    bigint, -- once it is done: no sync point below this U can be read here
     first_point bigint, -- the first marker that the node stored after it
     forked_at   bigint  NOT NULL DEFAULT 0, -- the newest cut that the twin's log was found to lack
-    wanted_in   bigint  -- the reign in which an operator has asked for another
+    wanted_in   bigint, -- the reign in which an operator has asked for another
+    salvaged_in bigint  -- the reign in which the tables were restored from the archive, to be brought to the last sync point before a copy
 );
 
 -- The snapshots that the copy has read under. The first is the schema's.

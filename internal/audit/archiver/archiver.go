@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -144,6 +146,32 @@ func (a *Archiver) Holds(ctx context.Context, term history.Term, u fleet.Timesta
 	return restore.Rehearse(ctx, a.config, store, itinerary, a.server, term)
 }
 
+// Last gives the node's newest restorable sync point, or zero, and where the later commits begin in the log of the primary that made it.
+func (a *Archiver) Last(ctx context.Context) (fleet.Marker, fleet.LSN, error) {
+	if !a.Enabled() {
+		return fleet.Marker{}, 0, nil
+	}
+	store, err := archive.Open(a.config)
+	if err != nil {
+		return fleet.Marker{}, 0, err
+	}
+	itinerary, err := a.newestItinerary(ctx, store, 0)
+	if errors.Is(err, errNoBase) {
+		return fleet.Marker{}, 0, nil
+	} else if err != nil {
+		return fleet.Marker{}, 0, err
+	}
+	resume, err := store.ResumeAt(ctx, itinerary)
+	return itinerary.Marker, resume, err
+}
+
+// Restore is restore.Salvage for this node.
+func (a *Archiver) Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error {
+	return restore.Salvage(ctx, a.config, a.server, conn, term, point, at, a.log)
+}
+
+var errNoBase = errors.New("the archive has no base backup of the node yet")
+
 // newestItinerary fails if the node's newest restorable sync point lies below u.
 func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, u fleet.Timestamp) (*archive.Itinerary, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
@@ -154,7 +182,7 @@ func (a *Archiver) newestItinerary(ctx context.Context, store *archive.Archive, 
 	}
 	runs := catalog.Restorable()
 	if len(runs) == 0 {
-		return nil, errors.New("the archive has no base backup of the node yet")
+		return nil, errNoBase
 	}
 	newest := runs[len(runs)-1].To
 	if newest.U < u {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -40,43 +41,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		return problem.New(problem.Superseded, "cannot refill server %q: it is the %s of reign %d", server.Name, state.Side, state.Reign).
 			WithHint("This passes by itself once the agent has heard of the handoff.")
 	}
-	if n.record, err = readRecord(ctx, conn); err != nil {
-		return err
-	}
-	if n.stage == StageDone || !n.continues(n.record, "") {
-		if err := seed.MayRefill(ctx, conn, server); err != nil {
-			return err
-		}
-		if err := Prove(ctx, a, it); err != nil {
-			return err
-		}
-		// A prepared batch would keep the rehearsal waiting. It is not the origin's, or the node would need no refill.
-		if _, _, err := history.Settle(ctx, conn, n.term, math.MinInt64); err != nil {
-			return err
-		}
-		if err := n.rehearseRefill(ctx, cfg); err != nil {
-			return err
-		}
-		statements := n.term.Statements()
-		seed.QueueKeepSecrets(statements, role.Origin().U)
-		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-			return err
-		}
-		if err := seed.Reset(ctx, conn, n.term); err != nil {
-			return err
-		}
-		statements = n.term.Statements()
-		n.queueRecord(statements, "", refillMemory(cfg))
-		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
-			return err
-		}
-	}
-	log.Warn("refilling the node from the archive", "point", role.Origin().Number, "base", it.Base.At.Number, "segments", len(it.Legs))
-	defer n.closeWorkers()
-	if err := n.connectWorkers(ctx); err != nil {
-		return err
-	}
-	sums, err := n.run(ctx)
+	sums, err := n.replaceTables(ctx, cfg, "refilling the node from the archive")
 	if err != nil {
 		return err
 	}
@@ -104,6 +69,80 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		_, err := tx.Exec(ctx, `DELETE FROM tidemark.restore; DELETE FROM tidemark.restore_loads; DELETE FROM tidemark.copy; DELETE FROM tidemark.waived_rehearsals`)
 		return err
 	})
+}
+
+// Salvage restores a sync point into a standby node that has lost it, and opens the node's books there, at a position in the twin's
+// log. conn took the term. Like Refill it rehearses first if the node has tables, and goes on where it stopped after an error.
+func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position,
+	log *slog.Logger) error {
+	a, it, err := Reach(ctx, cfg, server.Node, point)
+	if err != nil {
+		return err
+	}
+	if err := database.RequireLocale(ctx, conn, server.Name, database.Locale(it.Manifest.Locale)); err != nil {
+		return err
+	}
+	defer database.StartEndingBlockers(ctx, server, cfg.Agent.ReaderPatience, log)()
+	n := &node{Itinerary: it, archive: a, server: server, log: log, conn: conn, term: term, jobs: cfg.Agent.CopyWorkers, ahead: cfg.Agent.CopyWorkers}
+	sums, err := n.replaceTables(ctx, cfg, "restoring the archive's last sync point")
+	if err != nil {
+		return err
+	}
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := history.Start(ctx, tx, term, history.State{Position: at, Contents: n.Contents, Sums: sums}); err != nil {
+			return err
+		}
+		if err := history.SaveMarkers(ctx, tx, []fleet.Marker{point}); err != nil {
+			return err
+		}
+		statements := &pgx.Batch{}
+		seed.QueueReturnSecrets(statements)
+		seed.QueueSalvaging(statements)
+		statements.Queue(`DELETE FROM tidemark.restore`)
+		statements.Queue(`DELETE FROM tidemark.restore_loads`)
+		return tx.SendBatch(ctx, statements).Close()
+	})
+}
+
+// replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
+func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Sums, err error) {
+	if n.record, err = readRecord(ctx, n.conn); err != nil {
+		return nil, err
+	}
+	if n.stage == StageDone || !n.continues(n.record, "") {
+		if err := seed.MayRefill(ctx, n.conn, n.server); err != nil {
+			return nil, err
+		}
+		if err := Prove(ctx, n.archive, n.Itinerary); err != nil {
+			return nil, err
+		}
+		// A prepared batch would keep the rehearsal waiting. It is not the origin's, or the node would need no refill.
+		if _, _, err := history.Settle(ctx, n.conn, n.term, math.MinInt64); err != nil {
+			return nil, err
+		}
+		if err := n.rehearseRefill(ctx, cfg); err != nil {
+			return nil, err
+		}
+		statements := n.term.Statements()
+		seed.QueueKeepSecrets(statements, n.Marker.U)
+		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {
+			return nil, err
+		}
+		if err := seed.Reset(ctx, n.conn, n.term); err != nil {
+			return nil, err
+		}
+		statements = n.term.Statements()
+		n.queueRecord(statements, "", refillMemory(cfg))
+		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {
+			return nil, err
+		}
+	}
+	n.log.Warn(news, "point", n.Point, "base", n.Base.At.Number, "segments", len(n.Legs))
+	defer n.closeWorkers()
+	if err := n.connectWorkers(ctx); err != nil {
+		return nil, err
+	}
+	return n.run(ctx)
 }
 
 // refillMemory is the part of an agent's memory that the sieves may take.

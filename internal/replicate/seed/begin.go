@@ -65,6 +65,7 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 	// Until the plan is stored, this attempt's reign of zero makes the next attempt start here again.
 	statements := c.Term.Statements()
 	queueStart(statements, stageSchema)
+	statements.Queue(`DELETE FROM tidemark.restore`) // one that was given up must not be resumed on top of the copy
 	queueSecretsOfCopy(statements, plan.Schema.Roles)
 	if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
 		return err

@@ -40,7 +40,7 @@ type Env struct {
 
 // Progress says how far a copy has come, earlier attempts included.
 type Progress struct {
-	Stage string `json:"stage"` // snapshot, schema, rows, indexes or done
+	Stage string `json:"stage"` // salvage, snapshot, schema, rows, indexes or done
 	// Done and Total count the primary's pages in the stage "rows", and statements in "schema" and "indexes".
 	Done  int64 `json:"done"`
 	Total int64 `json:"total"`

@@ -11,8 +11,24 @@ import (
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
-// applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets.
-func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books) error {
+// applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets. Before either, a node that has
+// come back with an older disk seals one at each sync point that it has missed, since the archive may not have them yet.
+func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books, missed []fleet.Marker) error {
+	for _, m := range missed {
+		if err := frames.WaitBeyond(ctx, applier.Position().U); err != nil {
+			return err
+		}
+		sealed, err := s.seal(ctx, applier, frames, m.U)
+		if err == nil && sealed.Held {
+			err = applier.Release(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		books.final(m.U, true)
+		seat.moveOn(m.U)
+	}
 	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
 		return err
 	}

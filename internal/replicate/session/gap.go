@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -62,21 +63,13 @@ func (s *session) noteFork(ctx context.Context) error {
 	return seed.NoteFork(ctx, conn, s.Receiver.spool.Holding().Received)
 }
 
-// copyAfterGap copies the node again if that destroys nothing. It uses a new connection, because the session's may have died in
-// the middle of a batch.
+// copyAfterGap copies the node again if that destroys nothing.
 func (s *session) copyAfterGap(ctx context.Context, gap error) error {
-	conn, err := database.Connect(ctx, s.Server, "seal")
-	if err != nil {
-		return err
-	}
-	database.Close(s.conn)
-	s.conn = conn
-	// Only if no one has taken a term since ours: what we learned may be out of date otherwise.
-	previous := s.term
-	if err := s.takeTerm(ctx); err != nil {
-		return err
-	} else if s.term != previous+1 {
+	err := s.renewTerm(ctx)
+	if errors.Is(err, errTermTaken) {
 		return gap
+	} else if err != nil {
+		return err
 	}
 	// The check rehearses a refill, which needs every table to itself, as the copy does.
 	stop := database.StartEndingBlockers(ctx, s.Server, s.Config.Agent.ReaderPatience, s.Log)
@@ -92,6 +85,12 @@ func (s *session) copyAfterGap(ctx context.Context, gap error) error {
 			p.Err = gap
 		}
 	})
+	// A node that has come back with an old disk may lack sync points that the archive lacks too.
+	if requested, err := s.salvage(ctx); err != nil {
+		return err
+	} else if requested {
+		return s.copyAsRequested(ctx)
+	}
 	return s.copy(ctx, func(ctx context.Context) error { return s.requireExpendable(ctx, gap) })
 }
 

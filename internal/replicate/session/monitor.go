@@ -56,6 +56,8 @@ type Progress struct {
 	MostSecured fleet.Timestamp
 	// failure is that of the last batch that failed for good, until the next seal.
 	failure failure
+	// failedSalvages counts the attempts since the last copy.
+	failedSalvages int
 
 	Sessions, Batches int64
 	Changes           map[string]int64 // by schema
@@ -128,6 +130,23 @@ func (m *Monitor) lastFailure() failure {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.progress.failure
+}
+
+func (m *Monitor) failedSalvages() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.progress.failedSalvages
+}
+
+// noteFailedSalvage gives the new count. A final failure uses up all attempts.
+func (m *Monitor) noteFailedSalvage(final bool) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.progress.failedSalvages++
+	if final {
+		m.progress.failedSalvages = salvageAttempts
+	}
+	return m.progress.failedSalvages
 }
 
 // heard is called for each frame from the twin.

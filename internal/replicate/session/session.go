@@ -59,6 +59,11 @@ type Archive interface {
 	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It rehearses
 	// that restore on the node's server, under term, in a transaction that it rolls back.
 	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
+	// Last gives the newest sync point to which the node can be restored, and where the later commits begin in the log of the primary
+	// that made it. The marker is zero if there is none.
+	Last(ctx context.Context) (fleet.Marker, fleet.LSN, error)
+	// Restore replaces the node's tables with those of a sync point, and opens its books there, for a salvage. conn took the term.
+	Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error
 }
 
 type session struct {
@@ -120,6 +125,34 @@ func (s *session) takeTerm(ctx context.Context) (err error) {
 	return err
 }
 
+// renewTerm goes on with a new connection, because the session's may have died in the middle of a batch. It fails if somebody else has
+// taken a term since ours, since what the session has learned may be out of date then.
+func (s *session) renewTerm(ctx context.Context) error {
+	conn, err := database.Connect(ctx, s.Server, "seal")
+	if err != nil {
+		return err
+	}
+	database.Close(s.conn)
+	s.conn = conn
+	previous := s.term
+	if err := s.takeTerm(ctx); err != nil {
+		return err
+	}
+	if s.term != previous+1 {
+		return errTermTaken
+	}
+	return nil
+}
+
+var errTermTaken = errors.New("a newer apply term has been taken")
+
+func (s *session) newApplier(state history.State) (*apply.Applier, error) {
+	limits := s.Config.Agent
+	return apply.New(s.Server, s.conn, s.term, state, apply.Limits{
+		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
+	})
+}
+
 // pin waits for a value that is not zero, and calls end when it changes.
 func pin[T comparable](ctx context.Context, end context.CancelCauseFunc, values <-chan T, why string) (T, error) {
 	var value, zero T
@@ -146,23 +179,42 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	salvaging, err := seed.Salvaging(ctx, s.conn)
+	if err != nil {
+		return err
+	}
 	_, found, err := history.Newest(ctx, s.conn, endOfTime)
 	// A failover needs the tables as they are, whatever was asked before it.
-	if found && (!requested || s.role.CatchingUp) || err != nil {
+	if found && (!requested && !salvaging || s.role.CatchingUp) || err != nil {
 		return err
 	}
 	s.Receiver.pause()
 	if !found {
 		s.Receiver.disown()
 	}
+	empty, err := seed.AwaitsCopy(ctx, s.conn, s.Server)
+	if err != nil {
+		return err
+	}
+	if !requested && (salvaging || !found && empty) {
+		if requested, err = s.salvage(ctx); err != nil {
+			return err
+		}
+	}
 	if requested {
-		if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
-		}
-		// An operator has ordered this copy, perhaps because the node is damaged, so nothing holds it back.
-		if err := s.Archive.Preserve(ctx, s.role, 0); err != nil && ctx.Err() == nil {
-			s.Log.Error("the sync points that are not archived yet are lost with the copy that is replaced", "error", err)
-		}
+		return s.copyAsRequested(ctx)
+	}
+	return s.copy(ctx, nil)
+}
+
+// copyAsRequested first saves the node's history for the archive.
+func (s *session) copyAsRequested(ctx context.Context) error {
+	if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
+		s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
+	}
+	// An operator may have ordered this copy because the node is damaged, so nothing holds it back.
+	if err := s.Archive.Preserve(ctx, s.role, 0); err != nil && ctx.Err() == nil {
+		s.Log.Error("the sync points that are not archived yet are lost with the copy that is replaced", "error", err)
 	}
 	return s.copy(ctx, nil)
 }
@@ -189,7 +241,10 @@ func (s *session) copy(ctx context.Context, mayReplace func(context.Context) err
 		},
 	})
 	if err == nil {
-		s.Monitor.update(func(m *Progress) { m.CopyErr = nil })
+		s.Monitor.update(func(m *Progress) {
+			m.CopyErr = nil
+			m.failedSalvages = 0
+		})
 	}
 	return err
 }
@@ -242,15 +297,16 @@ func (s *session) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	limits := s.Config.Agent
+	missed, err := s.missedPoints(ctx, max(state.U, s.readyAt))
+	if err != nil {
+		return err
+	}
 	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
 	if err != nil {
 		return err
 	}
 	defer frames.Close()
-	applier, err := apply.New(s.Server, s.conn, s.term, state, apply.Limits{
-		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
-	})
+	applier, err := s.newApplier(state)
 	if err != nil {
 		return err
 	}
@@ -263,7 +319,7 @@ func (s *session) follow(ctx context.Context) error {
 	group.Go(func() error { return s.awaitGap(ctx, frames.refusals) })
 	group.Go(func() error { return seat.listen(ctx) })
 	group.Go(func() error { return seat.speak(ctx) })
-	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books) })
+	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books, missed) })
 	group.Go(func() error { return books.storeMarkers(ctx) })
 	group.Go(func() error { return books.tidy(ctx) })
 	group.Go(func() error { return s.keepXidsAhead(ctx, applier.UnusedXidEpoch) })
