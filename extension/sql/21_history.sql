@@ -43,6 +43,10 @@ CREATE TABLE tidemark.markers (
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000, vacuum_truncate = false);
 CREATE INDEX markers_d ON tidemark.markers (d);
 
+-- The last markers that the coordinator has proposed, as wire.Marker. Each is stored here before etcd hears of it, and may or may not
+-- have been published. The slots are used in turn, by the marker's number.
+CREATE TABLE tidemark.proposals (slot int PRIMARY KEY, marker bytea NOT NULL) WITH (fillfactor = 50, vacuum_truncate = false);
+
 -- Each row is a marker whose predecessor the node has missed, as the primary or with its disk, and not yet fetched.
 CREATE TABLE tidemark.marker_gaps (below bigint PRIMARY KEY);
 

@@ -143,7 +143,11 @@ type Report struct {
 	Offer    int64   `protobuf:"varint,6,opt,name=offer,proto3" json:"offer,omitempty"`
 	Seals    []*Seal `protobuf:"bytes,7,rep,name=seals,proto3" json:"seals,omitempty"`
 	// The newest marker in the node's own table.
-	StoredMarker  uint64 `protobuf:"varint,8,opt,name=stored_marker,json=storedMarker,proto3" json:"stored_marker,omitempty"`
+	StoredMarker uint64 `protobuf:"varint,8,opt,name=stored_marker,json=storedMarker,proto3" json:"stored_marker,omitempty"`
+	// In the first report: the node stores each proposal that it is sent, and answers with noted.
+	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
+	// The hash of the newest proposal that the node has stored durably, if that is news.
+	Noted         []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +252,20 @@ func (x *Report) GetStoredMarker() uint64 {
 	return 0
 }
 
+func (x *Report) GetNotesProposals() bool {
+	if x != nil {
+		return x.NotesProposals
+	}
+	return false
+}
+
+func (x *Report) GetNoted() []byte {
+	if x != nil {
+		return x.Noted
+	}
+	return nil
+}
+
 type Seal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	U      int64                  `protobuf:"varint,1,opt,name=u,proto3" json:"u,omitempty"`
@@ -314,8 +332,10 @@ type Directive struct {
 	// Every node has its copy: stop advancing alone.
 	Gather bool `protobuf:"varint,1,opt,name=gather,proto3" json:"gather,omitempty"`
 	// Seal a batch at each of these, in order.
-	Targets       []int64   `protobuf:"varint,2,rep,packed,name=targets,proto3" json:"targets,omitempty"`
-	Published     []*Marker `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
+	Targets   []int64   `protobuf:"varint,2,rep,packed,name=targets,proto3" json:"targets,omitempty"`
+	Published []*Marker `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
+	// A marker that goes to the ledger once the node has stored it.
+	Proposal      *Marker `protobuf:"bytes,40,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +387,13 @@ func (x *Directive) GetTargets() []int64 {
 func (x *Directive) GetPublished() []*Marker {
 	if x != nil {
 		return x.Published
+	}
+	return nil
+}
+
+func (x *Directive) GetProposal() *Marker {
+	if x != nil {
+		return x.Proposal
 	}
 	return nil
 }
@@ -498,7 +525,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
-	"\vSecureReply\"\x9e\x02\n" +
+	"\vSecureReply\"\xdd\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -509,15 +536,18 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x03R\breceived\x12\x14\n" +
 	"\x05offer\x18\x06 \x01(\x03R\x05offer\x12'\n" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
-	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\"S\n" +
+	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
+	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
+	"\x05noted\x18) \x01(\fR\x05noted\"S\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
-	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\"p\n" +
+	"\x04word\x18\x03 \x01(\v2\x11.tidemark.v1.WordR\x04word\"\xa1\x01\n" +
 	"\tDirective\x12\x16\n" +
 	"\x06gather\x18\x01 \x01(\bR\x06gather\x12\x18\n" +
 	"\atargets\x18\x02 \x03(\x03R\atargets\x121\n" +
-	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\"\xec\x01\n" +
+	"\tpublished\x18\x03 \x03(\v2\x13.tidemark.v1.MarkerR\tpublished\x12/\n" +
+	"\bproposal\x18( \x01(\v2\x13.tidemark.v1.MarkerR\bproposal\"\xec\x01\n" +
 	"\x06Marker\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\f\n" +
@@ -559,15 +589,16 @@ var file_internal_wire_barrier_proto_depIdxs = []int32{
 	3, // 0: tidemark.v1.Report.seals:type_name -> tidemark.v1.Seal
 	6, // 1: tidemark.v1.Seal.word:type_name -> tidemark.v1.Word
 	5, // 2: tidemark.v1.Directive.published:type_name -> tidemark.v1.Marker
-	2, // 3: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
-	0, // 4: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
-	4, // 5: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
-	1, // 6: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: tidemark.v1.Directive.proposal:type_name -> tidemark.v1.Marker
+	2, // 4: tidemark.v1.Barrier.Attend:input_type -> tidemark.v1.Report
+	0, // 5: tidemark.v1.Barrier.Secure:input_type -> tidemark.v1.Secured
+	4, // 6: tidemark.v1.Barrier.Attend:output_type -> tidemark.v1.Directive
+	1, // 7: tidemark.v1.Barrier.Secure:output_type -> tidemark.v1.SecureReply
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_barrier_proto_init() }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
@@ -141,6 +143,36 @@ func (b *books) storeMarkers(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// storeProposals stores each marker that the coordinator is about to publish, and tells it so. Only the first nodes are asked to.
+func (b *books) storeProposals(ctx context.Context) error {
+	var conn *pgx.Conn
+	for {
+		var proposals []fleet.Marker
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case m := <-b.seat.proposals:
+			proposals = append(proposals, m)
+		}
+		for len(b.seat.proposals) > 0 {
+			proposals = append(proposals, <-b.seat.proposals)
+		}
+		if conn == nil {
+			var err error
+			if conn, err = database.Connect(ctx, b.Server, "proposals"); err != nil {
+				return err
+			}
+			defer database.Close(conn)
+		}
+		last := proposals[len(proposals)-1]
+		if err := history.SaveProposals(ctx, conn, b.term, proposals); err != nil {
+			return fmt.Errorf("could not store the proposal of sync point %d: %w", last.Number, err)
+		}
+		hash := last.Hash()
+		b.seat.tell(func(r *wire.Report) { r.Noted = hash[:] })
+	}
 }
 
 // tidy saves checkpoints, prunes history, and keeps the standby's own slot from holding WAL.

@@ -31,10 +31,11 @@ type seat struct {
 	welcome *wire.Directive
 	frames  *spool.Reader
 
-	targets  chan fleet.Timestamp
-	markers  chan fleet.Marker
-	gathered atomic.Bool
-	woken    chan struct{}
+	targets   chan fleet.Timestamp
+	markers   chan fleet.Marker
+	proposals chan fleet.Marker
+	gathered  atomic.Bool
+	woken     chan struct{}
 
 	mu       sync.Mutex
 	assigned fleet.Timestamp // the last target, or the node's position if that is later
@@ -54,13 +55,13 @@ func (s *session) attend(ctx context.Context, elected store.Elected, withdraws b
 	}
 	t := &seat{
 		targets: make(chan fleet.Timestamp, barrier.MaxTargets), markers: make(chan fleet.Marker, maxUnstored),
-		woken: make(chan struct{}, 1), report: &wire.Report{},
+		proposals: make(chan fleet.Marker, maxUnstored), woken: make(chan struct{}, 1), report: &wire.Report{},
 	}
 	if t.conn, err = s.Transport.Dial(coordinator.Address); err != nil {
 		return nil, err
 	}
 	if t.stream, err = wire.NewBarrierClient(t.conn).Attend(ctx); err == nil {
-		hello := &wire.Report{Node: string(s.Server.Node), Term: elected.Term, Presence: presence, Withdraws: withdraws}
+		hello := &wire.Report{Node: string(s.Server.Node), Term: elected.Term, Presence: presence, Withdraws: withdraws, NotesProposals: true}
 		_ = t.stream.Send(hello) // Recv gives the reason for a failure
 		t.welcome, err = t.stream.Recv()
 	}
@@ -93,6 +94,11 @@ func (t *seat) listen(ctx context.Context) error {
 		}
 		for _, m := range directive.Published {
 			if err := offer(ctx, t.markers, m.Value()); err != nil {
+				return err
+			}
+		}
+		if directive.Proposal != nil {
+			if err := offer(ctx, t.proposals, directive.Proposal.Value()); err != nil {
 				return err
 			}
 		}

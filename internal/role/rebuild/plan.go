@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 )
 
 const (
@@ -216,6 +217,9 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 			next, found = e.onlyProposalAfter(role, m)
 		}
 		if !found {
+			next, found = e.notedAfter(role, m)
+		}
+		if !found {
 			break
 		}
 		m = next
@@ -265,6 +269,35 @@ func (e evidence) onlyProposalAfter(role fleet.Role, m fleet.Marker) (only fleet
 	nodes := e.standbyLeaders(role)
 	held := len(nodes) > 0 && len(nodes) == only.Nodes && !slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(only.U) })
 	return only, found && held && only.Follows(m) && only.Epoch >= role.Reign
+}
+
+// notedAfter is onlyProposalAfter for coordinators that have lost their disks. No marker is sent to etcd before each of the first nodes
+// has stored it in place of any earlier one of its number. So if they all have the same, no other can have been published. A rival
+// that a coordinator remembers stops this all the same, since those nodes may have come back with old disks.
+func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, bool) {
+	nodes := e.standbyLeaders(role)
+	if len(nodes) == 0 {
+		return fleet.Marker{}, false
+	}
+	i := slices.IndexFunc(nodes[0].noted, func(noted fleet.Marker) bool {
+		return noted.Number > m.Number && noted.Follows(m) && noted.Epoch >= role.Reign
+	})
+	if i < 0 {
+		return fleet.Marker{}, false
+	}
+	next := nodes[0].noted[i]
+	hash := next.Hash()
+	same := func(other fleet.Marker) bool { return other.Number == next.Number && other.Hash() == hash }
+	rival := func(other fleet.Marker) bool { return other.Predecessor() == m.Number && other.Hash() != hash }
+	listeners := nodes[:len(coordinator.Listeners(role))]
+	switch {
+	case len(nodes) != next.Nodes || slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(next.U) }):
+	case slices.ContainsFunc(listeners, func(r record) bool { return !slices.ContainsFunc(r.noted, same) }):
+	case slices.ContainsFunc(e.coordinators, func(c recollection) bool { return slices.ContainsFunc(c.proposed, rival) }):
+	default:
+		return next, true
+	}
+	return fleet.Marker{}, false
 }
 
 // ranBefore reports whether the process, or an earlier one on its disk, was there before m was published. The first marker that it overheard proves nothing: that

@@ -207,6 +207,44 @@ func TestAProposalIsKeptOnlyIfNoOtherCanHaveHadItsNumber(t *testing.T) {
 	}
 }
 
+func TestAProposalThatEveryNodeHasStoredOutlivesTheCoordinators(t *testing.T) {
+	stored := lost().servers[2].markers
+	proposal := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	next := proposal.Next(1, line(12), 2, fleet.Digest{}, line(13).Time())
+	rival := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(13).Time())
+	both := []fleet.Marker{next, proposal}
+	for name, c := range map[string]struct {
+		second, proposed []fleet.Marker
+		undone           bool
+		head             uint64
+	}{
+		"both nodes have both":            {second: both, head: 12},
+		"one lacks the last":              {second: both[1:], head: 11},
+		"one has none":                    {head: 10},
+		"one has another":                 {second: []fleet.Marker{rival}, head: 10},
+		"a coordinator remembers a rival": {second: both, proposed: []fleet.Marker{rival}, head: 10},
+		"one has undone the batches":      {second: both, undone: true, head: 10},
+	} {
+		e := lost()
+		e.coordinators = []recollection{{cluster: "east"}, {cluster: "west", proposed: c.proposed}}
+		e.servers[2].noted = both
+		e.servers[3].noted = c.second
+		for _, m := range both {
+			e.servers[2].sealed[m.U] = fleet.Digest{}
+			if !c.undone {
+				e.servers[3].sealed[m.U] = fleet.Digest{}
+			}
+		}
+		plan := mustPlan(t, e)
+		if plan.Head.Number != c.head {
+			t.Errorf("%s: the head is %d, not %d", name, plan.Head.Number, c.head)
+		}
+		if chain := e.ledger(plan.Role); chain[len(chain)-1] != plan.Head {
+			t.Errorf("%s: under the new record the head is %d", name, chain[len(chain)-1].Number)
+		}
+	}
+}
+
 // With no ceiling, the node would be admitted with any old disk, and an empty one would be refilled at the reign's base.
 func TestAPrimaryThatDoesNotAnswerIsJudgedWhenItReturns(t *testing.T) {
 	e := lost()

@@ -80,6 +80,7 @@ type record struct {
 	state   lease.Observation
 	readyAt fleet.Timestamp                  // its batches below this are of a copy that was not whole yet
 	sealed  map[fleet.Timestamp]fleet.Digest // its newest batches
+	noted   []fleet.Marker                   // proposals that it stored before they were sent to etcd, if they were
 	held    []fleet.Timestamp                // batches with a schema change, which are prepared until they are published
 }
 
@@ -228,6 +229,9 @@ func (r *record) readEnrolled(ctx context.Context, conn *pgx.Conn) (err error) {
 		SELECT coalesce((SELECT ready_at FROM tidemark.copy), 0), ARRAY(
 			SELECT split_part(gid, ':', 2)::bigint FROM pg_prepared_xacts WHERE gid LIKE 'tidemark-apply:%' AND database = current_database())`).
 		Scan(&r.readyAt, &r.held); err != nil {
+		return err
+	}
+	if r.noted, err = history.Proposals(ctx, conn); err != nil {
 		return err
 	}
 	batches, err := history.Before(ctx, conn, endOfTime, 0, recentBatches)

@@ -131,6 +131,15 @@ func New(nodes []fleet.NodeName, head fleet.Timestamp, depth int) *Barrier {
 // Limit keeps all targets at or below a grid line. It must come before the first Step. 0 is no limit.
 func (b *Barrier) Limit(u fleet.Timestamp) { b.limit = u }
 
+// Retract takes back the newest n proposals, which must not have been sent to the ledger, and forgets a node's seals so that they are
+// not proposed again. It is for a node whose session has ended.
+func (b *Barrier) Retract(n int, node fleet.NodeName) {
+	b.proposed = b.proposed[:len(b.proposed)-n]
+	for _, t := range b.targets {
+		delete(t.digests, node)
+	}
+}
+
 // Standing gives the orders that are in force.
 func (b *Barrier) Standing() Orders {
 	o := Orders{Gather: b.gathered}

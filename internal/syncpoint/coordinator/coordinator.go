@@ -161,6 +161,7 @@ func (c *Coordinator) Attend(stream wire.Barrier_AttendServer) error {
 	ctx, end := context.WithCancelCause(r.ctx)
 	defer end(nil)
 	a := &attendee{node: fleet.NodeName(hello.Node), outbox: make(chan *wire.Directive, outboxSize), end: end}
+	a.notes = hello.NotesProposals && slices.Contains(Listeners(r.authority.Role), a.node)
 	r.post(func() { r.join(a) })
 	defer r.post(func() { r.leave(a) })
 	go func() {

@@ -28,7 +28,7 @@ const (
 	maxListeners = 5
 )
 
-// Listeners are the nodes whose agents follow the ledger while they lead on the primary's side.
+// Listeners are the nodes whose agents follow the ledger while they lead on the primary's side, and store each proposal on the standby's.
 func Listeners(role fleet.Role) []fleet.NodeName {
 	return role.Nodes[:min(maxListeners, len(role.Nodes))]
 }

@@ -44,7 +44,7 @@ type round struct {
 	now       func() time.Time
 	flowing   chan struct{} // holds a token once the round has published
 	holdings  holdings
-	proposed  atomic.Int64 // the U of tail
+	proposed  atomic.Int64 // the U of sent
 	secured   atomic.Int64 // the watermark in etcd
 	// mostSecured is the coordinator's, and outlives the round.
 	mostSecured *highest
@@ -52,6 +52,8 @@ type round struct {
 	barrier   *barrier.Barrier
 	head      fleet.Marker
 	tail      fleet.Marker // the newest marker that is in the ledger or on its way
+	sent      fleet.Marker // the newest that has been given to the publisher
+	unsent    []proposal   // those after it, oldest first
 	proposals chan fleet.Marker
 	news      []*wire.Marker   // published, and not yet announced
 	newsDue   <-chan time.Time // nil while there is none
@@ -65,12 +67,13 @@ type attendee struct {
 	outbox   chan *wire.Directive
 	end      context.CancelCauseFunc
 	welcomed bool
+	notes    bool // it must store each proposal first; see noted.go
 }
 
 func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority store.Authority, head fleet.Marker) *round {
 	r := &round{
 		store: s, log: log, authority: authority, inbox: make(chan func(), inboxSize), flowing: make(chan struct{}, 1),
-		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head,
+		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head, sent: head,
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
 	}
@@ -110,12 +113,16 @@ func (r *round) join(a *attendee) {
 		earlier.end(errors.New("the node has begun a newer session"))
 	}
 	r.attendees[a.node] = a
+	r.retract(a.node)
 	r.step(barrier.Joined{Node: a.node})
 }
 
 func (r *round) leave(a *attendee) {
 	if r.attendees[a.node] == a {
 		delete(r.attendees, a.node)
+		if a.notes {
+			r.retract(a.node)
+		}
 		r.step(barrier.Left{Node: a.node})
 	}
 }
@@ -130,6 +137,9 @@ func (r *round) report(a *attendee, m *wire.Report) {
 		return
 	}
 	r.stored[a.node] = m.StoredMarker
+	if len(m.Noted) > 0 {
+		r.noted(a.node, fleet.DigestFrom(m.Noted))
+	}
 	event := barrier.Reported{Node: a.node, Report: barrier.Report{
 		Copied: m.Copied, Earliest: fleet.Timestamp(m.Earliest), Received: fleet.Timestamp(m.Received), Offer: fleet.Timestamp(m.Offer),
 	}}
@@ -144,6 +154,7 @@ func (r *round) step(event barrier.Event) {
 	if out.Dismiss {
 		for _, a := range r.attendees {
 			a.end(errors.New("a node cannot reach the targets that were set"))
+			r.retract(a.node)
 		}
 		clear(r.attendees)
 	}
@@ -158,9 +169,7 @@ func (r *round) step(event barrier.Event) {
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
 		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(role.FirstNumber)
-		r.proposed.Store(int64(p.U))
-		r.mostSecured.raise(p.U)
-		r.proposals <- r.tail // it has room for every target
+		r.propose(r.tail)
 	}
 }
 
