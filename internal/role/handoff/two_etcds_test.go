@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -161,6 +162,53 @@ func TestThePrimaryAloneCanTellThatEtcdHasGoneBack(t *testing.T) {
 	coordinators, err := lab.Select("coordinator:west")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "a coordinator with a new disk refuses to publish", func() bool {
+		return slices.ContainsFunc(coordinators, func(p topology.Process) bool {
+			return strings.Contains(lab.LogTail(p.ID(), 1<<20), "has seen sync point")
+		})
+	})
+}
+
+func TestAPrimaryThatWasSilentIsAskedAgainWhetherEtcdHasGoneBack(t *testing.T) {
+	t.Parallel()
+	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }})
+	ctx := t.Context()
+	pgtest.Must(t, lab.SnapshotEtcd(ctx))
+	lost := pointAfter(t, lab, "CREATE TABLE public.after_snapshot (id int PRIMARY KEY)")
+	cfg, err := config.Load(lab.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	// The agent answers from its memory, and writes each sync point to its file before it takes in the next.
+	var heard uint64
+	pgtest.Eventually(t, "the primary's agent has stored the sync point", func() bool {
+		for _, point := range coordinator.AskOverheard(ctx, network, nil, cfg.Cluster("east").Servers()) {
+			if heard == 0 && int64(point.Number) > lost {
+				heard = point.Number
+			}
+			return heard != 0 && point.Number > heard
+		}
+		return false
+	})
+
+	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
+	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:all"))
+	pgtest.Eventually(t, "a coordinator has taken etcd's word, and runs the barrier", func() bool {
+		return slices.ContainsFunc(cfg.Cluster("west").Coordinators, func(c config.Coordinator) bool {
+			conn, err := network.Shared(c.Address)
+			pgtest.Must(t, err)
+			status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+			return status.GetPublishing()
+		})
+	})
+	pgtest.Must(t, lab.Start(ctx, "agent:east", "agent:west"))
+	coordinators, err := lab.Select("coordinator:west")
+	pgtest.Must(t, err)
+	west := lab.Leaders("west")[0].AdminConninfo
+	pgtest.Eventually(t, "it refuses to publish", func() bool {
+		if newest, _ := trial.Ask[int64](ctx, west, `SELECT coalesce(max(number), 0) FROM tidemark.markers`); newest >= lost {
+			t.Fatalf("sync point %d was published a second time", lost)
+		}
 		return slices.ContainsFunc(coordinators, func(p topology.Process) bool {
 			return strings.Contains(lab.LogTail(p.ID(), 1<<20), "has seen sync point")
 		})

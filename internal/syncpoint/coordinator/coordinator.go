@@ -45,7 +45,8 @@ type Coordinator struct {
 	round atomic.Pointer[round] // nil unless publishing
 	last  atomic.Pointer[round] // the newest that there has been
 
-	ledgerChecked time.Time // when checkedHead last asked the coordinators
+	ledgerChecked time.Time    // when checkedHead last asked the coordinators
+	unheardAt     atomic.Int64 // the timestamp at which it did without some of the primary's agents, until they have been asked again
 
 	mostSecured    highest       // see MostSecured
 	securedStreams atomic.Uint64 // counts the calls of Secure
@@ -87,6 +88,12 @@ func (c *Coordinator) publish(ctx context.Context, authority store.Authority) er
 		defer cancel()
 		r := newRound(ctx, c.store, c.log, authority, head)
 		r.onPublish, r.onPropose = c.OnPublish, c.OnPropose
+		previous := head
+		r.vet = func(ctx context.Context, m fleet.Marker) error {
+			err := c.askUnheard(ctx, authority.Role, previous, m)
+			previous = m
+			return err
+		}
 		r.now = c.Now
 		r.mostSecured = &c.mostSecured
 		c.round.Store(r)

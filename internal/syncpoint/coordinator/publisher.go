@@ -20,7 +20,8 @@ const sendGap = 2 * time.Millisecond
 type publisher struct {
 	// append must be safe to repeat, and must refuse a marker that does not follow the head.
 	append    func(context.Context, fleet.Marker) error
-	proposed  func(fleet.Marker) error // may be nil
+	vet       func(context.Context, fleet.Marker) error // may be nil; an error ends the run before the marker is sent
+	proposed  func(fleet.Marker) error                  // may be nil
 	published func(fleet.Marker)
 	log       *slog.Logger
 
@@ -49,6 +50,11 @@ func (p *publisher) run(ctx context.Context, proposals <-chan fleet.Marker) erro
 		select {
 		case <-ctx.Done():
 		case m := <-proposals:
+			if p.vet != nil {
+				if err := p.vet(ctx, m); err != nil {
+					return err
+				}
+			}
 			if p.proposed != nil {
 				if err := p.proposed(m); err != nil && first {
 					return err

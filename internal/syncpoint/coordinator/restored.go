@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -24,6 +26,9 @@ import (
 const (
 	// overheardTimeout leaves time for a TLS handshake across an ocean.
 	overheardTimeout = 1500 * time.Millisecond
+	// unheardPatience is how long sync points wait for an agent of the primary that has just sent changes, and yet does not answer.
+	unheardPatience = 20 * time.Second
+	unheardEvery    = 100 * time.Millisecond
 	// maxListeners spares etcd a watch for every node of a large fleet.
 	maxListeners = 5
 )
@@ -48,7 +53,10 @@ func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []co
 		if err != nil {
 			return
 		}
-		status, _ := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+		status, err := wire.NewStatusClient(conn).Describe(ctx, &wire.StatusRequest{})
+		if err != nil {
+			return
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		overheard[name] = status.GetOverheardPoint().Value()
@@ -57,10 +65,35 @@ func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []co
 		all.Go(func() { ask(fmt.Sprintf("coordinator %q", coordinator.Name), coordinator.Address) })
 	}
 	for _, server := range servers {
-		all.Go(func() { ask(fmt.Sprintf("the agent of %q", server.Name), server.Address) })
+		all.Go(func() { ask(agentName(server), server.Address) })
 	}
 	all.Wait()
 	return overheard
+}
+
+func agentName(server config.Server) string { return fmt.Sprintf("the agent of %q", server.Name) }
+
+// lacksListener reports whether no agent of some listening node of the primary has answered.
+func (o Overheard) lacksListener(cfg *config.Config, role fleet.Role) bool {
+	answered := func(server config.Server) bool {
+		_, found := o[agentName(server)]
+		return found
+	}
+	return slices.ContainsFunc(Listeners(role), func(node fleet.NodeName) bool {
+		return !slices.ContainsFunc(cfg.Cluster(role.Primary).Node(node).Servers, answered)
+	})
+}
+
+// listeningServers are those of the primary's Listeners. A failover must not depend on the primary, one of whose machines may have
+// been stolen, so it has none.
+func listeningServers(cfg *config.Config, role fleet.Role) (servers []config.Server) {
+	if role.CatchingUp {
+		return nil
+	}
+	for _, node := range Listeners(role) {
+		servers = append(servers, cfg.Cluster(role.Primary).Node(node).Servers...)
+	}
+	return servers
 }
 
 // Check refuses a ledger that lacks one of the sync points. The head must have been read after the processes were asked. Each is
@@ -83,13 +116,7 @@ func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority
 		return head, err
 	}
 	asked := time.Now()
-	var servers []config.Server
-	// A failover must not depend on the primary, one of whose machines may have been stolen.
-	if role := authority.Role; !role.CatchingUp {
-		for _, node := range Listeners(role) {
-			servers = append(servers, c.Config.Cluster(role.Primary).Node(node).Servers...)
-		}
-	}
+	servers := listeningServers(c.Config, authority.Role)
 	overheard := AskOverheard(ctx, c.Transport, slices.Concat(c.Config.Clusters[0].Coordinators, c.Config.Clusters[1].Coordinators), servers)
 	if overheard.Check(authority.Role, head) != nil { // a successor may have published it just now
 		if head, err = c.store.HeadUnder(ctx, authority); err != nil {
@@ -99,8 +126,33 @@ func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority
 	if err := overheard.Check(authority.Role, head); err != nil {
 		return head, err
 	}
+	if len(servers) > 0 && overheard.lacksListener(c.Config, authority.Role) {
+		c.unheardAt.Store(int64(fleet.TimestampAt(c.Now())))
+	}
 	if ctx.Err() == nil {
 		c.ledgerChecked = asked
 	}
 	return head, context.Cause(ctx)
+}
+
+// askUnheard must pass before next is published after head. It asks the primary's agents again if checkedHead had to do without some,
+// once next has changes from after that time. Only those agents can have sent them, so they are back.
+func (c *Coordinator) askUnheard(ctx context.Context, role fleet.Role, head, next fleet.Marker) error {
+	unheardAt := c.unheardAt.Load()
+	if unheardAt == 0 || next.U <= fleet.Timestamp(unheardAt) || role.CatchingUp {
+		return nil
+	}
+	for giveUp := time.Now().Add(unheardPatience); ; {
+		overheard := AskOverheard(ctx, c.Transport, nil, listeningServers(c.Config, role))
+		if err := cmp.Or(overheard.Check(role, head), context.Cause(ctx)); err != nil {
+			return err
+		}
+		if !overheard.lacksListener(c.Config, role) || time.Now().After(giveUp) {
+			c.unheardAt.CompareAndSwap(unheardAt, 0)
+			return nil
+		}
+		if err := supervise.Pause(ctx, unheardEvery); err != nil {
+			return err
+		}
+	}
 }

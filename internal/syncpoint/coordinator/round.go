@@ -41,6 +41,7 @@ type round struct {
 	inbox     chan func()
 	onPublish func(fleet.Marker)
 	onPropose func(fleet.Marker) error
+	vet       func(context.Context, fleet.Marker) error
 	now       func() time.Time
 	flowing   chan struct{} // holds a token once the round has published
 	holdings  holdings
@@ -85,8 +86,8 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 
 func (r *round) run() error {
 	p := publisher{
-		append:   func(ctx context.Context, m fleet.Marker) error { return r.store.Append(ctx, r.authority, m) },
-		proposed: r.onPropose, published: r.published, log: r.log,
+		append: func(ctx context.Context, m fleet.Marker) error { return r.store.Append(ctx, r.authority, m) },
+		vet:    r.vet, proposed: r.onPropose, published: r.published, log: r.log,
 	}
 	go func() { r.fail(p.run(r.ctx, r.proposals)) }()
 	for {
