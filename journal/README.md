@@ -339,3 +339,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N23: on a slow disk, a member of etcd lost the order to found a new etcd, and then ended](N23-an-order-lost-between-two-lives.md)
 - [N24: a forced failover gave up when the session that fenced a standby's server was ended](N24-an-agent-ended-the-rebuilds-fence.md)
 - [N30: a rebuild gave up when its session was ended during a commit](N30-fence-ended-in-a-commit.md)
+- [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)

@@ -69,7 +69,11 @@ func (c *positionColumns) add(p SequencePosition) {
 // moveSequences takes the ids of some sequences, a Move's three fields, and the ranges of those that have one. What a sequence
 // has left ends at its own bound, or at the first of its columnLimits that it has not passed yet.
 const moveSequences = `
-	WITH known AS (
+	WITH drawn_in_functions (name) AS MATERIALIZED (
+		SELECT DISTINCT lower(found[1])
+		FROM pg_proc, regexp_matches(coalesce(pg_get_function_sqlbody(oid), prosrc), 'nextval\s*[(][^)]*?([\w$]+)"?''+\s*[):]', 'gi') found
+		WHERE oid >= 16384
+	), known AS (
 		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax,
 		       CASE WHEN $2 OR s.seqcycle AND seen.id IS NOT NULL THEN NULL ELSE pg_sequence_last_value(t.relid)::numeric END AS own,
 		       coalesce(CASE WHEN $2 OR s.seqcycle THEN seen.last WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart) AS value,
@@ -93,12 +97,17 @@ const moveSequences = `
 //
 // The catalogs show a column that owns the sequence or names it in its default, a column that refers to such a column by a foreign
 // key, and a domain that names it in its default. Each has the limit of its type. A sequence with none of those, or with one whose
-// type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with its last
-// partition, unless that has no upper bound.
+// type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with each
+// partition that no other follows, unless it has a default one.
+//
+// What a function makes of a value cannot be seen, and it is often a number of a few digits. So a sequence that a function names, and
+// that no column of numbers shows, is taken to fill a smallint, or to have as many values left as it has given out.
 //
 // A CHECK constraint on such a column or domain is tried out, from the position used and as far as the gap $3 could matter. If it
 // names other columns, it is tried with NULL in those, with '1', and with some of the table's rows. The constraints of partitions and
-// children are left out, since the rows go on in the next one.
+// children are left out, since the rows go on in the next one. The bounds of partitions by an expression are tried out likewise.
+// So are a default that makes something else of the value, and a generated column. Such a result must fit its column, and differ from
+// those of the two neighbouring values, because lpad, to_char and real lose digits without an error.
 const columnLimits = `
 	WITH direct (class, number) AS (
 		SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = relid AND refclassid = 'pg_class'::regclass
@@ -122,11 +131,16 @@ const columnLimits = `
 	            ELSE 10::numeric ^ ((digits >> 16) - (digits & 1023)) - 1 END
 	FROM (SELECT) always LEFT JOIN types ON true LEFT JOIN pg_type y ON y.oid = type, LATERAL (SELECT greatest(modifier, typtypmod) - 4) m (digits)
 	UNION ALL
-	SELECT max(upper_bound) - 1
-	FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat = 'r' AND partattrs[0] = number AND partnatts = 1
-	JOIN pg_inherits ON inhparent = class JOIN pg_class part ON part.oid = inhrelid,
-	LATERAL (SELECT substring(pg_get_expr(relpartbound, 0) FROM ' TO [(]''?(-?[0-9]+)''?[)]$')::numeric) b (upper_bound)
-	WHERE step > 0 GROUP BY class HAVING bool_and(upper_bound IS NOT NULL)
+	SELECT greatest(32767, 2 * abs(used)) FROM pg_class
+	WHERE oid = relid AND lower(relname) IN (TABLE drawn_in_functions)
+	  AND NOT EXISTS (SELECT FROM types JOIN pg_type y ON y.oid = type AND typcategory = 'N')
+	UNION ALL
+	SELECT edge - 1
+	FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat = 'r' AND partattrs[0] = number AND partnatts = 1 AND partdefid = 0
+	JOIN pg_inherits ON inhparent = class JOIN pg_class part ON part.oid = inhrelid, pg_get_expr(relpartbound, 0) bounds,
+	LATERAL (VALUES (substring(bounds FROM ' FROM [(]''?(-?[0-9]+)''?[)] TO ')::numeric, false),
+	                (substring(bounds FROM ' TO [(]''?(-?[0-9]+)''?[)]$')::numeric, true)) b (edge, is_upper)
+	WHERE step > 0 GROUP BY class, edge HAVING bool_and(is_upper)
 	UNION ALL
 	SELECT sign(step) * tidemark.last_passing(owner, query, used, step,
 	                                          least(16 * $3::numeric, div(CASE WHEN step > 0 THEN seqmax ELSE seqmin END - used, step)))
@@ -142,4 +156,25 @@ const columnLimits = `
 		FROM filled JOIN pg_constraint ON conrelid = class AND contype = 'c' AND number = ANY (conkey) JOIN pg_class c ON c.oid = class
 		JOIN (VALUES ('NULL'), ('''1'''), (NULL)) others (filler) ON filler = 'NULL' OR cardinality(conkey) > 1
 		WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = class)
+		UNION ALL
+		SELECT relowner, format('SELECT FROM (SELECT $1::%s AS %I) t WHERE %s', atttypid::regtype, attname,
+		                        (SELECT string_agg(pg_get_partition_constraintdef(inhrelid), ' OR ') FROM pg_inherits WHERE inhparent = class))
+		FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat <> 'h' AND partexprs IS NOT NULL AND partdefid = 0
+		JOIN pg_attribute ON attrelid = class AND attnum = number JOIN pg_class c ON c.oid = class
+		UNION ALL
+		SELECT relowner, format($query$
+			SELECT FROM (
+				SELECT (SELECT %1$s FROM (SELECT drawn::%2$s) one (%3$I))
+				FROM (VALUES ($1 - 1), ($1), ($1 + 1)) three (drawn) LEFT JOIN (SELECT * FROM %4$s t LIMIT 1) others ON true OFFSET 0
+			) results (made) HAVING count(DISTINCT made::%5$s::text) = 3 AND bool_and(%6$L <> 'S' OR rtrim(made::%5$s::text) = rtrim(made::text))
+		$query$, expression, CASE WHEN is_default THEN 'bigint' ELSE source.atttypid::regtype END, source.attname,
+		         CASE WHEN is_default THEN '(SELECT)' ELSE class::regclass::text END, format_type(made.atttypid, made.atttypmod), typcategory)
+		FROM direct JOIN pg_class c ON c.oid = class JOIN pg_attribute source ON source.attrelid = class AND source.attnum = number
+		JOIN pg_attribute made ON made.attrelid = class AND (made.attnum = number OR made.attgenerated <> '')
+		JOIN pg_attrdef ON adrelid = class AND adnum = made.attnum JOIN pg_type y ON y.oid = made.atttypid,
+		LATERAL (SELECT made.attgenerated = '', replace(
+			pg_get_expr(adbin, CASE WHEN made.attgenerated = '' THEN 0 ELSE class END), -- 0 takes no lock on the table
+			format('nextval(%L::regclass)', relid::regclass), quote_ident(source.attname))
+		) e (is_default, expression)
+		WHERE expression <> quote_ident(source.attname) OR typcategory <> 'N' OR 'real'::regtype IN (y.oid, typbasetype)
 	) checks (owner, query)`

@@ -116,6 +116,47 @@ func TestTheGapLeavesRoomInTheColumnThatASequenceFills(t *testing.T) {
 	}
 }
 
+func TestTheGapLeavesRoomInWhatIsMadeOfASequencesValues(t *testing.T) {
+	n := startSequenceNode(t)
+	const gap, seen = 1 << 40, 15
+	const whole = seen + gap + 1
+	sixteenthOf := func(largest int64) int64 { return seen + (largest-seen)/16 + 1 }
+	const trigger = `CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id = NEXTVAL('public."s"'); RETURN NEW; END $$;`
+	for tables, want := range map[string]int64{
+		`CREATE TABLE t (id text DEFAULT 'INV-' || lpad(nextval('s')::text, 6, '0'))`: sixteenthOf(999_999),
+		`CREATE TABLE t (id text DEFAULT to_char(nextval('s'), 'FM00000'))`:           sixteenthOf(99_999),
+		`CREATE TABLE t (id varchar(6) DEFAULT nextval('s'))`:                         sixteenthOf(999_998),
+		`CREATE TABLE t ("Id" char(8) DEFAULT nextval('s') || '-EU')`:                 sixteenthOf(99_998),
+		`CREATE TABLE t (id int DEFAULT nextval('s') * 1000 + 17)`:                    sixteenthOf(2_147_482),
+		`CREATE TABLE t (id real DEFAULT nextval('s'))`:                               sixteenthOf(1<<24 - 1),
+		`CREATE TABLE t (id bigint DEFAULT nextval('s') * 2)`:                         whole,
+		`CREATE TABLE t (id bigint DEFAULT nextval('s') % 1024)`:                      whole,
+
+		`CREATE TABLE t (id bigint DEFAULT nextval('s'), land text, code text GENERATED ALWAYS AS (land || lpad(id::text, 6, '0')) STORED);
+		INSERT INTO t VALUES (1, 'DE')`: sixteenthOf(999_999),
+		`CREATE TABLE t (id bigint DEFAULT nextval('s'), net int, gross int GENERATED ALWAYS AS (net * 2) STORED)`: whole,
+
+		`CREATE TABLE t (id bigint DEFAULT nextval('s')) PARTITION BY RANGE (id); CREATE TABLE a PARTITION OF t FOR VALUES FROM (0) TO (1000);
+		CREATE TABLE b PARTITION OF t FOR VALUES FROM (9000) TO (MAXVALUE)`: sixteenthOf(999),
+		`CREATE TABLE t (id bigint DEFAULT nextval('s')) PARTITION BY LIST ((id / 1000)); CREATE TABLE a PARTITION OF t FOR VALUES IN (0, 1);
+		CREATE TABLE b PARTITION OF t FOR VALUES IN (2)`: sixteenthOf(2999),
+
+		trigger: sixteenthOf(1<<15 - 1),
+		`CREATE FUNCTION number() RETURNS smallint RETURN nextval('s')`:        sixteenthOf(1<<15 - 1),
+		trigger + `CREATE TABLE t (id bigint); ALTER SEQUENCE s OWNED BY t.id`: whole,
+	} {
+		n.run("CREATE SEQUENCE s; " + tables)
+		contents := n.sawOnly(1, seen)
+		n.run(`SET search_path = pg_catalog`) // as in an agent's session
+		pgtest.Must(t, contents.MoveSequences(t.Context(), n.conn, n.term, history.Move{Gap: gap, Gaps: 1}))
+		n.run(`RESET search_path`)
+		if next := n.ask(`SELECT nextval('s')`); next != want {
+			t.Errorf("%s: the next value is %d, not %d", tables, next, want)
+		}
+		n.dropAll()
+	}
+}
+
 func TestTheWayBackSkipsWhatTheOtherSideGaveOutAndAttemptsDoNotAddUp(t *testing.T) {
 	n := startSequenceNode(t)
 	n.run(`CREATE SEQUENCE s MAXVALUE 1650; SELECT tidemark.track('s'), setval('s', 50)`)
