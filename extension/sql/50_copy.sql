@@ -55,6 +55,32 @@ CREATE FUNCTION tidemark.admit_pages(id bigint, first_page bigint, pages bigint)
 CREATE FUNCTION tidemark.run_dumped(sql text, owner name) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_run_dumped';
 
+-- A statement can run an application's code with no row at hand: the checks of the domains inside a literal, and an immutable function
+-- with constant arguments. In a copy or a restore, such code finds the tables empty. The primary has accepted the statement, so one that
+-- fails is tried once more with that code passed over. Calls are left blank only if no row that stays could take their answer.
+-- PostgreSQL ignores a domain's constraint that is no check. The same transaction must call tidemark.heed_code.
+CREATE FUNCTION tidemark.pass_over_code(has_rows boolean) RETURNS void LANGUAGE sql STRICT AS $$
+    UPDATE pg_catalog.pg_constraint SET contype = 'x' WHERE contypid >= 16384 AND contype = 'c';
+    SELECT pg_catalog.set_config('tidemark.blank_calls', (NOT has_rows)::text, true);
+$$;
+
+CREATE FUNCTION tidemark.heed_code() RETURNS void LANGUAGE sql AS $$
+    UPDATE pg_catalog.pg_constraint SET contype = 'c' WHERE contypid >= 16384 AND contype = 'x';
+    SELECT pg_catalog.set_config('tidemark.blank_calls', 'off', true);
+$$;
+
+-- Replays a schema change in a restore, which empties every table afterwards.
+CREATE FUNCTION tidemark.restore_schema_change(term bigint, change bytea) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tidemark.apply_schema_change(term, NULL, NULL, change);
+EXCEPTION WHEN OTHERS OR assert_failure THEN
+    PERFORM tidemark.pass_over_code(has_rows => false);
+    PERFORM tidemark.apply_schema_change(term, NULL, NULL, change);
+    PERFORM tidemark.heed_code();
+END $$;
+
+REVOKE ALL ON FUNCTION tidemark.pass_over_code, tidemark.heed_code, tidemark.restore_schema_change FROM PUBLIC;
+
 -- A foreign key, and the rows that it has for partitions at either end.
 CREATE FUNCTION tidemark.key_family(key oid, OUT classes oid[], OUT objects oid[]) LANGUAGE sql STABLE AS $$
     WITH RECURSIVE family (oid) AS (SELECT key UNION ALL SELECT c.oid FROM family f JOIN pg_constraint c ON c.conparentid = f.oid)

@@ -24,6 +24,7 @@
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "utils/guc.h"
+#include "utils/lsyscache.h"
 #include "utils/syscache.h"
 #include "utils/timeout.h"
 
@@ -35,6 +36,7 @@ static fmgr_hook_type next_fmgr;
 static ExecutorRun_hook_type next_executor_run;
 
 static int	timeout_ms = 10000;
+static bool blank_calls = false;
 static TimeoutId timer = MAX_TIMEOUTS;
 static volatile sig_atomic_t overdue;
 
@@ -141,6 +143,19 @@ needs_hook(Oid oid)
 	return tm_in_gate() ? function->prolang != SQLlanguageId : OidIsValid(role_in_net(function));
 }
 
+/*
+ * PostgreSQL calls an immutable function with constant arguments as soon as it
+ * meets one in a check, an index or a generated column, even of an empty table.
+ * If that function looks something up, it fails in a copy or a restore, whose
+ * rows come later.  No row needs its answer yet, so there it may be left blank.
+ */
+static bool
+is_left_blank(FmgrInfo *function)
+{
+	return blank_calls && !function->fn_retset && func_volatile(function->fn_oid) == PROVOLATILE_IMMUTABLE &&
+		get_func_namespace(function->fn_oid) != tm_own_schema();
+}
+
 static Datum
 call_function(FunctionCallInfo fcinfo)
 {
@@ -158,6 +173,8 @@ call_function(FunctionCallInfo fcinfo)
 	}
 	if (!tm_in_gate() || tm_gate_is_open_to_script())
 		return FunctionCallInvoke(fcinfo);
+	if (gate == 0 && is_left_blank(fcinfo->flinfo))
+		PG_RETURN_NULL();
 
 	begin_call();
 	PG_TRY();
@@ -224,6 +241,10 @@ tm_gate_calls_init(void)
 	DefineCustomIntVariable("tidemark.code_timeout",
 							"How long one call of an application's function may take when Tidemark makes it.",
 							"0 sets no limit.", &timeout_ms, timeout_ms, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
+	DefineCustomBoolVariable("tidemark.blank_calls",
+							 "Takes NULL for the answer of an application's immutable function when Tidemark calls it.",
+							 "Only for a copy or a restore, before it has any row.", &blank_calls, false, PGC_SUSET,
+							 GUC_NO_SHOW_ALL | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
 	next_needs_fmgr = needs_fmgr_hook;
 	needs_fmgr_hook = needs_hook;

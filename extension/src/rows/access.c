@@ -12,9 +12,11 @@
 #include "catalog/pg_type.h"
 #include "optimizer/optimizer.h"
 #include "utils/array.h"
+#include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "gate/gate.h"
 #include "rows/access.h"
@@ -88,6 +90,16 @@ choose_index(TmAccess *access, TmLayout *layout, Relation index)
 	MemoryContextSwitchTo(caller);
 }
 
+/* As the catalog has it.  The relation cache's copy is simplified, which calls functions, and those may need rows that come later. */
+static Node *
+stored_tree(Relation index, AttrNumber column)
+{
+	bool		isnull;
+	Datum		stored = SysCacheGetAttr(INDEXRELID, index->rd_indextuple, column, &isnull);
+
+	return isnull ? NULL : stringToNode(TextDatumGetCString(stored));
+}
+
 static void
 guard_columns(TmAccess *access, TmLayout *layout, Relation index)
 {
@@ -96,8 +108,8 @@ guard_columns(TmAccess *access, TmLayout *layout, Relation index)
 	for (int i = 0; i < index->rd_index->indnkeyatts; i++)
 		if (index->rd_index->indkey.values[i] != 0)
 			used = bms_add_member(used, index->rd_index->indkey.values[i] - FirstLowInvalidHeapAttributeNumber);
-	pull_varattnos((Node *) RelationGetIndexExpressions(index), 1, &used);
-	pull_varattnos((Node *) RelationGetIndexPredicate(index), 1, &used);
+	pull_varattnos(stored_tree(index, Anum_pg_index_indexprs), 1, &used);
+	pull_varattnos(stored_tree(index, Anum_pg_index_indpred), 1, &used);
 	for (int i = 0; i < layout->ncolumns; i++)
 		access->guarded[i] |= bms_is_member(layout->columns[i].index + 1 - FirstLowInvalidHeapAttributeNumber, used) ||
 			bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, used);

@@ -28,6 +28,7 @@
 #include "access/htup_details.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "catalog/index.h"
 #include "catalog/pg_am.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
@@ -203,6 +204,32 @@ insert_each_entry(Entries entries)
 	}
 }
 
+/*
+ * ExecOpenIndices would also load the expressions of an index that is switched
+ * off, and so call their functions before a restore has the rows that they read.
+ */
+static void
+open_ready_indexes(ResultRelInfo *target)
+{
+	List	   *indexes = RelationGetIndexList(target->ri_RelationDesc);
+	ListCell   *cell;
+
+	target->ri_IndexRelationDescs = palloc(sizeof(Relation) * list_length(indexes));
+	target->ri_IndexRelationInfo = palloc(sizeof(IndexInfo *) * list_length(indexes));
+	foreach(cell, indexes)
+	{
+		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
+
+		if (index->rd_index->indisready)
+		{
+			target->ri_IndexRelationDescs[target->ri_NumIndices] = index;
+			target->ri_IndexRelationInfo[target->ri_NumIndices++] = BuildIndexInfo(index);
+		}
+		else
+			index_close(index, RowExclusiveLock);
+	}
+}
+
 static void
 index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes which)
 {
@@ -220,7 +247,7 @@ index_row(Applier *applier, TupleTableSlot *slot, bool update, TU_UpdateIndexes 
 		applier->estate = CreateExecutorState();
 		applier->target = makeNode(ResultRelInfo);
 		InitResultRelInfo(applier->target, applier->rel, 0, NULL, 0);
-		ExecOpenIndices(applier->target, false);
+		open_ready_indexes(applier->target);
 
 		/* Updates mostly repeat their keys, so B-trees should clean up before they split. */
 		for (int i = 0; i < applier->target->ri_NumIndices; i++)

@@ -224,7 +224,7 @@ func (n *node) needsWholeSchema() bool {
 // replay runs one of the itinerary's schema changes, and notes that it has.
 func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
 	statements := &pgx.Batch{}
-	statements.Queue(`SELECT tidemark.apply_schema_change($1, NULL, NULL, $2)`, int64(n.term), n.SchemaChanges[i])
+	statements.Queue(`SELECT tidemark.restore_schema_change($1, $2)`, int64(n.term), n.SchemaChanges[i])
 	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
 	if err := q.SendBatch(ctx, statements).Close(); err != nil {
 		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])

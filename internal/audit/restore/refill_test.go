@@ -96,6 +96,10 @@ func TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild(t *testing.T)
 		`CREATE TABLE public.fees_all ()`, `CREATE TABLE public.fees_own (x text DEFAULT 'own') INHERITS (public.fees_all)`,
 		`CREATE TABLE public.fees_plain () INHERITS (public.fees_all)`, `ALTER TABLE public.fees_all ADD x text DEFAULT public.currency()`,
 		`CREATE DOMAIN public.code AS text DEFAULT public.currency()`,
+		`CREATE DOMAIN public.accepted AS text CHECK (VALUE = public.currency())`,
+		`CREATE TABLE public.fees_listed (currencies public.accepted[] DEFAULT '{EUR}')`,
+		`CREATE FUNCTION public.home() RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.currency(); END'`,
+		`ALTER TABLE public.fees ADD CHECK (id::text <> public.home())`, `CREATE UNIQUE INDEX ON public.fees ((id::text || public.home()))`,
 		`ALTER TABLE public.payments ADD a text NOT NULL DEFAULT public.currency(), ADD b public.code, ADD c text DEFAULT public.currency(),
 			ALTER c SET DEFAULT 'USD', ADD IF NOT EXISTS old text DEFAULT public.currency(), ADD d serial`,
 		`ALTER TABLE public.fees DROP replaced, ADD replaced text DEFAULT public.currency() CHECK (replaced <> '')`)

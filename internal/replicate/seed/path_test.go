@@ -44,3 +44,34 @@ func TestACopyRunsNoCheckOfADomainInsideAValue(t *testing.T) {
 		t.Errorf("the copy has %s", got)
 	}
 }
+
+func TestACopyRunsNoCheckOfADomainInsideALiteral(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TABLE currencies AS SELECT 'EUR' AS code, current_setting('port') AS port; -- so the standby finds no row, even once it has rows
+		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT ($1, current_setting(''port'')) IN (TABLE public.currencies)';
+		CREATE DOMAIN currency AS text CHECK (known(VALUE)); CREATE TYPE price AS (amount int, unit currency);
+		CREATE TABLE merchants (accepts currency[] DEFAULT '{EUR}', fee price CHECK (fee <> '(0,EUR)'::price));
+		CREATE INDEX ON merchants (fee) WHERE accepts = '{EUR}'; CREATE INDEX ON merchants (accepts) WHERE accepts <> '{EUR}';
+		CREATE VIEW fees AS SELECT '(1,EUR)'::price AS fee; CREATE DOMAIN listed AS currency[] DEFAULT '{EUR}';
+		CREATE FUNCTION takes(currency[] DEFAULT '{EUR}') RETURNS int RETURN 1`)
+	w.finish()
+	if got := w.ask(`SELECT f.fee::text || contype::text FROM public.fees f, pg_constraint WHERE conname = 'currency_check'`); got != `(1,EUR)c` {
+		t.Errorf("the copy has %s", got)
+	}
+}
+
+func TestACopyTakesAnImmutableFunctionThatLooksUpAConstant(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TABLE settings AS SELECT 7 AS fee;
+		CREATE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		DECLARE found int; BEGIN SELECT fee INTO STRICT found FROM public.settings; RETURN found; END $$;
+		CREATE TABLE payments (net int CHECK (net > fee()), gross int GENERATED ALWAYS AS (net + fee()) STORED);
+		CREATE INDEX ON payments ((net - fee())); INSERT INTO payments VALUES (10)`)
+	w.finish()
+	w.ask(`set_config('enable_seqscan', 'off', false)`)
+	if got := w.ask(`SELECT p::text FROM public.payments p WHERE net - public.fee() = 3`); got != `(10,17)` {
+		t.Errorf("the copy has %s", got)
+	}
+}

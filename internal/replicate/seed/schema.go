@@ -42,6 +42,8 @@ type way struct {
 	ownersPath bool
 	// lendSchema lets the owner create in the step's schema, for the one transaction. A dump grants that only after its last table.
 	lendSchema bool
+	// passOverCode spares the step an application's code that would find the tables empty. See tidemark.pass_over_code.
+	passOverCode bool
 }
 
 // try runs a step in the first way that works. attempt must change nothing if it fails.
@@ -60,10 +62,18 @@ func (s step) try(attempt func(way) error) error {
 			w.lendSchema = true
 		case slices.Contains(undefinedName, code) && !w.ownersPath && s.Owner != "" && s.Schema != "":
 			w.ownersPath = true
+		case mayComeFromCode(code) && !w.passOverCode:
+			w = way{passOverCode: true} // With no code to run, it may not need its owner, who may lack the right to create it.
 		default:
 			return err
 		}
 	}
+}
+
+// mayComeFromCode is false for no error, for a duplicate key, and for the classes of error that are about the server or Tidemark.
+// An application's function may raise any other.
+func mayComeFromCode(code string) bool {
+	return code != "" && code != "23505" && !slices.Contains([]string{"40", "53", "54", "55", "57", "58", "TM", "XX"}, code[:2])
 }
 
 // ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
@@ -200,6 +210,11 @@ func (s step) queue(statements *pgx.Batch, w way) {
 	if w.ownersPath {
 		statements.Queue(`SELECT set_config('search_path', 'pg_catalog, ' || tidemark.owners_path($1, $2), true)`, s.Owner, s.Schema)
 		defer statements.Queue(useDumpedPath)
+	}
+	if w.passOverCode {
+		statements.Queue(`SELECT tidemark.pass_over_code(EXISTS (
+			SELECT FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END))`)
+		defer statements.Queue(`SELECT tidemark.heed_code()`)
 	}
 	if s.KeyChoices == "" {
 		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
