@@ -14,8 +14,6 @@ is hashed too. With `--restored` it compares the marker with the one that `tidem
 
 **The cost.** A shard that has heirs in another shard no longer passes on a server that was restored with `--shard`, since its tables show too few rows there.
 
-**What is left (A7b).** Names of columns that are swapped in the proof alone, or on the server alone, make the hashes differ. If they are swapped in both, nothing that the script can see differs from a true
-sync point: the checksum covers the columns' ids and not their names. So no change to the script can mend it. Nor can `proof check` confirm a count of rows without the rows. The mend for both is a new checksum, in which a table's
-part in its schema is the hash of its columns' ids and names, its count and its digest. That has not been tried. The lab's oracle would have to know each table's columns at every sync point, amid migrations.
+**What was left.** Names of columns could still be swapped in both the proof and the server. That is mended in [A7b](A7b-the-names-of-columns.md).
 
 An independent reading of the fix found nothing.

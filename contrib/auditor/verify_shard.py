@@ -82,10 +82,23 @@ def table_digest(images):
     return blake3(struct.pack("<256Q", *(lane % 2**64 for lane in lanes)) + struct.pack(">q", rows)).hex(), rows
 
 
+def with_length(name):
+    return struct.pack(">I", len(name)) + name
+
+
+def entry(columns, parents, rows, digest):
+    """What stands for a table in its schema's digest."""
+    heading = b"tidemark heading 1\0" + struct.pack(">I", len(columns))
+    for id, name in sorted((column["id"], column["name"].encode()) for column in columns):
+        heading += struct.pack(">I", id) + with_length(name)
+    heading += b"".join(map(with_length, sorted(parent.encode() for parent in parents)))
+    return blake3(b"tidemark table 1\0" + blake3(heading) + struct.pack(">q", rows) + bytes.fromhex(digest)).hex()
+
+
 def roll_up(level, parts):
     data = f"tidemark {level} 1\0".encode()
     for name, digest in sorted((name.encode(), digest) for name, digest in parts):
-        data += struct.pack(">I", len(name)) + name + bytes.fromhex(digest)
+        data += with_length(name) + bytes.fromhex(digest)
     return blake3(data).hex()
 
 
@@ -288,7 +301,8 @@ def hash_schema(args, d, node, schema, wanted):
             prefix = "" if schema["name"] == args.shard else schema["name"] + "."
             print(f"{'ok     ' if same else 'DIFFERS'} {digest} {rows:12} {prefix}{table['name']}")
             ok = ok and same
-        tables += [(table["name"], digest)] if rows else []
+        if rows:
+            tables.append((table["name"], entry(table["columns"] or [], table.get("parents", []), rows, digest)))
     return roll_up("schema", tables), ok
 
 
@@ -303,6 +317,10 @@ def main():
     args = parser.parse_args()
     statement = signed_statement(args.bundle, args.public_key)
     marker, last = statement["marker"], follow_chain(statement)
+    for node in statement["nodes"]:
+        names = [(s["name"],) for s in node["shards"]] + [(s["name"], table["name"]) for s in node["shards"] for table in s["tables"]]
+        if len(set(names)) != len(names):
+            sys.exit(f"the bundle lists a shard or a table of {node['name']} twice")
     found = [(n, s) for n in statement["nodes"] for s in n["shards"] if s["name"] == args.shard and args.node in (None, n["name"])]
     if len(found) != 1:
         sys.exit(f"{len(found)} nodes of the bundle have {args.shard}, not 1")
@@ -321,16 +339,15 @@ def main():
     def is_heir(table):
         return any(in_schema(parent, shard["name"]) for parent in table.get("parents", []))
 
+    # Every schema of the node is added up from its tables, so that the bundle cannot deny that one of them is an heir.
     digests, ok = {}, True
     for schema in node["shards"]:
-        if schema is shard or any(map(is_heir, schema["tables"])):
-            digests[schema["name"]], same = hash_schema(args, int(marker["d"]), node, schema, lambda table: schema is shard or is_heir(table))
-            ok = ok and same
+        digests[schema["name"]], same = hash_schema(args, int(marker["d"]), node, schema, lambda table: schema is shard or is_heir(table))
+        ok = ok and same
 
-    # From here up, the digests of the other shards and nodes are the bundle's.
+    # From here up, the digests of the other nodes are the bundle's.
     ours, empty = digests[shard["name"]], roll_up("schema", [])
-    shards = [(s["name"], digests.get(s["name"], s["digest"])) for s in node["shards"]]
-    node_digest = roll_up("node", [part for part in shards if part[1] != empty])
+    node_digest = roll_up("node", [part for part in digests.items() if part[1] != empty])
     checksum = roll_up("fleet", [(n["name"], node_digest if n is node else n["digest"]) for n in statement["nodes"]])
     ok = ok and checksum == marker["checksum"]
     print(f"{shard['name']} has the digest {ours}, which gives the checksum {checksum}.")
@@ -338,7 +355,7 @@ def main():
     if ok:
         print(f"Its U is {marker['u']}. That and its number rest on the signer's word, unless you know")
         print(f"from elsewhere that sync point {last['number']} has the hash {marker_hash(last)}.")
-        print("The names of columns, and which tables inherit from which, rest on the signer's word and on the server's.")
+        print("The types of columns, and the tables that have no rows, rest on the signer's word and on the server's.")
     return 0 if ok else 1
 
 

@@ -27,6 +27,8 @@ type Definition struct {
 	Columns    []Column   `json:"columns"`
 	Key        []ColumnID `json:"key"`
 	Splittable bool       `json:"splittable"`
+	// Parents are the qualified names of all the tables that it inherits from or is a partition of, directly or not.
+	Parents []string `json:"parents,omitempty"`
 
 	// JSON is the definition as the extension wrote it, which may say more than the fields above.
 	JSON []byte `json:"-"`

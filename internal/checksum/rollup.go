@@ -13,7 +13,8 @@ import (
 // Level says what a roll-up stands for, so that digests of different levels cannot be confused.
 type Level string
 
-// The levels. A schema's parts are its tables that have rows, and a node's parts are its schemas that have such tables.
+// The levels. A schema's parts are the entries of its tables that have rows (see Heading.Entry), and
+// a node's parts are its schemas that have such tables.
 const (
 	Schema Level = "schema"
 	Node   Level = "node"
@@ -31,8 +32,7 @@ func RollUp(level Level, parts []Part) fleet.Digest {
 	slices.SortFunc(parts, func(a, b Part) int { return strings.Compare(a.Name, b.Name) })
 	b := append(make([]byte, 0, 32+64*len(parts)), "tidemark "+level+" 1\x00"...)
 	for _, p := range parts {
-		b = binary.BigEndian.AppendUint32(b, uint32(len(p.Name)))
-		b = append(append(b, p.Name...), p.Digest[:]...)
+		b = append(appendName(b, p.Name), p.Digest[:]...)
 	}
 	return blake3.Sum256(b)
 }

@@ -33,13 +33,16 @@ func TestTheVectorsOfTheReferencePage(t *testing.T) {
 	const a, b = "\x01\x017\x04\x03Ann", "\x01\x018\x02\x06-12.50\x04\x00"
 	var stretched lanes
 	stretch(&stretched, []byte(a))
-	shard := RollUp(Schema, []Part{{"ledger", table("", "")}, {"accounts", table(a, b)}})
+	accounts := NewHeading([]change.Column{{ID: 4, Name: "holder"}, {ID: 1, Name: "id"}, {ID: 2, Name: "balance"}}, nil).Entry(2, table(a, b))
+	ledger := NewHeading([]change.Column{{ID: 1, Name: "memo"}}, []string{"public.books", "public.all"}).Entry(2, table("", ""))
+	shard := RollUp(Schema, []Part{{"ledger", ledger}, {"accounts", accounts}})
 	node := RollUp(Node, []Part{{"shard_0000", shard}})
 	whole := RollUp(Fleet, []Part{{"n0", node}, {"n1", RollUp(Node, nil)}})
 	computed := map[string]string{
 		"a": hex.EncodeToString([]byte(a)), "b": hex.EncodeToString([]byte(b)), "lanes": hex.EncodeToString(stretched[:8]),
 		"empty": table().String(), "accounts": table(b, a).String(), "ledger": table("", "").String(),
-		"long":       table("\xc8\x01\xcc\x08" + strings.Repeat("x", 1100)).String(),
+		"long":           table("\xc8\x01\xcc\x08" + strings.Repeat("x", 1100)).String(),
+		"accounts_entry": accounts.String(), "ledger_entry": ledger.String(),
 		"shard_0000": shard.String(), "n0": node.String(), "checksum": whole.String(),
 		"marker": fleet.Marker{}.Next(1, 1799051496000000, 2, whole, time.UnixMicro(1799051496100000)).Hash().String(),
 	}

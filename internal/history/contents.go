@@ -62,7 +62,8 @@ func (c Contents) Schemas() []checksum.Part {
 	tables := map[string][]checksum.Part{}
 	for id, table := range c.Tables {
 		d := c.Definitions[id]
-		tables[d.Schema] = append(tables[d.Schema], checksum.Part{Name: d.Name, Digest: table.Digest})
+		entry := checksum.NewHeading(d.Columns, d.Parents).Entry(table.Rows, table.Digest)
+		tables[d.Schema] = append(tables[d.Schema], checksum.Part{Name: d.Name, Digest: entry})
 	}
 	schemas := make([]checksum.Part, 0, len(tables))
 	for _, name := range slices.Sorted(maps.Keys(tables)) {

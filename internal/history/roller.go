@@ -27,8 +27,12 @@ type rolledSchema struct {
 }
 
 type namedTable struct {
-	id   change.TableID
-	name string
+	id      change.TableID
+	name    string
+	heading checksum.Heading
+	// entry was worked out when the table held entryOf.
+	entry   fleet.Digest
+	entryOf Table
 }
 
 // NewRoller follows contents, which the caller goes on changing. Every table with rows must have a definition.
@@ -41,7 +45,8 @@ func NewRoller(contents Contents) *Roller {
 			s = &rolledSchema{name: d.Schema, stale: true}
 			byName[d.Schema] = s
 		}
-		s.tables, r.schemaOf[id] = append(s.tables, namedTable{id, d.Name}), s
+		s.tables = append(s.tables, namedTable{id: id, name: d.Name, heading: checksum.NewHeading(d.Columns, d.Parents)})
+		r.schemaOf[id] = s
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		slices.SortFunc(byName[name].tables, func(a, b namedTable) int { return cmp.Compare(a.name, b.name) })
@@ -71,10 +76,17 @@ func (r *Roller) Digest(changed []change.TableID) fleet.Digest {
 
 func (r *Roller) roll(s *rolledSchema) *fleet.Digest {
 	r.parts = r.parts[:0]
-	for _, t := range s.tables {
-		if table, hasRows := r.contents.Tables[t.id]; hasRows {
-			r.parts = append(r.parts, checksum.Part{Name: t.name, Digest: table.Digest})
+	for i := range s.tables {
+		t := &s.tables[i]
+		table, hasRows := r.contents.Tables[t.id]
+		if !hasRows {
+			continue
 		}
+		if table != t.entryOf {
+			t.entry = t.heading.Entry(table.Rows, table.Digest)
+			t.entryOf = table
+		}
+		r.parts = append(r.parts, checksum.Part{Name: t.name, Digest: t.entry})
 	}
 	if len(r.parts) == 0 {
 		return nil

@@ -55,16 +55,34 @@ func (t *tableSum) digest() digest {
 	return blake3.Sum256(binary.BigEndian.AppendUint64(text, t.rows))
 }
 
+// entry is what stands for the table in its schema. The columns are in the order of their ids.
+func (t *tableSum) entry(columns []pastColumn, parents []string) digest {
+	text := binary.BigEndian.AppendUint32([]byte("tidemark heading 1\x00"), uint32(len(columns)))
+	for _, column := range columns {
+		text = appendName(binary.BigEndian.AppendUint32(text, uint32(column.ID)), column.Name)
+	}
+	for _, parent := range slices.Sorted(slices.Values(parents)) {
+		text = appendName(text, parent)
+	}
+	heading := blake3.Sum256(text)
+	ofRows := t.digest()
+	return blake3.Sum256(slices.Concat([]byte("tidemark table 1\x00"), heading[:], binary.BigEndian.AppendUint64(nil, t.rows), ofRows[:]))
+}
+
+func appendName(text []byte, name string) []byte {
+	return append(binary.BigEndian.AppendUint32(text, uint32(len(name))), name...)
+}
+
 func rollUp(level string, parts map[string]digest) digest {
 	text := []byte("tidemark " + level + " 1\x00")
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		part := parts[name]
-		text = append(append(binary.BigEndian.AppendUint32(text, uint32(len(name))), name...), part[:]...)
+		text = append(appendName(text, name), part[:]...)
 	}
 	return blake3.Sum256(text)
 }
 
-// tables gives the digest of each of the shard's tables that has rows.
+// tables gives the entry of each of the shard's tables that has rows.
 func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	text := func(n int64) string { return strconv.FormatInt(n, 10) }
 	var bounds, accounts, ledger tableSum
@@ -81,13 +99,13 @@ func (s *Shard) tables(layout payments.Layout) map[string]digest {
 	digests := map[string]digest{}
 	for name, sum := range map[string]*tableSum{"bounds": &bounds, "accounts": &accounts, "ledger": &ledger} {
 		if sum.rows > 0 {
-			digests[name] = sum.digest()
+			digests[name] = sum.entry(paymentsColumns[name], nil)
 		}
 	}
 	return digests
 }
 
-// tablesOf gives the digest of each of a node's tables that has rows, by schema.
+// tablesOf gives the entry of each of a node's tables that has rows, by schema.
 func (s *Snapshot) tablesOf(node string, layout payments.Layout) map[string]map[string]digest {
 	schemas := map[string]map[string]digest{}
 	for _, shard := range s.Shards {
@@ -102,7 +120,7 @@ func (s *Snapshot) tablesOf(node string, layout payments.Layout) map[string]map[
 		if schemas[table.Schema] == nil {
 			schemas[table.Schema] = map[string]digest{}
 		}
-		schemas[table.Schema][table.Name] = table.Digest
+		schemas[table.Schema][table.Name] = table.Entry
 	}
 	return schemas
 }

@@ -424,14 +424,17 @@ func TestChecksumOfTheReferencePage(t *testing.T) {
 	accounts.addImage([]byte("\x01\x018\x02\x06-12.50\x04\x00"))
 	ledger.add()
 	ledger.add()
-	shard := rollUp("schema", map[string]digest{"accounts": accounts.digest(), "ledger": ledger.digest()})
+	shard := rollUp("schema", map[string]digest{
+		"accounts": accounts.entry([]pastColumn{{1, "id"}, {2, "balance"}, {4, "holder"}}, nil),
+		"ledger":   ledger.entry([]pastColumn{{1, "memo"}}, []string{"public.books", "public.all"}),
+	})
 	fleet := rollUp("fleet", map[string]digest{"n0": rollUp("node", map[string]digest{"shard_0000": shard}), "n1": rollUp("node", nil)})
-	if got, want := hex.EncodeToString(fleet[:]), "c4bbc5680e1fc2bd81856b44761742fc5e9e2a66483965819ee8b6ab2b3aa8c4"; got != want {
+	if got, want := hex.EncodeToString(fleet[:]), "5179073193ef3dc0fbd065a59b7f1234bb51562ded851d49b597d401d9a448fb"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	first := Point{Number: 1, Epoch: 1, U: 1799051496000000, D: 1799051496100000, Checksum: hex.EncodeToString(fleet[:])}
 	got := markerHash(first, Link{Time: first.D, Nodes: 2, Previous: strings.Repeat("0", 64)})
-	if want := "e1862f5ea18eac6d7425df320cddfc50736e9fd98229c8680324711dd278809d"; got != want {
+	if want := "26f659a0fadc2d2196745450719f431f8ca1b6861daa53fd1e4b49cd23a6e980"; got != want {
 		t.Errorf("got the marker %s, want %s", got, want)
 	}
 }

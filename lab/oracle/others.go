@@ -10,11 +10,11 @@ import (
 )
 
 // OtherTable is a table whose rows do not follow from the record of transfers: one that a migration has made, or has given
-// another column. Its digest is worked out from what the standby gives at D.
+// another column. Its entry in the checksum is worked out from what the standby gives at D.
 type OtherTable struct {
 	Node, Schema, Name string
 	Rows               uint64
-	Digest             [32]byte
+	Entry              [32]byte
 }
 
 // pastTable is one line of tidemark.tables_at.
@@ -32,8 +32,12 @@ type pastColumn struct {
 	Name string
 }
 
-// paymentsColumns is how many columns each table of a shard is made with.
-var paymentsColumns = map[string]int{"bounds": 2, "accounts": 3, "ledger": 6}
+// paymentsColumns are those that each table of a shard is made with.
+var paymentsColumns = map[string][]pastColumn{
+	"bounds":   {{1, "first_account"}, {2, "end_account"}},
+	"accounts": {{1, "id"}, {2, "balance"}, {3, "holder"}},
+	"ledger":   {{1, "id"}, {2, "account"}, {3, "counterparty"}, {4, "amount"}, {5, "created_at"}, {6, "memo"}},
+}
 
 // readOthers gives the tables of one node at D, less those that the snapshot has whole.
 func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, d int64) ([]OtherTable, error) {
@@ -49,7 +53,7 @@ func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, 
 	var others []OtherTable
 	for _, table := range tables {
 		is := table.Definition
-		if len(is.Columns) == paymentsColumns[is.Name] && slices.ContainsFunc(s.Shards, func(shard Shard) bool {
+		if len(is.Columns) == len(paymentsColumns[is.Name]) && slices.ContainsFunc(s.Shards, func(shard Shard) bool {
 			return shard.Name == is.Schema && shard.Node == node
 		}) {
 			continue
@@ -72,7 +76,7 @@ func (s *Snapshot) readOthers(ctx context.Context, conn *pgx.Conn, node string, 
 		}); err != nil {
 			return nil, fmt.Errorf("could not read %s on %s: %w", table.Qualified, node, err)
 		}
-		others = append(others, OtherTable{node, is.Schema, is.Name, sum.rows, sum.digest()})
+		others = append(others, OtherTable{node, is.Schema, is.Name, sum.rows, sum.entry(is.Columns, is.Parents)})
 	}
 	return others, nil
 }

@@ -116,12 +116,13 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 		expect(false, `{ `+forge+`; } > forged.json; verify_shard.py --public-key signing.key.pub forged.json shard_0000 "$STANDBY"`, "changed since it was signed")
 		expect(false, `tidemark proof check forged.json --public-key signing.key.pub`, "changed since it was signed")
 	}
-	signEdited := func(bundle string) string {
-		return `sed -n '2s/"number":[0-9]*/"number":1/p' ` + bundle + ` | tr -d '\n' > statement
+	signWith := func(edit, bundle string) string {
+		return `sed -n '2{` + edit + `;p}' ` + bundle + ` | tr -d '\n' > statement
 			signature=$(openssl pkeyutl -sign -inkey signing.key -rawin -in statement | base64 -w0)
 			{ head -1 proof.json | sed "s|\"signature\": \"[^\"]*|\"signature\": \"$signature|"; cat statement; printf '\n}\n'; } > forged.json
 			verify_shard.py --public-key signing.key.pub forged.json shard_0000 `
 	}
+	signEdited := func(bundle string) string { return signWith(`s/"number":[0-9]*/"number":1/`, bundle) }
 	expect(false, signEdited("proof.json")+`"$STANDBY"`, "has no sync point 1 |does not follow 1")
 	write(`SELECT`)
 	expect(true, `tidemark proof --key signing.key --out chained.json --point $(sed -n 2p proof.json | grep -o '"number":[0-9]*' | sed -n '1s/.*://p')
@@ -145,11 +146,20 @@ func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 		expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "DIFFERS .*(scratch|more|abroad|grandchild)", "NOT sync point")
 		write(undo)
 	}
+	// The signer makes the same change in the proof and on the server.
+	const swapNames = `ALTER TABLE shard_0000.hiding RENAME f4 TO swap; ALTER TABLE shard_0000.hiding RENAME f8 TO f4; ALTER TABLE shard_0000.hiding RENAME swap TO f8`
+	write(swapNames)
+	expect(false, signWith(`s/{"id":1,"name":"f4"\([^}]*\)},{"id":2,"name":"f8"/{"id":1,"name":"f8"\1},{"id":2,"name":"f4"/`, "proof.json")+`--restored "$PRIMARY"`,
+		"ok .* hiding", "NOT sync point")
+	write(swapNames, `ALTER TABLE shard_0000.grandchild NO INHERIT shard_0000.child`)
+	expect(false, signWith(`s/,"parents":\["[^"]*","[^"]*"\]//`, "proof.json")+`--restored "$PRIMARY"`, "ok .* grandchild", "NOT sync point")
+	write(`ALTER TABLE shard_0000.grandchild INHERIT shard_0000.child`)
 	expect(true, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "$PRIMARY"`, "That is sync point")
 	pgtest.Must(t, trial.Exec(t.Context(), east.AdminConninfo, `SET tidemark.internal = on`,
 		`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, 'another', 'n0', '', '{}', 'done')`))
 	expect(false, `verify_shard.py --public-key signing.key.pub --restored proof.json shard_0000 "`+east.AdminConninfo+`"`, "restored to another sync point")
 	pgtest.Must(t, trial.Exec(t.Context(), east.AdminConninfo, `SET tidemark.internal = on`, `DELETE FROM tidemark.restore`))
+	write(`ALTER TABLE shard_0000.parent RENAME TO ancestor`, `ALTER TABLE shard_0000.ancestor RENAME id TO n`)
 	expect(true, `tidemark proof --key signing.key --out proof.json`, ".")
 
 	write(`DELETE FROM shard_0000.awkward WHERE b`)

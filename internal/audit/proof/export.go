@@ -3,7 +3,6 @@ package proof
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -75,11 +74,9 @@ func NewNode(name fleet.NodeName, contents history.Contents) Node {
 		if n := len(node.Shards); n == 0 || node.Shards[n-1].Name != d.Schema {
 			node.Shards = append(node.Shards, Shard{Name: d.Schema, Digest: cmp.Or(digests[d.Schema], emptyShard)})
 		}
-		var family struct{ Parents []string }
-		_ = json.Unmarshal(d.JSON, &family) // it has been parsed before
 		shard, stored := &node.Shards[len(node.Shards)-1], contents.Tables[d.ID]
 		shard.Tables = append(shard.Tables, Table{
-			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: family.Parents,
+			Name: d.Name, Rows: stored.Rows, Digest: cmp.Or(stored.Digest, emptyTable), Columns: d.Columns, Parents: d.Parents,
 		})
 	}
 	return node

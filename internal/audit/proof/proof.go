@@ -162,7 +162,7 @@ func (s Statement) checkNames() error {
 	return nil
 }
 
-// check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows.
+// check makes sure that the tables add up to the marker. A signer cannot make them do so with other rows, or with other names for their columns.
 func (s Statement) check() error {
 	if err := s.checkNames(); err != nil {
 		return err
@@ -177,7 +177,8 @@ func (s Statement) check() error {
 				if (table.Rows == 0) != (table.Digest == empty) {
 					return invalid("Table %s.%s has %d rows, and a digest that says otherwise.", shard.Name, table.Name, table.Rows)
 				} else if table.Rows != 0 {
-					tables = append(tables, checksum.Part{Name: table.Name, Digest: table.Digest})
+					entry := checksum.NewHeading(table.Columns, table.Parents).Entry(table.Rows, table.Digest)
+					tables = append(tables, checksum.Part{Name: table.Name, Digest: entry})
 				}
 			}
 			if checksum.RollUp(checksum.Schema, tables) != shard.Digest {

@@ -25,7 +25,8 @@ func testStatement() Statement {
 	contents := history.NewContents()
 	for id, schema := range []string{"empty", "shard_1", "shard_1", "shard_2"} {
 		id := change.TableID(id)
-		contents.Definitions[id] = change.Definition{ID: id, Kind: "table", Schema: schema, Name: fmt.Sprint("t", id)}
+		contents.Definitions[id] = change.Definition{ID: id, Kind: "table", Schema: schema, Name: fmt.Sprint("t", id),
+			Columns: []change.Column{{ID: 1, Name: "debit"}, {ID: 2, Name: "credit"}}}
 		var sum checksum.Sum
 		for n := range byte(id) {
 			sum.Change(change.Pair{New: change.Image{1, 1, n}})
@@ -76,6 +77,11 @@ func TestTheSignerCannotVouchForOtherContents(t *testing.T) {
 			double := s.Nodes[0].Shards[0].Tables[0]
 			double.Name = s.Nodes[0].Shards[1].Tables[0].Name
 			s.Nodes[0].Shards[1].Tables = append(s.Nodes[0].Shards[1].Tables, double)
+		},
+		"another count of rows": func(s *Statement) { s.Nodes[0].Shards[1].Tables[0].Rows++ },
+		"another parent":        func(s *Statement) { s.Nodes[0].Shards[1].Tables[0].Parents = []string{"shard_1.t2"} },
+		"two columns with each other's names": func(s *Statement) {
+			s.Nodes[0].Shards[1].Tables[0].Columns = []change.Column{{ID: 1, Name: "credit"}, {ID: 2, Name: "debit"}}
 		},
 		"another time": func(s *Statement) { s.Marker.U++ },
 	} {
