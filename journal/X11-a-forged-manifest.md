@@ -11,7 +11,7 @@
 Signing only manifests and statements would have left the rows of a refill open, since a refill reads one node, and cannot add up the fleet's checksum. The signature is in each block,
 and not at the end, because most readers want only the first blocks. The empty block at the end is not signed: an object that is cut short fails the digests in its signed blocks.
 
-Held objects outlive certificates, so expiry and revocation are ignored, and `certs retire-authority` keeps the old authority in `ca.crt` in a form that admits no connection.
+Held objects outlive certificates, so expiry is ignored (and at first revocation too: see [X11b](X11b-a-revoked-keys-objects.md)), and `certs retire-authority` keeps the old authority in `ca.crt` in a form that admits no connection.
 
 **The tests.** `TestOnlyANodesOwnAgentsCanWriteItsObjects`, `TestASignatureFitsOnlyItsOwnBlock` and `TestObjectsOutliveTheCertificateAndTheAuthorityThatSignedThem`.
 The forger in `TestDamageInTheArchiveIsAClearErrorAndNeverAWrongRestore` now has the node's own key, so that the checks behind the signature are still tried.

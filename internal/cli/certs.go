@@ -29,7 +29,7 @@ func certsCommand(o *options) *cobra.Command {
 		Long: `Make an authority, a certificate for each process in the configuration, and one each for "operator" and "viewer",
 in tls.dir. Files that exist are left alone, so run it again after adding a server.
 
-Each machine needs ca.crt, revoked.crl and the NAME.pem of its own processes. Keep ca.key off all of them. Running
+Each machine needs ca.crt, revoked.* and the NAME.pem of its own processes. Keep ca.key off all of them. Running
 processes pick up new files within a second.`,
 		Example: `  tidemark certs
   tidemark certs issue alice --role operator`,
@@ -51,9 +51,20 @@ processes pick up new files within a second.`,
 		RunE:    c.run(func(cfg *config.Config, _ []string) error { return c.provide(cfg, true) }),
 	}, &cobra.Command{
 		Use: "revoke NAME", Short: "Revoke every certificate that was issued to a name", Args: cobra.ExactArgs(1),
+		Long: `Revoke every certificate that was issued to a name.
+
+For an agent it then reads the archive, and lists in revoked.blocks what those certificates have signed there. That is
+still believed. What they sign later is not.`,
 		Example: "  tidemark certs revoke alice",
-		RunE: c.change(identity.RevokedFile, "Copy it to every machine.",
-			func(a *identity.Authority, args []string) error { return a.Revoke(args[0]) }),
+		RunE:    c.revoke,
+	}, &cobra.Command{
+		Use: "vouch NAME", Short: "Believe what an agent's revoked keys have signed in the archive so far", Args: cobra.ExactArgs(1),
+		Long: `Add to revoked.blocks what an agent's revoked keys have signed in the archive so far, and name the objects that this adds.
+
+It is needed if "certs revoke" could not read the archive, or if the agent wrote more before it had its new key. Move
+away first whatever a thief may have written.`,
+		Example: "  tidemark certs vouch west-n0-a",
+		RunE:    c.vouch,
 	}, &cobra.Command{
 		Use: "new-authority", Short: "Start a change of authority: trust a new one beside the old", Args: cobra.NoArgs,
 		Example: "  tidemark certs new-authority",

@@ -140,18 +140,37 @@ func (a *Authority) Issue(to Applicant, lifetime time.Duration) error {
 	return writeFile(File(a.dir, name), text, 0o600)
 }
 
-// Revoke adds every certificate that was issued to this name to the list of revoked ones.
-func (a *Authority) Revoke(name string) error {
+// Issued describes every certificate that was issued to this name. It fails if there is none.
+func (a *Authority) Issued(name string) ([]Holder, error) {
 	issued, err := readHolders(filepath.Join(a.dir, issuedDir), ".crt")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	issued = slices.DeleteFunc(issued, func(h Holder) bool { return h.Name != name })
 	if len(issued) == 0 {
-		return problem.New(problem.BadConfig, "cannot find a certificate that was issued to %q", name).
+		return nil, problem.New(problem.BadConfig, "cannot find a certificate that was issued to %q", name).
 			WithHint(`"tidemark certs list" shows the names.`)
 	}
+	return markRevoked(a.dir, issued)
+}
+
+// Revoke adds every certificate that was issued to this name to the list of revoked ones.
+func (a *Authority) Revoke(name string) error {
+	issued, err := a.Issued(name)
+	if err != nil {
+		return err
+	}
 	return a.revoke(issued)
+}
+
+// AddVouched adds to the end of a folder's VouchedFile, which it creates if need be. Package archive knows the format.
+func AddVouched(dir string, more []byte) error {
+	path := filepath.Join(dir, VouchedFile)
+	vouched, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return writeFile(path, append(vouched, more...), 0o644)
 }
 
 func (a *Authority) revoke(holders []Holder) error {

@@ -33,6 +33,13 @@ func List(dir string) ([]Holder, error) {
 	if err != nil {
 		return nil, err
 	}
+	return markRevoked(dir, holders)
+}
+
+// Has reports whether a certificate is the one that the Holder describes.
+func (h Holder) Has(certificate *x509.Certificate) bool { return h.certificate.Equal(certificate) }
+
+func markRevoked(dir string, holders []Holder) ([]Holder, error) {
 	revoked, err := readRevoked(dir)
 	for i, holder := range holders {
 		holders[i].Revoked = slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool {

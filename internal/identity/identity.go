@@ -6,10 +6,11 @@
 //
 // A folder of credentials holds:
 //
-//	ca.crt       the authorities that are trusted; more than one during a change of authority. Also the retired ones.
-//	ca.key       the newest authority's certificate and key; only where certificates are issued
-//	revoked.crl  the certificates that are no longer accepted
-//	NAME.pem     one holder's certificate and key, in one file so that one rename replaces both
+//	ca.crt          the authorities that are trusted; more than one during a change of authority. Also the retired ones.
+//	ca.key          the newest authority's certificate and key; only where certificates are issued
+//	revoked.crl     the certificates that are no longer accepted
+//	revoked.blocks  what those had signed in the archive by then, and is still believed
+//	NAME.pem        one holder's certificate and key, in one file so that one rename replaces both
 package identity
 
 import (

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,10 +19,11 @@ const (
 	TrustFile     = "ca.crt"
 	AuthorityFile = "ca.key"
 	RevokedFile   = "revoked.crl"
+	VouchedFile   = "revoked.blocks"
 )
 
-// rereadAfter is how long a Keyring goes without looking at its files.
-const rereadAfter = time.Second
+// RereadAfter is how long a Keyring goes without looking at its files.
+const RereadAfter = time.Second
 
 // File is where the holder of this name keeps its certificate and key.
 func File(dir, name string) string { return filepath.Join(dir, name+".pem") }
@@ -97,11 +99,17 @@ func readRevoked(dir string) ([]x509.RevocationListEntry, error) {
 	return list.RevokedCertificateEntries, nil
 }
 
+// IsRevoked looks a certificate up in the folder's RevokedFile.
+func IsRevoked(dir string, certificate *x509.Certificate) (bool, error) {
+	revoked, err := readRevoked(dir)
+	return slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(certificate.SerialNumber) == 0 }), err
+}
+
 // current keeps the last good credentials while the files are missing or half written.
 func (k *Keyring) current() *keys {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if time.Since(k.readAt) >= rereadAfter {
+	if time.Since(k.readAt) >= RereadAfter {
 		k.readAt = time.Now()
 		if fresh, err := readKeys(k.dir, k.name); err == nil && fresh.identity == k.keys.identity {
 			k.keys = fresh

@@ -53,6 +53,7 @@ type Archive struct {
 	trustDir string
 	// signers has a knownSigner for each certificate that has passed, by its bytes.
 	signers sync.Map
+	vouched vouchedBlocks
 }
 
 // Open does no I/O.

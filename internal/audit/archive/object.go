@@ -145,6 +145,12 @@ func (w *Writer) flush() error {
 
 // Store ends the object and puts it in the archive.
 func (w *Writer) Store(ctx context.Context) error {
+	if w.keys != nil {
+		// Nobody would believe the object, and it would take the name of the one that can be written with a new key.
+		if _, err := w.archive.Keys.Recheck([]*x509.Certificate{w.keys.Leaf}); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(w.flush(), w.frame(make([]byte, blockPrefix))); err != nil {
 		return err
 	}
@@ -156,12 +162,18 @@ type Reader struct {
 	archive  *Archive
 	signer   *x509.Certificate // from the first block
 	unsigned bool              // a block was refused for having no signature
-	key      string
-	content  io.ReadCloser
-	chain    chain
-	offset   int64
-	block    bytes.Buffer
-	plain    []byte
+	// Of a revoked signer, only the vouched blocks are believed: see revoked.go.
+	revoked     bool
+	vouched     map[chain]bool
+	unvouched   error  // why another one was refused
+	onUnvouched func() // if set, is called in place of that refusal
+
+	key     string
+	content io.ReadCloser
+	chain   chain
+	offset  int64
+	block   bytes.Buffer
+	plain   []byte
 }
 
 // Read opens an object. Close must follow.

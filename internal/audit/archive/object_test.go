@@ -55,8 +55,12 @@ func (s *shelf) List(_ context.Context, folder string) (entries []bucket.Entry, 
 	defer s.enter()()
 	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
 		if rest, inside := strings.CutPrefix(key, folder+"/"); inside {
-			name, _, _ := strings.Cut(rest, "/")
-			entries = append(entries, bucket.Entry{Name: name})
+			name, _, isFolder := strings.Cut(rest, "/")
+			entry := bucket.Entry{Name: name}
+			if !isFolder {
+				entry.Size = int64(len(s.objects[key]))
+			}
+			entries = append(entries, entry)
 		}
 	}
 	return slices.Compact(entries), nil

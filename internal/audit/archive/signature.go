@@ -78,15 +78,19 @@ func (r *Reader) authenticate(before chain, block []byte) ([]byte, error) {
 			return nil, err
 		}
 		r.signer = found
+		if err := r.lookUpRevocation(); err != nil {
+			return nil, err
+		}
 	}
 	if r.signer.CheckSignature(x509.ECDSAWithSHA256, statement(before, data), signature) != nil {
 		return nil, forged(r.key, "It is not what was signed.")
 	}
-	return data, nil
+	return data, r.requireVouched()
 }
 
-// RequireSigned fails if a base snapshot was written without TLS, and this deployment has it now. An archiver goes by names, so it would
-// take that base for one that can be restored. Any other trouble with the object is left for its readers to find.
+// RequireSigned fails if a base snapshot was written without TLS, and this deployment has it now, or if it was written with a key after that
+// was revoked. An archiver goes by names, so it would take that base for one that can be restored.
+// Any other trouble with the object is left for its readers to find.
 func (a *Archive) RequireSigned(ctx context.Context, b Base) error {
 	r, err := a.Read(ctx, b.Key())
 	if err != nil {
@@ -95,7 +99,7 @@ func (a *Archive) RequireSigned(ctx context.Context, b Base) error {
 	defer r.Close()
 	_, _ = r.Next(nil)
 	if !r.unsigned {
-		return nil
+		return r.unvouched
 	}
 	return problem.New(Damaged, "cannot go on from the archive's object %s: it is not signed", b.Key()).
 		WithHint("If TLS has just been turned on, give archive.url a new, empty place. If not, somebody else has written the object: move it away, and keep it as evidence.")

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/binary"
+	"os"
 	"path"
 	"slices"
 	"testing"
@@ -141,7 +143,54 @@ func TestObjectsOutliveTheCertificateAndTheAuthorityThatSignedThem(t *testing.T)
 	if _, _, err := newest.Signer(first.Leaf.Raw); err == nil {
 		t.Error("a retired authority is still trusted outside the archive")
 	}
-	must(t, s.authority.Revoke(agentOfN1.Name))
+	s.revoke(agentOfN1)
 	_, err := readSample(s.open(nil), key)
 	must(t, err)
+}
+
+// revoke does what "tidemark certs revoke" does.
+func (s *signedShelf) revoke(agent identity.Applicant) {
+	must(s.t, s.authority.Revoke(agent.Name))
+	voucher := Voucher{Archive: s.open(nil), Node: agent.Node, Keys: func(*x509.Certificate) bool { return true }}
+	_, err := voucher.Vouch(s.t.Context())
+	must(s.t, err)
+}
+
+func TestARevokedKeyIsBelievedOnlyForWhatItHadSigned(t *testing.T) {
+	t.Parallel()
+	s := newSignedShelf(t)
+	kept := Base{Node: "n1", At: point(1)}
+	rewritten := Base{Node: "n1", At: point(2)}
+	planted := Base{Node: "n1", At: point(3)}
+	keys := s.issue(agentOfN1)
+	for _, key := range []string{kept.Key(), kept.PartKey("0"), rewritten.Key()} {
+		writeSample(t, s.open(keys), key)
+	}
+	// The thief has a folder of credentials that no revocation reaches.
+	stolen := t.TempDir()
+	must(t, os.CopyFS(stolen, os.DirFS(s.dir)))
+	thief, err := identity.Open(stolen, agentOfN1.Name)
+	must(t, err)
+	reader := s.open(nil)
+	_, err = readSample(reader, kept.Key())
+	must(t, err)
+
+	s.revoke(agentOfN1)
+	delete(s.objects, path.Join("d", rewritten.Key()))
+	for _, b := range []Base{rewritten, planted} {
+		writeSample(t, s.open(thief), b.Key())
+		if deltas, err := readSample(reader, b.Key()); !problem.Has(err, Damaged) || len(deltas) > 0 {
+			t.Errorf("what a revoked key wrote at point %d reads as %q: %v", b.At.Number, deltas, err)
+		}
+		if reader.RequireSigned(t.Context(), b) == nil {
+			t.Errorf("an archiver would go on from what a revoked key wrote at point %d", b.At.Number)
+		}
+	}
+	later := Base{Node: "n1", At: point(4)}
+	writeSample(t, s.open(s.issue(agentOfN1)), later.Key())
+	for _, key := range []string{kept.Key(), kept.PartKey("0"), later.Key()} {
+		if deltas, err := readSample(reader, key); err != nil || !slices.Equal(deltas, sampleDeltas) {
+			t.Errorf("the honest %s reads as %q: %v", key, deltas, err)
+		}
+	}
 }
