@@ -344,3 +344,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N61b: a partition key that looks up a constant defeats a copy and a restore](N61b-a-partition-key-that-reads-a-table.md)
 - [A7b: the checksum did not cover the names of columns](A7b-the-names-of-columns.md)
 - [X11b: a revoked agent's signatures in the archive were still believed](X11b-a-revoked-keys-objects.md)
+- [X18c: a forged identity of etcd, or a forged sync point, blocked a failover](X18c-a-claim-that-cannot-be-checked.md)

@@ -16,8 +16,8 @@ import (
 // does not answer: with --accept-loss a failover goes ahead, and that node stays closed. That holds only for a claim that can cost nothing
 // if it is true: a later epoch of this same etcd, in which the node took no writes and stored no sync point.
 //
-// Any other claim is never outvoted. There might be a second etcd that gives the primary its leases, or the numbers of sync points
-// might be used twice.
+// If any other claim is true, there might be a second etcd that gives the primary its leases, or the numbers of sync points might be
+// used twice. No answer of any machine tells it from a forged one. So it is passed over only if the operator names that very node.
 
 // outvotedBy is how many other nodes must answer, and agree with etcd. It takes no majority, since the claim may be passed over
 // even if it is true. But with no other node, nobody could be promoted.
@@ -31,7 +31,7 @@ type dissent struct {
 }
 
 // judgePins compares etcd with what the standby's servers know. It gives a dissent that is outvoted, and refuses any other.
-func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins, etcd store.Standing) (*dissent, error) {
+func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins, etcd store.Standing, disbelieved fleet.NodeName) (*dissent, error) {
 	var d dissent
 	agreeing := map[fleet.NodeName]bool{}
 	sameEtcd := true
@@ -53,11 +53,15 @@ func judgePins(servers []config.Server, known map[fleet.ServerName]database.Pins
 	switch {
 	case d.node == "":
 		return nil, nil
-	case sameEtcd && len(agreeing) >= outvotedBy:
+	case (sameEtcd || d.node == disbelieved) && len(agreeing) >= outvotedBy:
 		return &d, nil
 	}
-	return nil, problem.New(database.StaleEtcd, "%w", d.claim).WithDetail("Only %s says so.", d.who()).
-		WithHint("%s If you are certain that etcd is well and that those records are forged, stop that server or cut it off, and run this again.", database.RebuildHint)
+	refusal := problem.New(database.StaleEtcd, "%w", d.claim).WithDetail("Only %s says so.", d.who())
+	if len(agreeing) < outvotedBy {
+		return nil, refusal.WithHint("%s No other node that answers agrees with etcd.", database.RebuildHint)
+	}
+	return nil, refusal.WithHint("%s If you are certain that etcd is well and that those records are forged, "+
+		"a failover with --accept-loss --disbelieve %s goes ahead without that node.", database.RebuildHint, d.node)
 }
 
 func (d *dissent) who() string { return strings.Join(d.servers, " and ") }

@@ -24,6 +24,8 @@ type Wish struct {
 	At    time.Time
 	// AcceptLoss consents to the plan's Losses.
 	AcceptLoss bool
+	// Disbelieve is the operator's word that the records on this node of the standby are forged.
+	Disbelieve fleet.NodeName
 	// Force is the operator's word that the primary is down.
 	Force bool
 	// Discard consents to the loss of commits that no report can list.
@@ -77,7 +79,7 @@ func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 }
 
 func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
-	plan, _, err := p.look(ctx, wish.To)
+	plan, _, err := p.look(ctx, wish.To, wish.Disbelieve)
 	if problem.Has(err, problem.Unreachable) {
 		return plan, problem.New(problem.Refused, "cannot fail over: %w", err).
 			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").

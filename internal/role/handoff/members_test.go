@@ -129,18 +129,28 @@ func TestANodeWhoseEnrolmentASwitchoverOvertookCanBeAdded(t *testing.T) {
 }
 
 func TestOneServersFalseRecordDoesNotBlockAFailover(t *testing.T) {
+	t.Run("a later epoch", func(t *testing.T) {
+		failOverPast(t, "highest_epoch = 99, reign = 99", "--accept-loss")
+	})
+	t.Run("another etcd", func(t *testing.T) {
+		failOverPast(t, "identity = 'forged', identity_since = 99, highest_epoch = 99", "--accept-loss", "--disbelieve", "n2")
+	})
+}
+
+// failOverPast forges the records of one standby node, and expects a failover to need the consent and then to open the other nodes.
+func failOverPast(t *testing.T, forgery string, consent ...string) {
 	o := start(t, rig.Options{Nodes: 3, Shards: 3, Tune: shortLease})
 	ctx := t.Context()
 	o.awaitPoint("east")
-	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[2].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.pins SET highest_epoch = 99, reign = 99"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[2].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.pins SET "+forgery))
 	pgtest.Must(t, o.Kill(ctx, "server:east"))
 	// A server that does not answer in time is passed over, so on a busy machine each step may take several tries.
 	pgtest.Eventually(t, "a failover without consent names the server", func() bool {
 		_, err := o.Output(ctx, "failover", "--dry-run", "--to", "west")
-		return err != nil && strings.Contains(err.Error(), "Only west-n2-a says so")
+		return err != nil && strings.Contains(err.Error(), "Only west-n2-a says so") && strings.Contains(err.Error(), strings.Join(consent, " "))
 	})
 	pgtest.Eventually(t, "a failover with consent swaps the clusters", func() bool {
-		_, _ = o.Output(ctx, "failover", "--yes", "--to", "west", "--accept-loss", "--deadline", "1s") // it waits for n2 in vain
+		_, _ = o.Output(ctx, append([]string{"failover", "--yes", "--to", "west", "--deadline", "1s"}, consent...)...) // it waits for n2 in vain
 		return o.role().Primary == "west"
 	})
 	for node := range 2 {

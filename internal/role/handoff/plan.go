@@ -83,8 +83,8 @@ type Plan struct {
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is
 }
 
-// look finds the handoff that a request would be a repeat of, if there is one. to may be empty.
-func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, last fleet.Handoff, err error) {
+// look finds the handoff that a request would be a repeat of, if there is one. to and disbelieved may be empty.
+func (p Planner) look(ctx context.Context, to fleet.ClusterName, disbelieved fleet.NodeName) (plan Plan, last fleet.Handoff, err error) {
 	if to != "" && p.Config.Cluster(to).Name == "" {
 		return plan, last, problem.New(problem.BadConfig, "cannot find cluster %q in %s", to, p.Config.Path).WithHint("Give --to one of its two clusters.")
 	}
@@ -108,7 +108,7 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName) (plan Plan, las
 	if err := seen.Check(previous.Role, previous.Head.Marker); err != nil {
 		return plan, last, err
 	}
-	if plan.dissent, err = judgePins(standby, known, previous); err != nil {
+	if plan.dissent, err = judgePins(standby, known, previous, disbelieved); err != nil {
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff
@@ -166,7 +166,7 @@ func nameDamaged(damaged []store.DamagedTable) (names []string) {
 // Switchover plans one, or refuses. It gives a standby that has just been disturbed up to patience to recover.
 // If mayHold, a standby that is behind with schema changes is no reason to refuse yet: see Plan.Replaying.
 func (p Planner) Switchover(ctx context.Context, to fleet.ClusterName, patience time.Duration, mayHold bool) (Plan, error) {
-	plan, last, err := p.look(ctx, to)
+	plan, last, err := p.look(ctx, to, "")
 	switch {
 	case plan.dissent != nil:
 		return plan, plan.dissent.refusal() // that node could not open, and a switchover can wait
