@@ -8,7 +8,7 @@
 
 **Why it was undone.** Where both sides share the superuser's password, an operator rotates it with one statement on the primary, and then changes the password file. With the
 attempt in place the twin kept the old password, so its agent and the operator were locked out of it, also after a failover. `TestARestoreAndARefillEraseNoPassword` showed that.
-Being locked out of the new primary is worse than the leak, so the bug is open.
+Being locked out of the new primary is worse than the leak.
 
 **The second attempt.** The primary cannot know whether the two sides share the password, so it no longer guesses. If one of those roles has a password, a change of it is refused, and the hint says to make it on each side
 with `tidemark.internal` on (`extension/src/schema/own_passwords.c`). Nothing leaks, and nobody is locked out. That also mends a worse effect: in a deployment that follows the guide, the statement used to replace the
@@ -16,7 +16,9 @@ twin's own password, and so lock its agent out. `TestAPasswordThatCommandsThePri
 
 **The cost.** A statement that stock PostgreSQL takes is refused, for three kinds of role. Both other choices do harm without a word. From another database it is refused for every superuser, since that session cannot see which are the server's own.
 
-**What is left.** A role that has no password yet gets its first on both sides. A server that follows the guide has set these before `init`. For one that has not, the same statement from the same state is also how an operator gives both sides a
-password before asking for it in `pg_hba.conf`, and [D4](D4-refill-erased-passwords.md) relies on that. Sending the twin a hash with another salt would make the two differ, but would let a thief guess the password just as well.
+**A first password.** A role that had no password still got the primary's very hash on both sides. With MD5 that hash is a login, and with SCRAM it lets its holder pose as the primary, and so become able to log in.
+The statement is how an operator gives both sides a password before asking for it in `pg_hba.conf`, and [D4](D4-refill-erased-passwords.md) relies on that, so it still travels, with a warning. But the twin now gets a SCRAM hash with a salt
+of its own. A first password that comes already hashed, as from psql's `\password`, or from another database, cannot be salted again, and is refused. The same goes for `CREATE ROLE tidemark_lease`.
+`TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary` shows it. Guesses can still be tested against the twin's hash: that is [U9b](U9b-a-first-password-can-be-guessed.md).
 
 An attack ran variations of the case, and found nothing more.

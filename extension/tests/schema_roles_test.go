@@ -107,3 +107,25 @@ func TestAPasswordThatCommandsThePrimaryIsChangedOnEachSide(t *testing.T) {
 	w.expect(w.reader, dba, w.text(w.admin, dba))
 	w.expect(w.reader, passwords, twins)
 }
+
+func TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary(t *testing.T) {
+	w := startSchemaTwins(t)
+	const hashed = "'md5d41d8cd98f00b204e9800998ecf8427f'"
+	elsewhere := connectTo(t, w.primary.Conninfo("postgres")+" dbname=template1")
+	w.refuses(w.admin, "ALTER ROLE postgres PASSWORD "+hashed)
+	w.refuses(w.admin, "CREATE ROLE tidemark_lease PASSWORD "+hashed)
+	w.refuses(elsewhere, "ALTER ROLE postgres PASSWORD 'first'")
+	w.refuses(elsewhere, "CREATE ROLE tidemark_lease PASSWORD 'first'")
+
+	w.exec(w.admin, "ALTER ROLE postgres PASSWORD NULL", "ALTER ROLE postgres PASSWORD ''", "ALTER ROLE postgres PASSWORD 'first'",
+		"SET password_encryption = md5", "CREATE ROLE tidemark_lease PASSWORD 'first'", "RESET password_encryption")
+	w.replicates()
+	for _, role := range []string{"postgres", "tidemark_lease"} {
+		query := "SELECT rolpassword FROM pg_authid WHERE rolname = '" + role + "'"
+		ours := w.text(w.admin, query)
+		theirs := w.text(w.reader, query)
+		if theirs == ours || !strings.HasPrefix(theirs, "SCRAM-SHA-256$") {
+			t.Errorf("for %s the primary has %s, and the twin %s", role, ours, theirs)
+		}
+	}
+}

@@ -304,10 +304,14 @@ record_text(TmStatement *statement)
 	if (without_password != NULL)
 	{
 		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
+		char	   *other_hash = tm_hash_for_twin(statement->tree, role);
+		char	   *clause;
 
-		put_member(json, "secret_sql",
-				   with_password(statement, helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword)"
-														" FROM pg_authid WHERE oid = $1", role)));
+		if (other_hash != NULL)
+			clause = psprintf("PASSWORD %s", quote_literal_cstr(other_hash));
+		else
+			clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
+		put_member(json, "secret_sql", with_password(statement, clause));
 	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{

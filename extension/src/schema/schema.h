@@ -124,6 +124,7 @@ extern bool tm_is_schema_change(Node *tree);
 
 /* own_passwords.c */
 extern void tm_check_password_change(Node *tree, bool elsewhere);
+extern char *tm_hash_for_twin(Node *tree, Oid role);
 
 /* replay.c */
 extern int64 tm_replayed_batch(void);
