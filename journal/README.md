@@ -346,3 +346,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [X11b: a revoked agent's signatures in the archive were still believed](X11b-a-revoked-keys-objects.md)
 - [X18c: a forged identity of etcd, or a forged sync point, blocked a failover](X18c-a-claim-that-cannot-be-checked.md)
 - [U9b: a first password that is set for both sides can be guessed from the stream](U9b-a-first-password-can-be-guessed.md)
+- [X10c: a standby's replica refused the frames of a long row](X10c-a-long-row-was-not-signed.md)

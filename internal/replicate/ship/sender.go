@@ -48,9 +48,6 @@ func (s *sender) send(p parcel) error {
 			n := min(len(p.cuts), cutsPerFrame)
 			frame.Cuts, p.cuts = p.cuts[:n], p.cuts[n:]
 		}
-		if err := s.signer.Sign(frame); err != nil {
-			return err
-		}
 		if err := s.sendFrame(frame); err != nil {
 			return err
 		}
@@ -70,6 +67,9 @@ func (s *sender) pack(frame *wire.Frame, records []byte) {
 func (s *sender) sendFrame(frame *wire.Frame) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.signer.Sign(frame); err != nil {
+		return err
+	}
 	s.number++
 	frame.Number = s.number
 	frame.Checksum = frame.Sum()
