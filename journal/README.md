@@ -347,3 +347,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [X18c: a forged identity of etcd, or a forged sync point, blocked a failover](X18c-a-claim-that-cannot-be-checked.md)
 - [U9b: a first password that is set for both sides can be guessed from the stream](U9b-a-first-password-can-be-guessed.md)
 - [X10c: a standby's replica refused the frames of a long row](X10c-a-long-row-was-not-signed.md)
+- [N40: an etcd that was set up as the guide says refused `init`, `rebuild` and `status`](N40-an-etcd-of-your-own.md)

@@ -51,7 +51,7 @@ func (s *Store) Install(ctx context.Context, revision int64, c Contents) (fleet.
 	wipe := []clientv3.Op{
 		between(s.prefix, s.prefix+"handoffs/"),
 		between(clientv3.GetPrefixRangeEnd(s.prefix+"handoffs/"), s.lastPointKey("")),
-		between(clientv3.GetPrefixRangeEnd(s.lastPointKey("")), clientv3.GetPrefixRangeEnd(s.prefix)),
+		between(clientv3.GetPrefixRangeEnd(s.lastPointKey("")), s.removalKey()),
 	}
 	for _, h := range handoffs {
 		if !h.Over() {
@@ -124,8 +124,9 @@ type Removal struct {
 	Head fleet.Marker `json:"head"`
 }
 
-// removalKey lies beside the deployment's prefix, since a transaction cannot put a key in a range that it deletes.
-func (s *Store) removalKey() string { return s.prefix[:len(s.prefix)-1] + ":removed" }
+// removalKey sorts after all of the deployment's records, since a transaction cannot put a key in a range that it deletes.
+// It is still below the prefix, which is all that an etcd with its own access control lets us use.
+func (s *Store) removalKey() string { return s.prefix + "~removed" }
 
 // Removal is zero unless the deployment has been removed.
 func (s *Store) Removal(ctx context.Context) (r Removal, err error) {

@@ -44,7 +44,7 @@ func (s *Store) SwapRole(ctx context.Context, next fleet.Role) (role fleet.Role,
 // Erase replaces all that etcd has of the deployment by a Removal, if the role record is still this one.
 func (s *Store) Erase(ctx context.Context, role fleet.Role, head fleet.Marker) error {
 	reply, err := s.txn(ctx, s.roleIs(role),
-		[]clientv3.Op{clientv3.OpDelete(s.prefix, clientv3.WithPrefix()), put(s.removalKey(), Removal{role, head})}, clientv3.OpGet(s.roleKey()))
+		[]clientv3.Op{clientv3.OpDelete(s.prefix, clientv3.WithRange(s.removalKey())), put(s.removalKey(), Removal{role, head})}, clientv3.OpGet(s.roleKey()))
 	if err == nil && !reply.Succeeded && len(reply.Responses[0].GetResponseRange().GetKvs()) > 0 {
 		err = problem.New(problem.Superseded, "could not erase the deployment: the role record changed meanwhile").
 			WithHint(`Look at "tidemark status", and run this again.`)

@@ -1,0 +1,88 @@
+package store_test
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/store"
+	network "github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// startOwnEtcd follows the recipe in docs/security.md, with one member and the operator's user alone.
+func startOwnEtcd(t *testing.T) *config.Config {
+	client := url.URL{Scheme: "https", Host: fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))}
+	peer := url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))}
+	cfg := &config.Config{Deployment: "d", TLS: config.TLS{Dir: t.TempDir()}, Etcd: []config.EtcdMember{{Name: "own", Client: client.Host, Peer: peer.Host}}}
+	_, err := identity.Provide(cfg, time.Hour, false)
+	pgtest.Must(t, err)
+	authority := filepath.Join(cfg.TLS.Dir, identity.TrustFile)
+	pgtest.Must(t, os.Link(authority, filepath.Join(cfg.TLS.Dir, "etcd-ca.crt")))
+
+	settings := embed.NewConfig()
+	settings.Dir = t.TempDir()
+	settings.UnsafeNoFsync = true
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	settings.ListenClientUrls = []url.URL{client}
+	settings.AdvertiseClientUrls = settings.ListenClientUrls
+	settings.ListenPeerUrls = []url.URL{peer}
+	settings.AdvertisePeerUrls = settings.ListenPeerUrls
+	settings.InitialCluster = settings.InitialClusterFromName(settings.Name)
+	settings.EnableGRPCGateway = false
+	own := identity.File(cfg.TLS.Dir, "own")
+	settings.ClientTLSInfo = transport.TLSInfo{CertFile: own, KeyFile: own, TrustedCAFile: authority, ClientCertAuth: true}
+	etcd, err := embed.StartEtcd(settings)
+	pgtest.Must(t, err)
+	t.Cleanup(etcd.Close)
+	<-etcd.Server.ReadyNotify()
+
+	admin := v3client.New(etcd.Server)
+	defer admin.Close()
+	must := func(_ any, err error) { pgtest.Must(t, err) }
+	for _, name := range []string{"root", "tidemark-operator"} {
+		must(admin.UserAddWithOptions(t.Context(), name, "", &clientv3.UserAddOptions{NoPassword: true}))
+		must(admin.RoleAdd(t.Context(), name))
+		must(admin.UserGrantRole(t.Context(), name, name))
+	}
+	const prefix = "/tidemark/d/"
+	must(admin.RoleGrantPermission(t.Context(), "tidemark-operator", prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermReadWrite)))
+	must(admin.AuthEnable(t.Context()))
+	return cfg
+}
+
+func TestADeploymentNeedsNoKeyOutsideItsPrefix(t *testing.T) {
+	cfg := startOwnEtcd(t)
+	connections, err := network.New(cfg, "operator")
+	pgtest.Must(t, err)
+	s, err := store.Open(cfg, "", connections)
+	pgtest.Must(t, err)
+	defer s.Close()
+
+	for epoch := fleet.Epoch(1); epoch <= 2; epoch++ {
+		role := fleet.Role{Epoch: epoch, Reign: epoch, Primary: "east", Identity: fleet.NewIdentity(epoch, time.Now())}
+		role, err = s.Install(t.Context(), 0, store.Contents{Role: role})
+		pgtest.Must(t, err)
+		overview, err := s.Overview(t.Context())
+		if err != nil || overview.Removed || overview.Role.Epoch != epoch {
+			t.Fatalf("after the installation etcd has %+v: %v", overview, err)
+		}
+		pgtest.Must(t, s.Erase(t.Context(), role, fleet.Marker{}))
+		overview, err = s.Overview(t.Context())
+		if err != nil || !overview.Removed || overview.Role.Epoch != 0 {
+			t.Fatalf("after the removal etcd has %+v: %v", overview, err)
+		}
+	}
+}
