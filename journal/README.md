@@ -348,3 +348,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U9b: a first password that is set for both sides can be guessed from the stream](U9b-a-first-password-can-be-guessed.md)
 - [X10c: a standby's replica refused the frames of a long row](X10c-a-long-row-was-not-signed.md)
 - [N40: an etcd that was set up as the guide says refused `init`, `rebuild` and `status`](N40-an-etcd-of-your-own.md)
+- [N41: after a rebuild, a retired node never archived its last sync points, and `retire` said that it had](N41-a-retired-node-and-a-lost-etcd.md)

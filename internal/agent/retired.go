@@ -48,13 +48,12 @@ func (d duty) archiveLastPoints(ctx context.Context) error {
 // closeBooks leaves the standby exactly at its last sync point. That commits a schema change which was waiting for its
 // marker. It also undoes the batches beyond, which could pass for later sync points that have the same U.
 func (d duty) closeBooks(ctx context.Context, conn *pgx.Conn) error {
-	points, err := d.store.LastPoints(ctx, d.role)
-	if err != nil {
-		return err
-	}
-	last := points[d.server.Node]
 	if state, err := database.ReadState(ctx, conn); err != nil || state.Side != fleet.Standby {
 		return err // an old disk, from when it was the primary
+	}
+	last, err := archiver.LastPoint(ctx, d.config, d.store, d.role, d.server.Node, conn)
+	if err != nil {
+		return err
 	}
 	term, err := history.TakeTerm(ctx, conn)
 	if err != nil {

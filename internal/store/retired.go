@@ -20,6 +20,8 @@ func (s *Store) lastPointKey(node fleet.NodeName) string {
 // That is the head at the moment when the node left the role record. The head moves too fast to be put in the same
 // compare-and-swap, so the first caller notes it afterwards. A coordinator calls this before it publishes under a record.
 // So while the note is missing, the head has not moved.
+//
+// A note that was lost with etcd is the zero Marker. archiver.LastPoint works it out again.
 func (s *Store) LastPoints(ctx context.Context, role fleet.Role) (map[fleet.NodeName]fleet.Marker, error) {
 	if len(role.Keepers) == 0 {
 		return nil, nil

@@ -158,6 +158,30 @@ func TestARetiredNodeIsArchivedThoughAHandoffComesFirst(t *testing.T) {
 	}
 }
 
+func TestARetiredNodeIsArchivedThoughEtcdIsLostFirst(t *testing.T) {
+	bucket := objectstore.Start(t)
+	r := startRetiring(t, rig.Options{Tune: func(c *config.Config) { c.Archive.URL = bucket.URL }})
+	bucket.Set(objectstore.ReadOnly)
+	r.writeThird(`INSERT INTO public.diary VALUES ('while the archive is away')`)
+	diary := r.digest(r.Leaders("east")[2], "public.diary")
+	before := r.fresh()
+	r.dropThird()
+	last := r.lastOfThree(before)
+	for _, cluster := range []string{"east", "west"} {
+		for _, server := range r.Leaders(cluster) {
+			pgtest.Eventually(t, "every server has the new role record", func() bool {
+				return strings.Contains(server.Name, "n2") || ask[bool](r.site, server, `SELECT role::jsonb ? 'retired' FROM tidemark.pins`)
+			})
+		}
+	}
+
+	pgtest.Must(t, r.LoseEtcd(t.Context()))
+	r.run(nil, "rebuild --yes")
+	bucket.Set(objectstore.Well)
+	r.run(nil, "retire --node n2 --yes")
+	r.expectDiary(last, diary)
+}
+
 // A schema change is committed on the standby only after its sync point, so the node's session may not live to do that.
 func TestARetiredNodeClosesItsBooksByItself(t *testing.T) {
 	r := startRetiring(t, rig.Options{})

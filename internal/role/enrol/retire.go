@@ -82,8 +82,24 @@ func (r Retirement) Run(ctx context.Context) (head fleet.Marker, leftovers, err 
 	if err != nil {
 		return head, leftovers, err
 	}
-	leftovers = errors.Join(leftovers, r.storeLastMarkers(ctx, keeper, points[r.Node]))
-	return head, leftovers, r.awaitArchive(ctx, keeper, points[r.Node])
+	last := points[r.Node]
+	if last.Number == 0 {
+		if last, err = r.findLastPoint(ctx, role, keeper); err != nil {
+			return head, leftovers, err
+		}
+	}
+	leftovers = errors.Join(leftovers, r.storeLastMarkers(ctx, keeper, last))
+	return head, leftovers, r.awaitArchive(ctx, keeper, last)
+}
+
+// findLastPoint asks the node itself, for when a rebuild has lost etcd's note.
+func (r Retirement) findLastPoint(ctx context.Context, role fleet.Role, keeper fleet.ClusterName) (fleet.Marker, error) {
+	conn, _, err := r.connect(ctx, keeper)
+	if err != nil {
+		return fleet.Marker{}, err
+	}
+	defer database.Close(conn)
+	return archiver.LastPoint(ctx, r.Config, r.Store, role, r.Node, conn)
 }
 
 func (r Retirement) role(ctx context.Context) (fleet.Role, error) {

@@ -97,12 +97,6 @@ func (e evidence) plan(without []string) (Plan, error) {
 	role.Identity.Forced = p.NoQuorum || newest.Identity.Forced && e.etcd.Role.Identity.Forced
 	role.FirstNumber = e.firstNumber(newest, p.Head)
 	role.AddedAfter = nil // these were revisions of the lost etcd
-	// The last sync point of a retired node was noted only in etcd. Without the note, its archive stays as it is.
-	role.Keepers = maps.Clone(role.Keepers)
-	maps.DeleteFunc(role.Keepers, func(node fleet.NodeName, _ fleet.ClusterName) bool {
-		_, noted := e.etcd.LastPoints[node]
-		return !noted
-	})
 	if e.needsNewReign(newest, p.Head) {
 		beginAnew(role, p.Head)
 	}

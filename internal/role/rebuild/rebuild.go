@@ -409,7 +409,11 @@ func (b Rebuilder) install(ctx context.Context, etcd *store.Store, e evidence, r
 		}
 	}
 	contents := e.contents(role)
-	contents.LastPoints = e.etcd.LastPoints
+	// A note that went with etcd is stored as zero. If it were missing, the present head would be noted in its place.
+	contents.LastPoints = map[fleet.NodeName]fleet.Marker{}
+	for node := range role.Keepers {
+		contents.LastPoints[node] = e.etcd.LastPoints[node]
+	}
 	contents.Handoffs = slices.DeleteFunc(e.handoffs, func(h fleet.Handoff) bool { return !h.Over() })
 	if len(contents.Markers) > 0 {
 		result.Head = contents.Markers[len(contents.Markers)-1]
