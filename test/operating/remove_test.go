@@ -152,3 +152,24 @@ func TestNoServerHasToReplayARaiseAfterRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalLeavesNoHalfOfATransferPrepared(t *testing.T) {
+	d, ctx := start(t), t.Context()
+	home, other := d.Leaders("east")[0], d.Leaders("east")[1]
+	must(t, d.Kill(ctx, "agent:"+other.Name))
+	gid := "tidemark:" + string(home.Node) + ":abandoned"
+	conn := d.connect(other.Conninfo)
+	pgtest.Eventually(t, "a part is prepared", func() bool {
+		_, err := conn.Exec(ctx, `ROLLBACK; BEGIN; CREATE SCHEMA half; PREPARE TRANSACTION '`+gid+`'`)
+		return err == nil
+	})
+	d.exits(4, "remove", "--yes")
+
+	must(t, d.Start(ctx, "agent:"+other.Name))
+	pgtest.Eventually(t, "its agent has finished it", func() bool {
+		var prepared bool
+		must(t, conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xacts)`).Scan(&prepared))
+		return !prepared
+	})
+	d.tidemark("remove", "--yes")
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/role/reign"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -106,6 +108,9 @@ func (r *Removal) Close() {
 
 // Run carries the removal out. A standby that is gone does not stop it: leftovers says what could not be done there.
 func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
+	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return awaitPrepared(ctx, conn) }); err != nil {
+		return head, nil, err
+	}
 	// The operator may have been long in answering.
 	if _, err := r.proveReign(ctx); err != nil {
 		return head, nil, err
@@ -140,8 +145,31 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	if err != nil {
 		return head, nil, err
 	}
-	leftovers = each(standby.Nodes, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
+	// A retired node stays at its own last sync point.
+	members := slices.DeleteFunc(standby.Nodes, func(n config.Node) bool { return slices.Contains(r.Role.Retired, n.Name) })
+	leftovers = each(members, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
 	return head, leftovers, r.store.Erase(ctx, now, head)
+}
+
+// preparedPatience is far longer than an agent takes to finish an abandoned transaction.
+const preparedPatience = 15 * time.Second
+
+// awaitPrepared waits until the parts of transactions across nodes that are prepared now have ended. After the removal no agent
+// would finish them, and dropping the extension would delete their homes' decisions.
+func awaitPrepared(ctx context.Context, conn *pgx.Conn) error {
+	var gids []string
+	deadline := time.Now().Add(preparedPatience)
+	return reign.Await(ctx, func() (bool, error) {
+		err := conn.QueryRow(ctx, `
+			SELECT ARRAY(SELECT gid FROM pg_prepared_xacts
+			             WHERE database = current_database() AND gid LIKE 'tidemark:%' AND ($1::text[] IS NULL OR gid = ANY ($1)))`, gids).Scan(&gids)
+		if err != nil || len(gids) == 0 || time.Now().Before(deadline) {
+			return len(gids) == 0, err
+		}
+		return false, problem.New(problem.Refused, "cannot remove Tidemark: transaction %q is still prepared on %s", gids[0], conn.PgConn().Conn().RemoteAddr()).
+			WithDetail("Its home may have committed, and nothing would finish it afterwards. Nothing was changed.").
+			WithHint("Start that node's agent and the home's leader, or finish it by hand as its home decided. Then run this again.")
+	})
 }
 
 // waiveOnReplicas keeps a replica of the primary from refusing writes once it is promoted. One that is away is left to the
