@@ -350,3 +350,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N40: an etcd that was set up as the guide says refused `init`, `rebuild` and `status`](N40-an-etcd-of-your-own.md)
 - [N41: after a rebuild, a retired node never archived its last sync points, and `retire` said that it had](N41-a-retired-node-and-a-lost-etcd.md)
 - [N42: `remove` left half of a committed transfer prepared for good](N42-a-removal-left-half-a-transfer.md)
+- [N43: the primary told the standby that its indexes fitted a new version of a collation](N43-an-upgrade-under-the-standbys-indexes.md)

@@ -120,6 +120,11 @@ func requireSameSchemas(ctx context.Context, d *deployment, role fleet.Role) err
 	if err != nil || len(found) == 0 {
 		return err
 	}
+	if found[0].In == verify.InIndexes {
+		return problem.New(problem.Refused, "cannot switch over to %q: %s has changed under its indexes", role.Standby, found[0].Subject()).
+			WithDetail("%s Nothing was changed.", found[0].Detail).
+			WithHint("%s To go ahead anyway, pass --accept-schema-differences.", found[0].Hint())
+	}
 	return problem.New(problem.Refused, "cannot switch over to %q: %s differs between the clusters", role.Standby, found[0].Subject()).
 		WithDetail(`"tidemark verify --schemas" lists all that differs. Nothing was changed.`).
 		WithHint("%s To go ahead anyway, pass --accept-schema-differences.", found[0].Hint())

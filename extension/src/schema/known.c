@@ -46,7 +46,6 @@ tm_treatment_of(Node *tree)
 {
 	switch (nodeTag(tree))
 	{
-		case T_AlterCollationStmt:
 		case T_AlterDatabaseSetStmt:
 		case T_AlterDefaultPrivilegesStmt:
 		case T_AlterDomainStmt:
@@ -119,7 +118,8 @@ tm_treatment_of(Node *tree)
 		case T_ExplainStmt:
 			return creates_relation((ExplainStmt *) tree) ? TM_CAPTURE : TM_PASS;
 
-			/* These concern one server: its files, its other databases, and its own replication. */
+			/* These concern one server: its files, its libraries, its other databases, and its own replication. */
+		case T_AlterCollationStmt:
 		case T_AlterDatabaseRefreshCollStmt:
 		case T_AlterDatabaseStmt:
 		case T_AlterPublicationStmt:

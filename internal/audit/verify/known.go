@@ -21,13 +21,14 @@ const askTimeout = 10 * time.Second
 // LastingDifferences gives the objects and roles that a verification has found to differ between the clusters, and that still do.
 // It compares them again only if a node remembers a difference, so it usually costs two queries on each.
 //
-// It also gives the partitions in which the last scan found misplaced rows, and the collations of keys whose versions differ now.
+// It also gives the partitions in which the last scan found misplaced rows, the collations of keys whose versions differ now, and
+// those that have changed under the standby's indexes.
 func (f Fleet) LastingDifferences(ctx context.Context, role fleet.Role) ([]Mismatch, error) {
 	known, err := f.rememberedDifferences(ctx, role)
 	if err != nil || len(known) == 0 {
 		return nil, err
 	}
-	if misplaced := slices.DeleteFunc(slices.Clone(known), func(m Mismatch) bool { return m.In != InPartitions }); len(misplaced) > 0 {
+	if misplaced := slices.DeleteFunc(slices.Clone(known), Mismatch.isOfObjects); len(misplaced) > 0 {
 		return misplaced, nil
 	}
 	report, err := f.Run(ctx, Options{Schemas: true})
@@ -63,11 +64,15 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 			if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 				return err
 			}
+			outdated, err := outdatedCollations(ctx, conn)
+			if err != nil {
+				return err
+			}
 			collations, err := f.differingCollations(ctx, conn, overview.Leader(role.Primary, node))
 			mu.Lock()
 			defer mu.Unlock()
-			for _, m := range append(found, collations...) {
-				if m.isOfObjects() || m.In == InPartitions {
+			for _, m := range slices.Concat(found, outdated, collations) {
+				if m.isOfObjects() || m.In == InPartitions || m.In == InIndexes {
 					m.Node = node
 					known = append(known, m)
 				}

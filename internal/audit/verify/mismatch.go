@@ -23,6 +23,7 @@ const (
 	InRoles   Place = "roles"   // a role, or its password, memberships, settings or privileges on the database
 
 	InPartitions Place = "partitions" // the standby has the recorded rows, and would look for some of them in another partition
+	InIndexes    Place = "indexes"    // the standby's indexes were sorted by another version of a collation than it has now
 )
 
 // Mismatch is one finding.
@@ -89,6 +90,9 @@ func (m Mismatch) Hint() string {
 	case m.In == InPartitions:
 		return `Give both twins the same settings and collation libraries, or make the key's function truly immutable. ` +
 			`If the primary has such rows too, delete them there and insert them again. Then run "tidemark verify --deep".`
+	case m.In == InIndexes:
+		return `On the standby's leader, with tidemark.internal on, REINDEX what uses it. ` +
+			`Then run ALTER COLLATION ... REFRESH VERSION there, or for "default" ALTER DATABASE ... REFRESH COLLATION VERSION.`
 	case strings.HasPrefix(m.Object, strings.ToLower(kindKeyCollation)):
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
 	case m.In == InRoles:

@@ -27,6 +27,8 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 			CREATE TABLE names (name text COLLATE "en-x-icu") PARTITION BY RANGE (name);
 			CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('m'); INSERT INTO names VALUES ('Ann');
 
+			CREATE COLLATION german (PROVIDER = icu, LOCALE = 'de'); CREATE TABLE payees (name text COLLATE german PRIMARY KEY);
+
 			-- This key cannot be worked out by anybody but the application.
 			SET app.shift = 0;
 			CREATE FUNCTION shifted(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN id + current_setting('app.shift')::int; END$$;
@@ -52,6 +54,25 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	refusal("shard_0.all_even on node n0")
 	s.tamper(bucket + `'BEGIN RETURN id % 2; END'`)
 	s.expectObjects()
+
+	t.Log("both libraries are upgraded, and only the primary's indexes are built again")
+	onPrimary := func(sql string) {
+		t.Helper()
+		pgtest.Eventually(t, "the primary takes "+sql, func() bool { return trial.Exec(t.Context(), s.Leaders("east")[0].AdminConninfo, sql) == nil })
+	}
+	const upgraded = `UPDATE pg_collation SET collversion = 'earlier' WHERE collname = 'german'`
+	onPrimary(`SET tidemark.internal = on;` + upgraded)
+	s.tamper(upgraded)
+	onPrimary(`REINDEX TABLE shard_0.payees; ALTER COLLATION shard_0.german REFRESH VERSION`)
+	s.fresh()
+	refusal("collation shard_0.german on node n0")
+	s.tamper(`REINDEX TABLE shard_0.payees; ALTER COLLATION shard_0.german REFRESH VERSION`)
+	pgtest.Eventually(t, "a switchover would go ahead", func() bool {
+		_, err := s.Output(t.Context(), "switchover", "--dry-run")
+		return err == nil
+	})
+	onPrimary(`DROP TABLE IF EXISTS shard_0.payees`)
+	s.fresh()
 
 	s.tamper(`CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
 	refusal(`library version of collation "en-x-icu" on node n0`)
