@@ -6,16 +6,19 @@
  * them again.  The stream would carry a change to one, but the next copy or base
  * backup would lack it, and could not even be loaded if a table's columns differ.
  * So such changes are refused.  A copy does make up for a member's owner,
- * privileges, indexes, triggers and row-level security, and for a dictionary's
- * options.  pg_dump leaves out the schema pg_catalog too.
+ * privileges, comments, indexes, triggers and row-level security, and for the
+ * options of a dictionary, a sequence or a view.  pg_dump leaves out the schema
+ * pg_catalog too.
  */
 #include "postgres.h"
 
+#include "access/htup_details.h"
 #include "catalog/catalog.h"
 #include "catalog/dependency.h"
 #include "catalog/namespace.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_collation.h"
+#include "catalog/pg_constraint.h"
 #include "catalog/pg_conversion.h"
 #include "catalog/pg_extension.h"
 #include "catalog/pg_opclass.h"
@@ -27,6 +30,7 @@
 #include "catalog/pg_ts_parser.h"
 #include "catalog/pg_ts_template.h"
 #include "catalog/pg_type.h"
+#include "commands/defrem.h"
 #include "commands/extension.h"
 #include "fmgr.h"
 #include "nodes/makefuncs.h"
@@ -34,6 +38,7 @@
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
+#include "utils/syscache.h"
 
 #include "schema/schema.h"
 
@@ -74,6 +79,21 @@ changes_shape(AlterTableStmt *alter)
 			case AT_DropConstraint:
 			case AT_SetLogged:
 			case AT_SetUnLogged:
+			case AT_AddIdentity:
+			case AT_DropIdentity:
+			case AT_DropExpression:
+			case AT_AlterConstraint:
+			case AT_ValidateConstraint:
+			case AT_AddInherit:
+			case AT_DropInherit:
+			case AT_AddOf:
+			case AT_DropOf:
+			case AT_EnableRule:
+			case AT_EnableAlwaysRule:
+			case AT_EnableReplicaRule:
+			case AT_DisableRule:
+			case AT_GenericOptions:
+			case AT_AlterColumnGenericOptions:
 				return true;
 			default:
 				break;
@@ -90,7 +110,8 @@ reshaped_relation(Node *tree)
 		return changes_shape((AlterTableStmt *) tree) ? ((AlterTableStmt *) tree)->relation : NULL;
 	if (IsA(tree, RenameStmt) &&
 		(((RenameStmt *) tree)->renameType == OBJECT_TABLE || ((RenameStmt *) tree)->renameType == OBJECT_COLUMN ||
-		 ((RenameStmt *) tree)->renameType == OBJECT_VIEW))
+		 ((RenameStmt *) tree)->renameType == OBJECT_VIEW || ((RenameStmt *) tree)->renameType == OBJECT_ATTRIBUTE ||
+		 ((RenameStmt *) tree)->renameType == OBJECT_RULE))
 		return ((RenameStmt *) tree)->relation;
 	if (IsA(tree, AlterObjectSchemaStmt))
 		return ((AlterObjectSchemaStmt *) tree)->relation;
@@ -116,6 +137,15 @@ refuse_if_replicated(Oid extension)
 				  "Make the change in an update script of the extension, or use objects of your own.");
 }
 
+/* Of a composite type, it is the type that is a member. */
+static Oid
+extension_of_relation(Oid relid)
+{
+	if (get_rel_relkind(relid) == RELKIND_COMPOSITE_TYPE)
+		return getExtensionOfObject(TypeRelationId, get_rel_type_id(relid));
+	return getExtensionOfObject(RelationRelationId, relid);
+}
+
 /* For a statement on the primary that is about to run. */
 void
 tm_check_extension_members(Node *tree)
@@ -130,8 +160,34 @@ tm_check_extension_members(Node *tree)
 
 		refuse_if_replicated(getExtensionOfObject(TypeRelationId, typenameTypeId(NULL, makeTypeNameFromNameList(name))));
 	}
+	else if (IsA(tree, AlterOpFamilyStmt))
+	{
+		AlterOpFamilyStmt *alter = (AlterOpFamilyStmt *) tree;
+		Oid			family = get_opfamily_oid(get_index_am_oid(alter->amname, false), alter->opfamilyname, true);
+
+		refuse_if_replicated(getExtensionOfObject(OperatorFamilyRelationId, family));
+	}
 	else if (relation != NULL)
-		refuse_if_replicated(getExtensionOfObject(RelationRelationId, RangeVarGetRelid(relation, NoLock, true)));
+		refuse_if_replicated(extension_of_relation(RangeVarGetRelid(relation, NoLock, true)));
+}
+
+/* A constraint is no member itself, but its table or domain may be. */
+static Oid
+extension_of_constraint(Oid constraint)
+{
+	HeapTuple	row = SearchSysCache1(CONSTROID, ObjectIdGetDatum(constraint));
+	Form_pg_constraint form;
+	Oid			extension;
+
+	if (row == NULL)
+		return InvalidOid;
+	form = (Form_pg_constraint) GETSTRUCT(row);
+	if (OidIsValid(form->conrelid))
+		extension = getExtensionOfObject(RelationRelationId, form->conrelid);
+	else
+		extension = getExtensionOfObject(TypeRelationId, form->contypid);
+	ReleaseSysCache(row);
+	return extension;
 }
 
 /*
@@ -144,11 +200,14 @@ tm_check_changed_member(Node *tree, Oid class, Oid object)
 	bool		renames = IsA(tree, RenameStmt) ||
 		(IsA(tree, AlterObjectSchemaStmt) && ((AlterObjectSchemaStmt *) tree)->objectType != OBJECT_EXTENSION);
 	bool		redefines = IsA(tree, CreateFunctionStmt) || IsA(tree, AlterFunctionStmt) || IsA(tree, DefineStmt);
+	bool		alters = IsA(tree, AlterTSConfigurationStmt) || IsA(tree, AlterOperatorStmt) || IsA(tree, AlterTypeStmt) ||
+		IsA(tree, AlterFdwStmt) || IsA(tree, AlterForeignServerStmt) || IsA(tree, CreateTransformStmt) || IsA(tree, CreatePLangStmt);
 
 	if (creating_extension)
 		return;
-	if ((class == ProcedureRelationId && (renames || redefines)) || (class == TypeRelationId && renames) ||
-		(class == TSDictionaryRelationId && renames) || (class == TSConfigRelationId && (renames || IsA(tree, AlterTSConfigurationStmt))))
+	if (class == ConstraintRelationId && IsA(tree, RenameStmt))
+		refuse_if_replicated(extension_of_constraint(object));
+	else if (renames || alters || (class == ProcedureRelationId && redefines))
 		refuse_if_replicated(getExtensionOfObject(class, object));
 }
 

@@ -67,8 +67,8 @@ const readRoles = `
 	UNION ALL
 	SELECT 'OWNER', 'of the database', pg_get_userbyid(datdba) FROM here`
 
-// readMembers describes the functions and views of the replicated extensions, which pg_dump leaves to their scripts. A
-// superuser may have replaced one before enrolment, or the twins' packages may differ. The same goes for text search in
+// readMembers describes the objects of the replicated extensions, which pg_dump leaves to their scripts. A
+// superuser may have changed one before enrolment, or the twins' packages may differ. The same goes for text search in
 // pg_catalog, and for functions that were put there. Nor does pg_dump show the triggers of foreign keys.
 const readMembers = `
 	WITH members AS (
@@ -79,6 +79,36 @@ const readMembers = `
 	UNION ALL
 	SELECT 'EXTENSION VIEW', oid::regclass::text, pg_get_viewdef(oid)
 	FROM members JOIN pg_class c ON (c.tableoid, oid) = (classid, objid) WHERE relkind = 'v'
+	UNION ALL
+	SELECT 'EXTENSION MEMBER', o.type || ' ' || o.identity, '' FROM members, pg_identify_object(classid, objid, 0) o WHERE o.type NOT IN ('function', 'procedure', 'view')
+	UNION ALL
+	SELECT 'EXTENSION AGGREGATE', aggfnoid::regprocedure::text, (aggtransfn, aggfinalfn, aggcombinefn, aggtranstype::regtype, agginitval, aggsortop::regoperator)::text
+	FROM members JOIN pg_aggregate ON ('pg_proc'::regclass, aggfnoid) = (classid, objid)
+	UNION ALL
+	SELECT 'EXTENSION OPERATOR', oid::regoperator::text, (oprcode::regprocedure, oprrest, oprjoin, oprcanmerge, oprcanhash)::text
+	FROM members JOIN pg_operator o ON (o.tableoid, oid) = (classid, objid)
+	UNION ALL
+	SELECT 'EXTENSION OPERATOR FAMILY', (pg_identify_object(classid, objid, 0)).identity, ARRAY(
+		SELECT amopstrategy || ' ' || amopopr::regoperator FROM pg_amop WHERE amopfamily = objid
+		UNION ALL SELECT (amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc)::text FROM pg_amproc WHERE amprocfamily = objid ORDER BY 1)::text
+	FROM members WHERE classid = 'pg_opfamily'::regclass
+	UNION ALL
+	SELECT 'EXTENSION TYPE', t.oid::regtype::text, (typnotnull, pg_get_expr(typdefaultbin, 0), typreceive, typsend, typsubscript,
+		ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+		ARRAY(SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE contypid = t.oid ORDER BY 1))::text
+	FROM members JOIN pg_type t ON (t.tableoid, t.oid) = (classid, objid)
+	UNION ALL
+	SELECT 'EXTENSION TABLE', c.oid::regclass::text, (
+		ARRAY(SELECT (attname, attnotnull, attidentity, attgenerated, pg_get_expr(adbin, adrelid))::text
+		      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+		ARRAY(SELECT conname || ' ' || pg_get_constraintdef(k.oid) FROM pg_constraint k WHERE conrelid = c.oid AND conparentid = 0 ORDER BY 1),
+		ARRAY(SELECT (ev_enabled, pg_get_ruledef(r.oid))::text FROM pg_rewrite r WHERE ev_class = c.oid ORDER BY 1),
+		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
+	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
+	UNION ALL
+	SELECT 'EXTENSION WRAPPER', fdwname, (fdwhandler::regproc, fdwvalidator::regproc, fdwoptions)::text
+	FROM members JOIN pg_foreign_data_wrapper w ON (w.tableoid, oid) = (classid, objid)
 	UNION ALL
 	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
 	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
@@ -206,6 +236,8 @@ func comparableTexts(step *wire.CopyStep, quotedOwnRoles []string) []string {
 	switch {
 	case step.Kind == "DEFAULT" && strings.HasSuffix(strings.TrimSpace(step.Sql), " SET DEFAULT NULL;"):
 		return nil
+	case step.Kind == seed.KindTraits:
+		return []string{step.Sql}
 	case step.Kind == "TABLE" || step.Kind == "FOREIGN TABLE":
 		return []string{seed.Canonical(noDefault.ReplaceAllString(step.Sql, "$1$2"))}
 	case step.Kind != "ACL" && step.Kind != "DEFAULT ACL":

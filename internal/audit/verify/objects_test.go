@@ -30,3 +30,34 @@ func TestTheOrderInWhichTablesWereMadeIsNoDifference(t *testing.T) {
 		t.Errorf("a default of one partition makes the schemas differ in %v", differences)
 	}
 }
+
+func TestAChangeToAnyObjectOfAnExtensionIsADifference(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	server.Exec(`CREATE EXTENSION citext; CREATE EXTENSION file_fdw; CREATE EXTENSION cube; CREATE EXTENSION earthdistance;
+		CREATE TABLE rates (id serial, rate int); ALTER EXTENSION cube ADD TABLE rates; ALTER EXTENSION cube ADD SEQUENCE rates_id_seq`)
+	server.Exec(`SELECT tidemark.enrol('d', 'c', 'n', 'standby', 1, 'shard_*', '{}')`)
+	inventoryAfter := func(sql string) inventory {
+		server.Exec(`SET tidemark.internal = on;` + sql)
+		found, err := takeInventory(t.Context(), config.Server{Name: "s", Conninfo: server.Conninfo(pgserver.Superuser)}, nil)
+		pgtest.Must(t, err)
+		return found
+	}
+	before := inventoryAfter(``)
+	for _, sql := range []string{
+		`ALTER OPERATOR = (citext, citext) SET (RESTRICT = NONE)`,
+		`ALTER OPERATOR FAMILY citext_ops USING btree ADD OPERATOR 3 = (text, text)`,
+		`ALTER OPERATOR CLASS citext_ops USING hash RENAME TO other`,
+		`CREATE OR REPLACE AGGREGATE min(citext) (SFUNC = citext_larger, STYPE = citext)`,
+		`ALTER DOMAIN earth DROP CONSTRAINT not_point`,
+		`ALTER FOREIGN DATA WRAPPER file_fdw NO VALIDATOR`,
+		`ALTER TABLE rates ADD CHECK (rate > 0)`,
+		`ALTER SEQUENCE rates_id_seq INCREMENT 2`,
+	} {
+		after := inventoryAfter(sql)
+		if len(before.differences(after)) == 0 {
+			t.Errorf("%s made no difference", sql)
+		}
+		before = after
+	}
+}

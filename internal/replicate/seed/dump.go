@@ -109,11 +109,15 @@ func PlainDump(ctx context.Context, server config.Server, q database.Querier, ex
 	if err == nil {
 		steps, err = keepMembers(ctx, q, steps)
 	}
+	if err != nil {
+		return nil, err
+	}
 	// Extensions are left out here. Choosing them with --extension also leaves out all else that is in no schema.
-	return slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
+	steps = slices.DeleteFunc(steps, func(s *wire.CopyStep) bool {
 		name, isAbout := strings.CutPrefix(s.Name, "EXTENSION ")
 		return (s.Kind == "EXTENSION" || s.Kind == "COMMENT" && isAbout) && slices.Contains(localExtensions, strings.Trim(name, `"`))
-	}), err
+	})
+	return keepTraits(ctx, q, steps)
 }
 
 // withoutPassword takes the password out of a conninfo, because every user of a machine can read a command line.

@@ -99,18 +99,20 @@ const memberStatements = `
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
 		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + LocalExtension + `
 	), tables AS (
-		SELECT c.oid, nspname, relname, pg_get_userbyid(relowner) AS owner
-		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r')
+		SELECT c.oid, nspname, relname, relkind, pg_get_userbyid(relowner) AS owner
+		FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) JOIN pg_namespace n ON n.oid = relnamespace)
 	SELECT kind, schema, name, owner, sql FROM (
-		SELECT 'MEMBER OWNER', '', o.identity, '', format('ALTER %s %s OWNER TO %I;', o.type, o.identity, rolname), o.type = 'sequence'
+		SELECT 'MEMBER OWNER', '', o.identity, '', format('ALTER %s %s OWNER TO %I;', replace(o.type, 'aggregate', 'routine'), o.identity, rolname), o.type = 'sequence'
 		FROM members m JOIN pg_shdepend s USING (classid, objid) JOIN pg_authid r ON r.oid = refobjid, pg_identify_object(classid, objid, 0) o
 		WHERE deptype = 'o' AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND NOT rolsuper
-		  AND o.type IN ('table', 'view', 'materialized view', 'sequence', 'function', 'procedure', 'type', 'schema')
+		  AND o.type IN ('table', 'view', 'materialized view', 'sequence', 'function', 'procedure', 'aggregate', 'type', 'schema', 'foreign table',
+		                 'server', 'language', 'operator', 'operator class', 'operator family', 'collation', 'conversion', 'text search configuration',
+		                 'text search dictionary')
 		UNION ALL
 		SELECT 'INDEX', nspname, format('%s.%s', nspname, i.relname), owner,
 		       regexp_replace(pg_get_indexdef(indexrelid), 'INDEX', 'INDEX IF NOT EXISTS') || ';', false
 		FROM tables t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
-		WHERE indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND contype <> 'f')
+		WHERE t.relkind IN ('r', 'm') AND indisvalid AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND contype <> 'f')
 		UNION ALL
 		SELECT 'TRIGGER', nspname, format('%s.%s %s', nspname, relname, tgname), owner,
 		       regexp_replace(pg_get_triggerdef(g.oid), 'CREATE', 'CREATE OR REPLACE') || ';' || CASE WHEN tgenabled <> 'O' THEN

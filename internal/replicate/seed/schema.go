@@ -106,7 +106,7 @@ func connectWithPath(ctx context.Context, server config.Server, purpose, searchP
 func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
 	last := -1
 	for i, s := range steps {
-		if slices.Contains([]string{"EXTENSION", "TABLE", "TABLE ATTACH", "SEQUENCE"}, s.Kind) {
+		if slices.Contains([]string{"EXTENSION", KindTraits, "TABLE", "TABLE ATTACH", "SEQUENCE"}, s.Kind) {
 			last = i
 		}
 	}
@@ -199,6 +199,10 @@ func (c *copier) runInOrder(ctx context.Context, steps []step) error {
 }
 
 func (s step) queue(statements *pgx.Batch, w way) {
+	if s.Kind == KindTraits {
+		s.queueTraits(statements)
+		return
+	}
 	var owner *string
 	if w.asOwner {
 		owner = &s.Owner
