@@ -8,7 +8,7 @@ and the role is not. If only the primary had the role, the stream stopped (D24).
 A schema change now lists the local roles whose names occur in it, and a server that lacks one makes it first, with no login and as one of its own.
 A copy has always made such roles. `TestAStatementMayNameARoleThatOnlyThePrimaryHas` shows it.
 
-It costs one small query for each schema change, and a new member in its JSON. The role that is made has no memberships, so a statement that was run
-as a local role by the right of a membership can still fail.
+It costs one small query for each schema change, and a new member in its JSON. The role that was made had no memberships until
+[N45](N45-a-local-roles-groups.md).
 
 A second reader went through the fix, and found nothing.

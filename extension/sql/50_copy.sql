@@ -172,19 +172,35 @@ $$;
 -- Those of tidemark.local_roles whose names occur in a text, or NULL.
 CREATE FUNCTION tidemark.local_roles_in(words text) RETURNS jsonb LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN (SELECT jsonb_agg(jsonb_build_object('name', rolname, 'superuser', rolsuper))
-            FROM tidemark.local_roles JOIN pg_authid ON oid = role
+    RETURN (SELECT jsonb_agg(jsonb_build_object('name', rolname, 'superuser', rolsuper, 'createrole', rolcreaterole,
+                                               'groups', ARRAY(SELECT g.rolname FROM pg_authid g WHERE NOT r.rolsuper AND g.oid <> r.oid
+                                                               AND g.rolname <> 'pg_database_owner' AND pg_has_role(r.oid, g.oid, 'USAGE'))))
+            FROM tidemark.local_roles JOIN pg_authid r ON oid = role
             WHERE strpos(lower(words COLLATE "C"), lower(btrim(to_json(rolname)::text, '"') COLLATE "C")) > 0);
 END $$;
 
 -- Makes those that this server lacks, so that a statement can grant to one, or be run as one. Nobody can log in with them.
-CREATE FUNCTION tidemark.supply_local_roles(roles jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+--
+-- The runner of the statement also gets the groups whose rights it had on the primary. On a standby that is only if it cannot log in
+-- there: the rights of one that can are the operator's to give.
+CREATE FUNCTION tidemark.supply_local_roles(roles jsonb, runner text, restoring boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     missing record;
+    lacked name;
 BEGIN
-    FOR missing IN SELECT * FROM jsonb_to_recordset(roles) r (name name, superuser boolean) WHERE name NOT IN (SELECT rolname FROM pg_authid) LOOP
-        EXECUTE format('CREATE ROLE %I NOLOGIN %s', missing.name, CASE WHEN missing.superuser THEN 'SUPERUSER' END);
+    FOR missing IN
+        SELECT * FROM jsonb_to_recordset(roles) r (name name, superuser boolean, createrole boolean) WHERE name NOT IN (SELECT rolname FROM pg_authid)
+    LOOP
+        EXECUTE format('CREATE ROLE %I NOLOGIN %s %s', missing.name, CASE WHEN missing.superuser THEN 'SUPERUSER' END,
+                       CASE WHEN missing.createrole THEN 'CREATEROLE' END);
         INSERT INTO tidemark.local_roles SELECT oid FROM pg_authid WHERE rolname = missing.name ON CONFLICT DO NOTHING;
+    END LOOP;
+    FOR lacked IN
+        SELECT g.rolname FROM jsonb_to_recordset(roles) r (name name, groups name[])
+        JOIN pg_authid m ON m.rolname = name JOIN pg_authid g ON g.rolname = ANY (groups)
+        WHERE name = runner AND (restoring OR NOT m.rolcanlogin) AND NOT pg_has_role(m.oid, g.oid, 'MEMBER')
+    LOOP
+        EXECUTE format('GRANT %I TO %I', lacked, runner);
     END LOOP;
 END $$;
 

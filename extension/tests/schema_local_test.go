@@ -17,6 +17,16 @@ func TestAStatementMayNameARoleThatOnlyThePrimaryHas(t *testing.T) {
 	w.expect(w.reader, "SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_authid JOIN tidemark.local_roles ON role = oid WHERE NOT rolcanlogin", "keeper watcher")
 }
 
+func TestALocalRoleMayChangeTheSchemaByTheRightsOfItsGroups(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE payments (id int)")
+	w.exec(w.admin, "SET tidemark.internal = on", `CREATE ROLE dba LOGIN CREATEROLE IN ROLE app`, `INSERT INTO tidemark.local_roles VALUES ('dba')`, "RESET tidemark.internal")
+	w.exec(w.admin, "SET ROLE dba", "ALTER TABLE s.payments ADD note text", "CREATE ROLE clerk", "RESET ROLE")
+	w.ship()
+	w.expect(w.reader, "SELECT count(note) FROM s.payments", "0")
+	w.expect(w.reader, "SELECT count(*) FROM pg_roles WHERE rolname IN ('dba', 'clerk') AND NOT rolcanlogin", "2")
+}
+
 func TestAReplayedDropTakesNoValuesOfTheStandbysOwn(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates("CREATE DOMAIN amount AS numeric")

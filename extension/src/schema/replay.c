@@ -528,7 +528,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	/* What event triggers did on the primary is in the log. */
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
-		tm_query("SELECT tidemark.supply_local_roles($1->'local_roles')::text", false, 1, &args[1]);
+		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
 	created = member(&change->root, "skipped") == NULL ? replay(&change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
 		replay(container_of(lfirst(cell), "then"));
