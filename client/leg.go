@@ -52,7 +52,7 @@ func (l *leg) release(ctx context.Context, err error) (lost bool) {
 			l.node.repertoire.learn(p.untold)
 			p.untold = nil
 		}
-		if !conn.IsClosed() && (isStalePlan(err) || p.named > maxPrepared) {
+		if !conn.IsClosed() && (isStalePlan(err) || len(p.statements) > maxPrepared) {
 			conn.Close(ctx)
 		}
 		l.conn.Release()

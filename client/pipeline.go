@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -48,8 +48,7 @@ func stepsOf(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch, steps []step
 // prepared is the statements of one connection, by their text.
 type prepared struct {
 	statements map[string]*pgconn.StatementDescription // nil if the connection may not keep any
-	named      int
-	untold     []step // prepared since the node's repertoire was last told
+	untold     []step                                  // prepared since the node's repertoire was last told
 }
 
 func preparedOn(conn *pgx.Conn) *prepared {
@@ -65,6 +64,13 @@ func preparedOn(conn *pgx.Conn) *prepared {
 	return p
 }
 
+// statementName depends on the text alone. A pooler may send a statement's name to a server connection on which another
+// client has prepared that name, and it must never mean another statement there.
+func statementName(sql string) string {
+	digest := sha256.Sum256([]byte(sql))
+	return fmt.Sprintf("tidemark_%x", digest[:24])
+}
+
 // add prepares all the new statements in one round trip.
 func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error {
 	var fresh []step
@@ -76,18 +82,17 @@ func (p *prepared) add(ctx context.Context, conn *pgx.Conn, steps []step) error 
 	if len(fresh) == 0 {
 		return nil
 	}
-	name := func(i int) string { return "tidemark_" + strconv.Itoa(p.named+i) }
-	defer func() { p.named += len(fresh) }()
 	pipeline := conn.PgConn().StartPipeline(ctx)
-	for i, s := range fresh {
-		pipeline.SendPrepare(name(i), s.sql, s.types)
+	for _, s := range fresh {
+		pipeline.SendPrepare(statementName(s.sql), s.sql, s.types)
 	}
 	err := pipeline.Sync()
 	for i := 0; err == nil && i < len(fresh); i++ {
 		var result any
 		result, err = pipeline.GetResults()
 		if description, ok := result.(*pgconn.StatementDescription); ok {
-			description.Name, description.SQL = name(i), fresh[i].sql
+			description.Name = statementName(fresh[i].sql)
+			description.SQL = fresh[i].sql
 			p.statements[fresh[i].sql] = description
 			p.untold = append(p.untold, step{sql: fresh[i].sql, types: fresh[i].types})
 		}
