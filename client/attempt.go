@@ -81,12 +81,19 @@ func (t *attempt) servers() (names string) {
 
 func (t *attempt) try(ctx context.Context, deadline time.Time, work func(*attempt) error) (lost bool, err error) {
 	defer func() {
-		t.finish(ctx)
+		failed := err != nil && t.receipt.Outcome == Refused && !isFenced(err)
+		t.finish(ctx, failed)
+		cause := err
+		wasFenced := slices.ContainsFunc(t.legs, func(l *leg) bool { return l.foundFenced })
+		if failed && wasFenced && !errors.Is(err, ctx.Err()) {
+			// The caller must not take it for an answer, such as that there is no such account. So it is not wrapped.
+			err = fmt.Errorf("%w, so this may rest on old rows: %v", errFenced, cause)
+		}
 		for _, l := range t.legs {
 			if isFenced(err) && l.route != nil {
 				l.node.doubt(l.route)
 			}
-			lost = l.release(ctx, err) || lost
+			lost = l.release(ctx, cause) || lost
 		}
 	}()
 	if err := t.connect(ctx, deadline); err != nil {
@@ -242,11 +249,12 @@ func (t *attempt) commitLeg(ctx context.Context, l *leg, steps []step) (Outcome,
 	return Committed, receipt.timestamp, x.readErr
 }
 
-// finish is step 3, or the rollback.
-func (t *attempt) finish(ctx context.Context) {
+// finish is step 3, or the rollback. If the attempt has failed for another reason than the fence, it asks every server about
+// that, even one on which no transaction had begun.
+func (t *attempt) finish(ctx context.Context, failed bool) {
 	var open []*leg
 	for _, l := range t.legs {
-		if l.conn != nil && !l.conn.Conn().IsClosed() && (l.prepared || l.conn.Conn().PgConn().TxStatus() != 'I') {
+		if l.conn != nil && !l.conn.Conn().IsClosed() && (failed || l.prepared || l.conn.Conn().PgConn().TxStatus() != 'I') {
 			open = append(open, l)
 		}
 	}
@@ -261,9 +269,12 @@ func (t *attempt) finish(ctx context.Context) {
 		switch {
 		case !l.prepared:
 			// The caller may act on what it read, even though it did not commit.
-			if _, err = conn.Exec(ctx, `ROLLBACK`); err == nil {
+			if conn.PgConn().TxStatus() != 'I' {
+				_, err = conn.Exec(ctx, `ROLLBACK`)
+			}
+			if err == nil {
 				var clock int64
-				err = conn.QueryRow(ctx, `SELECT tidemark.clock()`, pgx.QueryExecModeExec).Scan(&clock)
+				err = conn.QueryRow(ctx, `SELECT tidemark.clock(), tidemark.current_epoch() IS NULL`, pgx.QueryExecModeExec).Scan(&clock, &l.foundFenced)
 				t.client.Observe(Timestamp(clock))
 			}
 		case t.receipt.Outcome == Committed:

@@ -58,6 +58,61 @@ func TestCommitsAcrossNodesAndFollowsThePrimary(t *testing.T) {
 	}
 }
 
+func TestAFailureThatRestsOnAFormerPrimarysRowsIsNoAnswer(t *testing.T) {
+	t.Parallel()
+	const grant = `SELECT tidemark.grant_lease(tidemark.begin_lease(), $1, 600000, 20000)`
+	var config client.Config
+	start := func(cluster, side string) *pgtest.Server {
+		s := pgtest.Start(t)
+		s.Exec("CREATE SCHEMA shard_a; CREATE TABLE shard_a.t (a int)")
+		s.Exec(`SELECT tidemark.enrol('d', $1, 'a', $2, 1, 'shard_*', '{}')`, cluster, side)
+		s.Exec(grant, 1)
+		config.Servers = append(config.Servers, client.Server{Node: "a", Cluster: cluster, Conninfo: s.Conninfo("postgres")})
+		return s
+	}
+	east := start("east", "primary")
+	west := start("west", "standby")
+	find := func(c *client.Client) error {
+		_, err := c.Transact(t.Context(), []string{"shard_a"}, pgx.TxOptions{}, func(tx client.Tx) error {
+			return tx.On("shard_a").QueryRow(t.Context(), `SELECT a FROM shard_a.t`).Scan(new(int))
+		})
+		return err
+	}
+	idleClient := func() *client.Client {
+		c, err := client.New(config)
+		pgtest.Must(t, err)
+		t.Cleanup(c.Close)
+		if err := find(c); !errors.Is(err, pgx.ErrNoRows) {
+			t.Fatalf("the primary has no row, and the client gave %v", err)
+		}
+		return c
+	}
+	ofRow := idleClient()
+	ofColumn := idleClient()
+	ofShard := idleClient()
+	// A search that still lingered would find the new primary by itself.
+	pgtest.Eventually(t, "the clients have stopped searching", func() bool {
+		return ofRow.Searches()+ofColumn.Searches()+ofShard.Searches() == 0
+	})
+
+	east.Exec(`SELECT tidemark.drain(1)`)
+	west.Exec(`SET tidemark.internal = on; INSERT INTO shard_a.t VALUES (1); ALTER TABLE shard_a.t ADD b int; CREATE SCHEMA shard_b`)
+	west.Exec(`SELECT tidemark.take_side('primary', 2)`)
+	west.Exec(grant, 2)
+
+	if err := find(ofRow); err != nil {
+		t.Errorf("the new row: %v", err)
+	}
+	batch := &pgx.Batch{}
+	batch.Queue(`SELECT b FROM shard_a.t`)
+	if _, err := ofColumn.Commit(t.Context(), client.Part{Shard: "shard_a", Batch: batch}); err != nil {
+		t.Errorf("the new column: %v", err)
+	}
+	if _, err := ofShard.NodeOf(t.Context(), "shard_b"); err != nil {
+		t.Errorf("the new shard: %v", err)
+	}
+}
+
 func TestRunsAgainWhatAnAgentTookForAbandoned(t *testing.T) {
 	t.Parallel()
 	var config client.Config

@@ -23,6 +23,8 @@ type leg struct {
 	prepared bool
 	epoch    int64 // in which it prepared
 	err      error
+	// foundFenced says that the server took no writes when it was last asked on this leg.
+	foundFenced bool
 }
 
 func (l *leg) connect(ctx context.Context, deadline time.Time) (err error) {

@@ -74,10 +74,15 @@ func (c *Client) list(n *node) <-chan singleflight.Result {
 			err := l.connect(ctx, deadline)
 			var shards []string
 			if err == nil {
-				rows, _ := l.conn.Query(ctx, `SELECT name FROM tidemark.shards ORDER BY 1`, pgx.QueryExecModeExec)
-				shards, err = pgx.CollectRows(rows, pgx.RowTo[string])
+				err = l.conn.QueryRow(ctx, `SELECT ARRAY(SELECT name::text FROM tidemark.shards ORDER BY 1), tidemark.current_epoch() IS NULL`,
+					pgx.QueryExecModeExec).Scan(&shards, &l.foundFenced)
 			}
 			lost := l.release(ctx, err)
+			if l.foundFenced { // a former primary lacks the shards that have come since
+				n.doubt(l.route)
+				lost = true
+				err = errFenced
+			}
 			if err == nil {
 				c.shards.record(c.nodes, n, shards)
 			}

@@ -75,6 +75,7 @@ func (tx Tx) On(shard string) Querier {
 
 // Transact runs work in one transaction on the nodes of the shards, and commits it unless work fails. It calls work again
 // after a handoff, a move or an agent has refused the transaction, so work must pass on the errors that it gets.
+// It does so too if work fails on a server that turns out to be fenced, since work may have read old rows there.
 //
 // Of the options, IsoLevel, AccessMode and DeferrableMode are used, and hold on each node separately. With pgx.ReadOnly,
 // several nodes need no two-phase commit.

@@ -354,3 +354,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N44: a copy brought back what had been dropped from an extension's table, and lost other changes to its objects](N44-what-was-done-to-an-extensions-objects.md)
 - [N45: a migration by one of the primary's own roles stopped the stream, and defeated a restore](N45-a-local-roles-groups.md)
 - [N47: behind PgBouncer, the Go client could run another statement than it was given](N47-a-debit-ran-as-a-credit.md)
+- [N48: the Go client passed on a failure that rested on a former primary's rows](N48-an-answer-from-a-former-primary.md)
