@@ -35,6 +35,10 @@ before it follows the primary there.`,
 				return err
 			}
 			defer d.close()
+			role, err := d.store.Role(cmd.Context())
+			if err != nil {
+				return err
+			}
 			report, err := scan.run(cmd.Context(), d, 0, true)
 			if err != nil {
 				return err
@@ -49,7 +53,7 @@ before it follows the primary there.`,
 				fmt.Fprintln(o.commentary(), "\nWhere the primary's rows are not those of its log, the standby's will be replaced with them.")
 				follow = consent.ask(cmd) == nil
 			}
-			if result, err = d.fleet().Repair(cmd.Context(), report.Mismatches, follow, scan.rateMiB<<20); err != nil {
+			if result, err = d.fleet().Repair(cmd.Context(), role.Reign, report.Mismatches, follow, scan.rateMiB<<20); err != nil {
 				return err
 			}
 			if err := o.print(result, func(w io.Writer) {
@@ -115,6 +119,14 @@ The command returns once the node's agent has the order. "tidemark status" shows
 			if !consent.dryRun {
 				if err := consent.ask(cmd); err != nil {
 					return err
+				}
+				now, err := d.store.Role(ctx)
+				if err != nil {
+					return err
+				}
+				if now.Phase != fleet.Open || now.Reign != role.Reign {
+					return problem.New(problem.Superseded, "could not order the copy: a handoff has begun meanwhile").
+						WithDetail("Nothing was changed.").WithHint(`Look at "tidemark status", and run this again.`)
 				}
 				if err := seed.Request(ctx, conn, role.Reign); err != nil {
 					return err

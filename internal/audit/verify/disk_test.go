@@ -1,7 +1,10 @@
 package verify_test
 
 import (
+	"bufio"
 	"bytes"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,6 +81,8 @@ func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
 	s.fresh()
 	s.spoilCold("east", func(heap []byte) { heap[bytes.Index(heap, []byte("note-12345"))] = 'N' })
 	s.expect("--deep", "primary shard_0000.cold")
+	lateYes := s.leaveOpen("repair")
+	lateOrder := s.leaveOpen("recopy", "--node", "n1")
 	// A trigger sees whether the table is on the list when the transaction that makes the node a standby commits.
 	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("east")[0].AdminConninfo, `SET tidemark.internal = on`, `
 		CREATE FUNCTION tidemark.note_quarantine() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -95,5 +100,35 @@ func TestDamageOnThePrimaryIsRememberedAfterASwitchover(t *testing.T) {
 	})
 	if ask[bool](s, "east", `SELECT EXISTS (SELECT FROM tidemark.reigns WHERE recopy = 'readable')`) {
 		t.Fatal("the node became a standby before the table was in quarantine")
+	}
+
+	t.Log("a yes to following east's rows is no consent to overwrite them")
+	lateYes("handoff since the scan")
+	lateOrder("handoff has begun")
+	if note := ask[string](s, "east", `SELECT note FROM shard_0000.cold WHERE id = 12345`); note != "Note-12345" {
+		t.Fatalf("east has %q", note)
+	}
+}
+
+// leaveOpen runs a command up to its question. The function that it gives says yes, and expects the command to fail with some words.
+func (s site) leaveOpen(args ...string) (sayYes func(words string)) {
+	s.Helper()
+	cmd := s.Tidemark(s.Context(), args...)
+	answers, err := cmd.StdinPipe()
+	pgtest.Must(s.T, err)
+	complaints, err := cmd.StderrPipe()
+	pgtest.Must(s.T, err)
+	pgtest.Must(s.T, cmd.Start())
+	said := bufio.NewReader(complaints)
+	if text, err := said.ReadString('?'); err != nil { // Go ahead?
+		s.Fatalf("%v asked nothing: %s", args, text)
+	}
+	return func(words string) {
+		s.Helper()
+		fmt.Fprintln(answers, "y")
+		rest, _ := io.ReadAll(said)
+		if err := cmd.Wait(); err == nil || !strings.Contains(string(rest), words) {
+			s.Errorf("after a late yes, %v did not fail with %q: %v %s", args, words, err, rest)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -24,11 +25,18 @@ type Repaired struct {
 
 // Repair mends what a deep verification found, as far as it can. Nothing counts as mended until a new check
 // agrees. followPrimary allows it to take over rows that the primary changed without logging them.
-func (f Fleet) Repair(ctx context.Context, found []Mismatch, followPrimary bool, bytesPerSecond int64) (Repaired, error) {
+//
+// reign is the one in which the verification began. A handoff exchanges the sides, so after one a mend would overwrite the
+// very rows that were to be kept.
+func (f Fleet) Repair(ctx context.Context, reign fleet.Epoch, found []Mismatch, followPrimary bool, bytesPerSecond int64) (Repaired, error) {
 	out := Repaired{Mended: []Mismatch{}, Remaining: []Mismatch{}}
 	role, err := f.Store.Role(ctx)
 	if err != nil {
 		return out, err
+	}
+	if role.Reign != reign {
+		return out, problem.New(problem.Superseded, "could not repair: there has been a handoff since the scan").
+			WithDetail("Nothing was changed.").WithHint("Run this again with --dry-run, and look at which side it would change now.")
 	}
 	var mu sync.Mutex
 	settle := func(m Mismatch, mended bool) {
