@@ -18,8 +18,4 @@ with another participant is proved by the ages, or by a timestamp that is over 3
 
 A review by reading found nothing more.
 
-## What is left, and why it cannot be mended (C6d)
-
-Let two transactions share an identifier and a home, and prepare on two different nodes before the home decides the first. Every server has then been sent just what one transaction
-with two participants sends. If the second client goes away, nothing tells the two runs apart, and its part is committed. That was always so. It now also holds if the second `PREPARE`
-follows the decision by less than an agent's round trip, or by less than 3 s with a restart after it, since that is what a stale clock looks like. Only a unique identifier prevents it, which the guide asks for.
+Two transactions that share an identifier at the same time are the subject of [C6d](C6d-one-identifier-on-two-participants.md).

@@ -144,6 +144,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [C5: PREPARE succeeded in a failed transaction, and the home committed alone](C5-nothing-to-prepare.md)
 - [C6: an identifier that was used again committed one half, while the home refused](C6-an-identifier-used-again.md)
 - [C6c: a client that gave its home a stale clock lost the other half after a restart](C6c-a-stale-clock-and-a-restart.md)
+- [C6d: a transaction that the home had refused had a part committed, because another shared its identifier](C6d-one-identifier-on-two-participants.md)
+- [C6e: a part whose client never reaches the home is committed by another transaction with its identifier](C6e-a-rival-that-never-comes.md)
 - [C7: a role with no grants stopped every write, by queueing for a lock on one of our tables](C7-queueing-for-our-tables.md)
 - [C8: any role could stop sync points by locking its own temporary table](C8-a-locked-temporary-table.md)
 - [C9: a full CONNECTION LIMIT kept resolvers out, and stopped sync points](C9-the-connection-limit.md)

@@ -92,8 +92,13 @@ END $$;
 
 -- On a participant: what is known of a prepared transaction, or NULLs if there is none. floor is the clock at its PREPARE. too_early is a
 -- timestamp at which its client has asked to commit it and was refused, or 0. age is in microseconds, and NULL after a restart.
-CREATE FUNCTION tidemark.prepared_part(gid text, OUT floor bigint, OUT too_early bigint, OUT age bigint)
+-- reading is the clock that its client was given after the PREPARE, if that is known.
+CREATE FUNCTION tidemark.prepared_part(gid text, OUT floor bigint, OUT too_early bigint, OUT age bigint, OUT reading bigint)
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_prepared_part';
+
+-- On the home: the decisions of this identifier that have lately been refused. See src/commit/rivals.c.
+CREATE FUNCTION tidemark.rivals(gid text) RETURNS TABLE (after bigint, login oid)
+    LANGUAGE c STRICT ROWS 1 AS 'MODULE_PATHNAME', 'tm_rivals';
 
 -- No node's mark passes a timestamp while a transaction that was decided at it is still prepared there.
 CREATE FUNCTION tidemark.forget_decisions(through bigint) RETURNS void
@@ -105,4 +110,4 @@ SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqs
 $$;
 
 REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions,
-    tidemark.unannounced_parts, tidemark.part_announced, tidemark.announce FROM PUBLIC;
+    tidemark.unannounced_parts, tidemark.part_announced, tidemark.announce, tidemark.rivals FROM PUBLIC;

@@ -284,8 +284,12 @@ PG_FUNCTION_INFO_V1(tm_clock);
 Datum
 tm_clock(PG_FUNCTION_ARGS)
 {
+	int64		reading;
+
 	tm_node_require();
-	PG_RETURN_INT64(tm_clock_visible());
+	reading = tm_clock_visible();
+	tm_prepared_note_reading(reading);
+	PG_RETURN_INT64(reading);
 }
 
 PG_FUNCTION_INFO_V1(tm_observe);

@@ -14,6 +14,7 @@
  * prepared.c	the participants of a cross-node transaction
  * announce.c	tells its home who may decide it
  * decision.c	its home
+ * rivals.c		the decisions that it has refused
  * receipt.c	a commit's parameters, and the answer to them
  * message.c	our own entries in the WAL
  * logins.c		connections for the roles of Tidemark's other machines
@@ -299,6 +300,7 @@ extern void tm_prepared_note_statement(const TransactionStmt *statement);
 extern void tm_prepared_check_replica(const TransactionStmt *statement);
 extern void tm_prepared_record_identifier(void);
 extern void tm_prepared_before_prepare(int64 floor);
+extern void tm_prepared_note_reading(int64 reading);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
@@ -320,6 +322,11 @@ extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has
 extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
+
+/* rivals.c */
+extern Size tm_rivals_size(void);
+extern void tm_rivals_attach(void);
+extern void tm_rivals_note(const char *gid, int64 after);
 
 /* logins.c */
 extern void tm_logins_init(void);

@@ -228,11 +228,12 @@ tm_decision_write(int64 ts)
 					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
 					 errmsg("cannot write: another session holds a lock on tidemark.decisions or tidemark.announcements"),
 					 errhint("Nothing was written. Find that session in pg_locks, and end its transaction.")));
+		tm_rivals_note(decision.gid, decision.after);
 		ereport(ERROR,
 				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
 				 errmsg("transaction \"%s\" has already been decided", decision.gid),
 				 errdetail("It stayed prepared for so long that an agent rolled it back, or its identifier was used before."),
-				 errhint("Run the transaction again, with a new identifier."),
+				 errhint("Roll back its prepared parts, and run the transaction again with a new identifier."),
 				 errtable(table)));
 	}
 	PG_END_TRY();

@@ -50,6 +50,7 @@ typedef struct Participant
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
 	int64		too_early;		/* a timestamp that its client was refused, or 0 */
+	int64		reading;		/* the clock that its client was given, or 0 */
 	char		gid[GIDSIZE];
 } Participant;
 
@@ -64,6 +65,11 @@ static Participants *participants;
 
 static char preparing_gid[GIDSIZE];
 static Participant *mine;		/* that this backend is preparing or finishing */
+
+/* The part that this backend prepared last, until its client has read the clock. */
+static Participant *unread;
+static TransactionId unread_xid;
+
 static bool block_begun;		/* by a BEGIN, and not by a message of several statements */
 static Oid	finisher;			/* the role to go back to, while we act as the owner */
 
@@ -286,6 +292,21 @@ tm_prepared_before_prepare(int64 floor)
 	tag.locktag_type = LOCKTAG_USERLOCK;
 	(void) LockAcquire(&tag, ShareLock, false, false);
 	mine = add_participant(preparing_gid, xid, GetUserId(), floor, false);
+	unread = mine;
+	unread_xid = xid;
+}
+
+/* The first reading after a PREPARE is the one that its client takes to the home: see rivals.c. */
+void
+tm_prepared_note_reading(int64 reading)
+{
+	if (unread == NULL)
+		return;
+	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
+	if (unread->xid == unread_xid)
+		unread->reading = reading;
+	LWLockRelease(tm_shared->prepared_lock);
+	unread = NULL;
 }
 
 void
@@ -497,8 +518,8 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
 	Participant part = {0};
 	TupleDesc	columns;
-	Datum		values[3];
-	bool		nulls[3] = {0};
+	Datum		values[4];
+	bool		nulls[4] = {0};
 
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
 	for (int i = 0; i < participants->used; i++)
@@ -517,6 +538,8 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	values[1] = Int64GetDatum(part.too_early);
 	values[2] = Int64GetDatum(tm_monotonic() - part.since);
 	nulls[2] = part.recovered;
+	values[3] = Int64GetDatum(part.reading);
+	nulls[3] = part.reading == 0;
 	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 

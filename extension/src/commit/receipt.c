@@ -92,16 +92,19 @@ tm_receipt_give(bool succeeded, int64 ts, int64 floor)
 {
 	char		notice[128];
 	int			length;
+	int64		clock = Max(receipt.clock, Max(ts, floor));
 
 	if (!receipt.wanted)
 		return;
 	receipt.wanted = false;
 	if (!succeeded || whereToSendOutput != DestRemote)
 		return;
+	if (floor != 0)
+		tm_prepared_note_reading(clock);
 	/* Each field is a letter, a text and a zero.  One more zero ends them. */
 	length = snprintf(notice, sizeof(notice),
 					  "SNOTICE%cVNOTICE%cC" RECEIPT_CODE "%cM" INT64_FORMAT " " INT64_FORMAT " " INT64_FORMAT "%c",
-					  0, 0, 0, ts, Max(receipt.clock, Max(ts, floor)), receipt.epoch, 0);
+					  0, 0, 0, ts, clock, receipt.epoch, 0);
 	pq_putmessage_noblock('N', notice, length + 1);
 }
 

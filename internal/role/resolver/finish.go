@@ -40,6 +40,18 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 	if d.Timestamp == nil {
 		return run("ROLLBACK", d.GID)
 	}
+	refused, err := isRival(ctx, local, d)
+	if err != nil {
+		return err
+	}
+	if refused {
+		err := run("ROLLBACK", d.GID)
+		if err == nil {
+			log.Warn("rolled back a prepared transaction that its home had refused, because another had committed its identifier", "gid", d.GID,
+				"hint", "Give each transaction an identifier of its own.")
+		}
+		return err
+	}
 	owner, entitled, err := checkDecider(ctx, local, d)
 	if err != nil {
 		return err
@@ -79,6 +91,16 @@ func end(ctx context.Context, local *pgx.Conn, d decision, log *slog.Logger) err
 			"hint", "Sync points between the two hold only the home's part. The client must pass this node's clock to tidemark.decide().")
 	}
 	return err
+}
+
+// isRival says whether the part here belongs to a transaction that the home has refused: that one brought the very clock that was
+// given for this part, and the one that committed did not. A client that repeats its own decision brings the same clock twice.
+func isRival(ctx context.Context, local *pgx.Conn, d decision) (refused bool, err error) {
+	if len(d.Rivals) == 0 {
+		return false, nil
+	}
+	err = local.QueryRow(ctx, `SELECT coalesce(reading = ANY ($2::bigint[]), false) FROM tidemark.prepared_part($1)`, d.GID, d.Rivals).Scan(&refused)
+	return refused, err
 }
 
 // oldestReading is how far a clock that a client has just read may lie below its home's commit. What is lower still, such as 0,

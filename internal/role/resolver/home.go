@@ -18,6 +18,7 @@ type decision struct {
 	Timestamp *int64   // nil if it is refused
 	After     *int64   // the clock that the client passed to the home; nil if it is refused
 	Deciders  []string // the login that committed, and its role at that moment; none for a superuser
+	Rivals    []int64  // the clocks of other transactions with this identifier, which the home has refused
 
 	// madeBy is a moment, on our own clock, by which the home had certainly committed. It is zero if none is known.
 	madeBy time.Time
@@ -94,10 +95,10 @@ func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error)
 
 // readDecisions gives those that the home has made so far.
 func readDecisions(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age FROM unnest($1::text[]) gid, tidemark.peer_decision(gid)`, pgx.QueryExecModeExec, gids)
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age, rivals FROM unnest($1::text[]) gid, tidemark.peer_decision(gid)`, pgx.QueryExecModeExec, gids)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (d decision, err error) {
 		var age *int64
-		err = row.Scan(&d.GID, &d.Timestamp, &d.After, &d.Deciders, &age)
+		err = row.Scan(&d.GID, &d.Timestamp, &d.After, &d.Deciders, &age, &d.Rivals)
 		if age != nil {
 			d.madeBy = time.Now().Add(-time.Duration(*age) * time.Microsecond)
 		}
