@@ -125,11 +125,6 @@ func readHistoryStart(ctx context.Context, node config.Node, role fleet.Role) hi
 // owesBase goes by the node's agent if that has listed the archive, and otherwise by the node's own note. chore may be nil.
 func (s historyStart) owesBase(chore *wire.Chore, plan Plan, now time.Time) bool {
 	role := plan.Role
-	// The sync points that the failover publishes as it catches up need the snapshot too.
-	newest := plan.Head.U
-	if plan.Forecast != nil {
-		newest = max(newest, plan.Forecast.Reach)
-	}
 	// Just after a handoff the archive lacks only the twin's last segments, and the node takes no snapshot.
 	twinOwes := s.first == role.Base.Number && !role.Forked() && now.Sub(role.Base.Time) < archiver.TwinPatience
 	switch {
@@ -138,7 +133,8 @@ func (s historyStart) owesBase(chore *wire.Chore, plan Plan, now time.Time) bool
 	case s.first != 0 && chore.GetPoint() >= s.first:
 		return false
 	}
-	return s.unbasedFrom != 0 && s.unbasedFrom <= newest
+	// A copy that no sync point covers yet can have no snapshot, so waiting for one would be in vain.
+	return s.unbasedFrom != 0 && s.unbasedFrom <= plan.Head.U
 }
 
 // archivingObstacle names one node of the standby that stands in the way, or is empty.
