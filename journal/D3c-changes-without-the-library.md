@@ -11,6 +11,6 @@ temporary table. So the extension now has an event trigger, which needs no libra
 
 It costs each schema change one call of a short function. While the library is away, temporary tables and excluded schemas are refused too, since the trigger cannot tell what a statement names.
 
-D3d stays open. PostgreSQL fires no event trigger for a role, nor this one under `session_replication_role = replica`, in which Tidemark replays statements.
+PostgreSQL fires no event trigger for a role, nor this one under `session_replication_role = replica`, in which Tidemark replays statements. Those changes [stop the stream](D3d-role-changes-without-the-library.md).
 
 An attack, by reading alone, found nothing more.

@@ -333,6 +333,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U5: a lost row of hundreds of megabytes took an agent past its memory in a rejoin](U5-a-long-row-in-a-rejoin.md)
 - [K5: a disk went back to just before a commit that only its client knew of](K5-a-commit-that-only-its-client-knew.md)
 - [D3c: A schema change that was made while the library was not loaded never reached the standby](D3c-changes-without-the-library.md)
+- [D3d: A role that was changed while the library was not loaded stayed as it was on the standby](D3d-role-changes-without-the-library.md)
 - [U10: From PostgreSQL 16 on, a copy dropped a membership's INHERIT and SET](U10-the-options-of-a-membership.md)
 - [D12b: A copy lacked what had been done to pg_catalog before init](D12b-pg-catalog-before-init.md)
 - [D1c: A deep verification passed a standby that would look for rows in other partitions](D1c-rows-in-the-wrong-partition.md)

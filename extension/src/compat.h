@@ -25,6 +25,7 @@
 #include "catalog/pg_tablespace_d.h"
 #include "nodes/queryjumble.h"
 #include "utils/guc_hooks.h"
+#include "utils/relfilenumbermap.h"
 #include "varatt.h"
 
 #define tm_free_option(text)	pfree(text)
@@ -37,6 +38,7 @@
 #define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.locator)
+#define tm_relation_in_file(file) RelidByRelfilenumber((file).spcOid, (file).relNumber)
 #define tm_permissions(plan)	((plan)->permInfos)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *range_table, List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	range_table, permissions, report
@@ -51,6 +53,7 @@
 #else
 
 #include "utils/queryjumble.h"
+#include "utils/relfilenodemap.h"
 
 #define tm_free_option(text)	free(text)
 #define tm_define_unbuilt_index(relid, statement) \
@@ -62,6 +65,7 @@
 #define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
 #define tm_catalog_row_file(change) ((change)->data.tuplecid.node)
+#define tm_relation_in_file(file) RelidByRelfilenode((file).spcNode, (file).relNode)
 #define tm_permissions(plan)	((plan)->rtable)
 #define TM_CHECK_PERMISSIONS_PARAMETERS List *permissions, bool report
 #define TM_CHECK_PERMISSIONS_ARGUMENTS	permissions, report

@@ -79,6 +79,7 @@ extern bool tm_is_primary(void);
 extern bool tm_is_armed_primary(void);
 
 /* Is this another database of an enrolled server, on either side? */
+extern void tm_await_node_elsewhere(void);
 extern bool tm_is_beside_enrolled(void);
 
 /* Raises the fence's error unless the replicated database takes writes now. */

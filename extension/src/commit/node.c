@@ -21,6 +21,7 @@
 #include "funcapi.h"
 #include "libpq/libpq-be.h"
 #include "miscadmin.h"
+#include "replication/slot.h"
 #include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/lsyscache.h"
@@ -64,6 +65,17 @@ tm_node_forget_replaced(void)
 	LWLockRelease(tm_shared->lock);
 }
 
+static void
+await_keeper(void)
+{
+	while (!tm_node_is_loaded() && !tm_is_stalled())
+	{
+		tm_stall_watch();
+		ConditionVariableTimedSleep(&tm_shared->progress, 100, PG_WAIT_EXTENSION);
+	}
+	ConditionVariableCancelSleep();
+}
+
 /*
  * Is this the replicated database, on a leader?  If so we wait until the node
  * is loaded: a guess would let writes through, or refuse them on a server that
@@ -82,12 +94,7 @@ tm_node_here(void)
 		if (loading || !IsUnderPostmaster || IsBinaryUpgrade || !OidIsValid(MyDatabaseId) ||
 			RecoveryInProgress() || !may_be_our_database())
 			return false;
-		while (!tm_node_is_loaded() && !tm_is_stalled())
-		{
-			tm_stall_watch();
-			ConditionVariableTimedSleep(&tm_shared->progress, 100, PG_WAIT_EXTENSION);
-		}
-		ConditionVariableCancelSleep();
+		await_keeper();
 		if (!tm_node_is_loaded())
 			return true;
 	}
@@ -125,6 +132,20 @@ bool
 tm_is_armed_primary(void)
 {
 	return tm_node_here() && tm_mode() == TM_ARMED;
+}
+
+/*
+ * For a change from another database that the standby must hear of.  Just after a
+ * start nobody knows yet whether the server is enrolled, but its slot shows it.
+ */
+void
+tm_await_node_elsewhere(void)
+{
+	if (tm_node_is_loaded() || !IsUnderPostmaster || RecoveryInProgress() || SearchNamedReplicationSlot(TM_SLOT_NAME, true) == NULL)
+		return;
+	await_keeper();
+	if (!tm_node_is_loaded())
+		tm_stall_refuse();
 }
 
 bool

@@ -19,6 +19,7 @@
 
 #include "rows/decoders.h"
 #include "rows/savepoints.h"
+#include "rows/unloaded.h"
 #include "tidemark.h"
 
 static void (*next_decode_message) (LogicalDecodingContext *, XLogRecordBuffer *);
@@ -53,14 +54,14 @@ prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
 {
 	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
 	xl_xact_parsed_commit commit;
+	TransactionId xid;
 
-	if (operation == XLOG_XACT_COMMIT)
-		tm_forget_replaced_catalog_rows(ctx->reorder, XLogRecGetXid(record));
-	else if (operation == XLOG_XACT_COMMIT_PREPARED)
-	{
-		ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
-		tm_forget_replaced_catalog_rows(ctx->reorder, commit.twophase_xid);
-	}
+	if (operation != XLOG_XACT_COMMIT && operation != XLOG_XACT_COMMIT_PREPARED)
+		return;
+	ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
+	xid = operation == XLOG_XACT_COMMIT ? XLogRecGetXid(record) : commit.twophase_xid;
+	tm_check_commit_record(ctx, xid, &commit);
+	tm_forget_replaced_catalog_rows(ctx->reorder, xid);
 }
 
 /*
@@ -85,4 +86,5 @@ tm_decoders_init(void)
 	RmgrTable[RM_LOGICALMSG_ID].rm_decode = decode_message;
 	next_decode_transaction = RmgrTable[RM_XACT_ID].rm_decode;
 	RmgrTable[RM_XACT_ID].rm_decode = decode_transaction;
+	tm_unloaded_init();
 }

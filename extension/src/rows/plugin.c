@@ -31,6 +31,7 @@
 #include "rows/image.h"
 #include "rows/shutdown.h"
 #include "rows/spill.h"
+#include "rows/unloaded.h"
 #include "tidemark.h"
 
 #define FORMAT_VERSION			"1"
@@ -325,6 +326,9 @@ static void
 on_commit(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, XLogRecPtr lsn)
 {
 	Decoder    *decoder = ctx->output_plugin_private;
+
+	if (txn->origin_id == InvalidRepOriginId)
+		tm_check_unstamped_commit(txn);
 
 	/* A concurrent build commits before its change ends. */
 	release_held(ctx, txn);

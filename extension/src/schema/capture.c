@@ -687,6 +687,8 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 		if (creating_extension)
 			tm_adapt_script_statement(utility.plan->utilityStmt);
 	}
+	if (!tm_internal && (tm_changes_shared_objects(tree) || IsA(tree, ReassignOwnedStmt) || IsA(tree, DropOwnedStmt)))
+		tm_await_node_elsewhere();
 	/* Here we also see the statements inside a script or a CREATE SCHEMA. */
 	if (batch != 0)
 		tm_note_rights_before(tree, batch);

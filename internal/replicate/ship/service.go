@@ -201,6 +201,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	defer overflow.close()
 	intervals := newCutter(role.Grid, from, copied, overflow)
 	sequences := sampler{conn: conn, asOf: from.U}
+	cutThrough := from.U
 	var reads reading
 	go func() { stop(s.watchSender(ctx, &reads)) }()
 	for {
@@ -217,6 +218,10 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 				return fmt.Errorf("could not drop a slot that skips commits: %w", err)
 			}
 		}
+		if problem.Has(err, problem.Diverged) && cutThrough < copied.readyAt {
+			log.Close()
+			return s.dropBrokenSlot(ctx, conn, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -228,7 +233,9 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 			return err
 		}
 		if len(p.cuts) > 0 {
-			releasable.noteSent(p.cuts[len(p.cuts)-1].GetPosition().Value())
+			last := p.cuts[len(p.cuts)-1].GetPosition().Value()
+			releasable.noteSent(last)
+			cutThrough = last.U
 		}
 		if err := out.send(p); err != nil {
 			return err
@@ -308,6 +315,16 @@ func dropUnreadableSlot(ctx context.Context, q database.Querier, refused fleet.L
 		return err
 	}
 	return database.DropSlot(ctx, q)
+}
+
+// dropBrokenSlot is for the stream that follows a copy, when the log has a change that cannot be decoded. Every copy starts where the slot
+// is, and would stop at that change again. So the slot goes, and the twin is told to copy again, which makes a new one.
+func (s *Service) dropBrokenSlot(ctx context.Context, q database.Querier, cause error) error {
+	if err := database.DropSlot(ctx, q); err != nil {
+		return fmt.Errorf("could not drop a slot that cannot be decoded: %w", err)
+	}
+	return problem.New(problem.StreamGap, "cannot use the copy: the log of %q has a change that cannot be replicated", s.server.Name).
+		WithDetail("%v", cause).WithHint("The copy starts again by itself, from after that change.")
 }
 
 func hearConfirms(stream wire.Feed_ShipServer, r *release) error {
