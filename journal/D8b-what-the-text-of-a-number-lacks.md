@@ -12,7 +12,6 @@ refuses one whose bounds do not read back.
 
 It costs a format, for those values alone, and a trial of each `seg` that is written.
 
-D8c stays open: the same parts inside a geometric, range or composite value. Two ways were worked out, and neither was built. To carry them, the auditor's script would have to take apart the binary form of every type, or else
-fail on honest rows. To refuse them, every row with a point or such a composite would need a trial, and an old row would hold up a copy. No comparison, hash or text in SQL can tell two NaNs apart; only the binary form does.
+The same parts inside a geometric, range or composite value were left for [D8c](D8c-parts-inside-other-values.md).
 
 An attack put such NaNs in keys, domains and new columns' defaults, and found nothing more.

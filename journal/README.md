@@ -338,6 +338,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D12b: A copy lacked what had been done to pg_catalog before init](D12b-pg-catalog-before-init.md)
 - [D1c: A deep verification passed a standby that would look for rows in other partitions](D1c-rows-in-the-wrong-partition.md)
 - [D8b: The sign of a NaN, an empty array's dimension and the digits of a seg did not reach the standby](D8b-what-the-text-of-a-number-lacks.md)
+- [D8c: The sign of a NaN inside a point, a range or a composite value did not reach the standby](D8c-parts-inside-other-values.md)
 - [U21: The whole machine of a standby's leader can report any digest for its node](U21-a-leaders-digest.md)
 - [N21: nothing expired while a base snapshot took longer than `archive.base_every`](N21-slow-base-snapshots-kept-expiry-waiting.md)
 - [N22: after an aborted switchover, etcd's guard refused the agents' reports](N22-an-agents-report-after-an-abort.md)

@@ -6,6 +6,7 @@ It follows docs/reference/checksum.md and shares no code with Tidemark. It needs
 import argparse
 import base64
 import datetime
+import functools
 import json
 import math
 import re
@@ -152,6 +153,9 @@ def follow_chain(statement):
 SETTINGS = """SET client_encoding = UTF8; SET TimeZone = UTC; SET DateStyle = 'ISO, MDY'; SET IntervalStyle = postgres;
     SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C'; SET search_path = pg_catalog;
     SET quote_all_identifiers = off; SET row_security = off"""
+FLOATS = ("float4in", "float8in")
+SHAPES = ("point_in", "lseg_in", "box_in", "line_in", "circle_in", "path_in", "poly_in", "cube_in")
+SPELT_OUT_ARRAYS = (1007, 1021, 1022)  # the OIDs of int4[], float4[] and float8[]
 ESCAPES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v", b"\\": b"\\"}
 
 
@@ -191,8 +195,6 @@ def nan_text(number):
 
 def with_hidden_parts(field):
     """Turns what value_of gave into the value of an image."""
-    if field is None:
-        return None
     binary, _, text = field.partition(b" ")
     value = bytes.fromhex(binary.decode())[12:]  # past the record's count of fields, and the field's type and length
     if not value:
@@ -210,6 +212,79 @@ def with_hidden_parts(field):
     return re.sub(b"NaN", lambda _: next(nans), text)
 
 
+@functools.lru_cache(maxsize=None)
+def describe_type(conninfo, oid):
+    """Gives a type's kind, the name of its input function, and the type that it is made of or the relation that has its fields."""
+    (kind, reader, inner), = copy_out(conninfo, f"""
+        SELECT typtype, proname, CASE typtype WHEN 'd' THEN typbasetype WHEN 'c' THEN typrelid
+            WHEN 'r' THEN (SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid)
+            WHEN 'm' THEN (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid) ELSE typelem END
+        FROM pg_type t JOIN pg_proc p ON p.oid = typinput WHERE t.oid = {oid}""")
+    return kind.decode(), reader.decode(), int(inner)
+
+
+@functools.lru_cache(maxsize=None)
+def fields_of(conninfo, relation):
+    """Gives the type of each field by its name, in their order. The relation is an expression for its OID."""
+    rows = copy_out(conninfo, f"SELECT attname, atttypid FROM pg_attribute WHERE attrelid = {relation} AND attnum > 0 AND NOT attisdropped ORDER BY attnum")
+    return {name.decode(): int(oid) for name, oid in rows}
+
+
+def parts_of(conninfo, oid, value, depth=0):
+    """An expression for what a value may hide, or None if its type can hide nothing.
+
+    It gives a list, parted by commas, with the bounds of each empty array and the binary form of each number or shape that has a NaN.
+    """
+    kind, reader, inner = describe_type(conninfo, oid)
+    if kind == "d":
+        return parts_of(conninfo, inner, value, depth)
+    if reader in FLOATS + SHAPES:
+        return f"CASE WHEN format('%s', {value}) LIKE '%NaN%' THEN encode(record_send(ROW({value})), 'hex') END"
+    if reader == "array_in" or kind == "m":
+        each = parts_of(conninfo, inner, f"each{depth}.e", depth + 1)
+        within = each and f"(SELECT string_agg({each}, ',') FROM (SELECT unnest({value}) AS e) each{depth})"
+        if kind == "m":
+            return within
+        return f"CASE WHEN cardinality({value}) = 0 THEN '=' || coalesce(array_dims({value}), '') ELSE {within or 'NULL'} END"
+    members = []
+    if kind == "r":
+        members = [(inner, f"lower({value})"), (inner, f"upper({value})")]
+    elif kind == "c":
+        members = [(field, f"({value}).{quote(name)}") for name, field in fields_of(conninfo, inner).items()]
+    parts = list(filter(None, (parts_of(conninfo, *member, depth) for member in members)))
+    return f"array_to_string(ARRAY[{', '.join(parts)}], ',')" if parts else None
+
+
+def listed_parts_of(conninfo, oid, value):
+    """Like parts_of for a whole column, but NULL if value_of shows all that it may hide."""
+    kind, reader, inner = describe_type(conninfo, oid)
+    if kind == "d":
+        return listed_parts_of(conninfo, inner, value)
+    return "NULL" if reader in FLOATS or oid in SPELT_OUT_ARRAYS else parts_of(conninfo, oid, value) or "NULL"
+
+
+def with_listed_parts(text, found):
+    """Puts before a text the list of its NaNs and empty arrays, if it needs one. parts_of has found them."""
+    parts = []
+    for part in filter(None, (found or b"").split(b",")):
+        if part.startswith(b"="):
+            parts.append(b"[1:0]={}" if part == b"=[1:0]" else b"{}")
+            continue
+        value = bytes.fromhex(part.decode())[12:]
+        # A shape ends with its coordinates, and less than eight bytes come before them.
+        numbers = [value] if len(value) == 4 else [value[at:at + 8] for at in range(len(value) % 8, len(value), 8)]
+        parts += filter(None, map(nan_text, numbers))
+    return b"!" + b",".join(parts) + b"!" + text if set(parts) - {b"NaN", b"{}"} else text
+
+
+def image_value(field):
+    """Takes what listed_parts_of and value_of gave, with a space between them."""
+    if field is None:
+        return None
+    found, _, value = field.partition(b" ")
+    return with_listed_parts(with_hidden_parts(value), found)
+
+
 def spellings(schema, name):
     """The ways in which a bundle may write a parent's name."""
     return {s + "." + n for s in (schema, quote(schema)) for n in (name, quote(name))}
@@ -219,8 +294,12 @@ def own_images(args, d, node, schema, name, columns, sign=1):
     """Yields the rows that a table itself holds. tidemark.at includes those of the tables that inherit from it."""
     table = quote(schema) + "." + quote(name)
     source = f"ONLY {table}" if args.restored else f"tidemark.at(NULL::{table}, {d})"
-    for values in copy_out(args.conninfo, f"SELECT {', '.join(value_of(c) for c in columns)} FROM {source}"):
-        yield image([c["id"] for c in columns], [with_hidden_parts(v) for v in values]), sign
+    types = fields_of(args.conninfo, f"convert_from(decode('{table.encode().hex()}', 'hex'), 'UTF8')::regclass")
+    parts = [listed_parts_of(args.conninfo, types[c["name"]], "t." + quote(c["name"])) for c in columns]
+    # The parts share a field with the text, because a query can give hardly more fields than a table can have.
+    fields = [f"coalesce({listed}, '') || ' ' || {value_of(c)}" for c, listed in zip(columns, parts)]
+    for values in copy_out(args.conninfo, f"SELECT {', '.join(fields)} FROM {source} t"):
+        yield image([c["id"] for c in columns], [image_value(v) for v in values]), sign
     for shard in [] if args.restored else node["shards"]:
         for heir in shard["tables"]:
             if spellings(schema, name).intersection(heir.get("parents", [])):

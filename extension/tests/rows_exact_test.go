@@ -38,3 +38,31 @@ func TestWhatTheTextOfANumberOrAnArrayLacksArrivesOrIsRefused(t *testing.T) {
 	w.refuses(w.app, `UPDATE t SET s = '1.2345678'`)
 	w.refuses(w.app, `UPDATE t SET ss = '{1.2345678}'`)
 }
+
+func TestANaNOrAnEmptyArrayInsideAnotherValueArrivesWhole(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE EXTENSION cube SCHEMA s; CREATE EXTENSION intarray SCHEMA s")
+	w.replicates(`CREATE DOMAIN rate AS float4; CREATE DOMAIN list AS int[]; CREATE TYPE span AS RANGE (subtype = float8);
+		CREATE TYPE reading AS (label text, gone int, exact numeric, value rate, ids int[], others int[], at point, spans span_multirange, amounts float8[]);
+		ALTER TYPE reading DROP ATTRIBUTE gone;
+		CREATE TABLE t (id int, p point, l lseg, b box, line line, c circle, path path, poly polygon, cube cube, span span,
+			rates rate[], lists list[], r reading, rs reading[], boxes box[]);
+		CREATE INDEX ON t (span)`)
+	w.exec(w.app, `INSERT INTO t
+		SELECT id, p, lseg(p, point(1, n)), box(p, point(0, 0)), format('{1,%s,2}', nan)::line, circle(p, 1), path(polygon(box(p, p))),
+			format('((0,0),(%s,1),(2,NaN))', nan)::polygon, cube(ARRAY[n, 1], ARRAY[2, n]), span(1, n),
+			ARRAY[1, NULL, n::float4]::rate[], ARRAY['{}'::list, empty::list], r, ARRAY[[r, NULL], [ROW(NULL, 1, 'NaN', '{}', '{1}', NULL, '{}', NULL)::reading, r]], ARRAY[box(p, p)]
+		FROM (VALUES (1, '-NaN'), (2, 'NaN(0x5)'), (3, 'NaN')) v (id, nan),
+			LATERAL (SELECT nan::float8, point(nan::float8, 'NaN'), '{1}'::int[] - 1) parts (n, p, empty),
+			LATERAL (SELECT ROW('!-NaN! {} "NaN(', 'NaN', n::float4, empty, '{}', p, span_multirange(span(0, 1), span(2, n)), ARRAY[n, 'NaN'])::reading) whole (r)`)
+
+	// A binary form holds the OIDs of types, so those that each server numbers for itself are taken apart.
+	const all = `SELECT string_agg(record_send((p, l, b, line, c, path, poly, box(poly), s.cube_send(cube), range_send(span), rates[3]::float4, lists[2]::int[], boxes,
+		(one).value::float4, (one).ids, (one).others, (one).at, multirange_send((one).spans), (one).amounts))::text, ' ' ORDER BY id, place)
+		FROM s.t, LATERAL (VALUES (1, r), (2, rs[2][1]), (3, rs[2][2])) readings (place, one)`
+	for _, change := range []string{`SELECT`, `UPDATE t SET id = -id`, `UPDATE t SET p = point('NaN', p[0])`, `ALTER TYPE reading ADD ATTRIBUTE later int`, `DELETE FROM t WHERE id = -1`} {
+		w.exec(w.app, change)
+		w.ship()
+		w.expect(w.reader, all, w.text(w.admin, all))
+	}
+}

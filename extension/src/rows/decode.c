@@ -179,12 +179,16 @@ static inline Datum
 parse_by_type(TmColumn *column, TmBytes text)
 {
 	char	   *string = pnstrdup(text.data, text.length);
+	char	   *parts = column->lists_parts ? tm_take_parts(&string) : NULL;
+	Datum		value;
 
 	if (column->type == INT4ARRAYOID && strcmp(string, TM_EMPTY_LIST) == 0)
-		return tm_empty_list();
+		return tm_empty_list(INT4OID);
 	if (column->extremes != 0 && unlikely(tm_mentions_extreme(column->extremes, string)))
-		return tm_parse_with_extremes(column->type, column->typmod, string);
-	return InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
+		value = tm_parse_with_extremes(column->type, column->typmod, string);
+	else
+		value = InputFunctionCall(&column->input, string, column->ioparam, column->typmod);
+	return parts != NULL ? tm_restore_parts(column->type, value, parts) : value;
 }
 
 /* A domain inside an array, a range or a composite value has its checks run by the input function. */

@@ -3,7 +3,8 @@
  *		Rows to images.
  *
  * An image is defined by the types' output functions under fixed settings,
- * except that an xml value is its stored text, and for the parts in hidden.c.
+ * except that an xml value is its stored text, and for the parts in hidden.c
+ * and parts.c.
  * The commonest types are written here directly, with the same result, since
  * every change is encoded twice on each side.
  */
@@ -182,7 +183,8 @@ value_text(TmColumn *column, Datum value, char *small)
 		case TIMESTAMPTZOID:
 			return timestamp_text(DatumGetTimestamp(value), column->type == TIMESTAMPTZOID, small);
 	}
-	string = tm_show_hidden_parts(column->type, value, OutputFunctionCall(&column->output, value));
+	string = OutputFunctionCall(&column->output, value);
+	string = column->lists_parts ? tm_list_parts(column->type, value, string) : tm_show_hidden_parts(column->type, value, string);
 	return (TmBytes) {string, strlen(string)};
 }
 

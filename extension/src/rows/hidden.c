@@ -12,6 +12,7 @@
  * NaN(0x8000000000001)	the fraction, unless only its highest bit is set
  * [1:0]={}				the bounds
  *
+ * parts.c carries the same parts inside any other value.
  * docs/reference/checksum.md tells an auditor how to get the same text.
  */
 #include "postgres.h"
@@ -72,6 +73,13 @@ put_floats(StringInfo out, ArrayType *array, const char *text)
 	appendStringInfoString(out, text);
 }
 
+/* Is it one of the array types whose parts this file spells out? */
+bool
+tm_spells_out_in_place(Oid type)
+{
+	return type == FLOAT4ARRAYOID || type == FLOAT8ARRAYOID || type == INT4ARRAYOID;
+}
+
 /* Given what a value's output function wrote, this gives its text in an image. */
 char *
 tm_show_hidden_parts(Oid type, Datum value, char *text)
@@ -110,13 +118,13 @@ tm_parse_nan(Oid type, const char *text)
 
 /* The value of TM_EMPTY_LIST. */
 Datum
-tm_empty_list(void)
+tm_empty_list(Oid element)
 {
 	ArrayType  *array = palloc0(ARR_OVERHEAD_NONULLS(1));
 
 	SET_VARSIZE(array, ARR_OVERHEAD_NONULLS(1));
 	array->ndim = 1;
-	array->elemtype = INT4OID;
+	array->elemtype = element;
 	ARR_LBOUND(array)[0] = 1;
 	return PointerGetDatum(array);
 }

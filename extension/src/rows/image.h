@@ -43,6 +43,7 @@ typedef struct TmColumn
 	int16		typlen;
 	bool		byval;
 	bool		not_null;
+	bool		lists_parts;	/* see parts.c */
 	bool		doubtful;		/* some values may not read back from their text */
 	TmExtremes	extremes;		/* those that it may hold */
 	double		growth;			/* its text is at most so many times as long as it is, uncompressed */
@@ -134,8 +135,15 @@ extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
 #define TM_EMPTY_LIST "[1:0]={}"
 extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
 extern Datum tm_parse_nan(Oid type, const char *text);
-extern Datum tm_empty_list(void);
+extern bool tm_spells_out_in_place(Oid type);
+extern Datum tm_empty_list(Oid element);
 extern bool tm_is_seg(Oid type);
+
+/* parts.c */
+extern bool tm_has_parts(Oid type);
+extern char *tm_list_parts(Oid type, Datum value, char *text);
+extern char *tm_take_parts(char **text);
+extern Datum tm_restore_parts(Oid type, Datum value, char *list);
 
 /* extremes.c */
 extern TmExtremes tm_extremes_of(Oid type);

@@ -174,6 +174,7 @@ describe_column(TmColumn *column, Form_pg_attribute attribute, MemoryContext mem
 	column->type = getBaseTypeAndTypmod(attribute->atttypid, &column->typmod);
 	column->typlen = attribute->attlen;
 	column->byval = attribute->attbyval;
+	column->lists_parts = tm_has_parts(column->type) && !tm_spells_out_in_place(column->type);
 	column->growth = growth_of(column->type);
 	getTypeInputInfo(column->type, &function, &column->ioparam);
 	fmgr_info_cxt(function, &column->input, memory);

@@ -29,6 +29,11 @@ const awkwardTables = `
 	CREATE TABLE "Odd ""name"" ü" ("a,b" text);
 	CREATE EXTENSION intarray SCHEMA public;
 	CREATE TABLE hiding (f4 float4, f8 float8, fs float8[], a int[]);
+	CREATE EXTENSION cube SCHEMA public;
+	CREATE DOMAIN rate AS float4;
+	CREATE TYPE span AS RANGE (subtype = float8);
+	CREATE TYPE reading AS (label text, "the ""value""" rate, ids int[], spans span_multirange, at point);
+	CREATE TABLE holding (t point, e path, poly polygon, c public.cube, s span, rates rate[], r reading, rs reading[]);
 	CREATE TABLE no_columns ();
 	CREATE TABLE empty (id int);
 	CREATE TABLE parent (id int);
@@ -50,6 +55,10 @@ const awkwardRows = `
 	INSERT INTO awkward (t) SELECT repeat('x', n) FROM unnest('{55,56,57,1014,1015,1016,2038,2039,2040,3100,7200,100000}'::int[]) n;
 	INSERT INTO awkward (t) VALUES (NULL), (NULL);
 	INSERT INTO hiding VALUES ('-NaN', '-NaN', '{{NaN,NULL},{1,-NaN(0x5)}}', '{1}'::int[] OPERATOR(public.-) 1), ('NaN', 'NaN(0x1)', '{}', '{}');
+	INSERT INTO holding SELECT p, path(polygon(box(p, p))), polygon(box(p, p)), public.cube(n), span(1, n), ARRAY[NULL, n::float4]::rate[], r, ARRAY[r, NULL, '(,,{},,)']
+		FROM unnest('{-NaN,NaN(0x5),NaN,2}'::float8[]) n, point(n, 'NaN') p,
+			LATERAL (SELECT ROW('NaN {}', n, CASE n WHEN 2 THEN '{1}'::int[] OPERATOR(public.-) 1 END, span_multirange(span(0, n)), p)::reading) whole (r);
+	INSERT INTO holding DEFAULT VALUES;
 	INSERT INTO "Odd ""name"" ü" VALUES (''), (NULL), ('\N');
 	INSERT INTO no_columns SELECT FROM generate_series(1, 3);
 	INSERT INTO parent VALUES (1);
