@@ -8,12 +8,11 @@
 
 **The fix.** The record says `from_query`, and the standby then looks those names up with the superuser's rights. The statement still runs as its own role.
 
-An index that `LIKE` copies had the same fault, with a private function or operator class. That is refused, with a hint to grant the right. Its expressions would have to be analysed with the superuser's rights,
-and that can run an application's code.
+An index that `LIKE` copies had the same fault, with a private function or operator class. That was refused at first, and is [now replicated](D21b-like-was-refused-too-often.md).
 
 **The tests.** `TestSchemaTableFromAQueryNeedsNoRightToItsTypesSchema` and `TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused`.
 
 **What it cost.** One more member in the record of a schema change, and that refusal.
 
-**The attack.** It was run with private enums, arrays, domains and collations, and the stream went on; but the refusal is wider than it need be, and also meets an
+**The attack.** It was run with private enums, arrays, domains and collations, and the stream went on; but the refusal was wider than it need be, and also met an
 index that `LIKE` copies with the default operator class of a type in a closed schema.

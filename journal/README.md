@@ -177,6 +177,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D18, D19: what an event trigger did reached the standby ahead of the statement that fired it](D18-event-triggers-ahead-of-their-statement.md)
 - [D20: validating a check that calls now() stopped the stream](D20-validating-a-check-with-now.md)
 - [D21: CREATE TABLE AS from a view with a private type stopped the stream](D21-a-private-type-in-a-query.md)
+- [D21b: CREATE TABLE ... LIKE was refused for indexes that PostgreSQL copies](D21b-like-was-refused-too-often.md)
 - [D23: a row that named a role from another database was ahead of that role](D23-a-row-ahead-of-its-role.md)
 - [D25, D27, D34, D35, D36, D37: rows that committed, and then stopped a stream, a copy or a restore](D25-the-last-rows-that-stopped.md)
 - [D30: a table named serial made a new serial column stop the stream](D30-a-table-named-serial.md)

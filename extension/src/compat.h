@@ -33,7 +33,7 @@
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, -1, false, true, true, true, false)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, false, (RelFileLocator) {0})
 #define tm_owns_relation(relid)	object_ownercheck(RelationRelationId, relid, GetUserId())
-#define tm_schema_aclcheck(schema, mode) object_aclcheck(NamespaceRelationId, schema, GetUserId(), mode)
+#define tm_schema_aclcheck_of(schema, role, mode) object_aclcheck(NamespaceRelationId, schema, role, mode)
 #define tm_function_aclcheck(function, role, mode) object_aclcheck(ProcedureRelationId, function, role, mode)
 #define tm_tablespace_aclcheck(space, mode) object_aclcheck(TableSpaceRelationId, space, GetUserId(), mode)
 #define tm_settings(count)		get_guc_variables(count)
@@ -60,7 +60,7 @@
 	DefineIndex(relid, statement, InvalidOid, InvalidOid, InvalidOid, false, true, true, true, false)
 #define tm_resolve_snapshot_conflicts(xid) ResolveRecoveryConflictWithSnapshot(xid, (RelFileNode) {0})
 #define tm_owns_relation(relid)	pg_class_ownercheck(relid, GetUserId())
-#define tm_schema_aclcheck(schema, mode) pg_namespace_aclcheck(schema, GetUserId(), mode)
+#define tm_schema_aclcheck_of(schema, role, mode) pg_namespace_aclcheck(schema, role, mode)
 #define tm_function_aclcheck(function, role, mode) pg_proc_aclcheck(function, role, mode)
 #define tm_tablespace_aclcheck(space, mode) pg_tablespace_aclcheck(space, GetUserId(), mode)
 #define tm_settings(count)		(*(count) = GetNumConfigOptions(), get_guc_variables())
@@ -89,6 +89,8 @@
 #define rd_firstRelfilelocatorSubid rd_firstRelfilenodeSubid
 
 #endif
+
+#define tm_schema_aclcheck(schema, mode) tm_schema_aclcheck_of(schema, GetUserId(), mode)
 
 #if PG_VERSION_NUM >= 170000
 

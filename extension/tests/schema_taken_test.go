@@ -133,10 +133,28 @@ func TestSchemaEqualPartitionedIndexesArePairedInThePrimarysOrder(t *testing.T) 
 	}
 }
 
+func TestSchemaCopiedIndexNeedsNoRightToTheSchemasInItsExpressions(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE SCHEMA core; CREATE EXTENSION citext SCHEMA core; CREATE TYPE core.state AS ENUM ('open', 'shut');
+		CREATE FUNCTION core.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1; CREATE COLLATION core.plain FROM "C";
+		CREATE TABLE s.t (i int, email core.citext, state core.state, note text);
+		CREATE INDEX ON s.t (core.twice(i)); CREATE UNIQUE INDEX ON s.t (email); CREATE INDEX ON s.t (i) WHERE state = 'open' AND email OPERATOR(core.<>) 'x';
+		CREATE INDEX ON s.t (i) WHERE note COLLATE core.plain > 'a';
+		GRANT SELECT ON s.t TO app`)
+	w.replicates(`CREATE TABLE alike (LIKE t INCLUDING ALL); INSERT INTO alike VALUES (1, 'a@example.com', 'open', 'b'), (2, NULL, 'shut', NULL)`,
+		`UPDATE alike SET i = -i`)
+
+	// So it is with an invalid index that its owner builds again.
+	w.exec(w.app, `CREATE TABLE twins (i int); INSERT INTO twins VALUES (1), (1)`)
+	w.fails(w.admin, `CREATE UNIQUE INDEX CONCURRENTLY once ON s.twins (core.twice(i))`, "23505")
+	w.replicates(`DELETE FROM twins`, `REINDEX INDEX once`)
+}
+
+// Reading such a constant runs the domain's check, which must not get wider rights than the role has.
 func TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused(t *testing.T) {
 	w := startSchemaTwins(t)
-	w.exec(w.admin, `CREATE SCHEMA core; CREATE FUNCTION core.twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
-		CREATE TABLE s.t (i int); CREATE INDEX ON s.t (core.twice(i)); GRANT SELECT ON s.t TO app`)
+	w.exec(w.admin, `CREATE SCHEMA core; CREATE DOMAIN core.digit AS int CHECK (VALUE < 10);
+		CREATE TABLE s.t (digits core.digit[]); CREATE INDEX ON s.t (digits) WHERE digits <> '{1}'; GRANT SELECT ON s.t TO app`)
 	w.refuses(w.app, `CREATE TABLE alike (LIKE t INCLUDING INDEXES)`)
 	w.exec(w.admin, `GRANT USAGE ON SCHEMA core TO app`)
 	w.replicates(`CREATE TABLE alike (LIKE t INCLUDING INDEXES)`)

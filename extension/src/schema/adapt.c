@@ -25,6 +25,7 @@
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
+#include "parser/parse_utilcmd.h"
 #include "parser/parser.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
@@ -273,6 +274,32 @@ tm_look_up_column_types(Node *tree)
 		column->collClause = NULL;
 	}
 	SetUserIdAndSecContext(role, security);
+}
+
+/*
+ * For a CREATE INDEX that stands for a copy or a rebuild of an index.  On the primary
+ * its expressions had been analysed already, so its role needed no right to the
+ * schemas that they name.  This analyses them as the role that may look into every
+ * schema.  That calls only types' input functions, and the primary has made sure
+ * that none of them checks a domain.  The index is then made by its own role.
+ */
+Node *
+tm_look_up_index_names(Node *tree, const char *sql)
+{
+	Oid			relid;
+	Oid			role;
+	int			security;
+
+	if (!IsA(tree, IndexStmt))
+		return tree;
+	relid = RangeVarGetRelid(((IndexStmt *) tree)->relation, ShareLock, false);
+	GetUserIdAndSecContext(&role, &security);
+	SetUserIdAndSecContext(ROLE_PG_READ_ALL_DATA, security | SECURITY_LOCAL_USERID_CHANGE);
+	PushActiveSnapshot(GetTransactionSnapshot());
+	tree = (Node *) transformIndexStmt(relid, (IndexStmt *) tree, sql);
+	PopActiveSnapshot();
+	SetUserIdAndSecContext(role, security);
+	return tree;
 }
 
 static Node *

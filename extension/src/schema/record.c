@@ -23,6 +23,7 @@
 #include "commands/tablespace.h"
 #include "foreign/foreign.h"
 #include "miscadmin.h"
+#include "nodes/nodeFuncs.h"
 #include "parser/parser.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
@@ -36,6 +37,7 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
+#include "rows/image.h"
 #include "rows/rows.h"
 #include "schema/schema.h"
 #include "source/source.h"
@@ -174,20 +176,76 @@ record_derived(const char *sql, Oid role)
 	return record_in_tablespace(sql, role, InvalidOid);
 }
 
-/* The statement names all that the index uses.  A LIKE or a REINDEX did not, and so needed no right to their schemas. */
+/* Refuses an index if the role may not use this schema, which is NULL for a name that has none. */
+static void
+require_open_schema(Oid index, Oid role, const char *schema)
+{
+	if (schema != NULL && tm_schema_aclcheck_of(get_namespace_oid(schema, false), role, ACL_USAGE) != ACLCHECK_OK)
+		tm_refuse(psprintf("index \"%s\", which uses an object in schema %s", get_rel_name(index), quote_identifier(schema)),
+				  psprintf("The standby would create the index as role \"%s\", which may not use that schema.", GetUserNameFromId(role, false)),
+				  "Grant that role USAGE on the schema, or leave the index out.");
+}
+
+static char *
+schema_in(List *name)
+{
+	return list_length(name) > 1 ? strVal(linitial(name)) : NULL;
+}
+
+/* Would reading some constant in this expression run a domain's check? */
+static bool
+has_checked_constant(Node *expression, void *context)
+{
+	ListCell   *cell;
+
+	if (expression == NULL)
+		return false;
+	if (!IsA(expression, Const))
+		return expression_tree_walker(expression, has_checked_constant, context);
+	foreach(cell, tm_types_within(((Const *) expression)->consttype))
+		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
+			return true;
+	return false;
+}
+
+/* The expressions or the predicate of an index, as they were written. */
+static Node *
+stored_part(Oid index, AttrNumber column)
+{
+	bool		isnull;
+	Datum		stored = SysCacheGetAttr(INDEXRELID, SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index)), column, &isnull);
+
+	return isnull ? NULL : stringToNode(TextDatumGetCString(stored));
+}
+
+/*
+ * The statement names all that the index uses.  A LIKE or a REINDEX did not name
+ * what is in its expressions, and so needed no right to those schemas.  The standby
+ * then looks them up with wider rights, which is safe if no application's code runs
+ * meanwhile: see tm_look_up_index_names.  The table, the collations and the operator
+ * classes are looked up by the role itself, as LIKE does on the primary too.
+ */
 static StringInfo
 record_index(Oid index, Oid role)
 {
 	char	   *sql = helper_text("SELECT regexp_replace(pg_get_indexdef($1), 'INDEX', 'INDEX IF NOT EXISTS')", index);
+	IndexStmt  *tree = castNode(IndexStmt, linitial_node(RawStmt, tm_parse_with(sql, standard_conforming_strings))->stmt);
 	StringInfo	json = record_in_tablespace(sql, role, get_rel_tablespace(index));
-	char	   *closed = helper_text(psprintf("SELECT min(schema) FROM pg_depend, pg_identify_object(refclassid, refobjid, 0)"
-											  " WHERE classid = 'pg_class'::regclass AND objid = $1"
-											  " AND NOT has_schema_privilege('%u'::oid, to_regnamespace(schema), 'USAGE')", role), index);
+	ListCell   *cell;
 
-	if (closed != NULL)
-		tm_refuse(psprintf("index \"%s\", which uses an object in schema %s", get_rel_name(index), closed),
-				  psprintf("The standby would create the index as role \"%s\", which may not use that schema.", GetUserNameFromId(role, false)),
-				  "Grant that role USAGE on the schema, or leave the index out.");
+	require_open_schema(index, role, tree->relation->schemaname);
+	foreach(cell, tree->indexParams)
+	{
+		require_open_schema(index, role, schema_in(lfirst_node(IndexElem, cell)->collation));
+		require_open_schema(index, role, schema_in(lfirst_node(IndexElem, cell)->opclass));
+	}
+	if (has_checked_constant(stored_part(index, Anum_pg_index_indexprs), NULL) || has_checked_constant(stored_part(index, Anum_pg_index_indpred), NULL))
+		require_open_schema(index, role,
+							helper_text(psprintf("SELECT min(nspname::text) FROM pg_depend, pg_identify_object(refclassid, refobjid, 0), pg_namespace n"
+												 " WHERE classid = 'pg_class'::regclass AND objid = $1 AND n.oid = to_regnamespace(schema)"
+												 " AND NOT has_schema_privilege('%u'::oid, n.oid, 'USAGE')", role), index));
+	else
+		put_member(json, "from_index", "true");
 	put_member(json, "builds_index", "true");
 	return json;
 }

@@ -236,6 +236,8 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql)
 
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
+	if (member(record, "from_index") != NULL)
+		tree = tm_look_up_index_names(tree, sql);
 	if (restoring)
 	{
 		defaults = tm_postpone_defaults(tree);

@@ -267,6 +267,7 @@ extern void tm_log_change(TmChange *change);
 /* adapt.c */
 extern List *tm_adapt_statement(Node *tree, const char *bound);
 extern void tm_look_up_column_types(Node *tree);
+extern Node *tm_look_up_index_names(Node *tree, const char *sql);
 extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_trust_foreign_keys(Node *tree);
 extern bool tm_family_has_rows(Oid relid);
