@@ -269,6 +269,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U4: equal indexes of a partitioned table were paired differently after the OIDs wrapped around](U4-equal-partitioned-indexes.md)
 - [U6: a transaction with 100,000 subtransactions held all sync points for minutes](U6-many-subtransactions.md)
 - [U23: a row that an extension's function stored from C was not checked](U23-rows-stored-from-c.md)
+- [U23b: A row that a background worker stored from C was not checked](U23b-rows-of-a-background-worker.md)
+- [U23c: A row that an extension's hook stores from C is not checked](U23c-rows-stored-by-a-hook.md)
 - [U24: one stolen machine could read or delete every node's objects in the archive](U24-credentials-for-each-node.md)
 - [U2b: a rejoin that waited for a synchronous replica did not say so](U2b-a-rejoin-names-the-replica.md)
 - [U3: `verify --deep` blamed a right copy of a partitioned table](U3-verify-blamed-a-right-copy.md)

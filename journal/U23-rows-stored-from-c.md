@@ -12,7 +12,7 @@
 
 **What it cost.** Such a function is called through PostgreSQL's wrapper for hooks. One that writes WAL costs a pass over the list of tables, and a flush of the WAL if its transaction has written to a table whose rows can be refused.
 
-**What is left (U23b).** A background worker's own C code calls no function. Its rows could be found at its commit, but no hook says where in the WAL its transaction began, and the end of its last one may lie days back.
+A background worker's own C code calls no function, and was left for [U23b](U23b-rows-of-a-background-worker.md).
 
 **The attack.** It was tried with a trigger in C, `uuid-ossp` and PL/Python. A `DO` block in PL/Python had its rows checked a second time as it ended, which refused one that stored a `regclass`, deleted it and dropped the object.
 The handlers of languages are no longer watched (`TestTheRowsOfADoBlockAreNotCheckedAgainWhenItEnds`).

@@ -39,6 +39,8 @@ _PG_init(void)
 	tm_builds_init();
 	/* It writes just before a commit, and must be done when the commit takes its timestamp. */
 	tm_former_positions_init();
+	/* It reads the WAL just before a commit, which it may not do once that has its timestamp. */
+	tm_workers_init();
 	tm_gate_init();
 
 	MarkGUCPrefixReserved("tidemark");

@@ -56,6 +56,7 @@ extern void tm_builds_init(void);
 extern void tm_setval_init(void);
 extern void tm_schema_init(void);
 extern void tm_source_init(void);
+extern void tm_workers_init(void);
 extern void tm_copy_init(void);
 extern void tm_xid_epoch_init(void);
 extern void tm_restored_init(void);

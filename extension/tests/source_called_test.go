@@ -27,14 +27,20 @@ Datum store(PG_FUNCTION_ARGS)
 	PG_RETURN_VOID();
 }`
 
-func TestARowThatAFunctionStoresFromCIsChecked(t *testing.T) {
-	w := startSchemaTwins(t)
+// compile builds a library on the primary, and gives its path.
+func (w *schemaTwins) compile(source string) string {
 	headers := w.text(w.admin, `SELECT setting FROM pg_config WHERE name = 'INCLUDEDIR-SERVER'`)
 	library := filepath.Join(w.text(w.admin, `current_setting('data_directory')`), "store.so")
 	compile := exec.Command("cc", "-shared", "-fPIC", "-I"+headers, "-x", "c", "-o", library, "-")
-	compile.Stdin = strings.NewReader(storeFromC)
-	compile.Stderr = t.Output()
-	pgtest.Must(t, compile.Run())
+	compile.Stdin = strings.NewReader(source)
+	compile.Stderr = w.t.Output()
+	pgtest.Must(w.t, compile.Run())
+	return library
+}
+
+func TestARowThatAFunctionStoresFromCIsChecked(t *testing.T) {
+	w := startSchemaTwins(t)
+	library := w.compile(storeFromC)
 	w.exec(w.admin, `CREATE FUNCTION scratch.store(regclass, circle) RETURNS void LANGUAGE c AS '`+library+`'`)
 
 	w.replicates(`CREATE TABLE zones (area circle)`, `SELECT scratch.store('zones', circle(point(0, 0), 1))`)
@@ -51,4 +57,87 @@ func TestTheRowsOfADoBlockAreNotCheckedAgainWhenItEnds(t *testing.T) {
 		CREATE TRUSTED LANGUAGE added HANDLER plpgsql_call_handler INLINE s.runs_block`)
 	w.replicates(`CREATE TABLE names (name regclass); CREATE TABLE brief ()`,
 		`DO LANGUAGE added $$BEGIN INSERT INTO names VALUES ('brief'); DELETE FROM names; DROP TABLE brief; END$$`)
+}
+
+// storeFromWorker starts a background worker and waits for it. The worker does each step in a list that is parted by bars:
+// a number is the radius of a circle to store in s.zones from C, a full stop commits, and anything else is a statement.
+const storeFromWorker = `
+#include "postgres.h"
+#include "access/heapam.h"
+#include "access/xact.h"
+#include "executor/spi.h"
+#include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "postmaster/bgworker.h"
+#include "utils/geo_decls.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+PG_MODULE_MAGIC;
+PG_FUNCTION_INFO_V1(in_worker);
+PGDLLEXPORT void work(Datum unused)
+{
+	BackgroundWorkerUnblockSignals();
+	BackgroundWorkerInitializeConnection("postgres", "app", 0);
+	StartTransactionCommand();
+	for (char *rest = MyBgworkerEntry->bgw_extra, *step; (step = strsep(&rest, "|")) != NULL;)
+	{
+		CIRCLE circle = {.radius = atoi(step)};
+		Datum value = PointerGetDatum(&circle);
+		bool null = false;
+		if (strcmp(step, ".") == 0)
+		{
+			CommitTransactionCommand();
+			StartTransactionCommand();
+			continue;
+		}
+		PushActiveSnapshot(GetTransactionSnapshot());
+		if (circle.radius != 0)
+		{
+			Relation table = table_openrv(makeRangeVar("s", "zones", -1), RowExclusiveLock);
+			simple_heap_insert(table, heap_form_tuple(RelationGetDescr(table), &value, &null));
+			table_close(table, NoLock);
+		}
+		else
+		{
+			SPI_connect();
+			SPI_execute(step, false, 0);
+			SPI_finish();
+		}
+		PopActiveSnapshot();
+	}
+	CommitTransactionCommand();
+}
+Datum in_worker(PG_FUNCTION_ARGS)
+{
+	BackgroundWorker worker = {.bgw_name = "store", .bgw_function_name = "work", .bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+		.bgw_start_time = BgWorkerStart_RecoveryFinished, .bgw_restart_time = BGW_NEVER_RESTART, .bgw_notify_pid = MyProcPid};
+	BackgroundWorkerHandle *handle;
+	strlcpy(worker.bgw_library_name, PG_GETARG_CSTRING(0), sizeof(worker.bgw_library_name));
+	strlcpy(worker.bgw_extra, PG_GETARG_CSTRING(1), sizeof(worker.bgw_extra));
+	if (!RegisterDynamicBackgroundWorker(&worker, &handle))
+		elog(ERROR, "no worker is free");
+	WaitForBackgroundWorkerShutdown(handle);
+	PG_RETURN_VOID();
+}`
+
+func TestARowThatABackgroundWorkerStoresFromCIsChecked(t *testing.T) {
+	w := startSchemaTwins(t)
+	library := w.compile(storeFromWorker)
+	w.exec(w.admin, `CREATE FUNCTION scratch.in_worker(cstring, cstring) RETURNS void LANGUAGE c AS '`+library+`'`)
+	w.replicates(`CREATE TABLE zones (area circle); CREATE TABLE names (name regclass); CREATE TABLE brief ()`)
+
+	// The name of a worker's library must be short, so it is given from the data directory.
+	for _, c := range []struct{ steps, radii string }{
+		{"1|2", "{1,2}"},
+		{"3|-1|4", "{1,2}"},
+		{"3|.|-1", "{1,2,3}"},
+		{"-1|DELETE FROM s.zones", "{1,2,3}"},
+		{"SELECT pg_current_xact_id()|CHECKPOINT|4|CHECKPOINT|-1", "{1,2,3}"},
+		// The rows of its statements are not checked a second time, when what they name has gone.
+		{"INSERT INTO s.names VALUES ('s.brief')|DELETE FROM s.names|DROP TABLE s.brief|4", "{1,2,3,4}"},
+	} {
+		w.exec(w.admin, `SELECT scratch.in_worker('./`+filepath.Base(library)+`', $$`+c.steps+`$$)`)
+		w.replicates()
+		w.expect(w.reader, `SELECT array_agg(radius(area) ORDER BY radius(area)) FROM s.zones`, c.radii)
+	}
 }

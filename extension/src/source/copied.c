@@ -18,6 +18,7 @@
 #include "catalog/pg_inherits.h"
 #include "miscadmin.h"
 #include "storage/lmgr.h"
+#include "storage/standbydefs.h"
 #include "tcop/utility.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
@@ -109,8 +110,46 @@ admit_record(XLogReaderState *record, List *targets)
 	}
 }
 
+static XLogRecord *
+read_record(XLogReaderState *reader)
+{
+	char	   *failure = NULL;
+	XLogRecord *record;
+
+	CHECK_FOR_INTERRUPTS();
+	record = XLogReadRecord(reader, &failure);
+	if (record == NULL)
+		elog(ERROR, "could not read back the WAL of stored rows: %s", failure ? failure : "it ends early");
+	return record;
+}
+
+/*
+ * Gives a position, no earlier than "earliest", from which on this transaction's rows lie.  No
+ * hook tells where a transaction began.  But the keeper logs the next free xid once a
+ * second, so this goes back from our last record to one such that is from before our xid.
+ */
+static XLogRecPtr
+find_start(XLogReaderState *reader, XLogRecPtr earliest)
+{
+	XLogRecPtr	at = ProcLastRecPtr;
+
+	while (at > earliest)
+	{
+		XLogRecord *record;
+
+		XLogBeginRead(reader, at);
+		record = read_record(reader);
+		if (record->xl_rmid == RM_STANDBY_ID && (record->xl_info & ~XLR_INFO_MASK) == XLOG_RUNNING_XACTS &&
+			TransactionIdPrecedesOrEquals(((xl_running_xacts *) XLogRecGetData(reader))->nextXid, GetTopTransactionId()))
+			return at;
+		at = record->xl_prev;
+	}
+	return earliest;
+}
+
+/* With "may_be_old", the start may lie long before this transaction, in WAL that has been removed. */
 static void
-read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
+read_log(List *targets, XLogRecPtr start, bool may_be_old, XLogRecPtr end)
 {
 	XLogReaderRoutine routine = {read_local_xlog_page_no_wait, wal_segment_open, wal_segment_close};
 	ReadLocalXLogPageNoWaitPrivate state = {0};
@@ -120,17 +159,13 @@ read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
 
 	if (reader == NULL)
 		ereport(ERROR, (errcode(ERRCODE_OUT_OF_MEMORY), errmsg("out of memory")));
-	XLogFlush(end);
+	XLogFlush(may_be_old ? Max(end, XactLastRecEnd) : end);
 	PG_TRY();
 	{
-		XLogBeginRead(reader, start);
+		XLogBeginRead(reader, may_be_old ? find_start(reader, start) : start);
 		while (reader->EndRecPtr < end)
 		{
-			char	   *failure = NULL;
-
-			CHECK_FOR_INTERRUPTS();
-			if (XLogReadRecord(reader, &failure) == NULL)
-				elog(ERROR, "could not read back the WAL of stored rows: %s", failure ? failure : "it ends early");
+			(void) read_record(reader);
 			MemoryContextSwitchTo(per_row);
 			admit_record(reader, targets);
 			MemoryContextSwitchTo(memory);
@@ -143,8 +178,8 @@ read_log(List *targets, XLogRecPtr start, XLogRecPtr end)
 	PG_END_TRY();
 }
 
-void
-tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end)
+static void
+admit_logged(List *relids, XLogRecPtr start, bool may_be_old, XLogRecPtr end)
 {
 	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark admission", ALLOCSET_DEFAULT_SIZES);
 	MemoryContext caller = MemoryContextSwitchTo(memory);
@@ -153,11 +188,24 @@ tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end)
 
 	Assert(ActiveSnapshotSet());
 	if (targets != NIL)
-		read_log(targets, start, end);
+		read_log(targets, start, may_be_old, end);
 	foreach(cell, targets)
 		relation_close(((Target *) lfirst(cell))->rel, NoLock);
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(memory);
+}
+
+void
+tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end)
+{
+	admit_logged(relids, start, false, end);
+}
+
+/* Like that, for a caller that does not know where its transaction began. */
+void
+tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr end)
+{
+	admit_logged(relids, earliest, true, end);
 }
 
 static void

@@ -15,6 +15,7 @@
  * copied.c		and each that COPY stores
  * subscribed.c	and each that a subscription's worker stores
  * called.c		and each that a function stores from C
+ * workers.c	and each that a background worker does
  * circular.c	a table whose rows are needed to read its rows
  */
 #ifndef TIDEMARK_SOURCE_H
@@ -67,6 +68,7 @@ extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
 extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
 extern bool tm_entries_can_conflict(Oid index);
 extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
+extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr end);
 extern List *tm_tracked_tables(void);
 extern void tm_subscribed_init(void);
 extern void tm_called_init(void);
