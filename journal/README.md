@@ -311,6 +311,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [X12: a standby's key could move its twin's slot, and so have the node wiped](X12-a-stream-that-starts-too-late.md)
 - [X13: A stranger's idle connections to a member's http address killed etcd, and so fenced the primary](X13-stranger-exhausts-a-member.md)
 - [X14: any role's DROP of nothing locked other roles' tables, and could show it their values](X14-a-drop-of-nothing.md)
+- [X14b: A role that drops or renames its own object locks other roles' tables that can name it](X14b-a-real-drop-locks-other-tables.md)
 - [X16: the console, which has no login, quoted the value of a row](X16-a-value-on-the-console.md)
 - [X18: one server's false record blocked every failover](X18-one-false-pin.md)
 - [X19: watches that were not read took a member's memory without bound](X19-watches-that-are-not-read.md)
@@ -329,6 +330,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [R1c: a server that also loaded pglogical crashed again and again](R1c-a-worker-with-an-empty-port.md)
 - [S13: a copy that failed at an index kept its old snapshot, and never ended](S13-an-index-that-the-standby-refuses.md)
 - [D34b: rows that conflict only under the owner's settings held up a new copy](D34b-conflicting-rows-in-a-copy.md)
+- [D34c: A unique index on a function of a setting can hold rows that conflict, as in any PostgreSQL](D34c-a-unique-index-that-depends-on-a-setting.md)
 - [S3: a periodic TRUNCATE kept a copy from ending](S3-a-table-that-is-emptied-during-a-copy.md)
 - [S8: a statement of hundreds of megabytes took an agent past its memory](S8-a-statement-of-hundreds-of-megabytes.md)
 - [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)

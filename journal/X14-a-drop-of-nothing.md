@@ -13,9 +13,7 @@ No code of an application's is run on the rows of a table that the caller does n
 
 **Tests.** `TestAStatementThatChangesNoNameLocksNoOtherTable` and `TestADropShowsItsCallerNoRowOfAnotherRole`.
 
-**What stays.** A role that really drops or renames a replicated object of its own still locks those tables until it commits, since their rows may name it (X14b).
-A weaker lock would still stop their writers, and to let go before the commit would admit a row with the old name. A fix needs each writer of such a row to lock the objects that its text depends on: the object,
-its schema, and a function's argument types. One that is missed would make the standby wrong, which is worse than the wait, so this has not been tried.
+**What stays.** A role that really drops or renames a replicated object of its own [still locks those tables](X14b-a-real-drop-locks-other-tables.md) until it commits.
 
 **Cost.** If one role's change breaks the index function of another role's table, the primary no longer notices in that statement.
 
