@@ -17,4 +17,6 @@ A partition key cannot do without the answer. That is open, as [N61b](N61b-a-par
 **The tests.** `TestACopyRunsNoCheckOfADomainInsideALiteral`, `TestACopyTakesAnImmutableFunctionThatLooksUpAConstant`, and five more statements in
 `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild`.
 
+**The attack** found that loading a domain's checks, in order to hide them from an array's input function, makes such a call too. That call is now left blank as well.
+
 **The cost.** A restore replays each statement in a subtransaction. A statement that fails for good now fails twice.

@@ -27,6 +27,7 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 #include "utils/timeout.h"
+#include "utils/typcache.h"
 
 #include "gate/gate.h"
 #include "tidemark.h"
@@ -37,6 +38,7 @@ static ExecutorRun_hook_type next_executor_run;
 
 static int	timeout_ms = 10000;
 static bool blank_calls = false;
+static bool has_left_blank;
 static TimeoutId timer = MAX_TIMEOUTS;
 static volatile sig_atomic_t overdue;
 
@@ -156,6 +158,28 @@ is_left_blank(FmgrInfo *function)
 		get_func_namespace(function->fn_oid) != tm_own_schema();
 }
 
+/* Loads a domain's checks into the type cache in that way.  Sets *spoiled if one of them has taken in a blank answer. */
+TypeCacheEntry *
+tm_load_domain_blank(Oid domain, bool *spoiled)
+{
+	bool		before = blank_calls;
+	TypeCacheEntry *volatile entry = NULL;
+
+	has_left_blank = false;
+	PG_TRY();
+	{
+		blank_calls = true;
+		entry = lookup_type_cache(domain, TYPECACHE_DOMAIN_CONSTR_INFO);
+	}
+	PG_FINALLY();
+	{
+		blank_calls = before;
+	}
+	PG_END_TRY();
+	*spoiled |= has_left_blank;
+	return entry;
+}
+
 static Datum
 call_function(FunctionCallInfo fcinfo)
 {
@@ -163,6 +187,11 @@ call_function(FunctionCallInfo fcinfo)
 	Datum		result;
 
 	fcinfo->flinfo->fn_addr = real_function;
+	if (is_left_blank(fcinfo->flinfo))
+	{
+		has_left_blank = true;
+		PG_RETURN_NULL();
+	}
 	if (tm_has_our_rights())
 	{
 		Form_pg_proc function = find_function(fcinfo->flinfo->fn_oid);
@@ -173,8 +202,6 @@ call_function(FunctionCallInfo fcinfo)
 	}
 	if (!tm_in_gate() || tm_gate_is_open_to_script())
 		return FunctionCallInvoke(fcinfo);
-	if (gate == 0 && is_left_blank(fcinfo->flinfo))
-		PG_RETURN_NULL();
 
 	begin_call();
 	PG_TRY();

@@ -10,7 +10,9 @@
 #include "catalog/pg_type.h"
 #include "mb/pg_wchar.h"
 #include "utils/builtins.h"
+#include "utils/inval.h"
 #include "utils/lsyscache.h"
+#include "utils/syscache.h"
 #include "utils/typcache.h"
 
 #include "gate/gate.h"
@@ -233,6 +235,7 @@ tm_parse_loaded_value(TmColumn *column, TmBytes text)
 {
 	List	   *domains = NIL;
 	List	   *checks = NIL;
+	bool		spoiled = false;
 	Datum		value;
 	ListCell   *cell;
 	ListCell   *check;
@@ -241,7 +244,7 @@ tm_parse_loaded_value(TmColumn *column, TmBytes text)
 		return tm_parse_value(column, text);
 	foreach(cell, tm_types_within(column->type))
 		if (get_typtype(lfirst_oid(cell)) == TYPTYPE_DOMAIN)
-			domains = lappend(domains, lookup_type_cache(lfirst_oid(cell), TYPECACHE_DOMAIN_CONSTR_INFO));
+			domains = lappend(domains, tm_load_domain_blank(lfirst_oid(cell), &spoiled));
 	foreach(cell, domains)
 		checks = lappend(checks, ((TypeCacheEntry *) lfirst(cell))->domainData);
 	PG_TRY();
@@ -256,6 +259,9 @@ tm_parse_loaded_value(TmColumn *column, TmBytes text)
 		forboth(cell, domains, check, checks)
 			if (((TypeCacheEntry *) lfirst(cell))->domainData == NULL)
 				((TypeCacheEntry *) lfirst(cell))->domainData = lfirst(check);
+		/* Their next user loads them again, with true answers. */
+		if (spoiled)
+			CallSyscacheCallbacks(CONSTROID, 0);
 	}
 	PG_END_TRY();
 	return value;

@@ -68,7 +68,11 @@ func TestACopyTakesAnImmutableFunctionThatLooksUpAConstant(t *testing.T) {
 		CREATE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
 		DECLARE found int; BEGIN SELECT fee INTO STRICT found FROM public.settings; RETURN found; END $$;
 		CREATE TABLE payments (net int CHECK (net > fee()), gross int GENERATED ALWAYS AS (net + fee()) STORED);
-		CREATE INDEX ON payments ((net - fee())); INSERT INTO payments VALUES (10)`)
+		CREATE INDEX ON payments ((net - fee())); INSERT INTO payments VALUES (10);
+		CREATE FUNCTION most() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		DECLARE found int; BEGIN SELECT n INTO STRICT found FROM public.bounds WHERE port = current_setting('port'); RETURN found; END $$;
+		CREATE TABLE bounds AS SELECT 9 AS n, current_setting('port') AS port; -- so the standby finds no row, in any order of the tables
+		CREATE DOMAIN small AS int CHECK (VALUE < most()); CREATE TABLE tips AS SELECT '{2}'::small[] AS amounts`)
 	w.finish()
 	w.ask(`set_config('enable_seqscan', 'off', false)`)
 	if got := w.ask(`SELECT p::text FROM public.payments p WHERE net - public.fee() = 3`); got != `(10,17)` {
