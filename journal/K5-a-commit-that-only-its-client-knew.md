@@ -14,8 +14,4 @@ Its next life compares that with where its recovery ended, and notes the result 
 
 **Cost.** One atomic store in each commit, and 1 MiB in `/dev/shm` for all servers of a system user. A container needs a `/dev/shm` that outlasts it. `tidemark.lives` has a new column.
 
-## What is left cannot be mended (K5b)
-
-Let the machine restart as well, or go back as a whole. Compare the run in which it lost its power at that earlier moment and the client never wrote. Its disks, its memory, etcd, the standby and every
-agent are the same in both, because the commit left the machine only towards its client. Whatever refuses the first run refuses the second, which is an ordinary loss of power. So the only cures are
-an operator's consent after every such restart, or a second machine that hears of each commit before the client does. The second is a synchronous replica, which Tidemark supports: promote it.
+[K5c](K5c-a-witness-that-was-not-asked.md) made this independent of etcd. If the machine restarts too, the bug remains: [K5b](K5b-the-machine-restarts-too.md).

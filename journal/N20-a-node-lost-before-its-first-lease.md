@@ -15,3 +15,5 @@ node in that reign or a later one, the node has shown no disk that this one coul
 `TestARebuiltEtcdKeepsWhatIsKnownAgainstDisksAndTables` has the cases in which the disk is still refused.
 
 **What it cost.** Nothing.
+
+An old disk of such a node then passed too, which [K5c](K5c-a-witness-that-was-not-asked.md) mended.

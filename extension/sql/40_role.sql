@@ -62,14 +62,16 @@ ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
 CREATE TABLE tidemark.lives (
     incarnation bigint PRIMARY KEY,
     last_mark   bigint NOT NULL,
-    cut_short   boolean NOT NULL -- this disk is known to lack commits that the life acknowledged: see src/commit/acknowledged.c
+    -- When the life ended, this disk lacked commits that it or a later one had acknowledged: see src/commit/acknowledged.c.
+    cut_short   boolean NOT NULL,
+    reign       bigint -- in which that was found. A later reign has begun with a failover or a copy, which settles the loss.
 );
 ALTER TABLE tidemark.clock_ceiling ADD life bigint, ADD marked bigint NOT NULL DEFAULT 0, ADD marked_by pg_lsn;
 
 CREATE FUNCTION tidemark.newest_mark() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_newest_mark';
-CREATE FUNCTION tidemark.recovered_short_of(incarnation bigint) RETURNS boolean
-    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_recovered_short_of';
+CREATE FUNCTION tidemark.started_short() RETURNS boolean
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_started_short';
 CREATE FUNCTION tidemark.last_mark_since(start pg_lsn, ceiling bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_last_mark_since';
 
@@ -87,7 +89,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF OLD.life <> tidemark.incarnation() THEN
         NEW.marked := tidemark.last_mark(OLD);
-        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked, tidemark.recovered_short_of(OLD.life)) ON CONFLICT DO NOTHING;
+        INSERT INTO tidemark.lives VALUES (OLD.life, NEW.marked, tidemark.started_short(), (SELECT reign FROM tidemark.node)) ON CONFLICT DO NOTHING;
+        -- Until its first lease a server is not fenced. No commit of this life is acknowledged before this transaction has ended.
+        IF tidemark.started_short() THEN
+            UPDATE tidemark.node SET armed = true WHERE NOT armed;
+        END IF;
     END IF;
     NEW.life := tidemark.incarnation();
     -- In this order, so that no mark is missed by both.
@@ -95,7 +101,7 @@ BEGIN
     NEW.marked := greatest(NEW.marked, tidemark.newest_mark());
     RETURN NEW;
 END $$;
-REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.recovered_short_of, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.newest_mark, tidemark.started_short, tidemark.last_mark_since, tidemark.last_mark, tidemark.note_life FROM PUBLIC;
 
 CREATE TRIGGER note_life BEFORE UPDATE ON tidemark.clock_ceiling FOR EACH ROW EXECUTE FUNCTION tidemark.note_life();
 ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER note_life;

@@ -71,3 +71,41 @@ func TestADiskThatLacksAnAcknowledgedCommitIsKnownToHoweverOftenItStarts(t *test
 	copyFolder(whole, s.Dir)
 	expect("1", "f")
 }
+
+// The disk was put aside after a clean shutdown, so it needs no recovery, and knows nothing of the life that wrote last.
+func TestAnOldDiskOfAServerThatNeverHadALeaseIsFenced(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t, "tidemark.stall_timeout = 2min")
+	s.Exec(`CREATE ROLE app LOGIN; CREATE TABLE t (a int); GRANT ALL ON t TO app`)
+	s.Exec(`SELECT tidemark.enrol('d', 'east', 'n0', 'primary', 1, 'shard_*', '{}')`)
+	copyFolder := func(from, to string) {
+		pgtest.Must(t, os.RemoveAll(to))
+		pgtest.Must(t, exec.Command("cp", "-a", from, to).Run())
+	}
+	const write = `INSERT INTO t VALUES (1)`
+	const short = `SET tidemark.internal = on; SELECT tidemark.lease_facts() -> 'cut_short' <> '[]'`
+	old := filepath.Join(t.TempDir(), "old")
+	whole := filepath.Join(t.TempDir(), "whole")
+	for _, folder := range []string{old, whole} {
+		commitExpect(t, s.Connect("app"), write, "")
+		s.Stop()
+		copyFolder(s.Dir, folder)
+		s.Boot()
+	}
+
+	s.Stop()
+	copyFolder(old, s.Dir)
+	for range 2 {
+		s.Boot()
+		if answer := commitAsk(t, s.Connect("app"), write); answer != "25006" && answer != "cut off" {
+			t.Fatalf("a write to the old disk gave %q", answer)
+		}
+		commitExpect(t, s.Connect("postgres"), short, "t", `CHECKPOINT`, "")
+		s.Crash()
+	}
+
+	copyFolder(whole, s.Dir)
+	s.Boot()
+	commitExpect(t, s.Connect("app"), write, "", `SELECT count(*) FROM t`, "3")
+	commitExpect(t, s.Connect("postgres"), short, "f")
+}

@@ -7,7 +7,9 @@
  * memory can hear of it for the price of one store.  So each life of a server
  * keeps the end of its last acknowledged record in a segment of shared memory
  * that outlasts the server, and the next life compares that with where its
- * recovery ended.
+ * log ended.  An old disk may not know of the life that came after it, so the
+ * segment also says which life was the last to acknowledge anything from each
+ * data directory, in each reign.
  *
  * The segment is lost when the machine restarts, and a slot when another life
  * takes it.  Then nothing is known, and nothing is refused.  All servers of one
@@ -21,6 +23,7 @@
 #include <unistd.h>
 
 #include "access/xlogrecovery.h"
+#include "common/controldata_utils.h"
 #include "common/hashfn.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -28,27 +31,43 @@
 #include "commit/commit.h"
 
 /* The number in the name changes with the layout. */
-#define SEGMENT_NAME	"/tidemark.acknowledged.1.%u"
+#define SEGMENT_NAME	"/tidemark.acknowledged.2.%u"
 #define SLOTS			65536
 
 typedef struct Slot
 {
-	pg_atomic_uint64 owner;		/* see owner_of() */
+	pg_atomic_uint64 owner;		/* an incarnation */
 	pg_atomic_uint64 through;
 } Slot;
 
-static Slot *slots;				/* NULL if there is no segment */
-static uint64 own_life;			/* owner_of() this incarnation */
-
-/* A replica on the same machine knows its leader's lives, and must not be judged by them. */
-static uint64
-owner_of(int64 incarnation)
+typedef struct Segment
 {
-	return hash_bytes_extended((const unsigned char *) DataDir, strlen(DataDir), incarnation);
+	Slot		lives[SLOTS];
+
+	/*
+	 * By key_of(): an incarnation, XORed with that key.  An entry that another
+	 * key has taken thus names a life that owns no slot.
+	 */
+	pg_atomic_uint64 last_lives[SLOTS];
+} Segment;
+
+static Segment *segment;		/* NULL if there is none */
+static uint64 own_life;			/* this incarnation */
+static uint64 own_place;		/* a hash of the data directory and the system identifier */
+static XLogRecPtr first_checkpoint; /* the end of the log, if the disk needed no recovery */
+
+/*
+ * A replica on the same machine must not be judged by its leader's commits, nor
+ * a disk by those of a reign that a failover has given up.
+ */
+static uint64
+key_of(int64 reign)
+{
+	return hash_bytes_extended((const unsigned char *) &reign, sizeof(reign), own_place);
 }
 
 /* Another user could make a segment of this name first, and then have a sound disk refused. */
-static Slot *
+static Segment *
 map_segment(void)
 {
 	int			fd = shm_open(psprintf(SEGMENT_NAME, (unsigned) geteuid()), O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
@@ -57,8 +76,8 @@ map_segment(void)
 
 	if (fd < 0)
 		return NULL;
-	if (fstat(fd, &status) == 0 && status.st_uid == geteuid() && posix_fallocate(fd, 0, SLOTS * sizeof(Slot)) == 0)
-		memory = mmap(NULL, SLOTS * sizeof(Slot), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+	if (fstat(fd, &status) == 0 && status.st_uid == geteuid() && posix_fallocate(fd, 0, sizeof(Segment)) == 0)
+		memory = mmap(NULL, sizeof(Segment), PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
 	close(fd);
 	return memory == MAP_FAILED ? NULL : memory;
 }
@@ -67,43 +86,66 @@ map_segment(void)
 void
 tm_acknowledged_attach(void)
 {
-	if (slots == NULL)
-		slots = map_segment();
-	if (slots == NULL)
+	ControlFileData *control;
+	bool		checksum_is_right;	/* the postmaster has checked that already */
+
+	if (segment == NULL)
+		segment = map_segment();
+	if (segment == NULL)
 	{
 		ereport(LOG,
 				(errmsg("could not map the shared memory in which Tidemark remembers acknowledged commits"),
 				 errdetail("A disk that loses only its last commits may go unnoticed.")));
 		return;
 	}
-	own_life = owner_of(tm_shared->incarnation);
-	pg_atomic_exchange_u64(&slots[own_life % SLOTS].owner, own_life);
-	pg_atomic_exchange_u64(&slots[own_life % SLOTS].through, 0);
+	control = get_controlfile(DataDir, &checksum_is_right);
+	own_place = hash_bytes_extended((const unsigned char *) DataDir, strlen(DataDir), control->system_identifier);
+	first_checkpoint = control->checkPoint;
+	pfree(control);
+	own_life = tm_shared->incarnation;
+	pg_atomic_exchange_u64(&segment->lives[own_life % SLOTS].owner, own_life);
+	pg_atomic_exchange_u64(&segment->lives[own_life % SLOTS].through, 0);
 }
 
 /* A client is about to hear of a record that is flushed, and ends at or after this position. */
 void
-tm_acknowledge(XLogRecPtr through)
+tm_acknowledge(XLogRecPtr through, int64 reign)
 {
-	if (slots != NULL && pg_atomic_read_u64(&slots[own_life % SLOTS].owner) == own_life)
-		tm_raise(&slots[own_life % SLOTS].through, through);
+	uint64		key = key_of(reign);
+	Slot	   *own;
+
+	if (segment == NULL)
+		return;
+	own = &segment->lives[own_life % SLOTS];
+	if (pg_atomic_read_u64(&own->owner) != own_life)
+		return;
+	tm_raise(&own->through, through);
+	if (pg_atomic_read_u64(&segment->last_lives[key % SLOTS]) != (own_life ^ key))
+		pg_atomic_exchange_u64(&segment->last_lives[key % SLOTS], own_life ^ key);
 }
 
 /*
- * Did this server's recovery end before something that the given life had
- * acknowledged?  A disk that needed no recovery holds the whole of that life.
+ * Did this primary's log, as this life found it, end before something that an
+ * earlier life had acknowledged in the same reign?  The disk need not know of
+ * that life.  The answer is lost once this life acknowledges anything, so
+ * tidemark.note_life stores it first.
  */
-PG_FUNCTION_INFO_V1(tm_recovered_short_of);
+PG_FUNCTION_INFO_V1(tm_started_short);
 Datum
-tm_recovered_short_of(PG_FUNCTION_ARGS)
+tm_started_short(PG_FUNCTION_ARGS)
 {
-	uint64		life = owner_of(PG_GETARG_INT64(0));
-	XLogRecPtr	recovered = GetXLogReplayRecPtr(NULL);
+	uint64		key = key_of(tm_get(&tm_shared->reign));
+	XLogRecPtr	found = Max(GetXLogReplayRecPtr(NULL), first_checkpoint);
+	uint64		life;
 	XLogRecPtr	through;
 
-	if (slots == NULL || life == own_life || XLogRecPtrIsInvalid(recovered))
+	if (segment == NULL || !tm_mode_is_primary(tm_mode()))
 		PG_RETURN_BOOL(false);
-	through = pg_atomic_read_u64(&slots[life % SLOTS].through);
+	life = pg_atomic_read_u64(&segment->last_lives[key % SLOTS]) ^ key;
+	if (life == own_life)
+		PG_RETURN_BOOL(false);
 	pg_read_barrier();
-	PG_RETURN_BOOL(pg_atomic_read_u64(&slots[life % SLOTS].owner) == life && recovered < through);
+	through = pg_atomic_read_u64(&segment->lives[life % SLOTS].through);
+	pg_read_barrier();
+	PG_RETURN_BOOL(pg_atomic_read_u64(&segment->lives[life % SLOTS].owner) == life && found < through);
 }

@@ -285,7 +285,7 @@ extern void tm_cut_off_client(const char *why);
 
 /* acknowledged.c */
 extern void tm_acknowledged_attach(void);
-extern void tm_acknowledge(XLogRecPtr through);
+extern void tm_acknowledge(XLogRecPtr through, int64 reign);
 
 /* order.c */
 extern void tm_order_init(void);

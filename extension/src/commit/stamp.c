@@ -198,7 +198,7 @@ confirm(XLogRecPtr end, bool may_wait)
 		return false;
 	}
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
-		tm_acknowledge(commit.record);
+		tm_acknowledge(commit.record, commit.reign);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;

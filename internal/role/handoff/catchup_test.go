@@ -151,6 +151,40 @@ func TestTheWayBackReturnsANodeThatTheFailoverHadRetired(t *testing.T) {
 func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
 	ctx := t.Context()
+	o.addNodeThatGetsNoLease()
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	o.failOverAndReturnWithTheAddedNode()
+}
+
+func TestTheWayBackDoesNotTrustAnOldDiskOfANodeThatNeverHadALease(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	ctx := t.Context()
+	o.addNodeThatGetsNoLease()
+	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n1"))
+	pgtest.Must(t, o.Restart(ctx, "server:east-n1"))
+	pgtest.Eventually(t, "the node acknowledges a write", func() bool {
+		return trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "INSERT INTO public.late VALUES ('lost')") == nil
+	})
+	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n1"))
+	pgtest.Must(t, o.Kill(ctx, "east"))
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	o.failOverAndLoseWest()
+
+	var said []byte
+	pgtest.Eventually(t, "every node has answered", func() bool {
+		said, _ = o.Tidemark(ctx, "failover", "--to", "east", "--accept-loss", "--dry-run").CombinedOutput()
+		return strings.Contains(string(said), "would be lost") || strings.Contains(string(said), "remembers having acknowledged")
+	})
+	if !strings.Contains(string(said), "remembers having acknowledged") {
+		t.Fatalf("the way back takes the old disk for the node's own:\n%s", said)
+	}
+}
+
+// addNodeThatGetsNoLease leaves that node's agent and every coordinator down.
+func (o operator) addNodeThatGetsNoLease() {
+	t := o.t
+	ctx := t.Context()
 	o.awaitPoint("east")
 
 	// The node's agent and every coordinator could renew its lease. While a server is down, init waits, which leaves time to end that agent.
@@ -174,12 +208,9 @@ func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
 	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
 		t.Fatalf("the node has had a lease in epoch %d", epoch)
 	}
-	pgtest.Must(t, o.Kill(ctx, "east"))
-	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
-	o.failOverAndReturnWithTheAddedNode()
 }
 
-func (o operator) failOverAndReturnWithTheAddedNode() {
+func (o operator) failOverAndLoseWest() {
 	t := o.t
 	ctx := t.Context()
 	o.expect("west", 2, "failover --yes --to west --accept-loss")
@@ -187,7 +218,12 @@ func (o operator) failOverAndReturnWithTheAddedNode() {
 	pgtest.Must(t, o.Heal(ctx))
 	pgtest.Must(t, o.Start(ctx, "east"))
 	o.awaitQuorum()
+}
 
+func (o operator) failOverAndReturnWithTheAddedNode() {
+	t := o.t
+	ctx := t.Context()
+	o.failOverAndLoseWest()
 	o.expect("east", 3, "failover --yes --to east --accept-loss")
 	if r := o.role(); !slices.Contains(r.Nodes, "n1") || len(r.Retired) > 0 {
 		t.Fatalf("the members are %v, and %v are retired", r.Nodes, r.Retired)

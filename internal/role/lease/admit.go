@@ -147,6 +147,9 @@ func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Rol
 	if err := judge(candidate, incumbent, standing); err != nil {
 		return err
 	}
+	if err := requireWholeLog(candidate, role); err != nil {
+		return err
+	}
 	if incumbent.System != "" && incumbent.System != me.System {
 		return requireNoneHolds(me.Server, foreign, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
 	}

@@ -19,20 +19,34 @@ func Lacks(ctx context.Context, q database.Querier, o Observation, incumbent sto
 	if incumbent.Ceiling > o.Vouched {
 		return fmt.Sprintf("its disk is %v older than the one that the node last showed", incumbent.Ceiling.Sub(o.Vouched)), nil
 	}
+	if len(o.CutShort) > 0 {
+		return cutShort, nil
+	}
 	// The age is not enough. A leader that was replaced while it slept goes on writing to its disk when it wakes.
 	if incumbent.Leased.Incarnation == "" {
 		return "", nil
 	}
 	_, found, err := lastMarkOf(ctx, q, incumbent.Leased)
-	switch {
-	case err != nil:
+	if err != nil || found {
 		return "", err
-	case !found:
-		return fmt.Sprintf("its disk has nothing of what server %q wrote under the node's last lease", incumbent.Leased.Server), nil
-	case slices.Contains(o.CutShort, incumbent.Leased.Incarnation):
-		return "its log ends before a commit that its machine remembers having acknowledged", nil
 	}
-	return "", nil
+	return fmt.Sprintf("its disk has nothing of what server %q wrote under the node's last lease", incumbent.Leased.Server), nil
+}
+
+const cutShort = "its log ends before a commit that its machine remembers having acknowledged"
+
+// requireWholeLog refuses a primary's disk that its own machine knows to be short. That needs no record in etcd, so it also holds
+// before the node's first lease, and after a rebuild from nothing.
+func requireWholeLog(o Observation, role fleet.Role) error {
+	if len(o.CutShort) == 0 || o.Side != fleet.Primary || o.Reign != role.Reign {
+		return nil
+	}
+	refusal := oldDisk(o.Leader.Server).WithDetail("It is refused because %s.", cutShort)
+	if o.Epoch == 0 { // the standby has nothing of this node, so a failover is no way forward
+		return refusal.WithHint(`Bring back the node's own disk, or promote its synchronous replica. To go on without those commits, ` +
+			`run there: SET tidemark.internal = on; UPDATE tidemark.lives SET cut_short = false`)
+	}
+	return refusal
 }
 
 // lacksShipped says how a primary's disk falls short of what its twin is known to hold, or gives "" if it does not.

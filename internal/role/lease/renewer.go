@@ -39,7 +39,7 @@ type Observation struct {
 	EnrolledAs string
 	// KnowsTime says that this life of the server has been told the agreed time.
 	KnowsTime bool
-	// CutShort has the incarnations of which this disk is known to lack acknowledged commits.
+	// CutShort has the incarnations at whose end this disk was known to lack commits that were acknowledged in its present reign.
 	CutShort []string
 }
 
@@ -102,6 +102,10 @@ func (r *renewer) ask(now time.Time, o Observation) (store.Renewal, error) {
 		return withhold("the lease of %q may not have ended", r.rival.Server)
 	}
 	if err := checkRole(o, r.role); err != nil {
+		return store.Renewal{}, err
+	}
+	// A server that was admitted while it was still a standby has not been asked this.
+	if err := requireWholeLog(o, r.role); err != nil {
 		return store.Renewal{}, err
 	}
 	holder := r.holder

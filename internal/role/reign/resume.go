@@ -50,10 +50,12 @@ func Intact(ctx context.Context, s *store.Store, server config.Server, q databas
 		// etcd keeps the ceilings of the reign that the handoff ended, and none that are older. So either the disk is from such an
 		// older reign, or the node was lost before its first lease and has shown no disk at all.
 		never, err := s.NeverLeasedFrom(ctx, role, o.Reign, server.Cluster, server.Node)
-		if err != nil || never {
-			return never, "", err
+		if err != nil {
+			return false, "", err
 		}
-		return false, "its disk is older than the one that it last showed", nil
+		if !never {
+			return false, "its disk is older than the one that it last showed", nil
+		}
 	}
 	why, err = lease.Lacks(ctx, q, o, incumbent)
 	return err == nil && why == "", why, err

@@ -91,9 +91,14 @@ func (s *Server) Boot() {
 }
 
 // Crash stops the server at once, with no checkpoint.
-func (s *Server) Crash() {
+func (s *Server) Crash() { s.end(syscall.SIGQUIT) }
+
+// Stop shuts the server down cleanly, so that its next start needs no recovery.
+func (s *Server) Stop() { s.end(syscall.SIGINT) }
+
+func (s *Server) end(signal syscall.Signal) {
 	if s.postmaster != nil {
-		_ = s.postmaster.Process.Signal(syscall.SIGQUIT)
+		_ = s.postmaster.Process.Signal(signal)
 		_ = s.postmaster.Wait()
 		s.postmaster = nil
 	}

@@ -1,0 +1,29 @@
+# K5b: a disk goes back to just before a commit, and its machine restarts too
+
+2027-01-05
+
+**How it shows.** A primary's server has no replica. It acknowledges a commit, and its machine restarts with a disk from just before that. The disk is as new as the last
+renewal, and holds all that the standby has received. The server gets a lease, and goes on without the commit. This is open, as K5b in `test/known-bugs`.
+
+**No fix can keep the commit.** It was on one disk, in one machine's memory, and in one reply. The first two are gone. To keep it, another machine must have had it before the reply
+left. That is what a synchronous replica is, and a node that has one is not affected.
+
+**No fix can tell that it is gone.** Take a second run, in which the machine lost its power at the moment of that disk, before the client wrote. Nothing that the machine sent
+to anyone but the client depends on the commit. So the disk, the empty memory, etcd, the standby and every agent can be the same in both runs, and whatever refuses the first refuses the second.
+A second file on the same machine changes nothing, since the machine's disks can go back together. Telling another machine of each commit before the reply would end the
+likeness. It costs a replica's round trip, stops writes when that machine is lost, and unlike a replica would still lose the commit.
+
+**The attempt.** What remains is to refuse both runs. We built that: a server with no replica that needed recovery, and whose last life the machine's memory did not know, counted
+its disk as short (`tm_started_short`). It was tried on one server whose entries in that memory were wiped, once with the last commit taken from the log and once with nothing taken.
+Both were refused, with the same facts.
+
+It was not kept. In the first run the commit is lost whatever the operator then chooses, since a failover lacks it too, so the refusal is only a warning, and one that nothing lets
+the operator judge. In the second, every ordinary loss of power keeps a healthy node closed until somebody comes, against the promise that a healed deployment recovers by itself. And a
+virtual machine that is taken back together with its memory still passes.
+
+**What the second look did find.** The argument needs every witness to be gone, and in three cases the machine's memory was there and was not asked. [K5c](K5c-a-witness-that-was-not-asked.md) mended those.
+
+**The same bug with a wider window.** A lease's renewal normally bounds the loss to about a second. There is no such record of a node that has not had its first lease, nor in an
+etcd that was rebuilt from nothing. If the machine has restarted then too, a disk passes as long as it holds what the standby has received.
+
+The gap in sequences at a failover is not of this kind. It is left on purpose, for values that the lost transactions may have drawn, and the failover says that those are lost.
