@@ -15,5 +15,6 @@ spoiled twice, its next snapshot locks the tables that were emptied or rewritten
 **The cost.** Such a `TRUNCATE` can wait for the dump and 15 s more, and the table's users behind it. A table that takes longer than that to read, and is emptied and
 filled again more often than it can be read, still needs a pause in that job. Holding the job for as long as a standby likes would harm the primary.
 
-**The attack.** It was run, and found a bug that is open (S3b): the copy's own dump and readers queue behind the `TRUNCATE` that its lock holds back, so a table of
-one row that was emptied ten times a second kept the copy from ending, and each try held up that job for seconds; no rows were lost.
+**The attack.** It was run, and found a bug: the copy's own dump and readers queue behind the `TRUNCATE` that its lock holds back, so a table of
+one row that was emptied ten times a second kept the copy from ending, and each try held up that job for seconds; no rows were lost. [S3b](S3b-a-copy-behind-its-own-lock.md) replaced
+that lock, and with it the limit of 15 s.

@@ -1,6 +1,7 @@
 package seed_test
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"testing"
@@ -122,4 +123,51 @@ func TestATableThatIsRewrittenDoesNotCostTheTablesBeforeIt(t *testing.T) {
 		t.Errorf("the first table should have been kept, and the overlap is %v", overlap)
 	}
 	w.mustBeEqual()
+}
+
+// No snapshot outlasts the next TRUNCATE here, and that is never given up: it queues behind any lock, and others queue behind it.
+func TestACopyEndsThoughTablesAreEmptiedWithoutPause(t *testing.T) {
+	t.Parallel()
+	for name, rows := range map[string]string{
+		"a small table": `SELECT 1, 'one'`,
+		// Each row takes a page, so it is too large to be set aside on suspicion.
+		"a large table": `SELECT g, repeat(md5(g::text), 15) FROM generate_series(1, 9000) g`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := startTwins(t, `
+				CREATE TABLE staging (n int, note text) PARTITION BY RANGE (n); CREATE TABLE part PARTITION OF staging DEFAULT WITH (fillfactor = 10);
+				CREATE TABLE hot AS SELECT 1 n; INSERT INTO staging `+rows)
+			job := w.connect(w.server("east", w.primary))
+			ctx, stop := context.WithCancel(t.Context())
+			var ended sync.WaitGroup
+			ended.Go(func() {
+				_, _ = job.Exec(ctx, `DO $$ BEGIN LOOP TRUNCATE public.hot; INSERT INTO public.hot VALUES (1); COMMIT; PERFORM pg_sleep(0.005); END LOOP; END $$`)
+			})
+			defer ended.Wait()
+			defer stop()
+			// The job above may be slow on a busy machine. These are sure to come between each snapshot and its first read.
+			primary := w.connect(w.server("east", w.primary))
+			snapshots := 0
+			stage := ""
+			w.onProgress = func(p seed.Progress) {
+				if p.Stage == "rows" && stage != "rows" && snapshots < 10 {
+					snapshots++
+					if _, err := primary.Exec(t.Context(), `TRUNCATE public.staging; INSERT INTO public.staging `+rows); err != nil {
+						t.Error(err)
+					}
+				}
+				stage = p.Stage
+			}
+			pgtest.Eventually(t, "the copy ends", func() bool { return w.run(1<<30) == nil })
+			if snapshots == 10 {
+				t.Error("the copy ended only when the table was no longer emptied")
+			}
+			var want string
+			pgtest.Must(t, primary.QueryRow(t.Context(), `SELECT (count(*), 1)::text FROM public.staging`).Scan(&want))
+			if got := w.ask(`(SELECT count(*) FROM public.staging), (SELECT count(*) FROM public.hot)`); got != want {
+				t.Errorf("the tables have %s rows, and should have %s", got, want)
+			}
+		})
+	}
 }

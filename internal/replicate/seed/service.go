@@ -3,6 +3,7 @@ package seed
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type Service struct {
 	stepDelay  atomic.Int64  // the time.Duration for which the last copy that failed after its rows put off the next
 
 	firstSpoiled atomic.Pointer[snapshot] // since a copy last ended; it is closed, and says which files the tables had
+	spoilers     spoilers
 
 	refused atomic.Pointer[refusedRow] // the row that stopped the last copy, if one did
 
@@ -105,7 +107,12 @@ func (s *Service) Open(request *wire.SeedOpen, stream grpc.ServerStreamingServer
 		if err := s.recheck(ctx); err != nil {
 			return err
 		}
-		snap, err := takeSnapshot(ctx, s.server, s.spoiled.Load() >= spoilsBeforeShield, s.firstSpoiled.Load())
+		folder := filepath.Join(s.config.StateDir, string(s.server.Name))
+		snap, err := takeSnapshot(ctx, s.server, folder, s.spoiled.Load() >= spoilsBeforeShield, s.firstSpoiled.Load(), &s.spoilers)
+		if row, ok := errors.AsType[*refusedRow](err); ok {
+			s.refused.Store(row)
+			return row.problem()
+		}
 		if err != nil {
 			return err
 		}

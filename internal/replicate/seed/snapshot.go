@@ -29,6 +29,9 @@ type snapshot struct {
 	export string
 	plan   *wire.CopyPlan
 	tables map[change.TableID]storedTable
+
+	aside    *aside    // nil unless some tables have been read already
+	spoilers *spoilers // the Service's
 }
 
 type storedTable struct {
@@ -40,14 +43,14 @@ type storedTable struct {
 const shieldLimit = "15s"
 
 // takeSnapshot keeps schema changes out while it reads the schema. If shielded, it goes on doing so for a while, and
-// also locks the tables that have been emptied or rewritten since an earlier snapshot.
-func takeSnapshot(ctx context.Context, server config.Server, shielded bool, earlier *snapshot) (_ *snapshot, err error) {
+// sets aside the tables that are emptied or rewritten often, in a file in the folder. earlier may be nil.
+func takeSnapshot(ctx context.Context, server config.Server, folder string, shielded bool, earlier *snapshot, spoilers *spoilers) (_ *snapshot, err error) {
 	guard, err := database.Connect(ctx, server, "copy guard")
 	if err != nil {
 		return nil, err
 	}
 	defer database.Close(guard)
-	s := &snapshot{plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}}}
+	s := &snapshot{spoilers: spoilers, plan: &wire.CopyPlan{Handle: rand.Text(), Schema: &wire.CopySchema{}}}
 	slot, err := database.EnsureSlot(ctx, guard)
 	if err != nil {
 		return nil, fmt.Errorf("could not create the replication slot: %w", err)
@@ -84,12 +87,12 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, earl
 	if err := database.HoldSchema(ctx, tx); err != nil {
 		return nil, err
 	}
-	if shielded && earlier != nil {
-		if err := earlier.lockRewritten(ctx, tx); err != nil {
+	if shielded {
+		if s.aside, err = lockAside(ctx, server, tx, spoilers.frequent(), earlier); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.describe(ctx, server); err != nil {
+	if err := s.describe(ctx, server, folder); err != nil {
 		return nil, err
 	}
 	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = '`+shieldLimit+`'`); err != nil {
@@ -110,6 +113,11 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, earl
 		FROM tidemark.tables WHERE kind = 'table'`); err != nil {
 		return nil, err
 	}
+	for id := range s.plan.Pages {
+		if s.aside.has(change.TableID(id)) {
+			s.plan.Pages[id] = 1 // so that the standby asks for all of it as one piece
+		}
+	}
 	if err := guard.QueryRow(ctx, `SELECT tidemark.clock(), `+database.LocaleSQL).Scan(&s.plan.Clock, &s.plan.Locale); err != nil {
 		return nil, err
 	}
@@ -117,25 +125,10 @@ func takeSnapshot(ctx context.Context, server config.Server, shielded bool, earl
 	return s, database.MakeDurable(ctx, guard)
 }
 
-// lockRewritten locks the tables whose file is no longer the one that the snapshot saw. TRUNCATE is no schema change, so only that
-// lock makes it wait.
-func (s *snapshot) lockRewritten(ctx context.Context, tx pgx.Tx) error {
-	var ids, files []int64
-	for id, table := range s.tables {
-		ids = append(ids, int64(id))
-		files = append(files, int64(table.file))
-	}
-	statements := &pgx.Batch{}
-	statements.Queue(`SET LOCAL lock_timeout = ` + lockPatience)
-	statements.Queue(`
-		SELECT tidemark.page_images(id, 0, 0) FROM tidemark.tables JOIN unnest($1::bigint[], $2::bigint[]) was (id, file) USING (id)
-		WHERE kind = 'table' AND pg_relation_filenode(relid)::bigint <> file`, ids, files)
-	return tx.SendBatch(ctx, statements).Close()
-}
-
 func (s *snapshot) close() {
 	database.Close(s.holder)
 	database.Close(s.shield)
+	s.aside.close()
 }
 
 // trackStrays gives an identity to tables that were made behind the extension's back. Only a copy can bring them over.
@@ -173,8 +166,8 @@ func finishAbandonedDetaches(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
-// describe exports the snapshot and reads the schema under it.
-func (s *snapshot) describe(ctx context.Context, server config.Server) error {
+// describe exports the snapshot. Under it, it reads the tables that are to be set aside, and then the schema.
+func (s *snapshot) describe(ctx context.Context, server config.Server, folder string) error {
 	if _, err := s.holder.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = `+lockPatience); err != nil {
 		return err
 	}
@@ -190,6 +183,11 @@ func (s *snapshot) describe(ctx context.Context, server config.Server) error {
 	if len(detaching) > 0 {
 		return problem.New(problem.Refused, "could not copy server %q: a partition is being detached", server.Name).
 			WithDetail("It is one of %q.", detaching).WithHint("The copy starts by itself once that statement has ended.")
+	}
+	if s.aside != nil {
+		if err := s.aside.fill(ctx, s.export, folder); err != nil {
+			return err
+		}
 	}
 	if _, err := s.holder.Exec(ctx, `SAVEPOINT unlocked`); err != nil {
 		return err
@@ -269,26 +267,20 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 	}
 	defer database.Close(conn)
 	for _, piece := range pieces {
+		if id := change.TableID(piece.Table); s.aside.has(id) {
+			if err := s.aside.send(id, out.send); err != nil {
+				return err
+			}
+			s.spoilers.forget(id)
+			continue
+		}
 		if err := s.lockUnchanged(ctx, conn, change.TableID(piece.Table)); err != nil {
 			return err
 		}
 		if err := s.admit(ctx, conn, piece); err != nil {
 			return err
 		}
-		var sum checksum.Sum
-		var size int64
-		rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
-			piece.Table, piece.FirstPage, piece.Pages)
-		if err := database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
-			if delta.Rest != nil {
-				return out.packLong(size, func(w io.Writer) error { return sum.ApplyFrom(io.TeeReader(delta.Reader(), w)) })
-			}
-			return cmp.Or(sum.Apply(delta.Head), out.pack(delta.Head))
-		}); err != nil {
-			return err
-		}
-		digest := sum.Digest()
-		if err := out.send(&wire.Parcel{Digest: digest[:]}); err != nil {
+		if err := sendPiece(ctx, conn, piece, out); err != nil {
 			return err
 		}
 		if _, err := conn.Exec(ctx, `ROLLBACK TO piece; RELEASE piece`); err != nil {
@@ -296,6 +288,24 @@ func (s *snapshot) read(ctx context.Context, server config.Server, pieces []*wir
 		}
 	}
 	return nil
+}
+
+// sendPiece needs the lock on the piece's table.
+func sendPiece(ctx context.Context, conn *pgx.Conn, piece *wire.CopyPiece, out packer) error {
+	var sum checksum.Sum
+	var size int64
+	rows, _ := conn.Query(ctx, `SELECT octet_length(d), tidemark.pieces(d) FROM (SELECT tidemark.page_images($1, $2, $3) d) deltas`,
+		piece.Table, piece.FirstPage, piece.Pages)
+	if err := database.EachDelta(rows, []any{&size}, func(delta change.Flow) error {
+		if delta.Rest != nil {
+			return out.packLong(size, func(w io.Writer) error { return sum.ApplyFrom(io.TeeReader(delta.Reader(), w)) })
+		}
+		return cmp.Or(sum.Apply(delta.Head), out.pack(delta.Head))
+	}); err != nil {
+		return err
+	}
+	digest := sum.Digest()
+	return out.send(&wire.Parcel{Digest: digest[:]})
 }
 
 // lockUnchanged locks a table inside a savepoint, and fails unless the snapshot can still read it as it was.
@@ -315,6 +325,9 @@ func (s *snapshot) lockUnchanged(ctx context.Context, conn *pgx.Conn, id change.
 			return err
 		}
 		return problem.New(SnapshotLost, "could not copy %v: %w", was, err)
+	}
+	if file != was.file {
+		s.spoilers.note(was)
 	}
 	is, err := change.ParseDefinition(text)
 	if err == nil && (retyped || file != was.file || !slices.Equal(is.Columns, was.Columns)) {

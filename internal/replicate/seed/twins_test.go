@@ -57,7 +57,7 @@ func newTwins(t testing.TB) *twins {
 
 func (w *twins) enrol() {
 	t := w.t
-	w.config = &config.Config{Deployment: "test", Shards: "shard_*", ExcludeSchemas: []string{"Local"}, Agent: config.Agent{CopyWorkers: 1, ReaderPatience: 2 * time.Second}}
+	w.config = &config.Config{Deployment: "test", StateDir: t.TempDir(), Shards: "shard_*", ExcludeSchemas: []string{"Local"}, Agent: config.Agent{CopyWorkers: 1, ReaderPatience: 2 * time.Second}}
 	w.config.TLS.Disabled = true
 	for _, side := range []config.Server{w.server("east", w.primary), w.server("west", w.standby)} {
 		w.admin = w.connect(side)

@@ -1,0 +1,13 @@
+# S3c: a copy gets no snapshot while a table is nearly always locked
+
+2027-01-05
+
+**How it shows.** A job locks a table exclusively for 4 s, commits, and begins again at once. A copy fails to get its snapshot, says so, and tries again for as long as that
+goes on. No rows are lost. A pause in the job that is long enough to dump the schema ends it. This is open, as S3c in `test/known-bugs`.
+
+**The cause.** The schema is read in several steps, by more than one session, and each step locks every table. Each waits only 2 s. One step gets its lock as the job commits, and the next
+finds the job's following transaction.
+
+**Why it is not mended.** Nothing was built for it. Waiting longer only moves the limit, and harms the primary: migrations wait meanwhile, and the table's holder may be one of them, which
+is a deadlock that the server cannot see. Keeping the first step's lock makes the next step queue behind the job, as in [S3b](S3b-a-copy-behind-its-own-lock.md). A cure would have to make
+`pg_dump`'s session share the locks of ours, as a parallel worker does.
