@@ -338,6 +338,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)
 - [S7b: a spool on a disk smaller than its limit stopped sync points after another node's copy](S7b-a-disk-smaller-than-the-spool.md)
 - [U5: a lost row of hundreds of megabytes took an agent past its memory in a rejoin](U5-a-long-row-in-a-rejoin.md)
+- [U5b: a long row took an agent past its memory in a refill](U5b-a-long-row-in-a-refill.md)
 - [K5: a disk went back to just before a commit that only its client knew of](K5-a-commit-that-only-its-client-knew.md)
 - [K5b: a disk goes back to just before a commit, and its machine restarts too](K5b-the-machine-restarts-too.md)
 - [K5c: an old disk passed although its machine remembered a later commit](K5c-a-witness-that-was-not-asked.md)

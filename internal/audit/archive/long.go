@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/tidemark-db/tidemark/internal/change"
@@ -44,21 +45,60 @@ func invert(c *wire.ArchivedChange) error {
 
 // join reads on until the last of a block's changes is whole.
 func (r *Reader) join(block *wire.ArchivedChanges) error {
-	for len(block.Changes) > 0 && block.Changes[len(block.Changes)-1].More {
-		var next wire.ArchivedChanges
-		if _, err := r.next(&next); err != nil {
-			return err
-		} else if len(next.Changes) == 0 {
-			return damaged(r.key, "A delta breaks off at byte %d.", r.offset)
+	for i := 0; i < len(block.Changes); i++ {
+		c := block.Changes[i]
+		if c.More || r.Shorten != nil && len(c.Delta) > change.Long {
+			if err := r.readLong(block, c); err != nil {
+				return err
+			}
 		}
-		last := block.Changes[len(block.Changes)-1]
-		last.Delta, last.More = append(last.Delta, next.Changes[0].Delta...), next.Changes[0].More
-		block.Changes = append(block.Changes, next.Changes[1:]...)
-	}
-	for _, c := range block.Changes {
 		if err := invert(c); err != nil {
 			return damaged(r.key, "A delta before byte %d cannot be parsed.", r.offset)
 		}
 	}
 	return nil
+}
+
+func (r *Reader) readLong(block *wire.ArchivedChanges, c *wire.ArchivedChange) (err error) {
+	delta := &pieces{r: r, block: block, unread: c.Delta, more: c.More}
+	c.More = false
+	if r.Shorten == nil {
+		c.Delta, err = io.ReadAll(delta)
+		return err
+	}
+	c.Delta, err = r.Shorten(c, delta)
+	if err == nil {
+		_, err = io.Copy(io.Discard, delta)
+	}
+	return cmp.Or(delta.failure, err)
+}
+
+// pieces reads a delta that may go on in the next blocks. It adds the changes that follow its last piece to the first block.
+type pieces struct {
+	r       *Reader
+	block   *wire.ArchivedChanges
+	unread  []byte
+	more    bool
+	failure error
+}
+
+func (p *pieces) Read(b []byte) (int, error) {
+	for len(p.unread) == 0 && p.more && p.failure == nil {
+		var next wire.ArchivedChanges
+		_, p.failure = p.r.next(&next)
+		if p.failure == nil && len(next.Changes) == 0 {
+			p.failure = damaged(p.r.key, "A delta breaks off at byte %d.", p.r.offset)
+		}
+		if p.failure == nil {
+			p.unread = next.Changes[0].Delta
+			p.more = next.Changes[0].More
+			p.block.Changes = append(p.block.Changes, next.Changes[1:]...)
+		}
+	}
+	if len(p.unread) == 0 {
+		return 0, cmp.Or(p.failure, io.EOF)
+	}
+	n := copy(b, p.unread)
+	p.unread = p.unread[n:]
+	return n, nil
 }

@@ -159,6 +159,9 @@ func (w *Writer) Store(ctx context.Context) error {
 
 // Reader reads one object, and gives out nothing that it has not checked.
 type Reader struct {
+	// Shorten, if it is set, is given each long delta as a stream, and gives what the change is to have in its place.
+	Shorten func(c *wire.ArchivedChange, delta io.Reader) ([]byte, error)
+
 	archive  *Archive
 	signer   *x509.Certificate // from the first block
 	unsigned bool              // a block was refused for having no signature

@@ -120,14 +120,14 @@ func (a *agenda) release(t *tableState) {
 	}
 }
 
-// take gives a connection its next task, or none if the work is over. One that is busy gets only a load, and never waits.
+// take gives a connection its next task, or none if the work is over. One that is busy gets only a load that is not long, and never waits.
 // Chores come first, because an index cannot be divided, and because their tables are still in the cache.
 func (a *agenda) take(connection int, busy bool) (t task, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for ; a.stopped == nil; a.changed.Wait() {
 		switch {
-		case busy && (len(a.due) > 0 || len(a.loads) == 0):
+		case busy && (len(a.due) > 0 || len(a.loads) == 0 || slices.ContainsFunc(a.loads, func(l load) bool { return l.long != nil })):
 			return task{}, nil
 		case len(a.due) > 0:
 			t.chore, a.due = &a.due[0], a.due[1:]

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -27,19 +28,20 @@ type source struct {
 	preamble int
 	counts   func(*wire.ArchivedChange) bool
 	tables   []int64 // all that it can have changes of, if that is known
+	scratch  string  // the folder for long images, or empty if they are to be held whole
 }
 
 // sourcesOf lists a route's objects in the order in which the sieve needs them.
-func sourcesOf(it *archive.Itinerary) (sources []source) {
+func sourcesOf(it *archive.Itinerary, scratch string) (sources []source) {
 	for _, leg := range slices.Backward(it.Legs) {
-		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil})
+		sources = append(sources, source{leg.Key(), leg.Size, archive.SegmentPreamble, leg.Has, nil, scratch})
 	}
 	for _, part := range it.Manifest.Parts {
 		tables := slices.Sorted(slices.Values(part.Tables))
 		sources = append(sources, source{it.Base.PartKey(part.Name), part.Size, 0, func(c *wire.ArchivedChange) bool {
 			_, found := slices.BinarySearch(tables, c.Table)
 			return found
-		}, tables})
+		}, tables, scratch})
 	}
 	return sources
 }
@@ -48,6 +50,7 @@ func sourcesOf(it *archive.Itinerary) (sources []source) {
 type block struct {
 	changes []*wire.ArchivedChange
 	bytes   int64
+	long    longImages
 }
 
 // fetch visits the sources' blocks in order, while it reads and decompresses the next ones.
@@ -119,11 +122,20 @@ func (s source) read(ctx context.Context, a *archive.Archive, blocks chan<- bloc
 		}
 		for more := true; more; {
 			var m wire.ArchivedChanges
+			long := longImages{}
+			if s.scratch != "" {
+				r.Shorten = func(c *wire.ArchivedChange, delta io.Reader) ([]byte, error) {
+					if !s.counts(c) || c.Table == 0 { // which is a schema change
+						return nil, nil
+					}
+					return long.shorten(delta, s.scratch)
+				}
+			}
 			if more, err = r.Next(&m); err != nil {
 				return err
 			}
 			changes := slices.DeleteFunc(m.Changes, func(c *wire.ArchivedChange) bool { return !s.counts(c) })
-			if err := send(ctx, blocks, block{changes, r.Offset() - offset}); err != nil {
+			if err := send(ctx, blocks, block{changes, r.Offset() - offset, long}); err != nil {
 				return err
 			}
 			offset = r.Offset()

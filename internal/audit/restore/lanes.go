@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 
@@ -89,7 +90,7 @@ func (n *node) sift(ctx context.Context, rows map[change.TableID]int64, spent <-
 
 // pass reads the route once.
 func (n *node) pass(ctx context.Context, lanes []lane) error {
-	sources := slices.DeleteFunc(sourcesOf(n.Itinerary), func(s source) bool {
+	sources := slices.DeleteFunc(sourcesOf(n.Itinerary, n.scratch), func(s source) bool {
 		return s.tables != nil && !slices.ContainsFunc(s.tables, func(id int64) bool {
 			return slices.ContainsFunc(lanes, func(l lane) bool { return l.tables[change.TableID(id)] })
 		})
@@ -143,7 +144,14 @@ func (n *node) runLane(ctx context.Context, l lane, queue <-chan block) error {
 		}
 		for _, c := range b.changes {
 			table := change.TableID(c.Table)
-			if l.tables[table] && l.sift(table, c.Delta, func(image change.Image) { l.loads.add(table, image) }) != nil {
+			give := func(image change.Image) {
+				if long := b.long.open(image); long != nil {
+					l.loads.addLong(table, long)
+				} else {
+					l.loads.add(table, image)
+				}
+			}
+			if l.tables[table] && l.sift(table, c.Delta, give) != nil {
 				return n.inconsistent(table, "A delta cannot be parsed.")
 			}
 		}
@@ -186,6 +194,16 @@ func (p *packer) add(table change.TableID, image change.Image) {
 	if p.bytes += len(image) + 2; p.bytes >= p.limit {
 		p.flush()
 	}
+}
+
+// addLong makes a load of one row.
+func (p *packer) addLong(table change.TableID, image *io.SectionReader) {
+	p.flush()
+	p.next.tables = []int64{int64(table)}
+	p.next.rows = []int64{1}
+	p.next.long = image
+	p.bytes = int(image.Size())
+	p.flush()
 }
 
 func (p *packer) flush() {

@@ -84,7 +84,8 @@ type node struct {
 	workers []*pgx.Conn
 	term    history.Term
 	jobs    int
-	ahead   int // loads that may wait for a connection
+	ahead   int    // loads that may wait for a connection
+	scratch string // the folder for long rows, if they must not be held whole
 	wanted  map[change.TableID]bool
 	result  Result
 	// rehearsal is set if conn is inside its transaction, and is the only worker.

@@ -12,10 +12,23 @@ import (
 // Prove hashes the rows that the archive holds for one node at a sync point, with no database, and compares them with the
 // itinerary's contents.
 func Prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary) error {
+	return prove(ctx, a, it, "")
+}
+
+// prove keeps long rows in the folder scratch, unless that is empty.
+func prove(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string) error {
 	n, sums := &node{Itinerary: it}, checksum.Sums{}
-	if err := fetch(ctx, a, sourcesOf(it), func(b block) error {
+	if err := fetch(ctx, a, sourcesOf(it, scratch), func(b block) error {
 		for _, c := range b.changes {
-			if id := change.TableID(c.Table); it.Contents.Definitions[id].IsTable() && sums.Of(id).Apply(c.Delta) != nil {
+			id := change.TableID(c.Table)
+			if !it.Contents.Definitions[id].IsTable() {
+				continue
+			}
+			unread, malformed := b.long.apply(sums.Of(id), c.Delta)
+			if unread != nil {
+				return unread
+			}
+			if malformed != nil {
 				return n.inconsistent(id, "A delta cannot be parsed.")
 			}
 		}

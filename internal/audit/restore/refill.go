@@ -106,6 +106,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 
 // replaceTables restores the itinerary in place of what the node holds, or goes on with that. It logs news once the old tables are given up.
 func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news string) (sums checksum.Sums, err error) {
+	n.scratch = scratchOf(cfg, n.server)
 	if n.record, err = readRecord(ctx, n.conn); err != nil {
 		return nil, err
 	}
@@ -113,7 +114,7 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news strin
 		if err := seed.MayRefill(ctx, n.conn, n.server); err != nil {
 			return nil, err
 		}
-		if err := Prove(ctx, n.archive, n.Itinerary); err != nil {
+		if err := prove(ctx, n.archive, n.Itinerary, n.scratch); err != nil {
 			return nil, err
 		}
 		// A prepared batch would keep the rehearsal waiting. It is not the origin's, or the node would need no refill.

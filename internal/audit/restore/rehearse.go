@@ -25,9 +25,9 @@ const outOfMemory = "53200"
 //
 // It is one transaction. The old tables keep their files until that ends, and it holds a lock on every object, old and new.
 func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *archive.Itinerary, server config.Server, term history.Term) error {
-	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1}
+	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1, scratch: scratchOf(cfg, server)}
 	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
-	weight, err := weigh(ctx, a, it)
+	weight, err := weigh(ctx, a, it, n.scratch)
 	if err != nil {
 		return err
 	}
@@ -74,6 +74,9 @@ func (n *node) rehearse(ctx context.Context) error {
 	firstCounts, counts := n.countRows(first)
 	for _, tables := range []map[change.TableID]int64{firstCounts, counts} {
 		if err := n.sift(ctx, tables, nil, func(l load) error {
+			if l.long != nil {
+				return n.storeLong(ctx, n.conn, l)
+			}
 			_, err := n.conn.Exec(ctx, `SELECT tidemark.load_unchecked($1, NULL, 0, $2, $3)`, int64(n.term), l.tables, l.deltas)
 			return err
 		}); err != nil {

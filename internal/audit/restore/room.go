@@ -23,7 +23,7 @@ const (
 )
 
 // weigh estimates the bytes that an itinerary's rows take in their tables.
-func weigh(ctx context.Context, a *archive.Archive, it *archive.Itinerary) (weight int64, err error) {
+func weigh(ctx context.Context, a *archive.Archive, it *archive.Itinerary, scratch string) (weight int64, err error) {
 	weightOf := func(image change.Image) int64 {
 		if image == nil {
 			return 0
@@ -31,7 +31,7 @@ func weigh(ctx context.Context, a *archive.Archive, it *archive.Itinerary) (weig
 		return int64(min(len(image), uncompressedBytes)) + rowOverhead
 	}
 	n := &node{Itinerary: it}
-	err = fetch(ctx, a, sourcesOf(it), func(b block) error {
+	err = fetch(ctx, a, sourcesOf(it, scratch), func(b block) error {
 		for _, c := range b.changes {
 			id := change.TableID(c.Table)
 			if !it.Contents.Definitions[id].IsTable() {

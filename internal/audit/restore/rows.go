@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 
@@ -29,6 +30,7 @@ type load struct {
 	tables []int64
 	rows   []int64
 	deltas [][]byte
+	long   *io.SectionReader // in place of deltas: the image of its only row
 }
 
 // loadRows stores the loads that are missing.
@@ -221,7 +223,12 @@ func (n *node) serve(ctx context.Context, connection int, conn *pgx.Conn, tasks 
 	}
 	for {
 		t, err := tasks.take(connection, false)
-		if t.load != nil {
+		if t.load != nil && t.load.long != nil {
+			err = n.storeLong(ctx, conn, *t.load)
+			if err == nil {
+				tasks.finish(t)
+			}
+		} else if t.load != nil {
 			err = store(t)
 		} else if t.chore == nil {
 			return err
