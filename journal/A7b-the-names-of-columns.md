@@ -14,3 +14,5 @@ The auditor's script and the lab's oracle each compute it with their own code. T
 
 **The cost.** The format changed: every checksum differs, so books and archives from before cannot be read. Each table that a batch changes takes one more short hash. The types of columns are still not covered, but a
 value's text is, whatever its type.
+
+An attack found nothing.

@@ -21,4 +21,6 @@ The statement is how an operator gives both sides a password before asking for i
 of its own. A first password that comes already hashed, as from psql's `\password`, or from another database, cannot be salted again, and is refused. The same goes for `CREATE ROLE tidemark_lease`.
 `TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary` shows it. Guesses can still be tested against the twin's hash: that is [U9b](U9b-a-first-password-can-be-guessed.md).
 
-An attack ran variations of the case, and found nothing more.
+That has a cost too: from another database a first password is now refused for every superuser, as a later one was.
+
+An attack found that a role with a password could be renamed to `tidemark_lease`, whose hash the twin then had. That is now refused.

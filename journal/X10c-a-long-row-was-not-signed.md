@@ -12,3 +12,5 @@ another server of its node. So the replica's spool stopped at that row until the
 **The test.** `TestAReplicaAcceptsTheFramesOfALongRow`.
 
 **The cost.** One signature for each frame of a long row.
+
+An attack found nothing.

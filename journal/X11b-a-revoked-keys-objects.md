@@ -17,3 +17,5 @@ was, and the runbook says what to move away.
 
 **The cost.** Revoking an agent reads what that agent has archived, and takes three seconds more. There is one more file to copy, of 32 bytes for each block of up to 1 MiB. A reader that has `revoked.crl`
 without it refuses that key's objects, and says why.
+
+An attack found that a reader which had `revoked.blocks` and no `revoked.crl` believed everything. It now fails.

@@ -15,3 +15,5 @@ To sign each identity was considered, and not built. It would tell the two runs 
 **The tests.** `TestOnlyALoneClaimAgainstTheSameEtcdIsOutvoted` has each kind of claim, and `TestOneServersFalseRecordDoesNotBlockAFailover` promotes the honest nodes past a forged identity.
 
 **The cost.** A flag that is unsafe on a true claim, as stopping that server was.
+
+An attack found nothing.

@@ -114,6 +114,8 @@ func TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary(t *testing
 	elsewhere := connectTo(t, w.primary.Conninfo("postgres")+" dbname=template1")
 	w.refuses(w.admin, "ALTER ROLE postgres PASSWORD "+hashed)
 	w.refuses(w.admin, "CREATE ROLE tidemark_lease PASSWORD "+hashed)
+	w.exec(w.admin, "CREATE ROLE known PASSWORD 'first'")
+	w.refuses(w.admin, "ALTER ROLE known RENAME TO tidemark_lease")
 	w.refuses(elsewhere, "ALTER ROLE postgres PASSWORD 'first'")
 	w.refuses(elsewhere, "CREATE ROLE tidemark_lease PASSWORD 'first'")
 

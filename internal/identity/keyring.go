@@ -99,8 +99,13 @@ func readRevoked(dir string) ([]x509.RevocationListEntry, error) {
 	return list.RevokedCertificateEntries, nil
 }
 
-// IsRevoked looks a certificate up in the folder's RevokedFile.
+// IsRevoked looks a certificate up in the folder's RevokedFile. That may be missing only if nothing shows that a key was ever revoked.
 func IsRevoked(dir string, certificate *x509.Certificate) (bool, error) {
+	if _, err := os.Stat(filepath.Join(dir, VouchedFile)); err == nil {
+		if _, err := os.Stat(filepath.Join(dir, RevokedFile)); err != nil {
+			return false, err
+		}
+	}
 	revoked, err := readRevoked(dir)
 	return slices.ContainsFunc(revoked, func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(certificate.SerialNumber) == 0 }), err
 }

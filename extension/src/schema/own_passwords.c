@@ -74,6 +74,17 @@ given_password(Node *tree)
 	return NULL;
 }
 
+/* The twin already has the very hash of a role that has been replicated. */
+static void
+check_rename(RenameStmt *rename)
+{
+	if (rename->renameType == OBJECT_ROLE && strcmp(rename->newname, LEASE_ROLE) == 0 &&
+		has_password(get_role_oid(rename->subname, true)))
+		tm_refuse("giving the name \"" LEASE_ROLE "\" to a role that has a password",
+				  "The standby knows the hash of that password, which would then command this server.",
+				  "Remove the password first. After the change of name, set one on each side with tidemark.internal on.");
+}
+
 /* Call this before a statement runs. */
 void
 tm_check_password_change(Node *tree, bool elsewhere)
@@ -84,6 +95,8 @@ tm_check_password_change(Node *tree, bool elsewhere)
 	/* Nobody else may change such a role, and is told so. */
 	if (!superuser())
 		return;
+	if (IsA(tree, RenameStmt))
+		check_rename((RenameStmt *) tree);
 	if (IsA(tree, CreateRoleStmt) && strcmp(((CreateRoleStmt *) tree)->role, LEASE_ROLE) == 0)
 		name = LEASE_ROLE;
 	else if (IsA(tree, AlterRoleStmt) && tm_has_option(((AlterRoleStmt *) tree)->options, "password"))

@@ -193,4 +193,9 @@ func TestARevokedKeyIsBelievedOnlyForWhatItHadSigned(t *testing.T) {
 			t.Errorf("the honest %s reads as %q: %v", key, deltas, err)
 		}
 	}
+
+	must(t, os.Remove(path.Join(s.dir, identity.RevokedFile)))
+	if _, err := readSample(reader, planted.Key()); !problem.Has(err, problem.BadConfig) {
+		t.Errorf("a reader that was given only one of the two files gets %v", err)
+	}
 }
