@@ -8,8 +8,9 @@ and left a sound primary fenced until a third try passed. With slow disks under 
 **The cause.** It is what [N24](N24-an-agent-ended-the-rebuilds-fence.md) left. The agent ends the session that holds the term. If that session's commit is waiting for the replica, the extension closes
 the connection with no error code, and the command started again only after the code `57P01`.
 
-**The fix.** The command starts again whenever the server has closed the connection.
+**The fix.** The command starts again whenever the server has closed the connection. A rerun of the case showed that this was not enough: the agent came back
+sooner than a slow replica answered, and won all five rounds. So an agent no longer takes the term while its server knows a later role record than it does.
 
-**The test.** `TestFencingOutlastsTheEndOfItsSessionInACommit`.
+**The tests.** `TestFencingOutlastsTheEndOfItsSessionInACommit` and `TestAnAgentWithAnOldRoleRecordLeavesTheTermAlone`.
 
-**What it cost.** Nothing.
+**What it cost.** One more query when a session of the stream begins.

@@ -47,6 +47,12 @@ func PinRole(ctx context.Context, q Querier, role fleet.Role) error {
 	if err != nil {
 		return err
 	}
+	return RequireRole(ctx, q, role)
+}
+
+// RequireRole fails if the server knows a later role record. An agent asks before it takes the term. Otherwise it would end, again and
+// again, the session of the rebuild that has brought that record.
+func RequireRole(ctx context.Context, q Querier, role fleet.Role) error {
 	pins, err := ReadPins(ctx, q)
 	if err != nil {
 		return err

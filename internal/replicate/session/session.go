@@ -114,6 +114,9 @@ func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
 
 // takeTerm also makes sure that the node is still a standby, in case this agent has slept through its promotion.
 func (s *session) takeTerm(ctx context.Context) (err error) {
+	if err := database.RequireRole(ctx, s.conn, s.role); err != nil {
+		return err
+	}
 	if s.term, err = history.TakeTerm(ctx, s.conn); err != nil {
 		return fmt.Errorf("could not take the apply term: %w", err)
 	}

@@ -217,6 +217,9 @@ func (f *follower) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := database.RequireRole(ctx, f.conn, f.role); err != nil {
+		return err
+	}
 	return f.runStages(ctx, start)
 }
 
