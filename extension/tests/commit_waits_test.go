@@ -1,6 +1,7 @@
 package extension_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -159,6 +160,17 @@ func TestACommitWithParametersIsRefusedInAFailedSavepoint(t *testing.T) {
 		t.Errorf("the commit gave %q", code)
 	}
 	commitExpect(t, app, `ROLLBACK`, "", `SELECT count(*) FROM t`, "0")
+}
+
+// PostgreSQL removes that file at a start, and whenever a shared catalog is vacuumed or analysed. Only a login that succeeds writes it again.
+func TestOtherMachinesLogInWithoutTheFileThatCachesTheSharedCatalogs(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(`CREATE ROLE tidemark_peer LOGIN; CREATE ROLE tidemark_lease LOGIN`)
+	cache := commitAsk(t, admin, `SELECT current_setting('data_directory') || '/global/pg_internal.init'`)
+	for _, login := range []string{database.PeerLogin, database.LeaseLogin} {
+		pgtest.Must(t, os.RemoveAll(cache))
+		s.Connect(login)
+	}
 }
 
 func TestTheDatabasesConnectionLimitKeepsNoOtherMachineOut(t *testing.T) {

@@ -18,9 +18,10 @@
  */
 #include "postgres.h"
 
+#include "access/genam.h"
 #include "access/htup_details.h"
+#include "access/table.h"
 #include "catalog/pg_database.h"
-#include "commands/dbcommands.h"
 #include "fmgr.h"
 #include "libpq/auth.h"
 #include "miscadmin.h"
@@ -28,6 +29,7 @@
 #include "replication/walsender.h"
 #include "tcop/utility.h"
 #include "utils/acl.h"
+#include "utils/fmgroids.h"
 #include "utils/syscache.h"
 
 #include "commit/commit.h"
@@ -42,6 +44,30 @@ is_our_login(const char *name)
 }
 
 /*
+ * get_database_oid for a process that has not chosen its database yet.  That can
+ * open no index unless it has found the file that caches the shared catalogs,
+ * which a start, and a vacuum of one of those catalogs, removes.
+ */
+static Oid
+find_database(const char *name)
+{
+	Relation	catalog = table_open(DatabaseRelationId, AccessShareLock);
+	Oid			found = InvalidOid;
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	row;
+
+	ScanKeyInit(&key, Anum_pg_database_datname, BTEqualStrategyNumber, F_NAMEEQ, CStringGetDatum(name));
+	scan = systable_beginscan(catalog, InvalidOid, false, NULL, 1, &key);
+	row = systable_getnext(scan);
+	if (HeapTupleIsValid(row))
+		found = ((Form_pg_database) GETSTRUCT(row))->oid;
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+	return found;
+}
+
+/*
  * PostgreSQL has no hook for the limit, and reads it from this process's own
  * cache of the catalog.  So it is lifted there, and nowhere else.  If the entry
  * is loaded anew meanwhile, the limit holds, and the agent tries again.
@@ -49,7 +75,7 @@ is_our_login(const char *name)
 static void
 lift_database_limit(const char *name)
 {
-	HeapTuple	cached = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(get_database_oid(name, true)));
+	HeapTuple	cached = SearchSysCache1(DATABASEOID, ObjectIdGetDatum(find_database(name)));
 	Form_pg_database database;
 
 	if (cached == NULL)
