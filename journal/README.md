@@ -373,3 +373,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N48: the Go client passed on a failure that rested on a former primary's rows](N48-an-answer-from-a-former-primary.md)
 - [N46: a late yes to `repair` overwrote the rows that it was meant to keep](N46-a-late-yes-to-a-repair.md)
 - [C9b: after a vacuum of a shared catalog, other machines could not log in](C9b-a-login-without-the-cache-file.md)
+- [N49: a rebuild that was frozen kept every other rebuild out, and no side took writes](N49-a-frozen-rebuild.md)

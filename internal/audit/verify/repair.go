@@ -164,7 +164,7 @@ func (f Fleet) mendMarkers(ctx context.Context, role fleet.Role, m Mismatch) (me
 			if !found {
 				return false, nil
 			}
-			if err := pgx.BeginFunc(ctx, own, func(tx pgx.Tx) error {
+			if err := database.Briefly(ctx, own, func(tx pgx.Tx) error {
 				if _, err := tx.Exec(ctx, `DELETE FROM tidemark.markers WHERE number = $1`, int64(last)); err != nil {
 					return err
 				}

@@ -184,7 +184,7 @@ func startOver(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 	if state.Reign == role.Reign {
 		return nil
 	}
-	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+	return database.Briefly(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SELECT tidemark.take_side('standby', $1)`, int64(role.Reign)); err != nil {
 			return err
 		}

@@ -1,8 +1,13 @@
 package rebuild
 
 import (
+	"context"
+	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -162,4 +167,43 @@ func TestFencingOutlastsTheEndOfItsSessionInACommit(t *testing.T) {
 	})
 	requireReplica("")
 	pgtest.Must(t, <-fenced)
+}
+
+// freezer stops a connection's owner once it has locked the role record, as a frozen or cut off command would be.
+type freezer struct{ frozen, thaw chan struct{} }
+
+func (f freezer) TraceQueryStart(ctx context.Context, conn *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
+	conn.PgConn().CustomData()["locks"] = strings.Contains(query.SQL, "FOR UPDATE")
+	return ctx
+}
+
+func (f freezer) TraceQueryEnd(_ context.Context, conn *pgx.Conn, _ pgx.TraceQueryEndData) {
+	if conn.PgConn().CustomData()["locks"] == true {
+		close(f.frozen)
+		<-f.thaw
+	}
+}
+
+func TestAFrozenRebuildDoesNotKeepAnotherOut(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
+	role := fleet.Role{Primary: "east", Standby: "west", Epoch: 2, Reign: 1, Identity: fleet.NewIdentity(2, time.Now())}
+	settings, err := database.Settings(leader.Server, "rebuild")
+	pgtest.Must(t, err)
+	f := freezer{frozen: make(chan struct{}), thaw: make(chan struct{})}
+	settings.Tracer = f
+	conn, err := pgx.ConnectConfig(t.Context(), settings)
+	pgtest.Must(t, err)
+	var first sync.WaitGroup
+	defer first.Wait()
+	defer close(f.thaw)
+	first.Go(func() {
+		defer database.Close(conn)
+		_ = fenceOn(t.Context(), conn, leader, role)
+	})
+	<-f.frozen
+
+	pgtest.Eventually(t, "another rebuild fences the server", func() bool { return fence(t.Context(), leader, role) == nil })
 }

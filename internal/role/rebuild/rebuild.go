@@ -272,7 +272,7 @@ func fenceOnce(ctx context.Context, r record, role fleet.Role) (ended bool, err 
 }
 
 func fenceOn(ctx context.Context, conn *pgx.Conn, r record, role fleet.Role) error {
-	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+	err := database.Briefly(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SELECT FROM tidemark.pins FOR UPDATE`); err != nil {
 			return err
 		}
