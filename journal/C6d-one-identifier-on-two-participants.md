@@ -13,3 +13,6 @@ however soon after, where it used to need a proof by the ages.
 **Tests.** `TestAPartIsRolledBackJustIfItsOwnClientWasRefused` fails without the fix, and also shows that a repeated decision and a stranger's guess take nothing away.
 
 **Cost.** 220 kB of shared memory, one more lock for each prepared part, and a column in `peer_decision` and in `prepared_part`. [C6e](C6e-a-rival-that-never-comes.md) is what is left.
+
+**The attack.** A decision that is repeated with the same clock does no harm. But a client that has committed its home, and then decides the same identifier once more with another participant's clock, now loses that participant's part.
+It sends just what two rivals send, and is answered `40001` for that clock. We kept the fix: no retry does that, while any two clients whose identifiers collide met the old bug. It is listed with C6e.
