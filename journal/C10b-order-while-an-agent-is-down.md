@@ -13,3 +13,5 @@ for longer by what can have drifted since: 1% of the silence, up to that spread.
 
 **Cost.** Nothing while the wall clocks agree. If they differ and a node's agent, or the whole node, is down, every commit of the fleet is answered later by up to that difference: 210 ms in the case above, reached after 20 s. The delay
 takes as long to fade. Locks are free meanwhile, and `tidemark.order_delay = 0` turns it off. Gossip has four new fields, and `hold_replies` one more argument.
+
+**The attack** found no hold that does not end, and none with level clocks. A commit took 0.7 ms with level clocks and a dead agent, 12 ms with 200 ms between the clocks, and 156 ms once an agent had then been dead for 12 s.

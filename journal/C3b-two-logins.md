@@ -24,4 +24,4 @@ Two older tests had a stranger's commit succeed and the part rolled back. Their 
 package does not wait. Each decision makes one more lookup in an index. The agent of a primary's leader has one more connection, and asks its server 20 times a second. There is a new table, `tidemark.announcements`, and a new
 call for `tidemark_peer`. Hand-written SQL with two logins is now refused also when it would have finished by itself. Sync points can [wait for an operator](C3c-an-unannounced-part.md) where a half used to be lost.
 
-**The attack.** Two scripts had a stranger stall sync points with every agent up. Their cause was an older bug, which kept agents from logging in to the home: see [C9b](C9b-a-login-without-the-cache-file.md).
+**The attack.** Two scripts had a stranger stall sync points with every agent up. Their cause was an older bug, which kept agents from logging in to the home, and both hold since it was mended: see [C9b](C9b-a-login-without-the-cache-file.md).
