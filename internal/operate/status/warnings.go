@@ -138,18 +138,23 @@ func (d *diagnosis) checkRetired() {
 			continue
 		}
 		var through uint64
+		var failing bool
 		for _, server := range servers {
 			for _, chore := range d.Agents[server.Name].Status.GetChores() {
 				if chore.Name == wire.ChoreArchive {
 					through = max(through, chore.Point)
+					failing = failing || chore.Failure != nil
 				}
 			}
 		}
 		last, noted := d.LastPoints[node]
-		if !noted || through < last.Number {
+		// If a rebuild has lost the note, the node is taken to be behind unless its agent archives without a failure.
+		isLost := noted && last.Number == 0
+		behind := through < last.Number || isLost && (through == 0 || failing)
+		if !noted || behind {
 			d.report.Archived = min(d.report.Archived, through)
 		}
-		if through < last.Number {
+		if behind {
 			d.warn("archive_behind", string(node), "no agent of a retired node says that its last sync point is archived",
 				`Keep its agents running until "tidemark retire" has succeeded. Then take it out of the configuration.`)
 		}
