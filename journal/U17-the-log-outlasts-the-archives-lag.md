@@ -19,10 +19,10 @@ A rejoin [asks](H17-scan-does-not-see-functions.md) whenever its twin's history 
 slot shows proves that its own log has every commit above that point.
 
 For a while the scenario required a rejoin with no consent, and had the oracle judge its report. Two of seven runs failed. By reading, the slot then stood exactly
-at the archive's last point, where its first record proves nothing, so it is now kept 2 s before that. We have not run that often enough to call it steady, and
-the scenario again accepts a rejoin that asks, as it did before. Judging the report showed something we had not foreseen. The node
+at the archive's last point, where its first record proves nothing, so it is now kept 2 s before that. With that margin the strict form passed 18 runs of 18 on a loaded machine,
+and with the holding back turned off it failed with `unreported_writes`. So the scenario requires it again, unless the archive lagged beyond the bound or the scenario itself has removed a segment. Judging the report showed something we had not foreseen. The node
 reports single transactions from its log, and the others report folded batches, so a transfer's two legs have different timestamps. Folding the
 exact ones too would throw away what a reconciler most wants, so the guide says so, and the oracle holds each leg to the rule for its kind.
 
-`TestTheLogIsHeldForTheArchiveWithinBounds` tries the bounds. No test requires the whole. It costs the primary up to 256 MB more of WAL.
+`TestTheLogIsHeldForTheArchiveWithinBounds` tries the bounds, and `unreachable-point` the whole. It costs the primary up to 256 MB more of WAL.
 Beyond those bounds the rejoin still stops and asks, and so destroys nothing unasked.

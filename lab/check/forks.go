@@ -127,22 +127,26 @@ func (r *Run) restoreAndProve(ctx context.Context, points ...oracle.Sighting) er
 }
 
 // loseNodeThenRegion kills a node of the standby, and then the primary's region. The archive then lacks that node's last sync points.
-func (r *Run) loseNodeThenRegion(ctx context.Context) (victim rig.Server, err error) {
+// logged says that the node's twin must still have their commits in its log.
+func (r *Run) loseNodeThenRegion(ctx context.Context) (victim rig.Server, logged bool, err error) {
+	// The primary keeps its log for three times archive.every, of which the last two seconds are a margin.
+	const held = 12 * time.Second
+
 	victim = r.Lab.Leaders(r.Standby())[1]
 	archived, err := r.AwaitFresh(ctx)
 	if err = errors.Join(err, r.awaitArchived(ctx, archived.Number), r.Linger(ctx, 2*time.Second, 3*time.Second)); err != nil {
-		return victim, err
+		return victim, false, err
 	}
 	r.Fault("kill", victim.Name+", and then "+r.Primary())
 	if err := errors.Join(r.Lab.Kill(ctx, victim.Name), trial.Sleep(ctx, time.Second), r.Lab.Kill(ctx, r.Primary())); err != nil {
-		return victim, err
+		return victim, false, err
 	}
 	// A kill seldom comes just after a segment was written, but it may.
 	segments, err := filepath.Glob(filepath.Join(r.options.Dir, "archive", "*", "nodes", victim.Node, "segments", fmt.Sprintf("%020d-*", r.Points.Newest().Number)))
 	for _, segment := range segments {
 		err = errors.Join(err, os.Remove(segment))
 	}
-	return victim, err
+	return victim, len(segments) == 0 && r.Points.Newest().U-archived.U < held.Microseconds(), err
 }
 
 // emptyAndStart brings a killed node back with nothing on its disk.
@@ -153,7 +157,7 @@ func (r *Run) emptyAndStart(ctx context.Context, victim rig.Server) error {
 
 func unreachablePoint(ctx context.Context, r *Run) error {
 	defer r.HoldReads()()
-	victim, err := r.loseNodeThenRegion(ctx)
+	victim, logged, err := r.loseNodeThenRegion(ctx)
 	if err != nil {
 		return err
 	}
@@ -167,6 +171,10 @@ func unreachablePoint(ctx context.Context, r *Run) error {
 	}
 	if failover.Point >= head.Number || failover.Fork == 0 {
 		return fmt.Errorf("%s could not reach sync point %d, and the failover reported %+v", victim.Name, head.Number, failover)
+	}
+	if logged {
+		r.Logf("the log of %s's twin has all that was lost, so the rejoin must list it and ask nothing", victim.Name)
+		return r.Rejoin(ctx, failover)
 	}
 	return r.rejoinDiscarding(ctx, victim)
 }
@@ -196,7 +204,7 @@ func (r *Run) getStuck(ctx context.Context) (victim rig.Server, stuck oracle.Han
 	if err := trial.Exec(ctx, r.Lab.Leaders(r.Primary())[0].Conninfo, "CREATE TABLE IF NOT EXISTS public.notes (id bigserial PRIMARY KEY, note text)"); err != nil {
 		return victim, stuck, err
 	}
-	if victim, err = r.loseNodeThenRegion(ctx); err != nil {
+	if victim, _, err = r.loseNodeThenRegion(ctx); err != nil {
 		return victim, stuck, err
 	}
 	// The load stops, because the oracle could not tell in which reign a transfer to the same side committed.
