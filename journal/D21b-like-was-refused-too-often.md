@@ -16,3 +16,5 @@ own role, and is still refused if it uses a closed schema.
 **The tests.** `TestSchemaCopiedIndexNeedsNoRightToTheSchemasInItsExpressions`. `TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused` now has the case that is left.
 
 **What it cost.** One more member in the record of a schema change.
+
+**The attack.** It hid a domain's check in composite, range and multirange constants, and in casts. The check never ran with the wider rights.

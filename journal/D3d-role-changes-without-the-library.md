@@ -19,3 +19,5 @@ was not captured. On a server that has the slot, it now waits for that.
 
 **What it cost.** Availability of the standby. Without the library, some changes that would have done no harm now cost a copy of the node: `VACUUM FULL`, autovacuum's removal of a temporary table that a crash left,
 a role's setting for another database, and what a superuser does under `tidemark.internal`. That copy runs twice.
+
+**The attack.** It looked for a false stop with the library loaded: databases that come and go, rewrites of shared catalogs, savepoints, prepared transactions and a crash with a temporary table. There was none.

@@ -14,3 +14,5 @@ The auditor's script builds a query from the catalog that finds the same parts, 
 
 **What it cost.** A format, for those values alone; a report of lost writes shows them with their list. The text of each such column is searched for `NaN` and `{}`, and the value is walked if it has either.
 The auditor's script makes one more query for each table and for each type.
+
+**The attack.** It was run with dropped and added fields, arrays of composite values, multiranges and a string that looks like a list. Both sides were equal byte for byte.

@@ -15,3 +15,5 @@ A first form of this hung some servers as they started: the keeper is a worker t
 
 **What it cost.** A worker that has logged something outside a statement makes a pass over the list of tables. If it has written to one whose rows can be refused, it flushes the WAL and reads
 that of its transaction, and up to a second more, twice. Other processes pay one comparison for each statement.
+
+**The attack.** A worker stored the row in a subtransaction that it released, and ran a statement in one that it rolled back. The row was refused. [U23c](U23c-rows-stored-by-a-hook.md) is what is left of the class.
