@@ -17,3 +17,5 @@ Letting the promoted node finish under a snapshot that it holds was rejected. Th
 
 **The cost.** Availability: between a node's copy and the end of its base snapshot, a failover takes longer or needs one more flag. Every failover makes one more query on each node of the standby, and
 waits up to 1.5 s for one that does not answer. `tidemark.batches` has a new column.
+
+**An attack** found that the first version refused a failover for which no base snapshot could ever come (A4f). A restart of the node during the snapshot, and a forced failover, found nothing more.

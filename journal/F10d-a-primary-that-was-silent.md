@@ -14,3 +14,5 @@ fed a new copy, and were never asked. The ledger gave the same numbers to other 
 **The cost.** One round trip across the link after such a silence, or 20 s without sync points if the agents reach their twins and not the coordinator. A failover does not wait for them.
 
 **What is left** is [F10e](F10e-nobody-remembers-the-ledger.md).
+
+**An attack** looked only for a hang, and found that sync points resume a second after the agents return.

@@ -15,3 +15,5 @@ A marker that waits for the nodes has not left the coordinator. It is taken back
 
 **The cost.** Each sync point is older by a round trip within the standby's region and a synced commit. Five nodes make two synced commits for each sync point in place of one, on one more connection.
 If one of them fails between its seal and that commit, the sync point waits until it is back. There is a new table, and three new fields between agents and coordinators. An agent that does not know them is not waited for.
+
+**An attack** paused and restarted two nodes in turn before the same loss. Every sync point that had been seen was kept.

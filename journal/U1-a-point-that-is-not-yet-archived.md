@@ -18,3 +18,6 @@ the archive has no passwords. The stream goes to a spool of its own, so the secu
 An archive that hangs delays the copy by 20 s. `tidemark recopy` skips the salvage. `tidemark.copy` has a new column.
 
 **What is left** needs a second fault: [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).
+
+**An attack** restarted the agent and both servers during a salvage, kept the twin away, and lost the primary in the middle of one, with a long row and several schema changes among the sync points. It found nothing.
+A node with replicas was not tried.
