@@ -15,3 +15,5 @@ tried again like any other, and is ended at the same reserve until there is more
 **The test.** `TestARehearsalLeavesRoomOnTheDisk`.
 
 **The cost.** One more read of the node's archive before a rehearsal, one more connection during it, and 128 MiB more of free space. The extension has two more functions.
+
+**The attack.** It was run, and found nothing. On a small disk the guard ended a rehearsal whose index did not fit. When the guard itself was terminated, the rehearsal was repeated, and the failover ended.

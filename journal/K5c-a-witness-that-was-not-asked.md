@@ -18,3 +18,5 @@ If the machine has restarted too, no witness is left. That is [K5b](K5b-the-mach
 `TestTheWayBackDoesNotTrustAnOldDiskOfANodeThatNeverHadALease`.
 
 **The cost.** A hash of eight bytes and one more read of shared memory in each commit, and half a MiB more in `/dev/shm`, under a new name. `tidemark.lives` has a new column.
+
+**The attack.** It was run, and found nothing: an old disk of a promoted node was fenced, and after a failover, a rejoin and a switchover back to that machine, its sound disk was not refused.

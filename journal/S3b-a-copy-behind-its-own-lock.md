@@ -18,3 +18,6 @@ and for any table that has spoiled two snapshots itself.
 behind that, wait for one scan of those tables. That is shorter than before for a small table, but has no fixed limit for a large one. Such a table is stored in one transaction.
 
 A job that keeps a table locked nearly all the time is another matter: [S3c](S3c-a-table-that-is-always-locked.md).
+
+**The attack.** It was run with two jobs that emptied tables with foreign keys and inheritance, and the copy ended. A reader noted that the wait of 500 ms is for each table, so that with
+several a job could become the victim of a deadlock with the copy. That was not reproduced, and any `pg_dump` of those tables can do the same.

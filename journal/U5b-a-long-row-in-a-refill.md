@@ -15,3 +15,5 @@ The same agent now peaks at 406 MiB, most of which is garbage below the collecto
 
 **The cost.** Room in `state_dir` for the long rows that have been read ahead. The refill stops with an error rather than take the last 128 MiB there. The commands `restore`, `proof`
 and `verify --archive` have no budget, and still hold such a row whole.
+
+**The attack.** It was run, and found nothing: a refill of 33 long rows with no key, many of them equal and some deleted, gave the right rows and left no file open.
