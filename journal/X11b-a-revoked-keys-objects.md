@@ -19,3 +19,5 @@ was, and the runbook says what to move away.
 without it refuses that key's objects, and says why.
 
 An attack found that a reader which had `revoked.blocks` and no `revoked.crl` believed everything. It now fails.
+
+A run in a lab found that the first version listed only some of the honest blocks. The signer's cached certificate pointed into a buffer that the next block overwrote. The test's objects had one block each, and now have three.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,7 +51,9 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 			w, err := store.Create("nodes/n0/bases/"+name, dir)
 			pgtest.Must(t, err)
 			defer w.Close()
-			pgtest.Must(t, w.Block(&wire.BaseManifest{}))
+			for range 3 {
+				pgtest.Must(t, w.Block(&wire.BaseManifest{ShardPattern: rand.Text() + rand.Text()}))
+			}
 			pgtest.Must(t, w.Store(t.Context()))
 		}
 	}
@@ -61,7 +64,10 @@ func TestRevokingAnAgentKeepsItsArchive(t *testing.T) {
 		r, err := store.Read(t.Context(), "nodes/n0/bases/"+name)
 		pgtest.Must(t, err)
 		defer r.Close()
-		if _, err := r.Next(nil); (err == nil) != believed {
+		for more := true; more; {
+			more, err = r.Next(nil)
+		}
+		if (err == nil) != believed {
 			t.Fatalf("reading %q gives %v", name, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
@@ -121,7 +122,8 @@ func (a *Archive) signerOf(key string, der []byte) (*x509.Certificate, error) {
 			return nil, problem.New(problem.BadConfig, "cannot check the signatures in the archive: %w", err).
 				WithHint("Copy the deployment's %s into %s.", identity.TrustFile, a.trustDir)
 		}
-		certificate, who, err := issuers.Signer(der)
+		// A parsed certificate points into its bytes, and the reader uses those again for the next block.
+		certificate, who, err := issuers.Signer(bytes.Clone(der))
 		if err != nil {
 			return nil, forged(key, "It is signed with a certificate that is not this deployment's: %v.", err)
 		}
