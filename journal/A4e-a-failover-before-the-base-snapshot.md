@@ -18,4 +18,6 @@ Letting the promoted node finish under a snapshot that it holds was rejected. Th
 **The cost.** Availability: between a node's copy and the end of its base snapshot, a failover takes longer or needs one more flag. Every failover makes one more query on each node of the standby, and
 waits up to 1.5 s for one that does not answer. `tidemark.batches` has a new column.
 
-**An attack** found that the first version refused a failover for which no base snapshot could ever come (A4f). A restart of the node during the snapshot, and a forced failover, found nothing more.
+**An attack** found that the first version refused a failover for which no base snapshot could ever come (A4f). Another paused the node's server while the command waited, and its silence was taken for consent.
+A node that was seen to owe a snapshot now owes it until it says otherwise, its agent can speak for it, and a server that answered for the plan is asked again for 15 s. The same test shows that.
+If neither a node's server nor its agent answers at all, the failover needs `--accept-loss` and cannot know.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,18 +53,21 @@ func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Dura
 	if p.Config.Archive.URL == "" || plan.Begun || plan.Needless || plan.Course != fleet.Across {
 		return nil
 	}
-	giveUp := time.Now().Add(patience)
-	for look := 0; ; look++ {
-		nodes := p.owingBases(ctx, plan)
-		if len(nodes) == 0 {
+	started := time.Now()
+	owes := baseDebts{}
+	for told := false; ; {
+		p.askForBases(ctx, plan, owes)
+		nodes := owes.debtors(plan.Role)
+		if len(nodes) == 0 && (!owes.awaitsAnswer(plan) || time.Since(started) > answerPatience) {
 			return context.Cause(ctx)
 		}
-		if time.Now().After(giveUp) {
+		if len(nodes) > 0 && time.Since(started) > patience {
 			return problem.New(problem.Refused, "cannot fail over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
 				WithDetail("The archive lacks a base snapshot of %s, and a primary takes none. The failover has not begun.", NameNodes(nodes)).
 				WithHint(`If you cannot wait until "tidemark status" shows that they are archived, pass --accept-unarchived. The new primary loses no rows by that.`)
 		}
-		if look == 0 {
+		if len(nodes) > 0 && !told {
+			told = true
 			waiting(nodes)
 		}
 		if err := supervise.Pause(ctx, lookEvery); err != nil {
@@ -72,8 +76,26 @@ func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Dura
 	}
 }
 
-// owingBases names the nodes of the standby that are known to owe the archive a base snapshot.
-func (p Planner) owingBases(ctx context.Context, plan Plan) (nodes []fleet.NodeName) {
+// answerPatience is how long a failover asks again a server that has answered for its plan, and has fallen silent since.
+const answerPatience = 15 * time.Second
+
+// baseDebts says whether each node that has answered owes the archive a base snapshot. Silence does not change an answer.
+type baseDebts map[fleet.NodeName]bool
+
+func (owes baseDebts) debtors(role fleet.Role) []fleet.NodeName {
+	return slices.DeleteFunc(slices.Clone(role.Nodes), func(node fleet.NodeName) bool { return !owes[node] })
+}
+
+// awaitsAnswer reports whether a node that answered for the plan has yet to say what it owes.
+func (owes baseDebts) awaitsAnswer(plan Plan) bool {
+	return slices.ContainsFunc(plan.Ways, func(way Way) bool {
+		_, answered := owes[way.Node]
+		return !answered && !way.silent
+	})
+}
+
+// askForBases brings owes up to date for the nodes that answer.
+func (p Planner) askForBases(ctx context.Context, plan Plan, owes baseDebts) {
 	standby := p.Config.Cluster(plan.Role.Standby)
 	asked := make(chan map[fleet.ServerName]*wire.ProcessStatus, 1)
 	go func() { asked <- p.askAgents(ctx, standby) }()
@@ -89,11 +111,21 @@ func (p Planner) owingBases(ctx context.Context, plan Plan) (nodes []fleet.NodeN
 	_ = group.Wait() // none fails
 	statuses := <-asked
 	for i, start := range starts {
-		if start.owesBase(archiveChore(statuses[start.leader]), plan, time.Now()) {
-			nodes = append(nodes, plan.Role.Nodes[i])
+		node := plan.Role.Nodes[i]
+		awaits := func(server config.Server) bool { return archiveChore(statuses[server.Name]).GetAwaitsBase() }
+		switch {
+		case start.leader != "":
+			owes[node] = start.owesBase(archiveChore(statuses[start.leader]), plan, time.Now())
+		case slices.ContainsFunc(standby.Node(node).Servers, awaits) && !twinMayOwe(plan.Role, time.Now()):
+			owes[node] = true // its agent knows, although its server is silent
 		}
 	}
-	return nodes
+}
+
+// twinMayOwe reports whether the last handoff is so recent that the archive may lack only the twin's last segments. The node takes no
+// snapshot for those.
+func twinMayOwe(role fleet.Role, now time.Time) bool {
+	return !role.Forked() && now.Sub(role.Base.Time) < archiver.TwinPatience
 }
 
 // historyStart is where a node's unbroken history begins. It is zero if the node's leader does not answer.
@@ -124,12 +156,9 @@ func readHistoryStart(ctx context.Context, node config.Node, role fleet.Role) hi
 
 // owesBase goes by the node's agent if that has listed the archive, and otherwise by the node's own note. chore may be nil.
 func (s historyStart) owesBase(chore *wire.Chore, plan Plan, now time.Time) bool {
-	role := plan.Role
-	// Just after a handoff the archive lacks only the twin's last segments, and the node takes no snapshot.
-	twinOwes := s.first == role.Base.Number && !role.Forked() && now.Sub(role.Base.Time) < archiver.TwinPatience
 	switch {
 	case s.first != 0 && chore.GetAwaitsBase():
-		return !twinOwes
+		return s.first != plan.Role.Base.Number || !twinMayOwe(plan.Role, now)
 	case s.first != 0 && chore.GetPoint() >= s.first:
 		return false
 	}

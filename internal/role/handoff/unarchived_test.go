@@ -1,6 +1,7 @@
 package handoff_test
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -92,7 +93,9 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	pgtest.Eventually(t, "the operator can go ahead", succeeds(back+" --accept-unarchived"))
 
 	// A failover that began would end the base snapshot. With no agent to ask, the node's own note must show that.
-	const failover = "failover --yes --to west --accept-loss --deadline 2s"
+	// Without --accept-loss, a server that is too slow for the plan has the command refused for another reason.
+	const failover = "failover --yes --to west --deadline 2s"
+	pgtest.Must(t, o.Kill(ctx, "east"))
 	expectRefusal := func() {
 		t.Helper()
 		pgtest.Eventually(t, "an ordinary failover is refused", func() bool {
@@ -106,6 +109,32 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	expectRefusal()
 	pgtest.Must(t, o.Kill(ctx, "agent:west"))
 	expectRefusal()
+
+	t.Log("the server falls silent while the command waits")
+	pgtest.Eventually(t, "a failover waits, and is refused all the same", func() bool {
+		command := o.Tidemark(ctx, "failover", "--yes", "--to", "west", "--deadline", "8s")
+		said, err := command.StdoutPipe()
+		pgtest.Must(t, err)
+		command.Stderr = command.Stdout
+		pgtest.Must(t, command.Start())
+		paused := false
+		var text string
+		for lines := bufio.NewScanner(said); lines.Scan(); text += lines.Text() {
+			if strings.Contains(lines.Text(), "Waiting up to") {
+				paused = true
+				pgtest.Must(t, o.Pause(ctx, "server:west"))
+			}
+		}
+		_ = command.Wait() // its words say more than its exit code
+		if !paused {
+			return false
+		}
+		pgtest.Must(t, o.Resume(ctx, "server:west"))
+		if !strings.Contains(text, "The failover has not begun") {
+			t.Fatalf("the failover said: %s", text)
+		}
+		return true
+	})
 	pgtest.Must(t, o.Start(ctx, "agent:west"))
 	o.insist("failover --yes --to west --accept-loss --accept-unarchived")
 }
