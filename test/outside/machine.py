@@ -1,5 +1,5 @@
 """The faults that outside-check plays and the lab does not have: on disks, on Go's clock and on the network. Also a pooler."""
-import ctypes, fcntl, json, os, re, shutil, struct, subprocess
+import contextlib, ctypes, fcntl, json, os, re, shutil, struct, subprocess
 from pathlib import Path
 
 
@@ -12,6 +12,7 @@ class Disks:
 
     SHUTDOWN = 0x8004587D  # The ioctl EXT4_IOC_SHUTDOWN.
     WITHOUT_FLUSH = 2
+    ARCHIVE = "archive"  # The archive's folder can have a disk as a machine does.
 
     def __init__(self, lab):
         self.lab = Path(lab)
@@ -21,7 +22,7 @@ class Disks:
 
     def strays(self, machine):
         """The machine's folders that are not on its disk: all at first, and later those that the lab has made anew."""
-        folders = (self.lab / part / machine for part in ("servers", "state"))
+        folders = [self.lab / machine] if machine == self.ARCHIVE else [self.lab / part / machine for part in ("servers", "state")]
         return [folder for folder in folders if folder.exists() and not folder.is_symlink()]
 
     def mount(self, machine):
@@ -46,16 +47,47 @@ class Disks:
 
     def lose_power(self, machines):
         """Drops what the machines, which are down, had not synced."""
+        self.fail(machines)
+        self.remount(machines)
+
+    def fail(self, machines):
+        """From now on the disks save nothing, and answer every call with an error."""
         for machine in machines:
             disk = os.open(self.root / machine, os.O_RDONLY)
             fcntl.ioctl(disk, self.SHUTDOWN, struct.pack("I", self.WITHOUT_FLUSH))
             os.close(disk)
+
+    def remount(self, machines):
         for machine in machines:
             run("umount", self.root / machine)
             self.mount(machine)
 
+    @contextlib.contextmanager
+    def stalled(self, machines):
+        """Meanwhile every write to the machines' disks waits."""
+        with contextlib.ExitStack() as undo:
+            for machine in machines:
+                if not (self.root / machine).is_mount():  # That would freeze the disk of the real machine.
+                    raise RuntimeError(f"{machine} has no disk of its own")
+                run("fsfreeze", "--freeze", self.root / machine)
+                undo.callback(run, "fsfreeze", "--unfreeze", self.root / machine)
+            yield
+
+    @contextlib.contextmanager
+    def full(self, machines):
+        """Meanwhile the machines' disks have no room, but for what their processes free."""
+        with contextlib.ExitStack() as undo:
+            for machine in machines:
+                if not (self.root / machine).is_mount():
+                    raise RuntimeError(f"{machine} has no disk of its own")
+                filler = self.root / machine / "filler"
+                subprocess.run(["fallocate", "--length", "4G", filler], capture_output=True)  # It fails, and keeps all that it got.
+                undo.callback(filler.unlink)
+            yield
+
     def close(self):
         for machine in self.mounted:
+            subprocess.run(["fsfreeze", "--unfreeze", self.root / machine], capture_output=True)
             subprocess.run(["umount", "--lazy", self.root / machine])
         shutil.rmtree(self.root, ignore_errors=True)
 
