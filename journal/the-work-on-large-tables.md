@@ -36,12 +36,12 @@ row or lost write, and nobody has checked them from outside.
 |---|---|---|
 | The whole machine of a standby's leader can report any digest for its node. | Yes | **Open: U21.** Only `verify --deep` finds it. Binding it needs a node's digest that adds up. |
 | A replica's key alters the samples of sequences, or withholds a schema change. | Yes | Mended: [X10](X10-a-replicas-false-stream.md). |
-| A replica's key offers a stream that began too late in the log, during a failover. | Yes | **Open: X10b.** So are withholding a true sample, and the same trick on a spool with no cut or during a copy. |
+| A replica's key offers a stream that began too late in the log, during a failover. | Yes | Mended since: [X10b](X10b-a-late-stream-in-a-failover.md), with the same trick on a spool with no cut or during a copy. Such a key can still withhold a true sample. |
 | A primary's key says that its node takes writes, and so revives a deposed side beside a restored etcd. | There a restored etcd revived it with no key at all | The rule that it abuses came over with F4. It needs a stolen key, a restored etcd and a silent new primary at once. |
 | A role with `CREATEROLE` grants itself `pg_execute_server_program`. | Yes | PostgreSQL 15 documents that. Such a role is trusted. |
 | A forked primary loses its slot before its twin has tried one stream, and is taken for sound. | Yes | Mended: S10. |
 | A restored etcd cannot always be told from a restart, so a few numbers can repeat. | Yes | U13: the coordinators now keep the ledger's end on their disks. |
-| Nothing compares the extension's SQL with what a build expects, so a switchover finds out by aborting. | Yes | **Open: U22.** It loses nothing. |
+| Nothing compares the extension's SQL with what a build expects, so a switchover finds out by aborting. | Yes | Mended since: [U22](U22-an-extension-from-another-build.md). |
 | One damaged row costs a failover the secured commits since replication met it. | Yes | The failover asks first, and `status` [no longer promises them](U19-status-misled-in-drills.md). |
 | An order to found a new etcd that arrives just as a member starts may lose that member's next writes. | By reading, yes | Not carried over. Its test does not fail on this tree, where a member that is alone starts more slowly. |
 
@@ -49,9 +49,9 @@ row or lost write, and nobody has checked them from outside.
 
 | Limit | In `9c55a78`? | What became of it |
 |---|---|---|
-| Rows that conflict in a unique index on a function, after `REINDEX` or a new body, hold up a new copy. | Yes, and there they stopped the stream too | The stream and a restore [take them](D25-the-last-rows-that-stopped.md). **Open for a copy: D34b.** It names the rows. |
-| An extension that stores rows from C, with no query, `COPY` or subscription, escapes the primary's check of rows. | Yes | **Open: U23.** |
-| A row from before `init` holds up the copy until it is mended. | Yes, and there it was not named | `init` refuses it: [D36](D25-the-last-rows-that-stopped.md). **Open for a row that is only too long: D36b.** |
+| Rows that conflict in a unique index on a function, after `REINDEX` or a new body, hold up a new copy. | Yes, and there they stopped the stream too | The stream and a restore [take them](D25-the-last-rows-that-stopped.md). So does a copy, since [D34b](D34b-conflicting-rows-in-a-copy.md). |
+| An extension that stores rows from C, with no query, `COPY` or subscription, escapes the primary's check of rows. | Yes | Narrowed since by [U23](U23-rows-stored-from-c.md) and [U23b](U23b-rows-of-a-background-worker.md). **Open: [U23c](U23c-rows-stored-by-a-hook.md).** |
+| A row from before `init` holds up the copy until it is mended. | Yes, and there it was not named | `init` refuses it: [D36](D25-the-last-rows-that-stopped.md). A row that is only too long was left for [D36b](D36b-a-long-row-from-before-init.md). |
 | Every server that replays a node's WAL must load the extension. On PostgreSQL 17 a raise of transaction ids may strand a prepared transaction. | No | They came over as the cost of [D17](D17-transaction-ids.md). |
 | With the standby down, a long restart of the witness needs `unfence`. A restart is noticed only by the end of its connections. | No | They came over as the cost of F4. |
 | A rebuild knows only a bound on the secured watermark, so a failover may ask although it loses nothing. | No: there it did not ask | It came over as the cost of F5. |
@@ -71,7 +71,7 @@ row or lost write, and nobody has checked them from outside.
 the protection of `tidemark_lease` and `tidemark_peer` from `CREATEROLE`. That work did not mend [A6](A6-equal-rows-hashed-alike.md).
 
 One fix was not carried over: credentials for the archive that reach only one node's objects. Since then every agent also uses objects that all nodes share, for the
-chain from a held point and to recognise the archive, so that work's policy would stop it. **That is open: U24.**
+chain from a held point and to recognise the archive, so that work's policy would stop it. [U24](U24-credentials-for-each-node.md) has since mended that.
 
 Of its changes to the checks, these came over: the oracle's rules for a report with one exact leg and one in a batch, the
 comparison of the stream's definitions with the catalog, the check of a restore's transaction ids, two steadier tests of the witness, and the order in which scenarios start.
