@@ -15,4 +15,4 @@ fed a new copy, and were never asked. The ledger gave the same numbers to other 
 
 **What is left** is [F10e](F10e-nobody-remembers-the-ledger.md).
 
-**An attack** looked only for a hang, and found that sync points resume a second after the agents return.
+**An attack** looked only for a hang, and found that sync points resume a second after the agents return. A later one found [F10f](F10f-a-rebuild-adopted-refused-proposals.md).

@@ -126,6 +126,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [F20b: the last sync points fell into the rebuild's gap when etcd and the coordinators lost their disks together](F20b-the-nodes-store-each-proposal.md)
 - [F10d: numbers were published twice if the primary's agents were silent just when a coordinator asked them](F10d-a-primary-that-was-silent.md)
 - [F10e: a restored etcd repeats numbers if nobody who has seen the later ones can say so](F10e-nobody-remembers-the-ledger.md)
+- [F10f: a rebuild published the proposals that the coordinator had refused, and so used their numbers twice](F10f-a-rebuild-adopted-refused-proposals.md)
 - [F10c: numbers were published twice when etcd went back while the standby and every coordinator lost their disks](F10c-the-primary-remembers-the-ledger.md)
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
 - [A4b: migrations after a fork moved the base snapshot past the first sync points of the reign](A4b-the-schema-of-a-fork.md)

@@ -288,10 +288,23 @@ func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, boo
 	case len(nodes) != next.Nodes || slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(next.U) }):
 	case slices.ContainsFunc(listeners, func(r record) bool { return !slices.ContainsFunc(r.noted, same) }):
 	case slices.ContainsFunc(e.coordinators, func(c recollection) bool { return slices.ContainsFunc(c.proposed, rival) }):
+	case e.numberWasUsed(m, next):
 	default:
 		return next, true
 	}
 	return fleet.Marker{}, false
+}
+
+// numberWasUsed reports whether an agent has seen the ledger reach next's number between m and next. So next was proposed to an etcd
+// that had gone back to m. The nodes store such a proposal before the coordinator has asked the primary's agents again.
+func (e evidence) numberWasUsed(m, next fleet.Marker) bool {
+	for _, agent := range e.agents {
+		seen := agent.overheard
+		if seen.Number >= next.Number && m.U < seen.U && seen.U < next.U {
+			return true
+		}
+	}
+	return false
 }
 
 // ranBefore reports whether the process, or an earlier one on its disk, was there before m was published. The first marker that it overheard proves nothing: that

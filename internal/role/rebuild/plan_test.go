@@ -245,6 +245,38 @@ func TestAProposalThatEveryNodeHasStoredOutlivesTheCoordinators(t *testing.T) {
 	}
 }
 
+// After etcd was restored, the nodes store proposals before the coordinator finds out that their numbers have been used.
+func TestAStoredProposalIsNotAdoptedIfItsNumberWasPublishedEarlier(t *testing.T) {
+	stored := lost().servers[2].markers
+	proposal := stored[9].Next(1, line(20), 2, fleet.Digest{}, line(21).Time())
+	forgotten := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	for name, c := range map[string]struct {
+		seen fleet.Marker
+		head uint64
+	}{
+		"the one before":      {stored[9], 11},
+		"the proposal":        {proposal, 11},
+		"its successor":       {proposal.Next(1, line(21), 2, fleet.Digest{}, line(22).Time()), 11},
+		"a rival":             {forgotten, 10},
+		"a rival's successor": {forgotten.Next(1, line(12), 2, fleet.Digest{}, line(13).Time()), 10},
+	} {
+		e := lost()
+		e.coordinators = []recollection{{cluster: "east"}, {cluster: "west"}}
+		e.agents = map[fleet.ServerName]securing{e.servers[0].Name: {overheard: c.seen}}
+		for _, i := range []int{2, 3} {
+			e.servers[i].noted = []fleet.Marker{proposal}
+			e.servers[i].sealed[proposal.U] = fleet.Digest{}
+		}
+		plan := mustPlan(t, e)
+		if plan.Head.Number != c.head {
+			t.Errorf("an agent has seen %s: the head is %d, not %d", name, plan.Head.Number, c.head)
+		}
+		if chain := e.ledger(plan.Role); chain[len(chain)-1] != plan.Head {
+			t.Errorf("an agent has seen %s: under the new record the head is %d", name, chain[len(chain)-1].Number)
+		}
+	}
+}
+
 // With no ceiling, the node would be admitted with any old disk, and an empty one would be refilled at the reign's base.
 func TestAPrimaryThatDoesNotAnswerIsJudgedWhenItReturns(t *testing.T) {
 	e := lost()
