@@ -20,4 +20,4 @@ An archive that hangs delays the copy by 20 s. `tidemark recopy` skips the salva
 **What is left** needs a second fault: [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).
 
 **An attack** restarted the agent and both servers during a salvage, kept the twin away, and lost the primary in the middle of one, with a long row and several schema changes among the sync points. It found nothing.
-A node with replicas was not tried.
+Another emptied each disk of a node with a replica, and both, and the sync points were restored.
