@@ -12,3 +12,6 @@
 **The test.** `TestAStoredProposalIsNotAdoptedIfItsNumberWasPublishedEarlier`.
 
 **The cost.** An agent that lies can keep a rebuild from adopting the markers that only the nodes' proposals hold. If the agents are silent again during the rebuild, the case is [F10e](F10e-nobody-remembers-the-ledger.md).
+
+**The attack** reran the case of F20b, whose five rebuilds still lost no sync point. Reading found no hole while clocks agree: a coordinator notes its own proposal only after it has asked the agents,
+and a refused proposal's U is later than their silence began. The comparison of U does rest on that order, and a clock that is far off was not tried.

@@ -121,6 +121,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A13b: an agent that had never archived took the empty folder of a lost mount for a new archive](A13b-a-new-agent-without-the-mount.md)
 - [A4f: the sync points that a failover publishes past a new copy can never be restored](A4f-the-points-of-a-failovers-catching-up.md)
 - [A4e: an ordinary failover ended a base snapshot that published sync points needed, and did not ask](A4e-a-failover-before-the-base-snapshot.md)
+- [A4g: a failover past a silent node ends a base snapshot that published sync points need, and does not say so](A4g-a-silent-node-owes-a-base-snapshot.md)
 - [U1: a sync point that was not yet archived was lost with the disk of a node that had no replica](U1-a-point-that-is-not-yet-archived.md)
 - [U1b: sync points are lost with a node's disk if the archive is away or far behind, or the primary is lost too](U1b-a-lost-disk-and-an-archive-that-is-away.md)
 - [F20b: the last sync points fell into the rebuild's gap when etcd and the coordinators lost their disks together](F20b-the-nodes-store-each-proposal.md)
@@ -175,6 +176,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
 - [D17e: a raise of the transaction ids passed over a prepared transaction](D17e-prepared-across-a-raise.md)
 - [D17f: snapshots called a transaction finished that was prepared in another database](D17f-prepared-in-another-database.md)
+- [D17g: a failover stays closed for a transaction that is prepared in another database, and its plan does not warn](D17g-a-failover-waits-for-another-database.md)
 - [D18, D19: what an event trigger did reached the standby ahead of the statement that fired it](D18-event-triggers-ahead-of-their-statement.md)
 - [D20: validating a check that calls now() stopped the stream](D20-validating-a-check-with-now.md)
 - [D21: CREATE TABLE AS from a view with a private type stopped the stream](D21-a-private-type-in-a-query.md)
@@ -357,6 +359,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N24: a forced failover gave up when the session that fenced a standby's server was ended](N24-an-agent-ended-the-rebuilds-fence.md)
 - [N30: a rebuild gave up when its session was ended during a commit](N30-fence-ended-in-a-commit.md)
 - [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)
+- [N60b: a failover gives out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
 - [N61: a statement that ran an application's code with no row at hand defeated copies and restores](N61-code-that-runs-with-no-row.md)
 - [N61b: a partition key that looks up a constant defeats a copy and a restore](N61b-a-partition-key-that-reads-a-table.md)
 - [A7b: the checksum did not cover the names of columns](A7b-the-names-of-columns.md)
@@ -368,8 +371,10 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N41: after a rebuild, a retired node never archived its last sync points, and `retire` said that it had](N41-a-retired-node-and-a-lost-etcd.md)
 - [N42: `remove` left half of a committed transfer prepared for good](N42-a-removal-left-half-a-transfer.md)
 - [N43: the primary told the standby that its indexes fitted a new version of a collation](N43-an-upgrade-under-the-standbys-indexes.md)
+- [N43b: a failover promotes indexes that another version of a collation has sorted, and does not ask](N43b-a-failover-promotes-outdated-indexes.md)
 - [N44: a copy brought back what had been dropped from an extension's table, and lost other changes to its objects](N44-what-was-done-to-an-extensions-objects.md)
 - [N45: a migration by one of the primary's own roles stopped the stream, and defeated a restore](N45-a-local-roles-groups.md)
+- [N45b: a migration by a local role that can log in to the standby stops the stream](N45b-a-local-role-that-can-log-in.md)
 - [N47: behind PgBouncer, the Go client could run another statement than it was given](N47-a-debit-ran-as-a-credit.md)
 - [N48: the Go client passed on a failure that rested on a former primary's rows](N48-an-answer-from-a-former-primary.md)
 - [N46: a late yes to `repair` overwrote the rows that it was meant to keep](N46-a-late-yes-to-a-repair.md)
