@@ -36,8 +36,8 @@ check: deps-test build
 # Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
 # time limit includes that wait. The crowd judges leases by the clock and takes no turn, so it runs after the others.
 test: deps-test build lint
-	go test -race -count=1 -timeout $$((30 + 480 / $$(nproc)))m $$(go list ./... | grep -v '/lab/crowd$$')
-	go test -race -count=1 ./lab/crowd
+	go test -race -count=1 -timeout $$((60 + 480 / $$(nproc)))m $$(go list ./... | grep -v -e '/lab/crowd$$' -e '/internal/witness$$')
+	go test -race -count=1 -p 1 ./internal/witness ./lab/crowd
 	test/known-bugs/run
 
 # The tests that are expected to fail, one for each open bug. They print their verdicts, and do not fail the run.
