@@ -34,7 +34,7 @@ check: deps-test build
 	go test -short -count=1 -timeout $$((10 + 60 / $$(nproc)))m ./...
 
 # Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
-# time limit includes that wait. The crowd judges leases by the clock and takes no turn, so it runs after the others.
+# time limit includes that wait. The crowd and the tests of etcd's members go by the clock and take no turn, so they run after the others.
 test: deps-test build lint
 	go test -race -count=1 -timeout $$((60 + 480 / $$(nproc)))m $$(go list ./... | grep -v -e '/lab/crowd$$' -e '/internal/witness$$')
 	go test -race -count=1 -p 1 ./internal/witness ./lab/crowd
