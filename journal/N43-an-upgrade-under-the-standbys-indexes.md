@@ -6,7 +6,7 @@
 kept their old order, and its record that they did was gone. A switchover promoted them with no warning, and a query by such an index can miss rows. The upgrade was played by changing the recorded version.
 
 **The fix.** That statement is about one server's library, so it stays local, as `ALTER DATABASE ... REFRESH COLLATION VERSION` always did. And a switchover is refused while an index on the standby uses
-a collation whose recorded version is not the library's. A failover is not, and PostgreSQL's own warning is then all that shows it ([N43b](N43b-a-failover-promotes-outdated-indexes.md)).
+a collation whose recorded version is not the library's. A failover was not at first, but now is too ([N43b](N43b-a-failover-promotes-outdated-indexes.md)).
 
 **The test.** `TestAStandbyThatWouldLookInOtherPartitionsIsNamed` has a further step.
 

@@ -76,6 +76,9 @@ followed it, --to with the old primary returns there too.
 It is refused while a table of the standby is known to be damaged, unless you pass --accept-damage. If damage is found
 while the standby catches up, the failover waits until you run it again with that flag.
 
+It is refused if the C library or ICU has been upgraded under a node's indexes, unless you pass --accept-outdated-indexes. A
+node that could not be asked beforehand stays closed until they are built again, or until you run it again with that flag.
+
 After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
 command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
@@ -122,6 +125,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().StringVar((*string)(&wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
+		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
 		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
@@ -198,6 +202,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		describePlan(o.commentary(), kind, plan, holdFor, timeOfDay)
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
+		}
+		if plan.OutdatedIndexes != "" {
+			fmt.Fprintln(o.commentary(), plan.OutdatedIndexes)
 		}
 		if plan.Needless && !c.dryRun {
 			if err := planner.RequireServing(cmd.Context(), plan.Role); err != nil {
@@ -295,6 +302,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			return err
 		}
 		machine.Request.AcceptDamage = acceptDamage
+		machine.Request.AcceptOutdatedIndexes = wish.AcceptOutdatedIndexes || acceptDifferences
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time
@@ -477,9 +485,6 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 		meaning = fmt.Sprintf("%s refuses new writes and finishes the rest", h.From)
 	case fleet.CatchingUp:
 		meaning = fmt.Sprintf("epoch %d gets no more leases; %s applies what it has received", h.Epoch, h.To)
-		if entry.Note != "" {
-			meaning = entry.Note
-		}
 	case fleet.Closed:
 		meaning = fmt.Sprintf("epoch %d gets no more leases or sync points", h.Epoch)
 	case fleet.Swapped:
@@ -491,7 +496,7 @@ func printStep(w io.Writer, h fleet.Handoff, i int) {
 	case fleet.Aborted:
 		meaning = fmt.Sprintf("every node of %s takes writes again", h.From)
 	}
-	fmt.Fprintf(w, "  %6.2fs  %-11s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, meaning)
+	fmt.Fprintf(w, "  %6.2fs  %-11s  %s\n", entry.At.Sub(h.Timeline[0].At).Seconds(), entry.Step, cmp.Or(entry.Note, meaning))
 }
 
 // waitNotice says what a command is waiting for, once that has lasted long enough for a person to wonder.

@@ -59,6 +59,8 @@ type Handoff struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// AcceptDamage is that operator's consent, which also covers damage that comes to light while the standby catches up.
 	AcceptDamage bool `json:"accept_damage,omitempty"`
+	// AcceptOutdatedIndexes is an operator's consent to nodes that open with indexes which another version of a collation has sorted.
+	AcceptOutdatedIndexes bool `json:"accept_outdated_indexes,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

@@ -69,6 +69,9 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 				return err
 			}
 			collations, err := f.differingCollations(ctx, conn, overview.Leader(role.Primary, node))
+			if len(collations) > 0 {
+				outdated = nil // the twins' libraries come first, since indexes that are built now may have to be built again
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			for _, m := range slices.Concat(found, outdated, collations) {

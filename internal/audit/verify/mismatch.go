@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 
@@ -91,8 +92,7 @@ func (m Mismatch) Hint() string {
 		return `Give both twins the same settings and collation libraries, or make the key's function truly immutable. ` +
 			`If the primary has such rows too, delete them there and insert them again. Then run "tidemark verify --deep".`
 	case m.In == InIndexes:
-		return `On the standby's leader, with tidemark.internal on, REINDEX what uses it. ` +
-			`Then run ALTER COLLATION ... REFRESH VERSION there, or for "default" ALTER DATABASE ... REFRESH COLLATION VERSION.`
+		return "This concerns the standby. " + database.RebuildIndexes
 	case strings.HasPrefix(m.Object, strings.ToLower(kindKeyCollation)):
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
 	case m.In == InRoles:

@@ -70,7 +70,12 @@ func (p Planner) planReturn(ctx context.Context, plan *Plan, wish Wish) error {
 	role := plan.Role
 	plan.Epoch = role.Epoch
 	plan.Begun = false
-	ways, err := p.waysBack(ctx, role)
+	s, err := p.newScout(ctx, role, role.Standby)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	ways, err := s.waysBack(ctx, role)
 	if err != nil {
 		return err
 	}
@@ -81,7 +86,7 @@ func (p Planner) planReturn(ctx context.Context, plan *Plan, wish Wish) error {
 		plan.Course = fleet.Back
 		plan.Losses = []string{fmt.Sprintf(`What the nodes of %s that have opened have committed since would be lost. "tidemark rejoin" then lists it, `+
 			"and copies the nodes that could not open.", role.Primary)}
-		return nil
+		return s.inspect(ctx, plan)
 	}
 	plan.Losses = []string{fmt.Sprintf(`All that %s has committed since it became the primary would be lost. "tidemark rejoin" then lists it.`, role.Primary)}
 	if len(ways.With(Nowhere)) > 0 {
@@ -97,12 +102,7 @@ func (p Planner) planReturn(ctx context.Context, plan *Plan, wish Wish) error {
 }
 
 // waysBack asks each node of the old primary whether it could go on from its last commit. FromTables says that it can.
-func (p Planner) waysBack(ctx context.Context, role fleet.Role) (Ways, error) {
-	s, err := p.newScout(ctx, role, role.Standby)
-	if err != nil {
-		return nil, err
-	}
-	defer s.close()
+func (s *scout) waysBack(ctx context.Context, role fleet.Role) (Ways, error) {
 	if err := s.addDropped(ctx, role); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,8 @@ type Wish struct {
 	Discard bool
 	// AcceptUnarchived consents to sync points that can never be restored.
 	AcceptUnarchived bool
+	// AcceptOutdatedIndexes consents to indexes that another version of a collation has sorted.
+	AcceptOutdatedIndexes bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }
@@ -68,6 +70,9 @@ func (w Wish) repeats(h fleet.Handoff) bool {
 // Failover plans one, or refuses. It needs nothing from the primary's region.
 func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	plan, err := p.planFailover(ctx, wish)
+	if err == nil {
+		err = plan.requireOpenable(wish)
+	}
 	if err != nil || plan.dissent == nil {
 		return plan, err
 	}

@@ -51,6 +51,8 @@ type Request struct {
 	AcceptLoss bool
 	// AcceptDamage lets a failover promote tables that are known to be wrong.
 	AcceptDamage bool
+	// AcceptOutdatedIndexes lets nodes open with indexes that another version of a collation has sorted.
+	AcceptOutdatedIndexes bool
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -100,6 +102,7 @@ var moves = []move{
 	{"leave out", steps{fleet.CatchingUp}, fleet.CatchingUp, heldByLatecomers, leaveOut},
 	{"narrow", steps{fleet.CatchingUp}, fleet.CatchingUp, canGetNearer, narrow},
 	{"accept damage", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingDamage, acceptDamage},
+	{"accept indexes", steps{fleet.CatchingUp}, fleet.CatchingUp, acceptingIndexes, acceptIndexes},
 	{"close", steps{fleet.CatchingUp}, fleet.Closed, mayClose, closeLedger},
 	{"accept", steps{fleet.CatchingUp}, fleet.CatchingUp, consenting, accept},
 	{"announce", steps{fleet.Unbegun}, fleet.Announced, requested(fleet.Switchover), announce},
@@ -107,8 +110,10 @@ var moves = []move{
 	{"close", steps{fleet.Sealing}, fleet.Closed, caughtUp, closeEpoch},
 	{"abort", steps{fleet.Announced, fleet.Sealing}, fleet.Aborting, overdue, reopen},
 	{"seal", steps{fleet.Announced}, fleet.Sealing, flowing, nil},
+	{"accept indexes", steps{fleet.Closed}, fleet.Closed, acceptingIndexes, acceptIndexes},
 	{"swap", steps{fleet.Closed}, fleet.Swapped, silenced, swap},
 	{"finish", steps{fleet.Swapped}, fleet.Done, allOpen, nil},
+	{"accept indexes", steps{fleet.Swapped}, fleet.Swapped, acceptingIndexes, acceptIndexes},
 	{"finish", steps{fleet.Aborting}, fleet.Aborted, allOpen, nil},
 }
 
@@ -244,6 +249,7 @@ func allOpen(s situation) (bool, string) {
 
 func begin(s situation, m *store.Move, phase fleet.Phase) {
 	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
+	m.Handoff.AcceptOutdatedIndexes = s.Request.AcceptOutdatedIndexes
 	m.Role.Phase = phase
 }
 

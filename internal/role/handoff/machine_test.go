@@ -100,6 +100,7 @@ func TestTranscripts(t *testing.T) {
 						event.MaybeScanArgs(t, "ask", &kind)
 						machines[name] = &Machine{Epoch: 1, By: name, Request: Request{Kind: fleet.HandoffKind(kind), Deadline: time.Minute, AcceptLoss: event.HasArg("accept-loss")}}
 						machines[name].Request.AcceptDamage = event.HasArg("accept-damage")
+						machines[name].Request.AcceptOutdatedIndexes = event.HasArg("accept-indexes")
 					}
 					if !event.HasArg("stale") {
 						etcd.Secured.Under = etcd.Role.Revision

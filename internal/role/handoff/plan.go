@@ -78,6 +78,8 @@ type Plan struct {
 	Advice string
 	// Losses has a sentence for each way in which it would lose more than what was in flight. Each needs the operator's consent.
 	Losses []string
+	// OutdatedIndexes says which nodes have indexes that another version of a collation has sorted, if any have.
+	OutdatedIndexes string
 
 	rejoin  int64    // see Basis.Rejoin
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is

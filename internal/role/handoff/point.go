@@ -95,6 +95,9 @@ func (p Planner) choosePoint(ctx context.Context, plan *Plan, wish Wish, cluster
 		return err
 	}
 	plan.Ways = ways
+	if err := s.inspect(ctx, plan); err != nil {
+		return err
+	}
 	// A node that has to be refilled applies nothing, so the standby cannot catch up either.
 	if wish.namesPoint() || point.Number < s.head.Number || ways.needRefill() {
 		plan.Target = point

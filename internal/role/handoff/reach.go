@@ -114,6 +114,8 @@ type scouted struct {
 	role   fleet.Role
 	leader fleet.ServerName
 	conn   *pgx.Conn
+
+	outdated []database.OutdatedCollation // see inspect
 }
 
 // newScout is for the nodes that the ledger's head covers. The caller must close it.
