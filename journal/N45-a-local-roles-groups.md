@@ -7,7 +7,7 @@
 **The cause.** Since [A2c](A2c-grant-to-a-local-role.md) a server that lacks such a role makes it, but with no rights except those of a superuser.
 
 **The fix.** A schema change now lists the groups whose rights the role has, and whether it may create roles. The role that ran the statement is given the groups that it lacks. A role that can log in to the
-standby is left as its operator made it, so there the statement fails until the operator grants them ([N45b](N45b-a-local-role-that-can-log-in.md)).
+standby is left as its operator made it, and is only lent them for the statement ([N45b](N45b-a-local-role-that-can-log-in.md)).
 
 **The test.** `TestALocalRoleMayChangeTheSchemaByTheRightsOfItsGroups`.
 

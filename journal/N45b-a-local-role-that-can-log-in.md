@@ -1,10 +1,18 @@
-# N45b: a migration by a local role that can log in to the standby stops the stream
+# N45b: a migration by a local role that can log in to the standby stopped the stream
 
-2027-01-05. This bug is open.
+2027-01-05
 
-**How it shows.** A role is in `tidemark.local_roles` and can log in on both twins, but only on the primary is it a member of the role that owns the tables. Its `ALTER TABLE` commits there,
-and fails on the standby with "must be owner". Sync points stop until an operator grants it the group on the standby.
+**How it showed.** A role was in `tidemark.local_roles` and could log in on both twins, but only on the primary was it a member of the role that owns the tables. Its `ALTER TABLE` committed there,
+and failed on the standby with "must be owner". The same went for `CREATEROLE`, for an admin option, and for a role that is `NOINHERIT` on the standby.
 
 **The cause.** [N45](N45-a-local-roles-groups.md) gives the missing groups only to a role that cannot log in, so that the stream does not widen a login that the standby's operator made.
 
-**No fix has been tried yet.** The standby could grant the groups for the one statement, and revoke them in the same transaction.
+**The fix.** The standby lends the role what it lacks just before the statement, and takes it back just after, in the same transaction (`tidemark.lend_rights`). So no other session ever sees the loan, and
+an error undoes it. Nor does it add to what the role can do through the stream, since on the primary it could have run the statement as any of those groups.
+A role that is a superuser only on the primary is lent every group, but not that attribute: that is [N45c](N45c-a-superuser-on-one-side.md).
+
+N45 also gave the groups for good to a role that has no login but has members, which widened those members. Such a role now gets only the loan.
+
+**The tests.** `TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights` and `TestALoanOfRightsLeavesTheMembershipsThatTheStatementGrants`.
+
+**The cost.** One more member, `administers`, in the JSON of a schema change that names a local role, and one more query when it is replayed. A loan makes and drops a role.

@@ -374,7 +374,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N43b: a failover promoted indexes that another version of a collation had sorted, and did not ask](N43b-a-failover-promotes-outdated-indexes.md)
 - [N44: a copy brought back what had been dropped from an extension's table, and lost other changes to its objects](N44-what-was-done-to-an-extensions-objects.md)
 - [N45: a migration by one of the primary's own roles stopped the stream, and defeated a restore](N45-a-local-roles-groups.md)
-- [N45b: a migration by a local role that can log in to the standby stops the stream](N45b-a-local-role-that-can-log-in.md)
+- [N45b: a migration by a local role that can log in to the standby stopped the stream](N45b-a-local-role-that-can-log-in.md)
+- [N45c: a local role that is a superuser only on the primary can stop the stream](N45c-a-superuser-on-one-side.md)
 - [N47: behind PgBouncer, the Go client could run another statement than it was given](N47-a-debit-ran-as-a-credit.md)
 - [N48: the Go client passed on a failure that rested on a former primary's rows](N48-an-answer-from-a-former-primary.md)
 - [N46: a late yes to `repair` overwrote the rows that it was meant to keep](N46-a-late-yes-to-a-repair.md)

@@ -174,15 +174,17 @@ CREATE FUNCTION tidemark.local_roles_in(words text) RETURNS jsonb LANGUAGE plpgs
 BEGIN
     RETURN (SELECT jsonb_agg(jsonb_build_object('name', rolname, 'superuser', rolsuper, 'createrole', rolcreaterole,
                                                'groups', ARRAY(SELECT g.rolname FROM pg_authid g WHERE NOT r.rolsuper AND g.oid <> r.oid
-                                                               AND g.rolname <> 'pg_database_owner' AND pg_has_role(r.oid, g.oid, 'USAGE'))))
+                                                               AND g.rolname <> 'pg_database_owner' AND pg_has_role(r.oid, g.oid, 'USAGE')),
+                                               'administers', ARRAY(SELECT g.rolname FROM pg_authid g WHERE NOT r.rolsuper AND g.oid <> r.oid
+                                                                    AND pg_has_role(r.oid, g.oid, 'MEMBER WITH ADMIN OPTION'))))
             FROM tidemark.local_roles JOIN pg_authid r ON oid = role
             WHERE strpos(lower(words COLLATE "C"), lower(btrim(to_json(rolname)::text, '"') COLLATE "C")) > 0);
 END $$;
 
 -- Makes those that this server lacks, so that a statement can grant to one, or be run as one. Nobody can log in with them.
 --
--- The runner of the statement also gets the groups whose rights it had on the primary. On a standby that is only if it cannot log in
--- there: the rights of one that can are the operator's to give.
+-- The runner of the statement also gets the groups whose rights it had on the primary. On a standby that is only if nobody can act as
+-- it there, by a login or as its member. The rights of any other are the operator's to give, and tidemark.lend_rights only lends them.
 CREATE FUNCTION tidemark.supply_local_roles(roles jsonb, runner text, restoring boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     missing record;
@@ -198,10 +200,60 @@ BEGIN
     FOR lacked IN
         SELECT g.rolname FROM jsonb_to_recordset(roles) r (name name, groups name[])
         JOIN pg_authid m ON m.rolname = name JOIN pg_authid g ON g.rolname = ANY (groups)
-        WHERE name = runner AND (restoring OR NOT m.rolcanlogin) AND NOT pg_has_role(m.oid, g.oid, 'MEMBER')
+        WHERE name = runner AND NOT pg_has_role(m.oid, g.oid, 'MEMBER')
+          AND (restoring OR NOT m.rolcanlogin AND NOT EXISTS (SELECT FROM pg_auth_members WHERE roleid = m.oid))
     LOOP
         EXECUTE format('GRANT %I TO %I', lacked, runner);
     END LOOP;
+END $$;
+
+-- Lends the local role that ran a statement the rights that it had on the primary and lacks here. The result is the SQL that takes them
+-- back, or NULL. The caller runs that right after the statement, in the same transaction, so no other session ever sees the loan.
+--
+-- The loan adds nothing to what that role can do through the stream: on the primary it could have run the statement as any of these groups.
+-- They come by way of a role that is made for the purpose, so that dropping it leaves any membership that the statement itself grants.
+-- A superuser is lent every group, but not that attribute. Else it could come to own a function in C here, which its login could then call.
+CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    lender constant name = 'tidemark_loan_' || gen_random_uuid();
+    borrower record;
+    lent record;
+    take_back text;
+BEGIN
+    SELECT m.oid, m.rolinherit, (superuser OR createrole) AND NOT m.rolcreaterole AS lacks_createrole, superuser, groups, administers INTO borrower
+    FROM jsonb_to_recordset(roles) r (name name, superuser boolean, createrole boolean, groups name[], administers name[])
+    JOIN pg_authid m ON m.rolname = name WHERE name = runner AND NOT m.rolsuper;
+    IF NOT FOUND THEN
+        RETURN NULL;
+    END IF;
+    FOR lent IN
+        -- The borrower's own members are left out, because memberships cannot form a circle.
+        WITH RECURSIVE members (oid) AS (SELECT borrower.oid UNION SELECT member FROM pg_auth_members JOIN members ON roleid = members.oid)
+        SELECT rolname, rolname = ANY (borrower.administers) AS administered FROM pg_authid g
+        WHERE g.oid NOT IN (TABLE members)
+          AND ((borrower.superuser AND rolname !~ '^pg_' OR rolname = ANY (borrower.groups)) AND NOT pg_has_role(borrower.oid, g.oid, 'USAGE')
+               OR rolname = ANY (borrower.administers) AND NOT pg_has_role(borrower.oid, g.oid, 'MEMBER WITH ADMIN OPTION'))
+    LOOP
+        IF take_back IS NULL THEN
+            EXECUTE format('CREATE ROLE %I NOLOGIN ROLE %I', lender, runner);
+            take_back := format('DROP ROLE %I;', lender);
+        END IF;
+        EXECUTE format('GRANT %I TO %I %s', lent.rolname, lender, CASE WHEN lent.administered THEN 'WITH ADMIN OPTION' END);
+    END LOOP;
+    IF NOT borrower.rolinherit AND (borrower.superuser OR borrower.groups <> '{}') THEN
+        EXECUTE format('ALTER ROLE %I INHERIT', runner);
+        take_back := concat(take_back, format('ALTER ROLE %I NOINHERIT;', runner));
+    END IF;
+    IF borrower.lacks_createrole THEN
+        EXECUTE format('ALTER ROLE %I CREATEROLE', runner);
+        take_back := concat(take_back, format('ALTER ROLE %I NOCREATEROLE;', runner));
+    END IF;
+    RETURN take_back;
+END $$;
+
+CREATE FUNCTION tidemark.take_back_rights(statements text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE statements;
 END $$;
 
 CREATE FUNCTION tidemark.clear_table(regclass) RETURNS void
@@ -219,7 +271,7 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
-    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
+    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.lend_rights, tidemark.take_back_rights, tidemark.admit_pages, tidemark.note_replicated_roles,
     tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
 
 -- Has an enum or a composite type that the table stores changed its text since the transaction's snapshot?

@@ -27,6 +27,45 @@ func TestALocalRoleMayChangeTheSchemaByTheRightsOfItsGroups(t *testing.T) {
 	w.expect(w.reader, "SELECT count(*) FROM pg_roles WHERE rolname IN ('dba', 'clerk') AND NOT rolcanlogin", "2")
 }
 
+func TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights(t *testing.T) {
+	const rights = `
+		SELECT (SELECT string_agg(concat_ws(' ', rolname, rolsuper, rolinherit, rolcreaterole), ', ' ORDER BY rolname) FROM pg_authid WHERE rolname <> 'clerk') ||
+		       (SELECT string_agg(concat_ws(' ', roleid::regrole, member::regrole, admin_option), ', ' ORDER BY roleid, member)
+		        FROM pg_auth_members WHERE member::regrole::text <> 'clerk')`
+	for name, role := range map[string]struct{ primary, standby string }{
+		"a login":                 {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN"},
+		"one with NOINHERIT":      {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN NOINHERIT IN ROLE app"},
+		"a group of logins":       {"CREATE ROLE dba CREATEROLE IN ROLE app", "CREATE ROLE dba; CREATE ROLE alice LOGIN IN ROLE dba"},
+		"a superuser on one side": {"CREATE ROLE dba SUPERUSER", "CREATE ROLE dba LOGIN; CREATE ROLE alice LOGIN IN ROLE dba"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startSchemaTwins(t)
+			w.replicates("CREATE TABLE payments (id int); GRANT SELECT, INSERT ON payments TO PUBLIC")
+			w.exec(w.admin, "SET tidemark.internal = on", role.primary, "INSERT INTO tidemark.local_roles VALUES ('dba')", "RESET tidemark.internal")
+			w.exec(w.applier, role.standby, "INSERT INTO tidemark.local_roles VALUES ('dba')")
+			before := w.text(w.reader, rights)
+
+			// Without the owner's rights, the REVOKE would do nothing and give only a warning.
+			w.exec(w.admin, "SET ROLE dba", "REVOKE INSERT ON s.payments FROM PUBLIC", "ALTER TABLE s.payments ADD note text", "CREATE ROLE clerk IN ROLE app", "RESET ROLE")
+			w.ship()
+			w.expect(w.reader, "SELECT count(note) FROM s.payments", "0")
+			w.expect(w.reader, "SELECT has_table_privilege('public', 's.payments', 'INSERT')", "false")
+			w.expect(w.reader, "SELECT pg_has_role('clerk', 'app', 'MEMBER')", "true")
+			w.expect(w.reader, rights, before)
+		})
+	}
+}
+
+func TestALoanOfRightsLeavesTheMembershipsThatTheStatementGrants(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE ROLE clerk", "SET tidemark.internal = on", "CREATE ROLE dba LOGIN; GRANT app TO dba WITH ADMIN OPTION",
+		"INSERT INTO tidemark.local_roles VALUES ('dba')", "RESET tidemark.internal")
+	w.exec(w.applier, "CREATE ROLE dba LOGIN", "INSERT INTO tidemark.local_roles VALUES ('dba')")
+	w.exec(w.admin, "SET ROLE dba", "GRANT app TO clerk", "RESET ROLE")
+	w.ship()
+	w.expect(w.reader, "SELECT string_agg(member::regrole::text, ' ') FROM pg_auth_members WHERE roleid = 'app'::regrole", "clerk")
+}
+
 func TestAReplayedDropTakesNoValuesOfTheStandbysOwn(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates("CREATE DOMAIN amount AS numeric")

@@ -450,6 +450,31 @@ replay(JsonbContainer *record)
 }
 
 /*
+ * Replays one statement of a change.  A role of the primary's own may have fewer
+ * rights here, so it is lent the rest for that long.  An error undoes the loan.
+ */
+static List *
+replay_with_loan(Jsonb *change, JsonbContainer *record)
+{
+	Datum		take_back = 0;
+	List	   *created;
+
+	if (member(&change->root, "local_roles") != NULL)
+	{
+		TmArgument	args[] = {
+			{JSONBOID, PointerGetDatum(change)},
+			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
+		};
+
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2)", false, lengthof(args), args);
+	}
+	created = replay(record);
+	if (take_back != 0)
+		tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1, &(TmArgument) {TEXTOID, take_back});
+	return created;
+}
+
+/*
  * A new table must be empty, whatever the statement put in it: its rows follow.
  * In a restore, where u is 0, they follow only after the last statement.  So
  * there what an extension's script wrote stays until then, for the statements
@@ -531,9 +556,9 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	set_locally("session_replication_role", "replica", PGC_SUSET);
 	if (member(&change->root, "local_roles") != NULL)
 		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
-	created = member(&change->root, "skipped") == NULL ? replay(&change->root) : NIL;
+	created = member(&change->root, "skipped") == NULL ? replay_with_loan(change, &change->root) : NIL;
 	foreach(cell, elements(&change->root, "then"))
-		replay(container_of(lfirst(cell), "then"));
+		replay_with_loan(change, container_of(lfirst(cell), "then"));
 	if (elements(&change->root, "then") != NIL)
 		adopt_choices(&change->root, created, "SELECT tidemark.adopt_key_indexes($1, $2, $3)::text");
 	AtEOXact_GUC(false, level);
