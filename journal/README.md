@@ -337,6 +337,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [S3: a periodic TRUNCATE kept a copy from ending](S3-a-table-that-is-emptied-during-a-copy.md)
 - [S3b: a copy queued behind the TRUNCATE that it held back](S3b-a-copy-behind-its-own-lock.md)
 - [S3c: a copy gets no snapshot while a table is nearly always locked](S3c-a-table-that-is-always-locked.md)
+- [S3d: a copy or a verification that froze kept migrations, and the payments behind them, waiting](S3d-a-frozen-copy-keeps-its-locks.md)
 - [S8: a statement of hundreds of megabytes took an agent past its memory](S8-a-statement-of-hundreds-of-megabytes.md)
 - [D36b: init accepted a row that was too long, and the first copy then waited for it](D36b-a-long-row-from-before-init.md)
 - [S7b: a spool on a disk smaller than its limit stopped sync points after another node's copy](S7b-a-disk-smaller-than-the-spool.md)

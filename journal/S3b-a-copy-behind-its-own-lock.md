@@ -16,6 +16,7 @@ and for any table that has spoiled two snapshots itself.
 
 **The cost.** Room in the primary's `state_dir` for the compressed rows of those tables, of which 128 MiB are always left free. Migrations, that table's next `TRUNCATE`, and its users
 behind that, wait for one scan of those tables. That is shorter than before for a small table, but has no fixed limit for a large one. Such a table is stored in one transaction.
+A scan that stands still is [ended](S3d-a-frozen-copy-keeps-its-locks.md).
 
 A job that keeps a table locked nearly all the time is another matter: [S3c](S3c-a-table-that-is-always-locked.md).
 

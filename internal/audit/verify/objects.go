@@ -133,6 +133,11 @@ const (
 // takeInventory dumps a server's schema, and gives way to any statement that waits for the dump's locks. It leaves out the
 // server's own roles, and the others that are named.
 func takeInventory(ctx context.Context, server config.Server, ownRoles []string) (inventory, error) {
+	stopWatch, err := database.EndSilentSessions(ctx, server, database.SilenceLimit)
+	if err != nil {
+		return inventory{}, err
+	}
+	defer stopWatch()
 	conn, err := database.Connect(ctx, server, dumpPurpose)
 	if err != nil {
 		return inventory{}, err

@@ -42,6 +42,11 @@ func (s *Service) Scan(request *wire.ScanRequest, stream grpc.ServerStreamingSer
 	if err != nil {
 		return err
 	}
+	stopWatch, err := database.EndSilentSessions(ctx, s.Server, database.SilenceLimit)
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
 	t, m := newTally(request), &meter{bytesPerSecond: request.BytesPerSecond}
 	r, err := openReader(ctx, s.Server, request.Tables, onPrimary(request.Tables), t, m)
 	if err != nil {

@@ -32,6 +32,8 @@ type snapshot struct {
 
 	aside    *aside    // nil unless some tables have been read already
 	spoilers *spoilers // the Service's
+
+	stopWatch func() // see database.EndSilentSessions
 }
 
 type storedTable struct {
@@ -71,6 +73,11 @@ func takeSnapshot(ctx context.Context, server config.Server, folder string, shie
 	}
 	if s.shield, err = database.Connect(ctx, server, "copy shield"); err != nil {
 		database.Close(s.holder)
+		return nil, err
+	}
+	if s.stopWatch, err = database.EndSilentSessions(ctx, server, database.SilenceLimit); err != nil {
+		database.Close(s.holder)
+		database.Close(s.shield)
 		return nil, err
 	}
 	defer func() {
@@ -129,6 +136,7 @@ func (s *snapshot) close() {
 	database.Close(s.holder)
 	database.Close(s.shield)
 	s.aside.close()
+	s.stopWatch()
 }
 
 // trackStrays gives an identity to tables that were made behind the extension's back. Only a copy can bring them over.

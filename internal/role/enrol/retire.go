@@ -180,8 +180,9 @@ func (r Retirement) seal(ctx context.Context, role fleet.Role) (fleet.Timestamp,
 		return 0, err
 	}
 	defer database.Close(conn)
-	// A seal lasts for the epoch, so no shard may arrive between the look and the seal.
-	if _, err := guard.Exec(ctx, `BEGIN; SELECT tidemark.hold_schema()`); err != nil {
+	// A seal lasts for the epoch, so no shard may arrive between the look and the seal. If this command freezes, the server
+	// lets migrations go on after a minute.
+	if _, err := guard.Exec(ctx, `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '1min'; SELECT tidemark.hold_schema()`); err != nil {
 		return 0, err
 	}
 	if err := r.checkNoShards(ctx, conn); err != nil {
