@@ -20,4 +20,4 @@ waits up to 1.5 s for one that does not answer. `tidemark.batches` has a new col
 
 **An attack** found that the first version refused a failover for which no base snapshot could ever come (A4f). Another paused the node's server while the command waited, and its silence was taken for consent.
 A node that was seen to owe a snapshot now owes it until it says otherwise, its agent can speak for it, and a server that answered for the plan is asked again for 15 s. The same test shows that.
-If neither a node's server nor its agent answers at all, the failover needs `--accept-loss` and cannot know ([A4g](A4g-a-silent-node-owes-a-base-snapshot.md)).
+If neither a node's server nor its agent answers at all, etcd and the archive speak for it ([A4g](A4g-a-silent-node-owes-a-base-snapshot.md)).

@@ -121,7 +121,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A13b: an agent that had never archived took the empty folder of a lost mount for a new archive](A13b-a-new-agent-without-the-mount.md)
 - [A4f: the sync points that a failover publishes past a new copy can never be restored](A4f-the-points-of-a-failovers-catching-up.md)
 - [A4e: an ordinary failover ended a base snapshot that published sync points needed, and did not ask](A4e-a-failover-before-the-base-snapshot.md)
-- [A4g: a failover past a silent node ends a base snapshot that published sync points need, and does not say so](A4g-a-silent-node-owes-a-base-snapshot.md)
+- [A4g: a failover past a silent node ended a base snapshot that published sync points needed, and did not ask](A4g-a-silent-node-owes-a-base-snapshot.md)
 - [U1: a sync point that was not yet archived was lost with the disk of a node that had no replica](U1-a-point-that-is-not-yet-archived.md)
 - [U1b: sync points are lost with a node's disk if the archive is away or far behind, or the primary is lost too](U1b-a-lost-disk-and-an-archive-that-is-away.md)
 - [F20b: the last sync points fell into the rebuild's gap when etcd and the coordinators lost their disks together](F20b-the-nodes-store-each-proposal.md)

@@ -380,7 +380,7 @@ func describePlan(w io.Writer, kind fleet.HandoffKind, plan handoff.Plan, holdFo
 		if plan.Forecast != nil {
 			plan.Forecast.Describe(w, role.Standby, now.Add(plan.Head.ClockAhead())) // it counts in timestamps
 			if nodes := plan.Forecast.Unarchived; len(nodes) > 0 {
-				fmt.Fprintf(w, "The archive waits for a base snapshot of %s, and a primary takes none. Until that is stored, the failover needs --accept-unarchived.\n", handoff.NameNodes(nodes))
+				fmt.Fprintf(w, "The archive may lack a base snapshot of %s, and a primary takes none. Until that is stored, the failover needs --accept-unarchived.\n", handoff.NameNodes(nodes))
 			}
 		}
 	}

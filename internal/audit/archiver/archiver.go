@@ -28,6 +28,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -45,12 +46,14 @@ const (
 // Behind is the code for an archive that keeps history from being pruned.
 const Behind problem.Code = "archive_behind"
 
-// Ledger is the markers that etcd still has, the role record that says whom new ones cover, and the notes on which archive is in use.
+// Ledger is the markers that etcd still has, the role record that says whom new ones cover, and the notes on which archive is in use
+// and on the base snapshots that it lacks.
 type Ledger interface {
 	Role(ctx context.Context) (fleet.Role, error)
 	Markers(ctx context.Context, from uint64, limit int) ([]fleet.Marker, error)
 	NoteArchive(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, address string) error
 	ArchiveUsers(ctx context.Context, cluster fleet.ClusterName, address string) ([]fleet.NodeName, error)
+	NoteBase(ctx context.Context, cluster fleet.ClusterName, node fleet.NodeName, news store.BaseNote) error
 }
 
 // Archiver looks after one server. It lasts as long as its agent.

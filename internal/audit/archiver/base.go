@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -74,7 +75,9 @@ func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTw
 			p.Through = t.base.At
 		}
 	})
-	if err := noteBased(ctx, t.conn, t.base.At.U); err != nil {
+	inBooks := noteBased(ctx, t.conn, t.base.At.U)
+	inEtcd := s.ledger.NoteBase(ctx, s.server.Cluster, s.server.Node, store.BaseNote{Reign: s.role.Reign, Stored: t.base.At.U})
+	if err := errors.Join(inBooks, inEtcd); err != nil {
 		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
 	}
 	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
@@ -65,6 +66,19 @@ func UnbasedFrom(ctx context.Context, q database.Querier, role fleet.Role) (flee
 		return opening + 1, nil
 	}
 	return 0, nil
+}
+
+// AnnounceNeed tells etcd whether the node's history still needs a base snapshot. A session calls it before it joins the barrier, so
+// etcd knows of a copy before any sync point covers that copy, and a failover can know of it while the node is silent.
+func (a *Archiver) AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error {
+	needed, err := UnbasedFrom(ctx, q, role)
+	if err != nil {
+		return err
+	}
+	if role.Forked() && needed == role.Base.U+1 {
+		needed = role.Base.U // the snapshot is taken at the record of the fork
+	}
+	return a.ledger.NoteBase(ctx, a.server.Cluster, a.server.Node, store.BaseNote{Reign: role.Reign, Needed: needed})
 }
 
 func lastStop(ctx context.Context, q database.Querier) (archive.Point, error) {

@@ -32,6 +32,12 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
 		return err
 	}
+	// A failover that is catching up has asked its questions already.
+	if !s.role.CatchingUp {
+		if err := s.Archive.AnnounceNeed(ctx, s.conn, s.role); err != nil {
+			return err
+		}
+	}
 	earliest := s.role.Grid.Ceil(max(applier.Position().U, s.head.U) + 1)
 	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest = true, int64(earliest) })
 	for {

@@ -52,6 +52,8 @@ type Env struct {
 // Archive is the node's archiver, which reads the history that a session would remove.
 type Archive interface {
 	Retention() history.Retention
+	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
+	AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error
 	// Flush waits a little for all that is published to be archived.
 	Flush(ctx context.Context)
 	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.

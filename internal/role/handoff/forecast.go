@@ -125,6 +125,11 @@ func (p Planner) askAgents(ctx context.Context, cluster config.Cluster) map[flee
 func (p Planner) foresee(ctx context.Context, plan *Plan) error {
 	f, err := p.Forecast(ctx, plan.Role)
 	plan.Forecast = &f
+	if err == nil && p.Config.Archive.URL != "" {
+		var silent []fleet.NodeName
+		silent, err = p.silentDebtors(ctx, *plan, baseDebts{}, false)
+		f.Unarchived = slices.Compact(slices.Sorted(slices.Values(append(f.Unarchived, silent...))))
+	}
 	if err == nil && len(f.Obstacles) > 0 && f.Applied < f.Secured {
 		plan.Losses = append(plan.Losses, fmt.Sprintf("%s cannot catch up to the secured watermark (%s). Up to %v of changes that it has received would be lost.",
 			plan.Role.Standby, f.Obstacles[0], f.Secured.Sub(f.Applied).Round(time.Millisecond)))

@@ -63,6 +63,10 @@ type Way struct {
 	digest  fleet.Digest
 	// unadmitted says that its only server out of recovery may not lead it. The archive cannot help with that.
 	unadmitted bool
+	// empty says that its server has lost its disk, and with it any history.
+	empty bool
+	// catalog is what the archive has of the node. It is nil if the archive was not asked, or did not answer.
+	catalog *archive.Catalog
 }
 
 // Ways has a Way for each node.
@@ -267,12 +271,14 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	if own {
 		return Way{Node: w.Node, Source: Nowhere, Why: "it holds commits of its own, and has not rejoined", own: true}
 	}
-	if code := database.ServerError(err).Code; code == "3F000" || code == "42P01" { // no such schema, no such table
+	code := database.ServerError(err).Code
+	empty := code == "3F000" || code == "42P01" // no such schema, no such table
+	if empty {
 		reach.Why = "its server is empty"
 	} else if err != nil {
 		return w
 	}
-	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U, floor: floor}
+	w = Way{Node: w.Node, Source: Nowhere, Why: reach.Why, nearest: reach.U, floor: floor, empty: empty}
 	if reach.U == m.U {
 		w.Source, w.digest = FromTables, reach.Digest
 	}
@@ -292,6 +298,7 @@ func (s *scout) byArchive(ctx context.Context, w *Way, m fleet.Marker) {
 	if i := slices.IndexFunc(view.Catalogs, func(c *archive.Catalog) bool { return c.Node == w.Node }); i >= 0 {
 		catalog = view.Catalogs[i]
 	}
+	w.catalog = catalog
 	var newest archive.Point
 	for _, run := range catalog.Restorable() {
 		if run.Has(m.Number) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -49,6 +50,7 @@ func (p Planner) RequireArchived(ctx context.Context, plan Plan, kind fleet.Hand
 // snapshot, and calls waiting first.
 //
 // Unlike RequireArchived it needs a sign that a snapshot is owed, so an archive or a node that is merely away holds up no failover.
+// For a node whose server is silent, etcd and the archive give that sign.
 func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Duration, waiting func([]fleet.NodeName)) error {
 	if p.Config.Archive.URL == "" || plan.Begun || plan.Needless || plan.Course != fleet.Across {
 		return nil
@@ -57,13 +59,19 @@ func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Dura
 	owes := baseDebts{}
 	for told := false; ; {
 		p.askForBases(ctx, plan, owes)
-		nodes := owes.debtors(plan.Role)
-		if len(nodes) == 0 && (!owes.awaitsAnswer(plan) || time.Since(started) > answerPatience) {
+		doneAsking := time.Since(started) > answerPatience
+		silentDebtors, err := p.silentDebtors(ctx, plan, owes, doneAsking)
+		if err != nil {
+			return err
+		}
+		nodes := append(owes.debtors(plan.Role), silentDebtors...)
+		if len(nodes) == 0 && (!owes.awaitsAnswer(plan) || doneAsking) {
 			return context.Cause(ctx)
 		}
 		if len(nodes) > 0 && time.Since(started) > patience {
 			return problem.New(problem.Refused, "cannot fail over to %q yet: some published sync points could then never be restored", plan.Role.Standby).
-				WithDetail("The archive lacks a base snapshot of %s, and a primary takes none. The failover has not begun.", NameNodes(nodes)).
+				WithDetail("The archive is not known to have a base snapshot for the newest sync points of %s, and a primary takes none. "+
+					"The failover has not begun.", NameNodes(nodes)).
 				WithHint(`If you cannot wait until "tidemark status" shows that they are archived, pass --accept-unarchived. The new primary loses no rows by that.`)
 		}
 		if len(nodes) > 0 && !told {
@@ -120,6 +128,55 @@ func (p Planner) askForBases(ctx context.Context, plan Plan, owes baseDebts) {
 			owes[node] = true // its agent knows, although its server is silent
 		}
 	}
+}
+
+// silentDebtors lists the nodes that have not answered, and owe a base snapshot by what etcd and the archive say. A node that answered
+// for the plan is left to speak for itself until doneAsking.
+func (p Planner) silentDebtors(ctx context.Context, plan Plan, owes baseDebts, doneAsking bool) (nodes []fleet.NodeName, err error) {
+	for _, way := range plan.Ways {
+		_, answered := owes[way.Node]
+		if answered || way.empty || !way.silent && !doneAsking {
+			continue
+		}
+		note, err := p.Store.BaseNote(ctx, plan.Role.Standby, way.Node)
+		if err != nil {
+			return nil, err
+		}
+		if silentOwesBase(note, way.catalog, plan, time.Now()) {
+			nodes = append(nodes, way.Node)
+		}
+	}
+	return nodes, nil
+}
+
+// silentOwesBase judges a node that cannot be asked. catalog is nil if the archive does not answer. An archive that ends before the head
+// is no sign by itself, since the last segments of a node that has gone down are nearly always still to be written.
+func silentOwesBase(note store.BaseNote, catalog *archive.Catalog, plan Plan, now time.Time) bool {
+	if plan.Head.Number <= plan.Role.Base.Number {
+		return false // the node has had a part in no sync point of this reign
+	}
+	var restorable, written archive.Run
+	if catalog != nil {
+		restorable = lastRun(catalog.Restorable())
+		written = lastRun(catalog.Runs())
+	}
+	awaitsTwin := written.From.Number == plan.Role.Base.Number && twinMayOwe(plan.Role, now)
+	switch {
+	case restorable.Has(plan.Head.Number):
+		return false
+	case written.To.Number > restorable.To.Number && !awaitsTwin:
+		return true // no base snapshot leads to its newest segments
+	case note.Reign != plan.Role.Reign:
+		return true // a rebuild has lost the note, and the node may have been copied since its last segment
+	}
+	return note.Needed <= plan.Head.U && note.Needed > max(note.Stored, restorable.To.U)
+}
+
+func lastRun(runs []archive.Run) archive.Run {
+	if len(runs) == 0 {
+		return archive.Run{}
+	}
+	return runs[len(runs)-1]
 }
 
 // twinMayOwe reports whether the last handoff is so recent that the archive may lack only the twin's last segments. The node takes no

@@ -135,6 +135,16 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 		}
 		return true
 	})
-	pgtest.Must(t, o.Start(ctx, "agent:west"))
+
+	t.Log("neither the server, nor its agent, nor the archive answers, so only etcd knows of the copy")
+	pgtest.Must(t, o.Kill(ctx, "server:west"))
+	pgtest.Eventually(t, "a failover past the silent node is refused", func() bool {
+		_, err := o.Output(ctx, strings.Fields(failover+" --accept-loss")...)
+		if err == nil || strings.Contains(err.Error(), "(unfinished)") {
+			t.Fatalf("the failover has begun: %v", err)
+		}
+		return strings.Contains(err.Error(), "The failover has not begun")
+	})
+	pgtest.Must(t, o.Start(ctx, "server:west", "agent:west"))
 	o.insist("failover --yes --to west --accept-loss --accept-unarchived")
 }
