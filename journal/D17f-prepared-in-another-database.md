@@ -15,4 +15,4 @@ holds such a transaction, and the refusal names it. The standby's agent warns of
 **Cost.** A node that still needs a raise at a failover does not open until an operator has ended that transaction, which its error names. That takes one that has been prepared since the last handoff or copy, or through
 four billion of the primary's transactions, or one that is on a former primary on the way back. A restore to such a server is refused. The check before a switchover has two more queries for each leader.
 
-**The attack** left an orphan in another database of a former primary. The switchover back was refused. A failover back stayed closed, named the transaction, and opened once it was rolled back. Its plan does not warn of that beforehand ([D17g](D17g-a-failover-waits-for-another-database.md)).
+**The attack** left an orphan in another database of a former primary. The switchover back was refused. A failover back stayed closed, named the transaction, and opened once it was rolled back. Its plan did not warn of that beforehand, and now does ([D17g](D17g-a-failover-waits-for-another-database.md)).

@@ -176,7 +176,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D17: transaction ids went back at a handoff](D17-transaction-ids.md)
 - [D17e: a raise of the transaction ids passed over a prepared transaction](D17e-prepared-across-a-raise.md)
 - [D17f: snapshots called a transaction finished that was prepared in another database](D17f-prepared-in-another-database.md)
-- [D17g: a failover stays closed for a transaction that is prepared in another database, and its plan does not warn](D17g-a-failover-waits-for-another-database.md)
+- [D17g: a failover stayed closed for a transaction that was prepared in another database, and its plan did not warn](D17g-a-failover-waits-for-another-database.md)
 - [D18, D19: what an event trigger did reached the standby ahead of the statement that fired it](D18-event-triggers-ahead-of-their-statement.md)
 - [D20: validating a check that calls now() stopped the stream](D20-validating-a-check-with-now.md)
 - [D21: CREATE TABLE AS from a view with a private type stopped the stream](D21-a-private-type-in-a-query.md)

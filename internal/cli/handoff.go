@@ -126,6 +126,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes")
+		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
 		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
@@ -205,6 +206,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if plan.OutdatedIndexes != "" {
 			fmt.Fprintln(o.commentary(), plan.OutdatedIndexes)
+		}
+		if plan.Blocked != "" {
+			fmt.Fprintln(o.commentary(), plan.Blocked)
 		}
 		if plan.Needless && !c.dryRun {
 			if err := planner.RequireServing(cmd.Context(), plan.Role); err != nil {

@@ -34,6 +34,8 @@ type Wish struct {
 	AcceptUnarchived bool
 	// AcceptOutdatedIndexes consents to indexes that another version of a collation has sorted.
 	AcceptOutdatedIndexes bool
+	// AcceptClosedNodes consents to nodes that stay closed until an operator has ended a prepared transaction.
+	AcceptClosedNodes bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -20,7 +21,12 @@ func (s *scout) inspect(ctx context.Context, plan *Plan) error {
 		if n.conn == nil {
 			continue
 		}
-		asking.Go(func() { failures[i] = n.findOutdatedCollations(ctx) })
+		asking.Go(func() {
+			failures[i] = n.findOutdatedCollations(ctx)
+			if failures[i] == nil {
+				failures[i] = s.findBlockingPrepared(ctx, n, plan.Course)
+			}
+		})
 	}
 	asking.Wait()
 	for i, err := range failures {
@@ -29,6 +35,7 @@ func (s *scout) inspect(ctx context.Context, plan *Plan) error {
 		}
 	}
 	plan.OutdatedIndexes = s.describeOutdated()
+	plan.Blocked = s.describeBlocked()
 	return nil
 }
 
@@ -38,5 +45,5 @@ func (plan Plan) requireOpenable(wish Wish) error {
 	if plan.Begun && plan.Target.Number == 0 {
 		return nil
 	}
-	return plan.requireSortedIndexes(wish)
+	return cmp.Or(plan.requireSortedIndexes(wish), plan.requireRaisableXids(wish))
 }

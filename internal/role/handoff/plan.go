@@ -80,6 +80,8 @@ type Plan struct {
 	Losses []string
 	// OutdatedIndexes says which nodes have indexes that another version of a collation has sorted, if any have.
 	OutdatedIndexes string
+	// Blocked says which nodes a prepared transaction would keep closed, if it would any.
+	Blocked string
 
 	rejoin  int64    // see Basis.Rejoin
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is

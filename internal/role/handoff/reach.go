@@ -119,7 +119,9 @@ type scouted struct {
 	leader fleet.ServerName
 	conn   *pgx.Conn
 
-	outdated []database.OutdatedCollation // see inspect
+	// These are what inspect has found.
+	outdated  []database.OutdatedCollation
+	blockedBy string
 }
 
 // newScout is for the nodes that the ledger's head covers. The caller must close it.

@@ -66,6 +66,10 @@ func TestTransactionIdsDoNotGoBackOnTheWayBack(t *testing.T) {
 	seen := o.ask("west", 0, "SELECT txid_current()")
 	pgtest.Must(t, o.Start(t.Context(), "east"))
 	pgtest.Must(t, o.Kill(t.Context(), "server:west", "agent:west"))
+	other := o.Leaders("east")[0].AdminConninfo + " dbname=template1"
+	pgtest.Must(t, trial.Exec(t.Context(), other, "BEGIN; PREPARE TRANSACTION 'orphan'"))
+	o.awaitError("'orphan' in database template1", "failover --dry-run --to east --accept-loss")
+	pgtest.Must(t, trial.Exec(t.Context(), other, "ROLLBACK PREPARED 'orphan'"))
 	pgtest.Eventually(t, "east is the primary again", func() bool {
 		_, err := o.Output(t.Context(), "failover", "--yes", "--to", "east", "--accept-loss")
 		return err == nil
@@ -80,7 +84,11 @@ func TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown(t *test
 	ctx := t.Context()
 	o.awaitPoint("east")
 	other := o.Leaders("west")[0].AdminConninfo + " dbname=template1"
+	pgtest.Eventually(t, "the standby is ahead", func() bool {
+		return o.ask("west", 0, "SELECT tidemark.next_xid() >> 32") >= o.ask("east", 0, "SELECT tidemark.unused_xid_epoch()")
+	})
 	pgtest.Must(t, trial.Exec(ctx, other, "BEGIN; PREPARE TRANSACTION 'orphan'"))
+	o.insist("failover --dry-run") // no raise is due yet
 	pgtest.Eventually(t, "the primary's ids are raised", func() bool {
 		o.ask("east", 0, "SELECT count(pg_terminate_backend(active_pid)) FROM pg_replication_slots WHERE slot_type = 'logical'")
 		return o.ask("east", 0, "SELECT cardinality(tidemark.raise_xid_epoch(40))") == 0
@@ -90,6 +98,8 @@ func TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown(t *test
 		_, err := o.Output(ctx, "switchover", "--yes", "--dry-run")
 		return err != nil && strings.Contains(err.Error(), "'orphan' in database template1")
 	})
+	o.awaitError("'orphan' in database template1", "failover --dry-run")
+	o.insist("failover --dry-run --accept-closed-nodes")
 	pgtest.Must(t, trial.Exec(ctx, other, "ROLLBACK PREPARED 'orphan'"))
 	o.awaitPoint("east")
 	o.expect("west", 2, "switchover --yes")
