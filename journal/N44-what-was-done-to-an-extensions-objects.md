@@ -8,7 +8,8 @@ a view's `security_invoker`, comments and the state of an event trigger went bac
 **The cause.** [D12](D12-what-pg-dump-omits.md) carried or refused a list of changes, and the stream carries many more. A copy only ever added to what the script had made.
 
 **The fix.** A copy and a base backup now have one step for each extension, which lists how its objects stand on the primary (`internal/replicate/seed/traits.go`). The server that has run the script compares that with
-its own, drops the parts that the primary lacks, and sets the rest. Renaming any object of an extension is refused, as are the other changes that no copy makes up for. `verify` compares all kinds of them, for what was done before `init`.
+its own, drops the parts that the primary lacks, and sets the rest. Renaming any object of an extension is refused, as are the other changes that no copy makes up for. `verify` compares all kinds of them, for what was done before `init`, which
+[now refuses that](N44b-an-extension-that-was-changed-before-init.md).
 
 The storage parameters of an extension's tables are neither carried nor compared. They change no answer.
 

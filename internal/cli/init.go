@@ -25,7 +25,7 @@ import (
 
 func initCommand(o *options) *cobra.Command {
 	var primary string
-	var dryRun, wait bool
+	var dryRun, wait, acceptDifferences bool
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Enrol the servers and start replication",
@@ -42,7 +42,7 @@ nodes is added. Run "tidemark doctor" first.`,
 			}
 			defer d.close()
 			if dryRun {
-				return o.rehearseInit(ctx, d, fleet.ClusterName(primary))
+				return o.rehearseInit(ctx, d, fleet.ClusterName(primary), acceptDifferences)
 			}
 			if err := d.transport.RequireOperator("enrol servers"); err != nil {
 				return err
@@ -50,7 +50,7 @@ nodes is added. Run "tidemark doctor" first.`,
 			if err := enrol.CheckClocks(ctx, d.config, d.store, d.transport, fleet.ClusterName(primary)); err != nil {
 				return err
 			}
-			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary))
+			role, added, err := enrol.Deployment(ctx, d.config, d.store, fleet.ClusterName(primary), acceptDifferences)
 			if err != nil {
 				return err
 			}
@@ -68,16 +68,17 @@ nodes is added. Run "tidemark doctor" first.`,
 	cmd.Flags().StringVar(&primary, "primary", "", "the `CLUSTER` that holds the data (default: the first in the configuration)")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "check, say what would happen, and change nothing")
 	cmd.Flags().BoolVar(&wait, "wait", false, "show the copy's progress until a sync point covers every node")
+	cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although an extension's objects are not what its script makes")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	return cmd
 }
 
-func (o *options) rehearseInit(ctx context.Context, d *deployment, primary fleet.ClusterName) error {
+func (o *options) rehearseInit(ctx context.Context, d *deployment, primary fleet.ClusterName, acceptDifferences bool) error {
 	role, added, err := enrol.Plan(ctx, d.config, d.store, primary)
 	if err != nil {
 		return err
 	}
-	steps, err := enrol.Rehearse(ctx, d.config, role, added)
+	steps, err := enrol.Rehearse(ctx, d.config, role, added, acceptDifferences)
 	if err != nil {
 		return err
 	}

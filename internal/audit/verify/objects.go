@@ -73,7 +73,25 @@ const readRoles = `
 const readMembers = `
 	WITH members AS (
 		SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid JOIN pg_namespace n ON n.oid = extnamespace
-		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + seed.LocalExtension + `)
+		WHERE refclassid = e.tableoid AND deptype = 'e' AND NOT ` + seed.LocalExtension + `)` + describeMembers + `
+	UNION ALL
+	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
+	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
+	  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND deptype = 'e')
+	UNION ALL
+	SELECT 'CATALOG DICTIONARY', dictname, coalesce(dictinitoption, '') FROM pg_ts_dict WHERE dictnamespace = 'pg_catalog'::regnamespace
+	UNION ALL
+	SELECT 'SEARCH CONFIGURATION', c.oid::regconfig::text, string_agg(maptokentype || ' ' || mapdict::regdictionary, ',' ORDER BY maptokentype, mapseqno)
+	FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid
+	WHERE cfgnamespace = 'pg_catalog'::regnamespace OR (c.tableoid, c.oid) IN (TABLE members) GROUP BY c.oid
+	UNION ALL
+	SELECT 'KEY TRIGGERS', tgrelid::regclass::text, string_agg(tgfoid::regproc || ' ' || tgenabled::text, ',' ORDER BY tgfoid, tgenabled)
+	FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint JOIN pg_namespace n ON n.oid = connamespace
+	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
+	GROUP BY tgrelid`
+
+// describeMembers gives the kind, name and definition of each object in a relation members (classid, objid).
+const describeMembers = `
 	SELECT 'EXTENSION FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid)
 	FROM members JOIN pg_proc p ON (p.tableoid, oid) = (classid, objid) WHERE prokind <> 'a'
 	UNION ALL
@@ -108,22 +126,7 @@ const readMembers = `
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
 	UNION ALL
 	SELECT 'EXTENSION WRAPPER', fdwname, (fdwhandler::regproc, fdwvalidator::regproc, fdwoptions)::text
-	FROM members JOIN pg_foreign_data_wrapper w ON (w.tableoid, oid) = (classid, objid)
-	UNION ALL
-	SELECT 'CATALOG FUNCTION', oid::regprocedure::text, pg_get_functiondef(oid) FROM pg_proc p
-	WHERE pronamespace = 'pg_catalog'::regnamespace AND oid >= 16384 AND prokind <> 'a'
-	  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (p.tableoid, p.oid) AND deptype = 'e')
-	UNION ALL
-	SELECT 'CATALOG DICTIONARY', dictname, coalesce(dictinitoption, '') FROM pg_ts_dict WHERE dictnamespace = 'pg_catalog'::regnamespace
-	UNION ALL
-	SELECT 'SEARCH CONFIGURATION', c.oid::regconfig::text, string_agg(maptokentype || ' ' || mapdict::regdictionary, ',' ORDER BY maptokentype, mapseqno)
-	FROM pg_ts_config c JOIN pg_ts_config_map ON mapcfg = c.oid
-	WHERE cfgnamespace = 'pg_catalog'::regnamespace OR (c.tableoid, c.oid) IN (TABLE members) GROUP BY c.oid
-	UNION ALL
-	SELECT 'KEY TRIGGERS', tgrelid::regclass::text, string_agg(tgfoid::regproc || ' ' || tgenabled::text, ',' ORDER BY tgfoid, tgenabled)
-	FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint JOIN pg_namespace n ON n.oid = connamespace
-	WHERE contype = 'f' AND tgenabled <> 'O' AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])
-	GROUP BY tgrelid`
+	FROM members JOIN pg_foreign_data_wrapper w ON (w.tableoid, oid) = (classid, objid)`
 
 const (
 	kindRole       = "ROLE"

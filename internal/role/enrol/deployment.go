@@ -22,7 +22,8 @@ const parallelServers = 256
 
 // Deployment enrols every configured node that is not a member yet, and then records it in etcd, which sets its agents
 // to work. primary names the primary of a new deployment; if it is empty, that is the first cluster.
-func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName) (role fleet.Role, added []fleet.NodeName, err error) {
+// acceptDifferences is the operator's consent to a copy whose extensions differ from the primary's.
+func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary fleet.ClusterName, acceptDifferences bool) (role fleet.Role, added []fleet.NodeName, err error) {
 	if role, added, err = Plan(ctx, cfg, s, primary); err != nil || len(added) == 0 {
 		return role, nil, err
 	}
@@ -31,6 +32,11 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	}
 	// The standby goes first: it is refused if it holds data, which is what naming the wrong primary comes to.
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
+		if cluster == role.Primary && !acceptDifferences {
+			if err := checkExtensions(ctx, cfg, role, added); err != nil {
+				return role, nil, err
+			}
+		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(parallelServers)
 		for _, node := range added {

@@ -12,7 +12,7 @@ import (
 )
 
 // Rehearse says what Deployment would do for a Plan, or why it would be refused. It changes nothing.
-func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []fleet.NodeName) ([]string, error) {
+func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []fleet.NodeName, acceptDifferences bool) ([]string, error) {
 	if err := checkLocales(ctx, cfg, role, added); err != nil {
 		return nil, err
 	}
@@ -26,6 +26,11 @@ func Rehearse(ctx context.Context, cfg *config.Config, role fleet.Role, added []
 			return nil, err
 		}
 		steps = slices.Concat(steps, these)
+	}
+	if !acceptDifferences {
+		if err := checkExtensions(ctx, cfg, role, added); err != nil {
+			return nil, err
+		}
 	}
 	if len(added) > 0 {
 		steps = append(steps, fmt.Sprintf("record the nodes in etcd; from its agent's first lease on, a server of %s writes only under a lease", role.Primary))
