@@ -383,3 +383,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [C9b: after a vacuum of a shared catalog, other machines could not log in](C9b-a-login-without-the-cache-file.md)
 - [N49: a rebuild that was frozen kept every other rebuild out, and no side took writes](N49-a-frozen-rebuild.md)
 - [N44b: an extension's object that was changed before init was the script's on the standby](N44b-an-extension-that-was-changed-before-init.md)
+- [N57: from PostgreSQL 17 on, the operator's transaction_timeout applied to Tidemark's own sessions](N57-a-timeout-on-our-transactions.md)

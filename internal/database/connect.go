@@ -4,6 +4,7 @@ package database
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"time"
 
@@ -66,8 +67,23 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		// Our bookkeeping is hundreds of statements a second, and would bury what an auditor is looking for.
 		"pgaudit.log": "none",
 	})
-	settings.AfterConnect = refuseImpostor
+	settings.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := liftTransactionTimeout(ctx, conn); err != nil {
+			return err
+		}
+		return refuseImpostor(ctx, conn)
+	}
 	return settings, nil
+}
+
+// liftTransactionTimeout overrides a setting that came with PostgreSQL 17. An older server would turn away a connection that named it.
+func liftTransactionTimeout(ctx context.Context, conn *pgconn.PgConn) error {
+	var major int
+	if _, err := fmt.Sscanf(conn.ParameterStatus("server_version"), "%d", &major); err != nil || major < 17 {
+		return nil
+	}
+	_, err := conn.Exec(ctx, `SET transaction_timeout = 0`).ReadAll()
+	return err
 }
 
 // refuseImpostor keeps us from running, as a superuser, what an application has put into a schema of the name "tidemark".

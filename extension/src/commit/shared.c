@@ -170,6 +170,9 @@ tm_worker_start(TmWorkerKind kind)
 		{"default_transaction_read_only", "off"},
 		{"default_transaction_isolation", "read committed"},
 		{"lock_timeout", "0"},
+#if PG_VERSION_NUM >= 170000
+		{"transaction_timeout", "0"},
+#endif
 		{"pgaudit.log", "none"},
 		{"role", "none"},
 		{"jit", "off"},
