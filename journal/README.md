@@ -384,3 +384,15 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N49: a rebuild that was frozen kept every other rebuild out, and no side took writes](N49-a-frozen-rebuild.md)
 - [N44b: an extension's object that was changed before init was the script's on the standby](N44b-an-extension-that-was-changed-before-init.md)
 - [N57: from PostgreSQL 17 on, the operator's transaction_timeout applied to Tidemark's own sessions](N57-a-timeout-on-our-transactions.md)
+- [D4c: a node that is refilled on a new disk has no passwords](D4c-a-refill-on-a-new-disk.md)
+- [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
+- [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
+- [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)
+- [N51: after a handoff, neither cluster can be read at an earlier sync point](N51-a-point-from-before-a-handoff.md)
+- [N52: a forced failover from a primary that is only cut off makes two writable sides](N52-a-forced-failover-on-a-false-word.md)
+- [N53: a function that fails only on the standby stops the stream](N53-a-function-that-fails-on-the-standby.md)
+- [N54: verify cannot finish a table that is altered more often than it can be read](N54-a-table-that-is-always-altered.md)
+- [N55: adding or dropping a column costs time by the size of the table](N55-adding-a-column.md)
+- [N56: a verification holds a long snapshot on the primary](N56-a-verification-holds-back-vacuum.md)
+- [N58: a primary whose monotonic clock was frozen with it wakes with the rest of its lease](N58-a-machine-whose-clocks-were-frozen.md)
+- [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
