@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 )
 
-// SilenceLimit is how long a session of a copy or a verification may keep a statement waiting while it does no work.
+// SilenceLimit is how long a session of a copy or a verification may do no work, and still keep a statement waiting.
 const SilenceLimit = 15 * time.Second
 
 // watchSilence takes the limit in milliseconds. A session is at work if it has begun or ended a query, or is seen waiting
@@ -43,8 +43,7 @@ const watchSilence = `
 					SELECT pid, application_name FROM pg_stat_activity holder, LATERAL (SELECT (worked->>pid::text)::timestamptz) last (at)
 					WHERE CASE WHEN wait_event_type = 'Client' AND state <> 'idle' AND at < seen - timeout THEN EXISTS (
 						SELECT FROM pg_locks waiter
-						WHERE CASE WHEN NOT granted AND waitstart IS NOT NULL
-						            AND greatest(waitstart, at) < seen - timeout * CASE locktype WHEN 'virtualxid' THEN 40 ELSE 1 END
+						WHERE CASE WHEN NOT granted AND (locktype <> 'virtualxid' OR at < seen - 40 * timeout)
 						           THEN holder.pid = ANY (pg_blocking_pids(waiter.pid)) END) END
 				LOOP
 					SET LOCAL log_min_messages = log;
@@ -57,8 +56,9 @@ const watchSilence = `
 		END LOOP;
 	END $$`
 
-// EndSilentSessions has the server end each session of a copy or a verification that keeps a statement waiting for the limit, and
-// does no work in that time. Call it before such a session takes a lock, and call stop once they have let go.
+// EndSilentSessions has the server end each session of a copy or a verification that has done no work for the limit, as soon as
+// a statement waits for it. That statement may have a short lock_timeout, and be tried again and again. Call this before such a session
+// takes a lock, and call stop once they have let go.
 //
 // Those sessions lock tables, a migration may wait for them, and payments then queue behind the migration. The agent or its pg_dump
 // can freeze at any moment, and the twin can stop taking rows. None of PostgreSQL's timeouts ends a session that is stuck sending

@@ -59,6 +59,13 @@ func TestTheServerEndsASilentSessionThatKeepsAStatementWaiting(t *testing.T) {
 	pgtest.Must(t, bystander.Ping(ctx))
 	database.Close(bystander)
 
+	// So is one for which no statement waits as long as the limit.
+	begin("verify", `LOCK public.t IN ACCESS SHARE MODE`)
+	pgtest.Eventually(t, "an impatient statement gets its lock", func() bool {
+		_, err := admin.Exec(ctx, `DO $$ BEGIN SET LOCAL lock_timeout = 40; LOCK public.t; END $$`)
+		return err == nil
+	})
+
 	// A concurrent build waits for a snapshot.
 	begin("copy snapshot", `SELECT`)
 	run(`CREATE INDEX CONCURRENTLY ON public.t (n)`)
