@@ -52,6 +52,26 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 	s.refuses("42804", `EXECUTE p`)
 }
 
+// The upgrade of a library is played by changing a collation's rules and its recorded version.
+func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE COLLATION german (PROVIDER = icu, LOCALE = 'de');
+		CREATE TABLE payees (name text COLLATE german PRIMARY KEY); INSERT INTO payees SELECT generate_series(1, 1000)`)
+	s.publish(10)
+	s.run(`UPDATE pg_collation SET colliculocale = 'de-u-kn', collversion = 'earlier' WHERE collname = 'german'`)
+	reader := s.internal() // a new process, which has not loaded the earlier rules
+	reader.run(`SET enable_seqscan = off`)
+	const query = `SELECT count(*) FROM tidemark.at(NULL::payees, 11) WHERE name IN ('5', '50', '500', '77', '999')`
+	reader.expect("5", query)
+
+	s.run(`REINDEX TABLE payees`)
+	s.run(`ALTER COLLATION german REFRESH VERSION`)
+	if plan := strings.Join(rowsColumn[string](reader, "EXPLAIN "+query), "\n"); !strings.Contains(plan, "payees_pkey") {
+		t.Errorf("the index is not used after the refresh:\n%s", plan)
+	}
+}
+
 // A read by key skips the history of other rows. WITH ORDINALITY keeps the call as it is, and so skips nothing.
 func TestRowsAtByKeyGivesWhatTheWholeTableDoes(t *testing.T) {
 	t.Parallel()

@@ -39,6 +39,7 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "rows/collations.h"
 #include "rows/decoders.h"
 #include "rows/registry.h"
 #include "tidemark.h"
@@ -197,6 +198,10 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 	if ((kind != RELKIND_RELATION && kind != RELKIND_PARTITIONED_TABLE) ||
 		pg_class_aclcheck(relid, GetUserId(), ACL_SELECT) != ACLCHECK_OK ||
 		tm_schema_aclcheck(get_rel_namespace(relid), ACL_USAGE) != ACLCHECK_OK)
+		return;
+
+	/* An index that another version of a collation has sorted would miss rows.  The call itself reads them all. */
+	if (tm_collations_outdated())
 		return;
 	rel = try_relation_open(relid, AccessShareLock);
 	if (rel == NULL)
