@@ -15,7 +15,7 @@ the archive has no passwords. The stream goes to a spool of its own, so the secu
 **The test.** `TestSyncPointsThatWereNotArchivedOutliveTheNodesDisk`, for all three.
 
 **The cost.** Availability: after a lost disk the fleet's sync points wait for a restore of that node as well as its copy, which about doubles the wait, and the primary keeps its log that much longer.
-An archive that hangs delays the copy by 20 s. `tidemark recopy` skips the salvage. `tidemark.copy` has a new column.
+An archive that hangs delays the copy by 20 s. `tidemark recopy --accept-unarchived` skips the salvage. `tidemark.copy` has a new column.
 
 **What is left** needs a second fault: [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).
 

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -166,7 +166,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 // since that can be made. Such a node may be too damaged for anything else to pass.
 func (d duty) preserveHistory(ctx context.Context) error {
 	err := d.archiver.Preserve(ctx, d.role, 0)
-	if err == nil || problem.Has(err, archiver.NoOutbox) || ctx.Err() != nil {
+	if err == nil || problem.Has(err, archive.NoOutbox) || ctx.Err() != nil {
 		return err
 	}
 	d.log.Error("the sync points that are not archived yet are lost with the history that is replaced", "error", err)

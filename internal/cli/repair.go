@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 )
 
 func repairCommand(o *options) *cobra.Command {
@@ -82,8 +84,12 @@ before it follows the primary there.`,
 	return cmd
 }
 
+// recopyPatience is how long recopy waits for a base snapshot or a salvage to finish.
+const recopyPatience = 30 * time.Second
+
 func recopyCommand(o *options) *cobra.Command {
 	var node string
+	var acceptUnarchived bool
 	var consent consent
 	cmd := &cobra.Command{
 		Use:   "recopy --node NAME",
@@ -92,6 +98,9 @@ func recopyCommand(o *options) *cobra.Command {
 
 Until the copy has caught up, no sync point is published and a failover cannot open that node. Afterwards its earlier
 sync points can be read only from the archive. "tidemark repair" is far cheaper, where it is enough.
+
+A new copy would end the base snapshot of the copy before it, or a salvage, and published sync points need those. The command
+waits 30 s for them to finish, and is then refused unless you pass --accept-unarchived. A dry run does not wait.
 
 The command returns once the node's agent has the order. "tidemark status" shows the copy's progress.`,
 		Example: "  tidemark recopy --node n3",
@@ -111,6 +120,22 @@ The command returns once the node's agent has the order. "tidemark status" shows
 			if role.Phase != fleet.Open {
 				return problem.New(problem.Refused, "cannot copy a node during a handoff").WithHint("Wait until it is over.")
 			}
+			requireReplaceable := func() error {
+				if acceptUnarchived {
+					return nil
+				}
+				patience := recopyPatience
+				if consent.dryRun {
+					patience = 0
+				}
+				planner := handoff.Planner{Config: d.config, Store: d.store, Transport: d.transport}
+				return planner.RequireReplaceable(ctx, conn, server, role, patience, func() {
+					fmt.Fprintf(o.commentary(), "Waiting up to %v for the archive. To go ahead at once, pass --accept-unarchived.\n", patience)
+				})
+			}
+			if err := requireReplaceable(); err != nil {
+				return err
+			}
 			fmt.Fprintf(o.commentary(), "This drops every replicated schema on %s, and its history, and copies them from %s.\n"+
 				"It also drops the roles that the primary lacks, apart from those in tidemark.local_roles.\n"+
 				"Until that is done there are no new sync points, and node %s could not take part in a failover.\n", server.Name, role.Primary, node)
@@ -120,6 +145,11 @@ The command returns once the node's agent has the order. "tidemark status" shows
 				if err := consent.ask(cmd); err != nil {
 					return err
 				}
+				if !consent.yes { // a copy may have ended while the question was open
+					if err := requireReplaceable(); err != nil {
+						return err
+					}
+				}
 				now, err := d.store.Role(ctx)
 				if err != nil {
 					return err
@@ -128,7 +158,11 @@ The command returns once the node's agent has the order. "tidemark status" shows
 					return problem.New(problem.Superseded, "could not order the copy: a handoff has begun meanwhile").
 						WithDetail("Nothing was changed.").WithHint(`Look at "tidemark status", and run this again.`)
 				}
-				if err := seed.Request(ctx, conn, role.Reign); err != nil {
+				request := seed.Request
+				if acceptUnarchived {
+					request = seed.RequestAcceptingUnarchived
+				}
+				if err := request(ctx, conn, role.Reign); err != nil {
 					return err
 				}
 			}
@@ -140,6 +174,7 @@ The command returns once the node's agent has the order. "tidemark status" shows
 		},
 	}
 	cmd.Flags().StringVar(&node, "node", "", "the node to copy")
+	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	consent.addFlags(cmd)
 	return cmd
 }

@@ -50,7 +50,7 @@ func copyAgain(ctx context.Context, r *Run, node int) error {
 	defer release()
 	if r.Random.IntN(2) == 0 {
 		r.Fault("recopy", standby().Name)
-		_, err = r.Lab.Output(ctx, "recopy", "--node", standby().Node, "--yes")
+		_, err = r.Lab.Output(ctx, "recopy", "--node", standby().Node, "--yes", "--accept-unarchived")
 	} else {
 		r.Fault("drop-slot", primary().Name)
 		err = r.Lab.DropSlot(ctx, "server:"+primary().Name)

@@ -165,7 +165,7 @@ func aimRecopy(_ context.Context, p *pairRound) (strike, error) {
 		asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		var told any
-		if err := p.Tidemark(asking, victim.Cluster, &told, "recopy", "--node", victim.Node, "--yes"); err != nil {
+		if err := p.Tidemark(asking, victim.Cluster, &told, "recopy", "--node", victim.Node, "--yes", "--accept-unarchived"); err != nil {
 			p.Logf("%v", err) // the other harm may be in the way
 		}
 		return p.Lab.SetLink(ctx, p.setup.Lab.RTT, 100_000)

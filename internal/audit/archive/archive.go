@@ -34,6 +34,8 @@ const (
 	NotYet problem.Code = "not_archived_yet"
 	// Gap: no segments lead to the sync point from a base.
 	Gap problem.Code = "archive_gap"
+	// NoOutbox: history is about to be destroyed, and neither the archive nor the agent's own disk can take it.
+	NoOutbox problem.Code = "outbox_disk"
 )
 
 // Archive is one deployment's. It is safe for concurrent use.

@@ -25,9 +25,6 @@ const (
 	outboxAttempts = 4
 )
 
-// NoOutbox is the code for history that is about to be destroyed, and that neither the archive nor the agent's own disk can take.
-const NoOutbox problem.Code = "outbox_disk"
-
 func (a *Archiver) outboxDir() string {
 	return filepath.Join(a.config.StateDir, string(a.server.Name), "outbox")
 }
@@ -41,7 +38,7 @@ func (a *Archiver) Preserve(ctx context.Context, role fleet.Role, u fleet.Timest
 	a.Flush(ctx)
 	for attempt := 1; ; attempt++ {
 		err := a.fillOutbox(ctx, role, u)
-		if err == nil || problem.Has(err, NoOutbox) || attempt == outboxAttempts {
+		if err == nil || problem.Has(err, archive.NoOutbox) || attempt == outboxAttempts {
 			return err
 		}
 		if err := supervise.Pause(ctx, deliverEvery); err != nil {
@@ -80,8 +77,8 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 		for _, segment := range written {
 			_ = outbox.Drop(ctx, segment) // the spool needs the room
 		}
-		return problem.New(NoOutbox, "could not keep the sync points from %d on, which the archive lacks, in %s: %v", first.Number, s.scratch, err).
-			WithHint("Make room in state_dir, or bring the archive back. A failover to an earlier point gives them up if it is repeated with --accept-unarchived.")
+		return problem.New(archive.NoOutbox, "could not keep the sync points from %d on, which the archive lacks, in %s: %v", first.Number, s.scratch, err).
+			WithHint("Make room in state_dir, or bring the archive back. A recopy or a failover to an earlier point gives them up if it is repeated with --accept-unarchived.")
 	case isDamage(err):
 		a.log.Error("some history that the archive lacks cannot be read, so its sync points can never be restored", "error", err)
 		return nil

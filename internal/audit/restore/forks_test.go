@@ -2,6 +2,8 @@ package restore_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -41,11 +43,36 @@ func TestSyncPointsAroundAForkReachAnArchiveThatWasAway(t *testing.T) {
 		return strings.Count(s.LogTail("agent:"+s.Leaders("east")[0].Name, 1<<24), "the copy is complete")
 	}
 	before := copies()
-	s.run(nil, "recopy --node n0 --yes")
+	// With a file in its place, the outbox can take nothing at first.
+	outbox := filepath.Join(s.Dir, "state", s.Leaders("east")[0].Name, "outbox")
+	orderWithoutOutbox := func() {
+		t.Helper()
+		before = copies()
+		pgtest.Must(t, os.RemoveAll(outbox))
+		pgtest.Must(t, os.WriteFile(outbox, nil, 0o600))
+		s.run(nil, "recopy --node n0 --yes")
+		pgtest.Eventually(t, "status says why the copy waits", func() bool {
+			if copies() > before {
+				t.Fatal("the node has given up sync points that are nowhere else")
+			}
+			_, said := s.try(nil, "status")
+			return strings.Contains(said, "outbox_disk")
+		})
+	}
+	orderWithoutOutbox()
+	pgtest.Must(t, os.Remove(outbox))
 	pgtest.Eventually(t, "the copy ends", func() bool { return copies() > before })
 	store.Set(objectstore.Well)
 	s.awaitRestorable(replaced)
 	s.expect(replaced)
+
+	t.Log("an operator gives such sync points up")
+	s.awaitRestorable(s.note("in the new copy"))
+	store.Set(objectstore.Failing)
+	s.note("given up with the copy")
+	orderWithoutOutbox()
+	s.run(nil, "recopy --node n0 --yes --accept-unarchived")
+	pgtest.Eventually(t, "the copy ends", func() bool { return copies() > before })
 }
 
 func TestARejoinsCopyKeepsWhatTheNodeStillOwesTheArchive(t *testing.T) {

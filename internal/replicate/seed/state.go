@@ -96,9 +96,19 @@ func queueStart(statements *pgx.Batch, stage string) {
 // Request asks a standby node's agent for a new copy, and ends its session. The node gives up what it has only once its
 // twin has answered with a snapshot.
 func Request(ctx context.Context, q database.Querier, reign fleet.Epoch) error {
+	return request(ctx, q, reign, false)
+}
+
+// RequestAcceptingUnarchived is Request with an operator's consent to the loss of sync points that cannot be kept for the archive.
+func RequestAcceptingUnarchived(ctx context.Context, q database.Querier, reign fleet.Epoch) error {
+	return request(ctx, q, reign, true)
+}
+
+func request(ctx context.Context, q database.Querier, reign fleet.Epoch, acceptUnarchived bool) error {
 	tag, err := q.Exec(ctx, `
-		INSERT INTO tidemark.copy (stage, wanted_in) SELECT $1, $2 FROM tidemark.node WHERE side = 'standby' AND reign = $2
-		ON CONFLICT (singleton) DO UPDATE SET wanted_in = excluded.wanted_in`, stageDone, int64(reign))
+		INSERT INTO tidemark.copy (stage, wanted_in, accepts_unarchived) SELECT $1, $2, $3 FROM tidemark.node WHERE side = 'standby' AND reign = $2
+		ON CONFLICT (singleton) DO UPDATE SET wanted_in = excluded.wanted_in, accepts_unarchived = excluded.accepts_unarchived`,
+		stageDone, int64(reign), acceptUnarchived)
 	if err != nil {
 		return err
 	} else if tag.RowsAffected() == 0 {
@@ -113,6 +123,12 @@ func Request(ctx context.Context, q database.Querier, reign fleet.Epoch) error {
 func Requested(ctx context.Context, q database.Querier) (bool, error) {
 	s, err := readState(ctx, q)
 	return s.wanted, err
+}
+
+// AcceptsUnarchived reports whether the copy that has been requested may destroy sync points that cannot be kept for the archive.
+func AcceptsUnarchived(ctx context.Context, q database.Querier) (accepts bool, err error) {
+	err = q.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.copy WHERE accepts_unarchived)`).Scan(&accepts)
+	return accepts, err
 }
 
 // NoteFork records that the twin's log was found to lack the cut at u. The next copy forgets that.

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -217,8 +218,16 @@ func (s *session) copyAsRequested(ctx context.Context) error {
 	if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
 		s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
 	}
-	// An operator may have ordered this copy because the node is damaged, so nothing holds it back.
-	if err := s.Archive.Preserve(ctx, s.role, 0); err != nil && ctx.Err() == nil {
+	accepted, err := seed.AcceptsUnarchived(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	// An operator may have ordered this copy because the node is damaged, so only a lack of room holds it back.
+	err = s.Archive.Preserve(ctx, s.role, 0)
+	if problem.Has(err, archive.NoOutbox) && !accepted {
+		return err
+	}
+	if err != nil && ctx.Err() == nil {
 		s.Log.Error("the sync points that are not archived yet are lost with the copy that is replaced", "error", err)
 	}
 	return s.copy(ctx, nil)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/audit/archive"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -62,6 +63,30 @@ func TestWhenASilentNodeOwesABaseSnapshot(t *testing.T) {
 	} {
 		if owes := silentOwesBase(c.note, c.catalog, plan, began.Add(c.since)); owes != c.owes {
 			t.Errorf("%s: owes is %v", c.name, owes)
+		}
+	}
+}
+
+func TestWhatANewCopyWouldEnd(t *testing.T) {
+	restoring := &wire.ProcessStatus{Applying: &wire.Applying{Copy: &wire.Copy{Stage: seed.StageSalvage}}}
+	listed := &wire.ProcessStatus{Chores: []*wire.Chore{{Name: wire.ChoreArchive, Point: 9}}}
+	for _, c := range []struct {
+		name      string
+		start     historyStart
+		salvaging bool
+		status    *wire.ProcessStatus
+		ends      bool
+	}{
+		{name: "a copy that is still under way"},
+		{name: "a copy with a base snapshot", start: historyStart{first: 7}},
+		{name: "one whose snapshot only the agent knows of", start: historyStart{first: 7, unbasedFrom: 700}, status: listed},
+		{name: "one without", start: historyStart{first: 7, unbasedFrom: 700}, ends: true},
+		{name: "one that has stored no marker yet", start: historyStart{unbasedFrom: 700}, status: listed, ends: true},
+		{name: "a salvage that restores", status: restoring, ends: true},
+		{name: "a salvage that applies", salvaging: true, ends: true},
+	} {
+		if why := endedByCopy(c.start, c.salvaging, c.status, fleet.Role{}); (why != "") != c.ends {
+			t.Errorf("%s: the obstacle is %q", c.name, why)
 		}
 	}
 }

@@ -84,6 +84,8 @@ func TestAHandoffWaitsForTheArchiveOrAsks(t *testing.T) {
 	pgtest.Eventually(t, "the copy ends", func() bool { return o.timesLogged("agent:west-n0-a", "the copy is complete") > copies })
 	earlier := pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int)")
 	pgtest.Eventually(t, "a switchover is refused", isRefused("switchover --dry-run --deadline 3s"))
+	pgtest.Eventually(t, "so is another copy", isRefused("recopy --node n0 --dry-run"))
+	pgtest.Eventually(t, "the operator can order it", succeeds("recopy --node n0 --dry-run --accept-unarchived"))
 
 	folder := filepath.Join(filepath.Dir(o.ConfigPath()), "archive")
 	pgtest.Must(t, os.Rename(folder, folder+".away"))
