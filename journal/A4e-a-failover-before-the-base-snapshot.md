@@ -9,7 +9,7 @@
 **The fix.** An ordinary failover waits for the snapshot for half of its deadline, says so at once, and is then refused without `--accept-unarchived`. Nothing has been fenced by then.
 A hung archive must not block a failover, so the command needs a sign that a snapshot is owed, where a switchover needs proof that none is. One sign is an agent that has listed the archive and
 found none. The other is in the node's own books, and works while the agent or the archive is away: its history begins with a copy or a fork, and `batches.based` is not set.
-That leaves a copy which no sync point covers yet ([A4f](A4f-the-points-of-a-failovers-catching-up.md)).
+A copy which no sync point covers yet is asked about without a wait ([A4f](A4f-the-points-of-a-failovers-catching-up.md)).
 
 Letting the promoted node finish under a snapshot that it holds was rejected. That keeps an old snapshot on the new primary for hours, and loses the sync points unasked at the first restart or `TRUNCATE`.
 

@@ -119,7 +119,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N5: one wrong wall clock ended a timed hold for good](N5-a-wrong-clock-ended-a-hold.md)
 - [A7: the auditor's script passed a shard whose tables showed rows that it had not hashed](A7-rows-that-the-auditor-did-not-see.md)
 - [A13b: an agent that had never archived took the empty folder of a lost mount for a new archive](A13b-a-new-agent-without-the-mount.md)
-- [A4f: the sync points that a failover publishes past a new copy can never be restored](A4f-the-points-of-a-failovers-catching-up.md)
+- [A4f: a failover published sync points past a new copy that could never be restored, and did not ask](A4f-the-points-of-a-failovers-catching-up.md)
 - [A4e: an ordinary failover ended a base snapshot that published sync points needed, and did not ask](A4e-a-failover-before-the-base-snapshot.md)
 - [A4g: a failover past a silent node ended a base snapshot that published sync points needed, and did not ask](A4g-a-silent-node-owes-a-base-snapshot.md)
 - [U1: a sync point that was not yet archived was lost with the disk of a node that had no replica](U1-a-point-that-is-not-yet-archived.md)

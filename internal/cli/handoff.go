@@ -80,7 +80,8 @@ It is refused if the C library or ICU has been upgraded under a node's indexes, 
 node that could not be asked beforehand stays closed until they are built again, or until you run it again with that flag.
 
 After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
-command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived.`,
+command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived. If no
+sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
@@ -201,6 +202,10 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			timeOfDay = time.Now()
 		}
 		describePlan(o.commentary(), kind, plan, holdFor, timeOfDay)
+		if nodes := planner.UncoveredCopies(plan); len(nodes) > 0 {
+			fmt.Fprintf(o.commentary(), "The sync points that this publishes past the new copy of %s can never be restored, which needs --accept-unarchived.\n",
+				handoff.NameNodes(nodes))
+		}
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
@@ -235,6 +240,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		requireBases := func() error {
 			if kind != fleet.Failover || wish.AcceptUnarchived {
 				return nil
+			}
+			if err := planner.RequireCovered(plan, wish); err != nil {
+				return err
 			}
 			return planner.RequireBases(cmd.Context(), plan, *deadline/2, func(nodes []fleet.NodeName) {
 				fmt.Fprintf(o.commentary(), "Waiting up to %v for a base snapshot of %s. To go ahead at once, pass --accept-unarchived.\n",

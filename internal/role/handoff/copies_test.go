@@ -106,7 +106,14 @@ func TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied(t *testing.T) {
 	// With nothing more to come, the copied node seals the last cut there is. A later session must be able to seal it again.
 	pgtest.Must(t, o.Kill(ctx, "east"))
 	pgtest.Must(t, o.Restart(ctx, "coordinator:west"))
-	o.expect("west", 2, "failover --yes --to west")
+	pgtest.Eventually(t, "the failover asks, since no base snapshot can lead to the sync points that it will publish", func() bool {
+		_, err := o.Output(ctx, "failover", "--yes", "--to", "west")
+		if err == nil {
+			t.Fatal("the failover went ahead")
+		}
+		return strings.Contains(err.Error(), "it would publish sync points that could never be restored")
+	})
+	o.expect("west", 2, "failover --yes --to west --accept-unarchived")
 	if sum := o.ask("west", 0, "SELECT coalesce(sum(id), 0) FROM public.notes"); sum != 3 {
 		t.Errorf("the ids add up to %d, and both rows were secured", sum)
 	}

@@ -84,6 +84,31 @@ func (p Planner) RequireBases(ctx context.Context, plan Plan, patience time.Dura
 	}
 }
 
+// UncoveredCopies lists the nodes whose copy no sync point covers yet, if the failover is to catch up past it. The sync points that it
+// publishes on the way then need a base snapshot, and the node is promoted before it can take one.
+func (p Planner) UncoveredCopies(plan Plan) []fleet.NodeName {
+	if p.Config.Archive.URL == "" || plan.Forecast == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(plan.Role.Nodes), func(node fleet.NodeName) bool {
+		// A node that is being added has no Way.
+		return slices.ContainsFunc(plan.Ways, func(way Way) bool { return way.Node == node && way.Source != FromSpool })
+	})
+}
+
+// RequireCovered refuses a failover that has UncoveredCopies, unless the operator consents. It does not wait, since no snapshot can begin
+// while sync points are held back. AcceptLoss is consent too, because it lets the failover give up the same commits altogether.
+func (p Planner) RequireCovered(plan Plan, wish Wish) error {
+	nodes := p.UncoveredCopies(plan)
+	if len(nodes) == 0 || wish.AcceptUnarchived || wish.AcceptLoss {
+		return nil
+	}
+	return problem.New(problem.Refused, "cannot fail over to %q yet: it would publish sync points that could never be restored", plan.Role.Standby).
+		WithDetail("No sync point covers the copy of %s yet, so the archive has no base snapshot of it, and a primary takes none. "+
+			"The failover has not begun.", NameNodes(nodes)).
+		WithHint(`Pass --accept-unarchived. The new primary loses no rows by that. Or first mend what "tidemark status" says holds the sync points back.`)
+}
+
 // answerPatience is how long a failover asks again a server that has answered for its plan, and has fallen silent since.
 const answerPatience = 15 * time.Second
 
