@@ -9,10 +9,13 @@ and failed on the standby with "must be owner". The same went for `CREATEROLE`, 
 
 **The fix.** The standby lends the role what it lacks just before the statement, and takes it back just after, in the same transaction (`tidemark.lend_rights`). So no other session ever sees the loan, and
 an error undoes it. Nor does it add to what the role can do through the stream, since on the primary it could have run the statement as any of those groups.
-A role that is a superuser only on the primary is lent every group, but not that attribute: that is [N45c](N45c-a-superuser-on-one-side.md).
+Being a superuser is lent only for a `GRANT` or `REVOKE` on objects. What is left is [N45c](N45c-a-superuser-on-one-side.md).
 
 N45 also gave the groups for good to a role that has no login but has members, which widened those members. Such a role now gets only the loan.
 
 **The tests.** `TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights` and `TestALoanOfRightsLeavesTheMembershipsThatTheStatementGrants`.
+
+**The attack** found that a loan can change which group PostgreSQL takes as the grantor, so that a `REVOKE` did nothing on the standby. A superuser was at first lent every group, which did that, and also made a circle
+of memberships. It is now lent no group. A `GRANT` or `REVOKE` whose grantor is in doubt now stops with a hint. `TestALocalRoleGrantsAsTheSameGrantorOnBothSides` shows both.
 
 **The cost.** One more member, `administers`, in the JSON of a schema change that names a local role, and one more query when it is replayed. A loan makes and drops a role.

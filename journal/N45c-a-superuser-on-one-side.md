@@ -2,8 +2,13 @@
 
 2027-01-05. This bug is open.
 
-**How it shows.** A role is in `tidemark.local_roles` and exists on both twins, but is a superuser only on the primary. It runs a statement that only a superuser may, such as creating a function in C. The standby
-stops at it with "permission denied". Nothing is lost, and sync points go on once an operator makes the role a superuser there too.
+**How it shows.** A role is in `tidemark.local_roles` and exists on both twins, but is a superuser only on the primary. It runs a statement that needs that, other than a `GRANT` or `REVOKE` on objects. The standby
+stops at it with "permission denied" or "must be owner". Nothing is lost, and sync points go on once an operator makes the role a superuser there too.
 
-**Why it is open.** [N45b](N45b-a-local-role-that-can-log-in.md) lends such a role every group and `CREATEROLE`, which is enough for ordinary migrations. The attribute could be lent in the same way. But the role would
-then own what it made, and an owner may call its function whatever the grants say. So a login that the standby's operator has kept ordinary could come to run any code as the server. That is worse than a stream that waits for the operator.
+The standby also stops at a `GRANT` or `REVOKE` by a local role that lacks groups there, if one of its groups holds a grant option. The error asks for the memberships that the role has on the primary.
+
+**What was tried.** [N45b](N45b-a-local-role-that-can-log-in.md) at first lent such a superuser every group. PostgreSQL then took another grantor than on the primary, and the twins' privileges differed without an error, so that was undone.
+It takes the nearest group that may grant, and a loan does not keep how near each is.
+
+The attribute itself could be lent for every statement. But the role would then own what it made, and an owner may call its function whatever the grants say. So a login that the standby's operator has kept ordinary
+could come to run any code as the server. That is worse than a stream that waits for the operator.

@@ -208,31 +208,50 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Has one of these roles been granted any privilege with the grant option?
+CREATE FUNCTION tidemark.hold_a_grant_option(names name[]) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (
+        SELECT FROM (SELECT relacl FROM pg_class UNION ALL SELECT attacl FROM pg_attribute UNION ALL SELECT proacl FROM pg_proc
+                     UNION ALL SELECT typacl FROM pg_type UNION ALL SELECT nspacl FROM pg_namespace UNION ALL SELECT lanacl FROM pg_language
+                     UNION ALL SELECT fdwacl FROM pg_foreign_data_wrapper UNION ALL SELECT srvacl FROM pg_foreign_server
+                     UNION ALL SELECT datacl FROM pg_database UNION ALL SELECT spcacl FROM pg_tablespace
+                     UNION ALL SELECT paracl FROM pg_parameter_acl) objects (acl),
+             aclexplode(acl) JOIN pg_authid ON oid = grantee
+        WHERE cardinality(acl) > 0 AND is_grantable AND rolname = ANY (names))
+$$;
+
 -- Lends the local role that ran a statement the rights that it had on the primary and lacks here. The result is the SQL that takes them
 -- back, or NULL. The caller runs that right after the statement, in the same transaction, so no other session ever sees the loan.
 --
 -- The loan adds nothing to what that role can do through the stream: on the primary it could have run the statement as any of these groups.
 -- They come by way of a role that is made for the purpose, so that dropping it leaves any membership that the statement itself grants.
--- A superuser is lent every group, but not that attribute. Else it could come to own a function in C here, which its login could then call.
-CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+--
+-- sets_privileges says that the statement is a GRANT or REVOKE on objects. That does not fail without the owner's rights, but acts as another
+-- grantor or not at all. It is the only statement for which being a superuser is lent. By others the role could come to own a function
+-- in C here, which its login could then call.
+CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, sets_privileges boolean) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     lender constant name = 'tidemark_loan_' || gen_random_uuid();
     borrower record;
     lent record;
     take_back text;
 BEGIN
-    SELECT m.oid, m.rolinherit, (superuser OR createrole) AND NOT m.rolcreaterole AS lacks_createrole, superuser, groups, administers INTO borrower
+    SELECT m.oid, m.rolinherit, createrole AND NOT m.rolcreaterole AS lacks_createrole, superuser, groups, administers INTO borrower
     FROM jsonb_to_recordset(roles) r (name name, superuser boolean, createrole boolean, groups name[], administers name[])
     JOIN pg_authid m ON m.rolname = name WHERE name = runner AND NOT m.rolsuper;
     IF NOT FOUND THEN
         RETURN NULL;
+    END IF;
+    IF borrower.superuser AND sets_privileges THEN
+        EXECUTE format('ALTER ROLE %I SUPERUSER', runner);
+        RETURN format('ALTER ROLE %I NOSUPERUSER', runner);
     END IF;
     FOR lent IN
         -- The borrower's own members are left out, because memberships cannot form a circle.
         WITH RECURSIVE members (oid) AS (SELECT borrower.oid UNION SELECT member FROM pg_auth_members JOIN members ON roleid = members.oid)
         SELECT rolname, rolname = ANY (borrower.administers) AS administered FROM pg_authid g
         WHERE g.oid NOT IN (TABLE members)
-          AND ((borrower.superuser AND rolname !~ '^pg_' OR rolname = ANY (borrower.groups)) AND NOT pg_has_role(borrower.oid, g.oid, 'USAGE')
+          AND (rolname = ANY (borrower.groups) AND NOT pg_has_role(borrower.oid, g.oid, 'USAGE')
                OR rolname = ANY (borrower.administers) AND NOT pg_has_role(borrower.oid, g.oid, 'MEMBER WITH ADMIN OPTION'))
     LOOP
         IF take_back IS NULL THEN
@@ -241,7 +260,14 @@ BEGIN
         END IF;
         EXECUTE format('GRANT %I TO %I %s', lent.rolname, lender, CASE WHEN lent.administered THEN 'WITH ADMIN OPTION' END);
     END LOOP;
-    IF NOT borrower.rolinherit AND (borrower.superuser OR borrower.groups <> '{}') THEN
+    -- PostgreSQL takes as the grantor the nearest group that may grant, and a loan does not keep their distances.
+    IF sets_privileges AND take_back IS NOT NULL AND tidemark.hold_a_grant_option(borrower.groups) THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = format('cannot tell as which of its groups the role "%s" granted or revoked on the primary', runner),
+            DETAIL = 'It lacks some of them here, and one holds a privilege with the grant option.',
+            HINT = 'Give it the memberships that it has on the primary, in a session with tidemark.internal on.';
+    END IF;
+    IF NOT borrower.rolinherit AND borrower.groups <> '{}' THEN
         EXECUTE format('ALTER ROLE %I INHERIT', runner);
         take_back := concat(take_back, format('ALTER ROLE %I NOINHERIT;', runner));
     END IF;
@@ -272,7 +298,8 @@ CREATE FUNCTION tidemark.hold_schema() RETURNS void
 
 REVOKE ALL ON FUNCTION tidemark.page_images, tidemark.run_dumped, tidemark.key_family, tidemark.key_choices, tidemark.drop_surplus_keys,
     tidemark.run_dumped_key, tidemark.own_roles, tidemark.note_local_roles, tidemark.rebuild_index, tidemark.owners_path,
-    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.lend_rights, tidemark.take_back_rights, tidemark.admit_pages, tidemark.note_replicated_roles,
+    tidemark.local_roles_in, tidemark.supply_local_roles, tidemark.admit_pages, tidemark.note_replicated_roles,
+    tidemark.hold_a_grant_option, tidemark.lend_rights, tidemark.take_back_rights,
     tidemark.rewrite_table, tidemark.clear_table, tidemark.announce_extension_tables, tidemark.hold_schema FROM PUBLIC;
 
 -- Has an enum or a composite type that the table stores changed its text since the transaction's snapshot?

@@ -33,10 +33,9 @@ func TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights(t *testing.T) {
 		       (SELECT string_agg(concat_ws(' ', roleid::regrole, member::regrole, admin_option), ', ' ORDER BY roleid, member)
 		        FROM pg_auth_members WHERE member::regrole::text <> 'clerk')`
 	for name, role := range map[string]struct{ primary, standby string }{
-		"a login":                 {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN"},
-		"one with NOINHERIT":      {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN NOINHERIT IN ROLE app"},
-		"a group of logins":       {"CREATE ROLE dba CREATEROLE IN ROLE app", "CREATE ROLE dba; CREATE ROLE alice LOGIN IN ROLE dba"},
-		"a superuser on one side": {"CREATE ROLE dba SUPERUSER", "CREATE ROLE dba LOGIN; CREATE ROLE alice LOGIN IN ROLE dba"},
+		"a login":            {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN"},
+		"one with NOINHERIT": {"CREATE ROLE dba LOGIN CREATEROLE IN ROLE app", "CREATE ROLE dba LOGIN NOINHERIT IN ROLE app"},
+		"a group of logins":  {"CREATE ROLE dba CREATEROLE IN ROLE app", "CREATE ROLE dba; CREATE ROLE alice LOGIN IN ROLE dba"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := startSchemaTwins(t)
@@ -64,6 +63,35 @@ func TestALoanOfRightsLeavesTheMembershipsThatTheStatementGrants(t *testing.T) {
 	w.exec(w.admin, "SET ROLE dba", "GRANT app TO clerk", "RESET ROLE")
 	w.ship()
 	w.expect(w.reader, "SELECT string_agg(member::regrole::text, ' ') FROM pg_auth_members WHERE roleid = 'app'::regrole", "clerk")
+}
+
+func TestALocalRoleGrantsAsTheSameGrantorOnBothSides(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE payments (id int)")
+	w.exec(w.admin, "CREATE ROLE deputy; CREATE ROLE owner; CREATE ROLE owners IN ROLE owner; CREATE ROLE clerk",
+		"ALTER TABLE s.payments OWNER TO owner", "GRANT USAGE ON SCHEMA s TO PUBLIC",
+		"GRANT ALL ON s.payments TO deputy WITH GRANT OPTION", "GRANT SELECT, INSERT ON s.payments TO clerk")
+	w.ship()
+	const listed = "INSERT INTO tidemark.local_roles VALUES ('chief'), ('dba')"
+	w.exec(w.admin, "SET tidemark.internal = on", "CREATE ROLE chief SUPERUSER; CREATE ROLE dba IN ROLE owners, deputy", listed, "RESET tidemark.internal")
+	w.exec(w.applier, "CREATE ROLE chief LOGIN CREATEROLE; CREATE ROLE dba LOGIN", listed)
+	const privileges = "SELECT relacl FROM pg_class WHERE relname = 'payments'"
+
+	// A superuser acts as the owner.
+	w.exec(w.admin, "SET ROLE chief", "/* first */ REVOKE INSERT ON s.payments FROM clerk", "GRANT UPDATE ON s.payments TO clerk", "GRANT chief TO clerk", "RESET ROLE")
+	w.ship()
+	w.expect(w.reader, privileges, w.text(w.admin, privileges))
+	w.expect(w.reader, "SELECT rolsuper FROM pg_roles WHERE rolname = 'chief'", "false")
+
+	// Either group could be the grantor, so the standby waits for the operator.
+	w.exec(w.admin, "SET ROLE dba", "GRANT DELETE ON s.payments TO clerk", "RESET ROLE")
+	w.read()
+	if err := w.prepare(); err == nil || !strings.Contains(err.Error(), "as which of its groups") {
+		t.Fatalf("the standby gave %v", err)
+	}
+	w.exec(w.applier, "GRANT owners, deputy TO dba")
+	w.ship()
+	w.expect(w.reader, privileges, w.text(w.admin, privileges))
 }
 
 func TestAReplayedDropTakesNoValuesOfTheStandbysOwn(t *testing.T) {

@@ -449,6 +449,19 @@ replay(JsonbContainer *record)
 	return created;
 }
 
+/* Is the statement a GRANT or a REVOKE on objects? */
+static bool
+sets_privileges(JsonbContainer *record)
+{
+	char	   *standard_strings = optional_string(record, "standard_strings");
+	List	   *parsed;
+
+	if (standard_strings == NULL)
+		standard_strings = optional_string(container_of(member(record, "settings"), "settings"), "standard_conforming_strings");
+	parsed = tm_parse_with(string_of(member(record, "sql"), "sql"), standard_strings == NULL || strcmp(standard_strings, "on") == 0);
+	return list_length(parsed) == 1 && IsA(linitial_node(RawStmt, parsed)->stmt, GrantStmt);
+}
+
 /*
  * Replays one statement of a change.  A role of the primary's own may have fewer
  * rights here, so it is lent the rest for that long.  An error undoes the loan.
@@ -464,9 +477,10 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 		TmArgument	args[] = {
 			{JSONBOID, PointerGetDatum(change)},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
+			{BOOLOID, BoolGetDatum(sets_privileges(record))},
 		};
 
-		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2)", false, lengthof(args), args);
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
