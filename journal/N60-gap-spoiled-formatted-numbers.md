@@ -17,5 +17,5 @@ function names, and that no column of numbers shows, is taken to fill a `smallin
 **The attack.** A second reader went through the fix, without running anything against it, and found nothing.
 
 **The cost.** Up to about thirty small queries at a failover for each such column. These sequences get a smaller gap, so a lost value can repeat sooner: for one that only a function shows,
-after about 2,000 lost values, or a sixteenth of all that it has given out ([N60b](N60b-a-young-sequence-that-a-function-names.md)). `ALTER SEQUENCE ... OWNED BY` a `bigint` column gives it the whole gap again.
+after about 2,000 lost values, or a sixteenth of all that it has given out. [N60b](N60b-a-young-sequence-that-a-function-names.md) has since mended that. `ALTER SEQUENCE ... OWNED BY` a `bigint` column gives it the whole gap again.
 A sequence that the application names in any other way is still taken to fill an `integer`. A `MAXVALUE` tells Tidemark of a narrower use.

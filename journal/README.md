@@ -361,7 +361,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N24: a forced failover gave up when the session that fenced a standby's server was ended](N24-an-agent-ended-the-rebuilds-fence.md)
 - [N30: a rebuild gave up when its session was ended during a commit](N30-fence-ended-in-a-commit.md)
 - [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)
-- [N60b: a failover gives out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
+- [N60b: a failover gave out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
 - [N61: a statement that ran an application's code with no row at hand defeated copies and restores](N61-code-that-runs-with-no-row.md)
 - [N61b: a partition key that looks up a constant defeats a copy and a restore](N61b-a-partition-key-that-reads-a-table.md)
 - [A7b: the checksum did not cover the names of columns](A7b-the-names-of-columns.md)

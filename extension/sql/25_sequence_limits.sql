@@ -4,9 +4,20 @@
 CREATE FUNCTION tidemark.probe(owner oid, query text, value numeric) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_probe';
 
--- The query stands for a constraint: it gives a row if the value $1 passes, and none or an error otherwise. This gives the last value that
--- passes within that many steps after "used". It gives NULL if the furthest passes, and also if the very next does not: then either the
--- sequence is at its end already, or the query does not show what the constraint asks of it.
+-- The query stands for a constraint: it gives a row if the value $1 passes, and none or an error otherwise.
+CREATE FUNCTION tidemark.passes(owner oid, query text, value numeric) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    passes boolean := false;
+BEGIN
+    passes := tidemark.probe(owner, query, value);
+    RAISE 'this lets go of the locks that the query took';
+EXCEPTION WHEN OTHERS OR assert_failure THEN
+    RETURN passes;
+END $$;
+
+-- The last value that passes such a query within that many steps after "used". It is NULL if the furthest passes, and also if the very next
+-- does not: then either the sequence is at its end already, or the query does not show what the constraint asks of it.
 CREATE FUNCTION tidemark.last_passing(owner oid, query text, used numeric, step numeric, steps numeric) RETURNS numeric
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -14,17 +25,9 @@ DECLARE
     passed numeric := 0;
     failed numeric := steps + 1;
     tried numeric := 1;
-    passes boolean;
 BEGIN
     WHILE failed - passed > 1 AND clock_timestamp() < give_up LOOP
-        passes := false;
-        BEGIN
-            passes := tidemark.probe(owner, query, used + step * tried);
-            RAISE 'this lets go of the locks that the query took';
-        EXCEPTION WHEN OTHERS OR assert_failure THEN
-            NULL;
-        END;
-        IF passes THEN
+        IF tidemark.passes(owner, query, used + step * tried) THEN
             passed := tried;
         ELSE
             failed := tried;
@@ -34,4 +37,4 @@ BEGIN
     RETURN CASE WHEN passed NOT IN (0, steps) THEN used + step * passed END;
 END $$;
 
-REVOKE ALL ON FUNCTION tidemark.probe, tidemark.last_passing FROM PUBLIC;
+REVOKE ALL ON FUNCTION tidemark.probe, tidemark.passes, tidemark.last_passing FROM PUBLIC;

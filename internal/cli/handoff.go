@@ -81,7 +81,11 @@ node that could not be asked beforehand stays closed until they are built again,
 
 After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
 command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived. If no
-sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss.`,
+sync point covers the copy yet, it is refused at once, unless you pass that flag or --accept-loss.
+
+Sequences skip ahead, past the values that lost transactions drew. The command names those that have too little room for
+that. If a sequence's room is only a guess, it is refused unless you pass --accept-short-gaps. A node that finds such a sequence
+only as it opens stays closed until you run it again with that flag.`,
 		Example: "  tidemark failover --to west\n  tidemark failover --to west --at 2027-01-31T09:41:00Z --dry-run",
 	})
 }
@@ -100,6 +104,8 @@ type handoffResult struct {
 	Losses []string `json:"losses,omitempty"`
 	// Forecast is what the dry run of a failover expects of the catching up.
 	Forecast *handoff.Forecast `json:"forecast,omitempty"`
+	// Gaps are the sequences that, by a dry run, a failover would move by less than their whole gap.
+	Gaps handoff.Gaps `json:"gaps,omitzero"`
 	// Fork is the number of the record that a failover to an earlier point appended to the ledger.
 	Fork   uint64       `json:"fork,omitempty"`
 	Course fleet.Course `json:"course,omitempty"`
@@ -125,6 +131,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
 		cmd.Flags().StringVar((*string)(&wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
+		cmd.Flags().BoolVar(&wish.AcceptShortGaps, "accept-short-gaps", false, "go ahead although sequences that only functions name could repeat lost values")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
 		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes")
 		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
@@ -190,6 +197,10 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 				return err
 			}
 		}
+		var gaps handoff.Gaps
+		if kind == fleet.Failover {
+			gaps = planner.Gaps(cmd.Context(), plan)
+		}
 		if plan.Forecast != nil && !cmd.Flags().Changed("deadline") {
 			*deadline = max(*deadline, 3*plan.Forecast.Takes())
 		}
@@ -215,6 +226,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if plan.Blocked != "" {
 			fmt.Fprintln(o.commentary(), plan.Blocked)
 		}
+		gaps.Describe(o.commentary())
 		if plan.Needless && !c.dryRun {
 			if err := planner.RequireServing(cmd.Context(), plan.Role); err != nil {
 				return err
@@ -223,6 +235,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		if plan.Needless || c.dryRun {
 			now := handoffResult{Primary: plan.Role.Primary, Epoch: plan.Role.Epoch, Point: plan.Head.Number, SyncPoint: plan.Head, Kind: kind, DryRun: c.dryRun}
 			now.Losses, now.Forecast = plan.Losses, plan.Forecast
+			now.Gaps = gaps
 			now.Ways, now.Advice, now.Course = plan.Ways, plan.Advice, plan.Course
 			if plan.Target.Number != 0 {
 				now.Point, now.SyncPoint = plan.Target.Number, plan.Target
@@ -235,6 +248,9 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			})
 		}
 		if err := plan.RequireConsent(wish); err != nil {
+			return err
+		}
+		if err := gaps.RequireConsent(wish); err != nil {
 			return err
 		}
 		requireBases := func() error {
@@ -314,6 +330,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			return err
 		}
 		machine.Request.AcceptDamage = acceptDamage
+		machine.Request.AcceptShortGaps = wish.AcceptShortGaps
 		machine.Request.AcceptOutdatedIndexes = wish.AcceptOutdatedIndexes || acceptDifferences
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {

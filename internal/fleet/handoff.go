@@ -61,6 +61,8 @@ type Handoff struct {
 	AcceptDamage bool `json:"accept_damage,omitempty"`
 	// AcceptOutdatedIndexes is an operator's consent to nodes that open with indexes which another version of a collation has sorted.
 	AcceptOutdatedIndexes bool `json:"accept_outdated_indexes,omitempty"`
+	// AcceptShortGaps is an operator's consent to nodes that open with a sequence whose gap is cut short by a guess.
+	AcceptShortGaps bool `json:"accept_short_gaps,omitempty"`
 	// Reason says why a switchover was aborted.
 	Reason   string  `json:"reason,omitempty"`
 	Timeline []Entry `json:"timeline"`

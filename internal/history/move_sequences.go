@@ -23,6 +23,8 @@ type Move struct {
 	Gap int64
 	// Gaps is how many such gaps to skip.
 	Gaps int
+	// Short, unless it is nil, is told of each sequence that has too little left for the whole gap.
+	Short func(ShortGap)
 }
 
 // MoveSequences sets the node's sequences. Unless the move is exact it moves none back, except that a cycle has no back, and
@@ -34,26 +36,38 @@ func (c Contents) MoveSequences(ctx context.Context, conn *pgx.Conn, term Term, 
 		return err
 	}
 	for ids := range slices.Chunk(all, sequencesAtOnce) {
-		var seen []int64
-		var low, high, last positionColumns
-		for _, id := range ids {
-			r, known := c.Sequences[change.TableID(id)]
-			if !known {
-				continue
-			}
-			seen = append(seen, id)
-			low.add(r.Low)
-			high.add(r.High)
-			last.add(r.Last)
-		}
 		statements := term.Statements()
-		statements.Queue(moveSequences, ids, move.Exact, move.Gap, move.Gaps,
-			seen, low.values, low.called, high.values, high.called, last.values, last.called)
+		statements.Queue(moveSequences, c.goalArguments(ids, move)...).Query(func(rows pgx.Rows) error {
+			short, err := pgx.CollectRows(rows, pgx.RowToStructByPos[ShortGap])
+			if move.Short != nil {
+				for _, gap := range short {
+					move.Short(gap)
+				}
+			}
+			return err
+		})
 		if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// goalArguments gives the arguments of a query that begins with sequenceGoals.
+func (c Contents) goalArguments(ids []int64, move Move) []any {
+	var seen []int64
+	var low, high, last positionColumns
+	for _, id := range ids {
+		r, known := c.Sequences[change.TableID(id)]
+		if !known {
+			continue
+		}
+		seen = append(seen, id)
+		low.add(r.Low)
+		high.add(r.High)
+		last.add(r.Last)
+	}
+	return []any{ids, move.Exact, move.Gap, move.Gaps, seen, low.values, low.called, high.values, high.called, last.values, last.called}
 }
 
 type positionColumns struct {
@@ -66,16 +80,21 @@ func (c *positionColumns) add(p SequencePosition) {
 	c.called = append(c.called, p.Called)
 }
 
-// moveSequences takes the ids of some sequences, a Move's three fields, and the ranges of those that have one. What a sequence
-// has left ends at its own bound, or at the first of its columnLimits that it has not passed yet.
-const moveSequences = `
-	WITH drawn_in_functions (name) AS MATERIALIZED (
-		SELECT DISTINCT lower(found[1])
-		FROM pg_proc, regexp_matches(coalesce(pg_get_function_sqlbody(oid), prosrc), 'nextval\s*[(][^)]*?([\w$]+)"?''+\s*[):]', 'gi') found
-		WHERE oid >= 16384
-	), known AS (
-		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax,
-		       CASE WHEN $2 OR s.seqcycle AND seen.id IS NOT NULL THEN NULL ELSE pg_sequence_last_value(t.relid)::numeric END AS own,
+// moveSequences sets the sequences, and gives a ShortGap for each that has one.
+const moveSequences = sequenceGoals + `, moved AS MATERIALIZED (
+		SELECT relid, gap, guessed,
+		       CASE WHEN may_go_back THEN setval(relid, goal::bigint, called)
+		            WHEN coalesce((goal - pg_sequence_last_value(relid)) * step > 0, true) THEN setval(relid, goal::bigint, called) END
+		FROM goals
+	)
+	SELECT relid::regclass::text, gap::bigint, guessed FROM moved WHERE gap < $3`
+
+// sequenceGoals takes the ids of some sequences, a Move's three fields, and the ranges of those that have one. It says where each
+// goes on from, and changes nothing. What a sequence has left ends at its own bound, or at the first of its columnLimits that it has not
+// passed yet.
+const sequenceGoals = `
+	WITH ` + functionDraws + `, known AS (
+		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax, $2 OR s.seqcycle AND seen.id IS NOT NULL AS may_go_back,
 		       coalesce(CASE WHEN $2 OR s.seqcycle THEN seen.last WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart) AS value,
 		       CASE WHEN $2 OR s.seqcycle THEN seen.last_called WHEN s.seqincrement > 0 THEN seen.high_called ELSE seen.low_called END AS called
 		FROM tidemark.tables t JOIN pg_sequence s ON s.seqrelid = t.relid
@@ -83,25 +102,28 @@ const moveSequences = `
 		          AS seen (id, low, low_called, high, high_called, last, last_called) USING (id)
 		WHERE t.id = ANY ($1::bigint[]) AND (seen.id IS NOT NULL OR $3::bigint > 0)
 	), bounded AS (
-		SELECT relid, step, own, used, $3 > 0 OR called OR used <> value AS called,
-		       CASE WHEN $3 > 0 THEN least(CASE WHEN step > 0 THEN seqmax - used ELSE used - seqmin END, (
-		           SELECT min(largest - sign(step) * used) FROM (` + columnLimits + `) limits (largest) WHERE largest >= sign(step) * used
-		       )) ELSE 0 END AS room
-		FROM known, LATERAL (SELECT least(seqmax, greatest(seqmin, value))::numeric AS used) within
+		SELECT relid, step, may_go_back, used, $3 > 0 OR called OR used <> value AS called, coalesce(guessed, false) AS guessed,
+		       least($3, div(least(own_room, largest - sign(step) * used), 16 * abs(step))) AS gap
+		FROM known CROSS JOIN LATERAL (SELECT least(seqmax, greatest(seqmin, value))::numeric AS used) within
+		CROSS JOIN LATERAL (SELECT CASE WHEN step > 0 THEN seqmax - used ELSE used - seqmin END AS own_room) own
+		LEFT JOIN LATERAL (
+			SELECT * FROM (` + columnLimits + `) limits (largest, guessed)
+			WHERE $3 > 0 AND largest - sign(step) * used BETWEEN 0 AND own_room ORDER BY largest, guessed LIMIT 1
+		) nearest ON true
 	), goals AS (
-		SELECT relid, step, own, called, used + step * $4::int * least($3, div(room, 16 * abs(step))) AS goal FROM bounded
-	)
-	SELECT setval(relid, goal::bigint, called) FROM goals WHERE own IS NULL OR (goal - own) * step > 0`
+		SELECT *, used + step * $4::int * gap AS goal FROM bounded
+	)`
 
-// columnLimits gives the largest values that can be stored where the sequence relid, with its step, is used.
+// stepsThatMatter is how far from its position a limit can still shorten a sequence's gap.
+const stepsThatMatter = `least(16 * $3::numeric, div(own_room, abs(step)))`
+
+// columnLimits gives the largest values that can be stored where the sequence relid, with its step, is used, and says of each
+// whether it is a guess of functionLimits.
 //
 // The catalogs show a column that owns the sequence or names it in its default, a column that refers to such a column by a foreign
 // key, and a domain that names it in its default. Each has the limit of its type. A sequence with none of those, or with one whose
 // type says nothing, is taken to fill an integer. A table that is partitioned by ranges of such a column also ends with each
 // partition that no other follows, unless it has a default one.
-//
-// What a function makes of a value cannot be seen, and it is often a number of a few digits. So a sequence that a function names, and
-// that no column of numbers shows, is taken to fill a smallint, or to have as many values left as it has given out.
 //
 // A CHECK constraint on such a column or domain is tried out, from the position used and as far as the gap $3 could matter. If it
 // names other columns, it is tried with NULL in those, with '1', and with some of the table's rows. The constraints of partitions and
@@ -128,22 +150,20 @@ const columnLimits = `
 	SELECT CASE WHEN typlen = 2 THEN 32767 WHEN typlen = 8 THEN 9223372036854775807
 	            WHEN 'numeric'::regtype NOT IN (y.oid, typbasetype) OR y.oid IS NULL THEN 2147483647
 	            WHEN digits < 0 THEN 9223372036854775807
-	            ELSE 10::numeric ^ ((digits >> 16) - (digits & 1023)) - 1 END
+	            ELSE 10::numeric ^ ((digits >> 16) - (digits & 1023)) - 1 END, false
 	FROM (SELECT) always LEFT JOIN types ON true LEFT JOIN pg_type y ON y.oid = type, LATERAL (SELECT greatest(modifier, typtypmod) - 4) m (digits)
 	UNION ALL
-	SELECT greatest(32767, 2 * abs(used)) FROM pg_class
-	WHERE oid = relid AND lower(relname) IN (TABLE drawn_in_functions)
-	  AND NOT EXISTS (SELECT FROM types JOIN pg_type y ON y.oid = type AND typcategory = 'N')
+	SELECT * FROM (` + functionLimits + `) in_functions
+	WHERE NOT EXISTS (SELECT FROM types JOIN pg_type y ON y.oid = type AND typcategory = 'N')
 	UNION ALL
-	SELECT edge - 1
+	SELECT edge - 1, false
 	FROM filled JOIN pg_partitioned_table ON partrelid = class AND partstrat = 'r' AND partattrs[0] = number AND partnatts = 1 AND partdefid = 0
 	JOIN pg_inherits ON inhparent = class JOIN pg_class part ON part.oid = inhrelid, pg_get_expr(relpartbound, 0) bounds,
 	LATERAL (VALUES (substring(bounds FROM ' FROM [(]''?(-?[0-9]+)''?[)] TO ')::numeric, false),
 	                (substring(bounds FROM ' TO [(]''?(-?[0-9]+)''?[)]$')::numeric, true)) b (edge, is_upper)
 	WHERE step > 0 GROUP BY class, edge HAVING bool_and(is_upper)
 	UNION ALL
-	SELECT sign(step) * tidemark.last_passing(owner, query, used, step,
-	                                          least(16 * $3::numeric, div(CASE WHEN step > 0 THEN seqmax ELSE seqmin END - used, step)))
+	SELECT sign(step) * tidemark.last_passing(owner, query, used, step, ` + stepsThatMatter + `), false
 	FROM (
 		SELECT typowner, format('SELECT WHERE $1::%s IS NOT NULL', type::regtype)
 		FROM types JOIN pg_type y ON y.oid = type AND typtype = 'd' AND typcategory = 'N'

@@ -73,6 +73,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		c.checkPatroni()
 		c.checkTables()
 		c.noteWhatStaysLocal()
+		c.checkGaps()
 		for _, twin := range reached {
 			if twin.server.Node == c.server.Node && twin.server.Cluster != c.server.Cluster && !twin.Replica {
 				c.checkAsStandbyOf(twin, all)

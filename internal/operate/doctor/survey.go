@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -81,6 +82,9 @@ type serverFacts struct {
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
 	writeStall, markStall string
 	loading               []fileSetting
+	// shortGaps are those of a primary's leader. gapsErr says why there may be more.
+	shortGaps []history.ShortGap
+	gapsErr   error
 	// The server's clock is ahead of ours by skew, give or take doubt.
 	skew, doubt time.Duration
 }
@@ -213,7 +217,13 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 			return err
 		}
 	}
-	return f.readClock(ctx, conn)
+	if err := f.readClock(ctx, conn); err != nil {
+		return err
+	}
+	if f.scope != nil && !f.Replica && len(f.missing) == 0 {
+		f.gatherGaps(ctx, conn)
+	}
+	return nil
 }
 
 // readClock keeps the quickest of a few readings, since that bounds the skew most tightly.

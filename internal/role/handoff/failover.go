@@ -36,6 +36,8 @@ type Wish struct {
 	AcceptOutdatedIndexes bool
 	// AcceptClosedNodes consents to nodes that stay closed until an operator has ended a prepared transaction.
 	AcceptClosedNodes bool
+	// AcceptShortGaps consents to sequences whose gap is cut short by a guess.
+	AcceptShortGaps bool
 	// Patience is how long a server of the standby may take to come back, before the plan counts it as unheard.
 	Patience time.Duration
 }

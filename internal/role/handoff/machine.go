@@ -53,6 +53,8 @@ type Request struct {
 	AcceptDamage bool
 	// AcceptOutdatedIndexes lets nodes open with indexes that another version of a collation has sorted.
 	AcceptOutdatedIndexes bool
+	// AcceptShortGaps lets nodes open with a sequence whose gap is cut short by a guess.
+	AcceptShortGaps bool
 }
 
 // Machine decides the moves of the handoff that ends one epoch. It does no I/O and reads no clock.
@@ -114,6 +116,7 @@ var moves = []move{
 	{"swap", steps{fleet.Closed}, fleet.Swapped, silenced, swap},
 	{"finish", steps{fleet.Swapped}, fleet.Done, allOpen, nil},
 	{"accept indexes", steps{fleet.Swapped}, fleet.Swapped, acceptingIndexes, acceptIndexes},
+	{"accept gaps", steps{fleet.Swapped}, fleet.Swapped, acceptingGaps, acceptGaps},
 	{"finish", steps{fleet.Aborting}, fleet.Aborted, allOpen, nil},
 }
 
@@ -250,6 +253,7 @@ func allOpen(s situation) (bool, string) {
 func begin(s situation, m *store.Move, phase fleet.Phase) {
 	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
 	m.Handoff.AcceptOutdatedIndexes = s.Request.AcceptOutdatedIndexes
+	m.Handoff.AcceptShortGaps = s.Request.AcceptShortGaps
 	m.Role.Phase = phase
 }
 

@@ -1,6 +1,8 @@
 package handoff_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -36,4 +38,38 @@ func TestASwitchoverLeavesEachSequenceJustWhereItStood(t *testing.T) {
 	o.awaitPoint("west")
 	o.expect("east", 3, "switchover --yes")
 	expect("east", map[string]int64{"far": 4, "unlogged": 12})
+}
+
+func TestAFailoverNamesShortGapsAndTakesNoGuessUnasked(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	pgtest.Must(t, trial.Exec(t.Context(), o.Leaders("east")[0].Conninfo,
+		"CREATE SEQUENCE public.receipts", "CREATE TABLE public.tills (id smallserial)", "SELECT setval('public.receipts', 767)",
+		"CREATE FUNCTION public.receipt() RETURNS text LANGUAGE plpgsql AS $$DECLARE n bigint := nextval('public.receipts'); BEGIN RETURN n; END$$"))
+	o.awaitPoint("east")
+	o.awaitPoint("east") // the last sample of the sequences is then in the past too
+
+	// A node that is slow to answer is not examined, so a command is repeated until it has been.
+	says := func(command string, words ...string) {
+		pgtest.Eventually(t, command+" says "+words[0], func() bool {
+			out, _ := o.Tidemark(t.Context(), strings.Fields(command)...).CombinedOutput()
+			return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(string(out), word) })
+		})
+	}
+	says("doctor", "needs --accept-short-gaps: public.receipts (2000 values)", "beyond that: public.tills_id_seq (2047 values)")
+	says("failover --to west --accept-loss", "public.tills_id_seq (2047 values) on n0",
+		"cannot fail over without --accept-short-gaps", "only this many: public.receipts (2000 values) on n0.")
+
+	// The plan cannot ask a server that is down, so the node must find the guess itself, and stay closed.
+	ctx := t.Context()
+	pgtest.Must(t, o.Kill(ctx, "east", "server:west-n0"))
+	says("failover --yes --to west --deadline 1s --accept-loss --accept-unarchived", "(unfinished)")
+	pgtest.Must(t, o.Start(ctx, "server:west-n0"))
+	says("failover --yes --to west --deadline 1s --accept-loss", "cannot open server", "public.receipts (2000 values)")
+
+	// This is the way forward that the refusal names.
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "SELECT setval('public.receipts', 500000)"))
+	o.expect("west", 2, "failover --yes --to west --accept-short-gaps")
+	if next := o.ask("west", 0, "SELECT public.receipt()::bigint"); next != 500001 {
+		t.Errorf("the new primary goes on with %d", next)
+	}
 }

@@ -194,27 +194,32 @@ func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term hist
 		return contents.MoveSequences(ctx, conn, term, history.Move{Exact: true})
 	}
 	contents.NarrowSequences(role.Base.U)
-	err := contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1})
-	if err != nil || !role.Forked() {
+	var short shortGaps
+	if err := contents.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Origin()), Gaps: 1, Short: short.add}); err != nil {
 		return err
 	}
-	// The gap is capped for a short sequence, so it alone might not pass the values in the sync points that are given up.
-	abandoned, err := ContentsBeforeFork(ctx, conn, role.Fork.From.Epoch+1)
-	if err != nil {
-		return err
+	if role.Forked() {
+		// The gap is capped for a short sequence, so it alone might not pass the values in the sync points that are given up.
+		abandoned, err := ContentsBeforeFork(ctx, conn, role.Fork.From.Epoch+1)
+		if err != nil {
+			return err
+		}
+		if err := abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1}); err != nil {
+			return err
+		}
 	}
-	return abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1})
+	return short.requireConsent(ctx, env, role)
 }
 
-// gapSince is the sequenceGap for all the time since a sync point.
+// gapSince is the SequenceGap for all the time since a sync point.
 func gapSince(env lease.Env, role fleet.Role, point fleet.Marker) int64 {
 	now, _ := env.Time.Now()
-	return sequenceGap(max(now.Sub(point.TrueU()), role.Lease))
+	return SequenceGap(max(now.Sub(point.TrueU()), role.Lease))
 }
 
-// sequenceGap is how many values a sequence may have given out in the time that a failover loses. Clients have seen
+// SequenceGap is how many values a sequence may have given out in the time that a failover loses. Clients have seen
 // those values, though no sync point has. It allows a million a second.
-func sequenceGap(lost time.Duration) int64 { return lost.Microseconds() }
+func SequenceGap(lost time.Duration) int64 { return lost.Microseconds() }
 
 // takeTerm does not wait for a backend that is still moving the slot on for the session that has just ended.
 func takeTerm(ctx context.Context, conn *pgx.Conn) (history.Term, error) {

@@ -1,0 +1,94 @@
+package history
+
+// A sequence that only functions name has no column that says how large its values may be. Too long a gap can make every later
+// insert fail, or make lpad give one number again and again. Too short a gap gives out lost values a second time. So the function is
+// tried out where that is safe and tells all. Anywhere else the limit is a guess, to which a failover needs the operator's consent.
+
+// functionDraws ends with the table "draws". It has a row for each sequence that a function names, and each type that the result must fit.
+//
+// A function is tried out only if it is one expression of nextval, constants and a few of PostgreSQL's functions for text, which it
+// returns, or assigns to a column as a trigger. The value must go no further: no other function calls it, a default is nothing but the
+// call, and the column has no CHECK, no partitions and no generated column that depend on it. If no column is known to take the result,
+// the application may store it in any column of that kind, and those types are not certain.
+//
+// The uncertain types of text share one row, with the shortest first, since only the first that takes the next value matters. The
+// trial runs as the function's owner, so it leaves out types that another role could have made. A row with no type cannot be tried out.
+const functionDraws = `
+	bodies AS NOT MATERIALIZED (
+		SELECT oid, proname, proowner, pronargs, prorettype, coalesce(pg_get_function_sqlbody(oid), prosrc) AS body
+		FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'tidemark'::regnamespace
+	), named AS MATERIALIZED (
+		SELECT oid AS function, lower(found[1]) AS name, found[2] IS NOT NULL AND regexp_count(body, 'nextval|currval|lastval|last_value', 1, 'i') = 1 AS wraps,
+		       lower(CASE WHEN regexp_count(body, 'nextval', 1, 'i') = 1 THEN substring(body FROM '(?i)nextval\s*[(]\s*''"?([\w$]+)"?[.]"?[\w$]+"?''\s*[):]') END) AS schema
+		FROM bodies, regexp_matches(body, 'nextval\s*[(][^)]*[^\w$)]([\w$]+)"?''+\s*(?:(?::[^)]*)?([)]\s*%\s*\d{1,4}\M)|[):])', 'gi') found
+	), simple AS MATERIALIZED (
+		SELECT oid AS function, proowner, prorettype, assigned[1] AS assigned_to, expression
+		FROM bodies,
+		LATERAL (SELECT regexp_match(body, '^\s*BEGIN\s+(?:IF\s+NEW[.][\w"]+\s+IS\s+NULL\s+THEN\s+)?NEW[.]("\w+"|\w+)\s*:?=([^;]+);'
+		                                   '\s*(?:END\s+IF\s*;\s*)?RETURN\s+NEW\s*;\s*END\s*;?\s*$', 'i'),
+		                regexp_match(body, '^\s*(?:BEGIN\s+(?:ATOMIC\s+)?)?(?:RETURN|SELECT)\s([^;]+)(?:;\s*(?:END\s*;?\s*)?)?$', 'i')) m (assigned, returned),
+		regexp_replace(coalesce(assigned[2], returned[1]), '(?:pg_catalog[.])?nextval\s*[(]\s*''[^'']*''(?:::\w+)?\s*[)]', '($1::bigint)', 'i') expression
+		WHERE oid IN (SELECT function FROM named) AND pronargs = 0 AND expression !~* '\mFROM\M'
+		  AND NOT EXISTS (SELECT FROM regexp_matches(expression, '([\w$".]+)\s*[(]', 'g') called
+		                  WHERE lower(called[1]) <> ALL ('{lpad,to_char,concat,format,left,right,substr,now,cast,char,varchar,numeric}'))
+		  AND lower(proname) NOT IN (SELECT lower(called[1]) FROM bodies, regexp_matches(body, '([\w$]+)"?\s*[(]', 'g') called)
+	), takers AS (
+		SELECT function, attrelid AS class, attnum AS number
+		FROM simple JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function
+		LEFT JOIN pg_trigger t ON classid = 'pg_trigger'::regclass AND t.oid = objid AND tgfoid = function
+		LEFT JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid
+		LEFT JOIN pg_attribute ON attrelid = coalesce(tgrelid, adrelid) AND CASE
+			WHEN assigned_to IS NOT NULL THEN lower(assigned_to) = attname OR assigned_to = '"' || attname || '"'
+			WHEN attnum = adnum AND attgenerated = '' THEN pg_get_expr(adbin, 0) = function::regprocedure::text END
+	), stored AS MATERIALIZED (
+		TABLE takers
+		UNION
+		SELECT function, conrelid, conkey[array_position(confkey, number)] FROM takers JOIN pg_constraint ON confrelid = class AND number = ANY (confkey)
+	), targets (function, type, modifier, certain) AS (
+		SELECT function, prorettype, -1, true FROM simple WHERE prorettype <> 'trigger'::regtype
+		UNION
+		SELECT function, CASE WHEN NOT (
+			EXISTS (SELECT FROM pg_constraint WHERE conrelid = class AND contype = 'c' AND number = ANY (conkey)) OR
+			EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = class AND (number = ANY (partattrs) OR partexprs IS NOT NULL)) OR
+			EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = class AND refobjsubid = number
+			                                AND classid = 'pg_attrdef'::regclass AND deptype = 'n')
+		) THEN atttypid END, atttypmod, true
+		FROM stored LEFT JOIN pg_attribute ON attrelid = class AND attnum = number
+		UNION
+		SELECT function, type, modifier, false
+		FROM simple JOIN pg_type result ON result.oid = prorettype JOIN (
+			SELECT DISTINCT coalesce(nullif(typbasetype, 0), atttypid), greatest(atttypmod, typtypmod), typcategory
+			FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind = 'r' JOIN pg_type y ON y.oid = atttypid
+			WHERE attrelid >= 16384 AND attnum > 0 AND relnamespace <> 'tidemark'::regnamespace AND EXISTS (TABLE simple)
+		) anywhere (type, modifier, category) ON category = result.typcategory
+		WHERE function NOT IN (SELECT function FROM stored)
+	), uses AS (
+		SELECT DISTINCT name, schema, wraps, proowner AS owner, expression, type, modifier, coalesce(certain, true) AS certain
+		FROM named LEFT JOIN simple USING (function) LEFT JOIN targets USING (function)
+	), draws AS MATERIALIZED (
+		SELECT name, schema, wraps, owner, certain, expression, array_agg(format_type(type, modifier) ORDER BY nullif(modifier, -1))
+		       FILTER (WHERE type = ANY ('{int2,int4,int8,numeric,float4,float8,text,varchar,bpchar}'::regtype[])) AS type_names
+		FROM uses GROUP BY name, schema, wraps, owner, certain, expression,
+		                   CASE WHEN certain OR type <> ALL ('{text,varchar,bpchar}'::regtype[]) THEN ARRAY[type::int, modifier] END
+	)`
+
+// functionLimits is the part of columnLimits for a sequence that functions name. A value passes if the result fits the type and, if
+// that type is certain, still shows every digit of the value.
+//
+// The guess is that the sequence fills a smallint, or has as many values left as it has given out. No guess is made of a sequence whose
+// owner has given it a bound below that of an integer. Nor does a limit count as a guess if the function uses the value only modulo a small
+// number, as generators of ids from the time do: those values repeat in any case.
+const functionLimits = `
+	SELECT CASE WHEN is_guess THEN greatest(32767, 2 * abs(used), tried) ELSE tried END, is_guess AND NOT wraps
+	FROM (
+		SELECT wraps, certain, query IS NOT NULL AS works, sign(step) * tidemark.last_passing(owner, query, used, step, ` + stepsThatMatter + `) AS tried
+		FROM draws LEFT JOIN LATERAL (
+			SELECT query FROM unnest(type_names) type_name, format(
+				E'SELECT FROM (SELECT (SELECT %s\n)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text)) AND %s',
+				expression, type_name, CASE WHEN certain THEN 'strpos(kept, $1::bigint::text) > 0' ELSE 'true' END) query
+			WHERE tidemark.passes(owner, query, used + step) LIMIT 1
+		) narrowest ON true
+		WHERE name = (SELECT lower(relname) FROM pg_class WHERE oid = relid)
+		  AND coalesce(schema = (SELECT lower(nspname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = relid), true)
+	) trials, LATERAL (SELECT CASE WHEN works THEN NOT certain AND tried IS NOT NULL ELSE certain END) verdict (is_guess)
+	WHERE NOT is_guess OR sign(step) * used + own_room >= 2147483647`
