@@ -211,6 +211,10 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 		return fmt.Errorf("%s was left as it is: its slot holds the writes that the failover lost", server.Name)
 	}
 	term, err := history.TakeTerm(ctx, conn)
+	if err == nil {
+		// The command may have been frozen while the server was promoted, or enrolled anew.
+		err = database.RequireRole(ctx, conn, r.Role)
+	}
 	if err == nil && head.Number > 0 {
 		_, _, err = history.Settle(ctx, conn, term, head.U)
 	}

@@ -207,3 +207,34 @@ func TestAFrozenRebuildDoesNotKeepAnotherOut(t *testing.T) {
 
 	pgtest.Eventually(t, "another rebuild fences the server", func() bool { return fence(t.Context(), leader, role) == nil })
 }
+
+// The first rebuild has chosen the batch at 100, and is frozen. By the time it wakes, the batch at 200 has been published.
+func TestARebuildThatWasOvertakenUndoesNothing(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	ctx := t.Context()
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	leader := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
+	conn, err := database.Connect(ctx, leader.Server, "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	first := fleet.Role{Primary: "east", Standby: "west", Epoch: 2, Reign: 1, Identity: fleet.NewIdentity(2, time.Now())}
+	second := fleet.Role{Primary: "east", Standby: "west", Epoch: 3, Reign: 1, Identity: fleet.NewIdentity(3, time.Now())}
+	pgtest.Must(t, database.PinRole(ctx, conn, first))
+	pgtest.Must(t, database.PinRole(ctx, conn, second))
+	_, err = conn.Exec(ctx, `INSERT INTO tidemark.batches (u, resume_lsn, mark, mark_lsn) VALUES (100, '0/0', 100, '0/0'), (200, '0/0', 200, '0/0')`)
+	pgtest.Must(t, err)
+	newest := func() (u fleet.Timestamp) {
+		pgtest.Must(t, conn.QueryRow(ctx, `SELECT max(u) FROM tidemark.batches`).Scan(&u))
+		return u
+	}
+
+	err = commitHeld(ctx, leader.Server, first, 100)
+	if !problem.Has(err, problem.Superseded) || newest() != 200 {
+		t.Fatalf("the rebuild that was overtaken has left the node at %d, and said: %v", newest(), err)
+	}
+	pgtest.Must(t, commitHeld(ctx, leader.Server, second, 100))
+	if newest() != 100 {
+		t.Errorf("the rebuild that the server knows last has left it at %d", newest())
+	}
+}

@@ -325,7 +325,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	for _, r := range nodes {
 		if slices.Contains(r.held, u) {
 			i := slices.IndexFunc(e.servers, func(other record) bool { return other.Name == r.Name })
-			if err := errors.Join(commitHeld(ctx, r.Server, u), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
+			if err := errors.Join(commitHeld(ctx, r.Server, role, u), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
 				return e, err
 			}
 		}
@@ -333,16 +333,27 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	return e, nil
 }
 
-func commitHeld(ctx context.Context, server config.Server, u fleet.Timestamp) error {
+// commitHeld commits the prepared batch u, and undoes all that the server holds above it. role is the record that this rebuild has
+// fenced the server with. If the command was frozen meanwhile, another rebuild may have finished, and what lies above u is then published.
+func commitHeld(ctx context.Context, server config.Server, role fleet.Role, u fleet.Timestamp) error {
 	conn, err := database.Connect(ctx, server, "rebuild")
 	if err != nil {
 		return err
 	}
 	defer database.Close(conn)
 	term, err := history.TakeTerm(ctx, conn)
-	if err == nil {
-		_, _, err = history.Settle(ctx, conn, term, u)
+	if err != nil {
+		return err
 	}
+	// This comes after the term, which whoever pins a later record takes away. See database.RequireCurrent.
+	err = database.RequireRole(ctx, conn, role)
+	if problem.Has(err, database.StaleEtcd) {
+		return changed()
+	}
+	if err != nil {
+		return err
+	}
+	_, _, err = history.Settle(ctx, conn, term, u)
 	return err
 }
 
