@@ -13,3 +13,6 @@ It refuses a difference, and a version that the twin cannot install. `--accept-s
 **The test.** `TestAnExtensionThatWasChangedBeforeEnrollingIsRefused`. By hand, the 74 extensions that could be created on the test machine, PostGIS's among them, were tried together and gave no false difference.
 
 **The cost.** One more run of each script, which took 9 s for those 74 on a busy machine. An extension whose update scripts leave other objects than a fresh install, or whose old version is no longer packaged, needs the flag.
+
+**The attack** tried 55 extensions, each new, moved to another schema, and updated from its oldest version. One was refused, `periods`, whose update script does leave another function, so the hint now names that cause.
+A changed cast went unseen, and is now compared, by `verify` too.

@@ -125,6 +125,9 @@ const describeMembers = `
 		ARRAY(SELECT inhparent::regclass FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno))::text
 	FROM members JOIN pg_class c ON (c.tableoid, c.oid) = (classid, objid) WHERE relkind IN ('r', 'p', 'f')
 	UNION ALL
+	SELECT 'EXTENSION CAST', castsource::regtype || ' to ' || casttarget::regtype, (castfunc::regprocedure, castcontext, castmethod)::text
+	FROM members JOIN pg_cast c ON (c.tableoid, oid) = (classid, objid)
+	UNION ALL
 	SELECT 'EXTENSION WRAPPER', fdwname, (fdwhandler::regproc, fdwvalidator::regproc, fdwoptions)::text
 	FROM members JOIN pg_foreign_data_wrapper w ON (w.tableoid, oid) = (classid, objid)`
 

@@ -30,6 +30,7 @@ func checkExtensions(ctx context.Context, cfg *config.Config, role fleet.Role, n
 		}
 		return problem.New(problem.Refused, "cannot replicate server %q: %s", server.Name, differences[0]).
 			WithDetail("A copy and a restore make an extension's objects by running its script, so they would differ from the primary's. Differences: %d.", len(differences)).
-			WithHint("Undo the change, or install the same package of the extension on %q. To go ahead anyway, pass --accept-schema-differences.", twin.Name)
+			WithHint("It was changed by hand, or updated from an older version, or %q has another package of it. "+
+				"Make it as the script does. To go ahead anyway, pass --accept-schema-differences.", twin.Name)
 	})
 }

@@ -31,11 +31,13 @@ func TestAnExtensionThatWasChangedBeforeEnrollingIsRefused(t *testing.T) {
 	}
 
 	const replace = `CREATE OR REPLACE FUNCTION s.earth() RETURNS float8 IMMUTABLE LANGUAGE sql AS 'SELECT 3959::float8'`
+	const recast = `UPDATE pg_cast SET castcontext = 'i' WHERE (castsource, casttarget) = ('text'::regtype, 's.citext'::regtype)`
 	// What the twin has already is not what a copy makes.
 	twin.Exec(`CREATE SCHEMA s; CREATE EXTENSION earthdistance SCHEMA s CASCADE;` + replace)
 	for sql, want := range map[string]string{
 		replace: "s.earth() is not as the extension's script makes it",
-		`ALTER DOMAIN s.earth DROP CONSTRAINT not_point`:                            "type s.earth",
+		`ALTER DOMAIN s.earth DROP CONSTRAINT not_point`: "type s.earth",
+		recast: "extension cast",
 		`ALTER FUNCTION s.sec_to_gc RENAME TO other`:                                "s.other",
 		`CREATE TABLE s.rates (rate int); ALTER EXTENSION cube ADD TABLE s.rates`:   "s.rates",
 		`ALTER EXTENSION earthdistance DROP FUNCTION s.latitude`:                    "s.latitude(s.earth) is missing",
