@@ -16,6 +16,7 @@ N45 also gave the groups for good to a role that has no login but has members, w
 **The tests.** `TestALocalRoleThatIsInUseOnTheStandbyIsOnlyLentItsRights` and `TestALoanOfRightsLeavesTheMembershipsThatTheStatementGrants`.
 
 **The attack** found that a loan can change which group PostgreSQL takes as the grantor, so that a `REVOKE` did nothing on the standby. A superuser was at first lent every group, which did that, and also made a circle
-of memberships. It is now lent no group. A `GRANT` or `REVOKE` whose grantor is in doubt now stops with a hint. `TestALocalRoleGrantsAsTheSameGrantorOnBothSides` shows both.
+of memberships. It is now lent no group. A `GRANT` or `REVOKE` whose grantor is in doubt now stops with a hint. `TestALocalRoleGrantsAsTheSameGrantorOnBothSides` shows both. A second pass found that a grant option on
+an unrelated table raised that doubt too. Now only those on objects that the statement may name do.
 
 **The cost.** One more member, `administers`, in the JSON of a schema change that names a local role, and one more query when it is replayed. A loan makes and drops a role.

@@ -3,7 +3,7 @@
 2027-01-05
 
 **How it showed.** The primary's agent was frozen while its copy dumped the schema. A `TRUNCATE` waited for the dump's lock, and every payment to that table waited behind it, for as long as the agent stayed frozen.
-A frozen `pg_dump`, or an agent that is frozen during a verification, keeps its locks in the same way. If the twin answered pings but took no more rows in the middle of a piece, the wait could last ten minutes.
+A frozen `pg_dump`, or an agent that is frozen during a verification, kept its locks in the same way. If the twin answered pings but took no more rows in the middle of a piece, the wait could last ten minutes.
 A cut link or a frozen twin was noticed after about 15 s already.
 
 **The cause.** Those sessions lock tables on the primary, and it was the agent that decided when they let go. Only the copy's wait for migrations had a limit that the server enforced, and only once the schema had been read.

@@ -208,16 +208,19 @@ BEGIN
     END LOOP;
 END $$;
 
--- Has one of these roles been granted any privilege with the grant option?
-CREATE FUNCTION tidemark.hold_a_grant_option(names name[]) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- Has one of these roles a grant option on an object that the statement may name? Relations, functions and schemas count if their name
+-- occurs in it, or if it can reach them without that. Objects of the rarer kinds have the empty name here, and always count.
+CREATE FUNCTION tidemark.hold_a_grant_option(roles name[], statement text) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (
-        SELECT FROM (SELECT relacl FROM pg_class UNION ALL SELECT attacl FROM pg_attribute UNION ALL SELECT proacl FROM pg_proc
-                     UNION ALL SELECT typacl FROM pg_type UNION ALL SELECT nspacl FROM pg_namespace UNION ALL SELECT lanacl FROM pg_language
-                     UNION ALL SELECT fdwacl FROM pg_foreign_data_wrapper UNION ALL SELECT srvacl FROM pg_foreign_server
-                     UNION ALL SELECT datacl FROM pg_database UNION ALL SELECT spcacl FROM pg_tablespace
-                     UNION ALL SELECT paracl FROM pg_parameter_acl) objects (acl),
+        SELECT FROM (SELECT relacl, relname FROM pg_class UNION ALL SELECT attacl, relname FROM pg_attribute JOIN pg_class ON oid = attrelid
+                     UNION ALL SELECT proacl, proname FROM pg_proc UNION ALL SELECT nspacl, nspname FROM pg_namespace
+                     UNION ALL SELECT typacl, '' FROM pg_type UNION ALL SELECT lanacl, '' FROM pg_language
+                     UNION ALL SELECT fdwacl, '' FROM pg_foreign_data_wrapper UNION ALL SELECT srvacl, '' FROM pg_foreign_server
+                     UNION ALL SELECT datacl, '' FROM pg_database UNION ALL SELECT spcacl, '' FROM pg_tablespace
+                     UNION ALL SELECT paracl, '' FROM pg_parameter_acl) objects (acl, name),
              aclexplode(acl) JOIN pg_authid ON oid = grantee
-        WHERE cardinality(acl) > 0 AND is_grantable AND rolname = ANY (names))
+        WHERE cardinality(acl) > 0 AND is_grantable AND rolname = ANY (roles)
+          AND (strpos(lower(statement COLLATE "C"), lower(replace(name, '"', '""') COLLATE "C")) > 0 OR statement COLLATE "C" ~* 'u&"|\min\M'))
 $$;
 
 -- Lends the local role that ran a statement the rights that it had on the primary and lacks here. The result is the SQL that takes them
@@ -229,7 +232,8 @@ $$;
 -- sets_privileges says that the statement is a GRANT or REVOKE on objects. That does not fail without the owner's rights, but acts as another
 -- grantor or not at all. It is the only statement for which being a superuser is lent. By others the role could come to own a function
 -- in C here, which its login could then call.
-CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, sets_privileges boolean) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION tidemark.lend_rights(roles jsonb, runner text, statement text, sets_privileges boolean) RETURNS text
+    LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     lender constant name = 'tidemark_loan_' || gen_random_uuid();
     borrower record;
@@ -261,7 +265,7 @@ BEGIN
         EXECUTE format('GRANT %I TO %I %s', lent.rolname, lender, CASE WHEN lent.administered THEN 'WITH ADMIN OPTION' END);
     END LOOP;
     -- PostgreSQL takes as the grantor the nearest group that may grant, and a loan does not keep their distances.
-    IF sets_privileges AND take_back IS NOT NULL AND tidemark.hold_a_grant_option(borrower.groups) THEN
+    IF sets_privileges AND take_back IS NOT NULL AND tidemark.hold_a_grant_option(borrower.groups, statement) THEN
         RAISE insufficient_privilege USING
             MESSAGE = format('cannot tell as which of its groups the role "%s" granted or revoked on the primary', runner),
             DETAIL = 'It lacks some of them here, and one holds a privilege with the grant option.',

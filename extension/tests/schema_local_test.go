@@ -83,6 +83,11 @@ func TestALocalRoleGrantsAsTheSameGrantorOnBothSides(t *testing.T) {
 	w.expect(w.reader, privileges, w.text(w.admin, privileges))
 	w.expect(w.reader, "SELECT rolsuper FROM pg_roles WHERE rolname = 'chief'", "false")
 
+	// A grant option on another table raises no doubt.
+	w.exec(w.admin, "CREATE TABLE s.refunds (id int)", "ALTER TABLE s.refunds OWNER TO owner", "SET ROLE dba", "GRANT DELETE ON s.refunds TO clerk", "RESET ROLE")
+	w.ship()
+	w.expect(w.reader, "SELECT has_table_privilege('clerk', 's.refunds', 'DELETE')", "true")
+
 	// Either group could be the grantor, so the standby waits for the operator.
 	w.exec(w.admin, "SET ROLE dba", "GRANT DELETE ON s.payments TO clerk", "RESET ROLE")
 	w.read()

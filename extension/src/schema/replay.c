@@ -477,10 +477,11 @@ replay_with_loan(Jsonb *change, JsonbContainer *record)
 		TmArgument	args[] = {
 			{JSONBOID, PointerGetDatum(change)},
 			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
+			{TEXTOID, CStringGetTextDatum(string_of(member(record, "sql"), "sql"))},
 			{BOOLOID, BoolGetDatum(sets_privileges(record))},
 		};
 
-		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3)", false, lengthof(args), args);
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
 	}
 	created = replay(record);
 	if (take_back != 0)
