@@ -399,3 +399,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N58: a primary whose monotonic clock was frozen with it wakes with the rest of its lease](N58-a-machine-whose-clocks-were-frozen.md)
 - [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
+- [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)

@@ -12,7 +12,7 @@ A cut link or a frozen twin was noticed after about 15 s already.
 for 15 s and keeps a statement waiting. It needs nothing from the agent, and ends with its connection. The copy then goes on as after any lost connection.
 `idle_in_transaction_session_timeout` would not do: it does not end a session that is stuck sending rows, and it ends one that is in nobody's way.
 
-A concurrent index build waits for snapshots, and no payment waits for that. There the limit is ten minutes. `tidemark retire` holds migrations on the node that it retires, and that now ends after a minute's silence.
+A concurrent index build waits for snapshots, and no payment waits for that. There the limit is ten minutes. `tidemark retire` no longer holds migrations while it is silent; see [N71](N71-a-frozen-retirement.md).
 
 A scan that is at work is not ended, so the wait of [S3b](S3b-a-copy-behind-its-own-lock.md) still grows with the table, as that behind any query does.
 

@@ -170,19 +170,17 @@ func (r Retirement) drop(ctx context.Context, role fleet.Role) (fleet.Role, erro
 
 // seal gives a timestamp at or above all that the node will ever commit in this epoch.
 func (r Retirement) seal(ctx context.Context, role fleet.Role) (fleet.Timestamp, error) {
-	guard, _, err := r.connect(ctx, role.Primary)
-	if err != nil {
-		return 0, err
-	}
-	defer database.Close(guard)
 	conn, server, err := r.connect(ctx, role.Primary)
 	if err != nil {
 		return 0, err
 	}
 	defer database.Close(conn)
-	// A seal lasts for the epoch, so no shard may arrive between the look and the seal. If this command freezes, the server
-	// lets migrations go on after a minute.
-	if _, err := guard.Exec(ctx, `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '1min'; SELECT tidemark.hold_schema()`); err != nil {
+	// A seal lasts for the epoch, so no shard may arrive between the look and the seal. Both are sent at once, as one transaction, so that
+	// a command which is frozen or cut off cannot be left holding the lock.
+	statements := &pgx.Batch{}
+	statements.Queue(`SELECT tidemark.hold_schema()`)
+	statements.Queue(`SELECT tidemark.drain($1) WHERE NOT EXISTS (SELECT FROM tidemark.shards)`, int64(role.Epoch))
+	if err := conn.SendBatch(ctx, statements).Close(); err != nil {
 		return 0, err
 	}
 	if err := r.checkNoShards(ctx, conn); err != nil {
@@ -192,7 +190,7 @@ func (r Retirement) seal(ctx context.Context, role fleet.Role) (fleet.Timestamp,
 	if err != nil {
 		return 0, err
 	}
-	if err := r.checkNoShards(ctx, conn); err != nil { // the guard's connection may have broken
+	if err := r.checkNoShards(ctx, conn); err != nil { // a shard may have left and come back before the node was sealed
 		return 0, err
 	}
 	o, err := lease.Observe(ctx, conn, server.Name)
