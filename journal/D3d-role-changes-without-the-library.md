@@ -21,3 +21,5 @@ was not captured. On a server that has the slot, it now waits for that.
 a role's setting for another database, and what a superuser does under `tidemark.internal`. That copy runs twice.
 
 **The attack.** It looked for a false stop with the library loaded: databases that come and go, rewrites of shared catalogs, savepoints, prepared transactions and a crash with a temporary table. There was none.
+
+**Without the fix of the copy.** With the dropping of the slot taken out, `TestACopyGetsPastAChangeThatWasMadeWithoutTheLibrary` fails. The copy ends, and its stream stops at the same commit until the test gives up.

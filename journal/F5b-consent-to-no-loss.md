@@ -14,3 +14,8 @@ the disaster seemed to have started after it, and so to have forgotten what it h
 **The test.** `TestTheWaitForTheLostRegionDoesNotMakeAProcessYounger`. The case for F19 holds as it was written.
 
 **The cost.** Nothing.
+
+**Without the fix.** With the uptime taken from the later time again, the test fails: the bound is 59.999 s too late.
+
+**The attack.** The fix lowers the bound, so the attack looked for a bound below a watermark that `status` had shown. etcd was lost five times: with the standby's processes left alone, restarted before the loss,
+restarted after it, and paused for 8 s, and with the command stopped for 0.7 s of every 0.8. The bound was 0.6 to 2.2 s above the watermark each time. The cases for F5 and F19 hold.

@@ -14,3 +14,6 @@ sooner than a slow replica answered, and won all five rounds. So an agent no lon
 **The tests.** `TestFencingOutlastsTheEndOfItsSessionInACommit` and `TestAnAgentWithAnOldRoleRecordLeavesTheTermAlone`.
 
 **What it cost.** One more query when a session of the stream begins.
+
+**The attack.** With each sync of the standby's replicas slowed by 400 ms, four rebuilds in a row went through. A promotion takes the term before it looks at the record, so etcd was also lost in the middle of a failover,
+after its second fence, on replicas as slow. That rebuild went through at its first try, and so did two more.

@@ -14,3 +14,7 @@ Five more rebuilds timed out there, and the primary had no lease until the first
 **The cost.** One more round trip to each server.
 
 In the other rounds, with `switchover`, `failover` and `rejoin` too, and half of them with replicas, the resumed command finished or gave up. No acknowledged write was missing from both the primary and the reports of lost writes.
+
+**The attack.** A build of the command stopped itself at each of six steps, from the lock on the role record to the first lease. Each time another rebuild finished, rows were written, and a switchover followed before the first woke.
+At five of them it gave up and harmed nothing. At the sixth it undid published rows, which is [N70](N70-a-woken-rebuild-undid-rows.md). A rebuild that was frozen while its fence waited for a paused replica kept nobody out.
+The search for other commands that hold a lock while they are idle found [N71](N71-a-frozen-retirement.md).
