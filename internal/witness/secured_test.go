@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -24,8 +25,16 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 		authority.Role, err = s.SwapRole(ctx, fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "west", Standby: "east"})
 		return err == nil
 	})
-	// The authority's term stays 0, which is that of an empty seat. An elected one would lapse if the disk stalled for 2 s, and
-	// the requests below would then be refused for that reason, and not for those that this test is about.
+	// The seat is taken for good. An elected coordinator would lose it if the disk stalled for 2 s, and the requests below would
+	// then be refused for that reason, and not for those that this test is about.
+	client := rawClient(t, cfg, presenting(t, identity.File(cfg.TLS.Dir, "coordinator")))
+	pgtest.Eventually(t, "the seat is taken", func() bool {
+		seated, err := client.Put(ctx, "/tidemark/d/coordinators/east", "coordinator")
+		if err == nil {
+			authority.Term = seated.Header.Revision
+		}
+		return err == nil
+	})
 	secure := func(last store.Secured, through, want fleet.Timestamp) store.Secured {
 		t.Helper()
 		now, err := s.Secure(ctx, authority, last, through, false)
@@ -38,6 +47,9 @@ func TestTheSecuredWatermarkNeverGoesBackAndAFailoverFreezesIt(t *testing.T) {
 	second := secure(first, 300, 300)
 	secure(first, 200, 300) // a late copy of an earlier request
 	last := secure(second, 250, 300)
+	authority.Term--
+	secure(last, 400, 300) // from the coordinator before
+	authority.Term++
 
 	fenced := authority.Role
 	fenced.Phase, fenced.CatchingUp = fleet.Revoked, true

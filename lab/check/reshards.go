@@ -207,14 +207,43 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	if len(plan.Losses) != 1 {
 		return fmt.Errorf("the failover should give up only %s; its losses are %q", node, plan.Losses)
 	}
+	fellShort := r.noted()[usedConsent]
 	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
+	}
+	if r.noted()[usedConsent] > fellShort {
+		if err := r.expectLeftOut(ctx, node); err != nil {
+			return err
+		}
 	}
 	if err := r.Rejoin(ctx, failover); err != nil {
 		return err
 	}
 	return r.Lab.RetireNode(ctx, node)
+}
+
+// expectLeftOut is for a failover that stopped short of the secured watermark. With consent it may, if a node was too slow to report.
+// The new node must not be the reason, so its record has to show that it went on without that one.
+func (r *Run) expectLeftOut(ctx context.Context, node string) error {
+	var record struct {
+		Target   struct{ Number int64 }
+		Timeline []struct{ Note string }
+	}
+	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
+		return r.Tidemark(ctx, r.Primary(), &record, "handoffs", "--last", "1")
+	}); err != nil {
+		return err
+	}
+	if record.Target.Number != 0 {
+		return nil // a server was too slow for the plan, so there was no catching up
+	}
+	for _, entry := range record.Timeline {
+		if strings.HasPrefix(entry.Note, "it goes on without") {
+			return nil
+		}
+	}
+	return fmt.Errorf("the failover stopped short of the secured watermark, and did not try to catch up without %s", node)
 }
 
 // retireNode takes the node with the fewest shards.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/status"
+	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/objectstore"
@@ -279,11 +280,29 @@ func TestAFailoverLeavesNoSyncPointOutOfTheArchive(t *testing.T) {
 	pgtest.Must(t, s.Kill(ctx, "east"))
 	pgtest.Must(t, s.Kill(ctx, "coordinator:west"))
 	pgtest.Must(t, s.Start(ctx, "agent:"+n0.Name))
-	// With no coordinator the standby cannot catch up, and n0 may have secured an interval more than it had applied.
-	s.run(nil, "failover --yes --accept-loss")
+	// With no coordinator the standby cannot catch up. So consent is needed if every node has received more than the head, and only then.
+	var plan struct {
+		Losses   []string
+		Forecast handoff.Forecast
+	}
+	pgtest.Eventually(t, "every agent says what it has received", func() bool {
+		plan.Losses = nil
+		plan.Forecast = handoff.Forecast{}
+		code, _ := s.try(&plan, "failover --dry-run")
+		return code == 0 && len(plan.Losses) == 0 && len(plan.Forecast.Delays) == 0 && plan.Forecast.Reach != 0
+	})
+	command := "failover --yes"
+	if f := plan.Forecast; max(f.Secured, f.Reach) > f.Applied {
+		t.Logf("the head is at %v, the watermark at %v, and the spools at %v", f.Applied, f.Secured, f.Reach)
+		command += " --accept-loss"
+	}
+	s.run(nil, command)
 	s.primary = "west"
 	role, err := etcd.Role(ctx)
 	pgtest.Must(t, err)
+	if role.Base.U < plan.Forecast.Applied || role.Forked() {
+		t.Fatalf("the failover gave up sync points: it began at %v, and promoted %v", plan.Forecast.Applied, role.Base.U)
+	}
 
 	bucket.Set(objectstore.Well)
 	s.expect(noted, moment{role.Base, noted.notes})

@@ -16,6 +16,7 @@ func TestAFailoverAsksWhenARebuildHasLostTheSecuredWatermark(t *testing.T) {
 		want     bool
 	}{
 		"a node is silent":                    {rebuilt, Forecast{Applied: 10, Reach: 60, Delays: silent}, true},
+		"the head is the rebuild's own":       {rebuilt, Forecast{Applied: 49, Reach: 60, Delays: silent}, true},
 		"a spool has been lost":               {rebuilt, Forecast{Applied: 10, Reach: 10}, true},
 		"the new watermark is still lower":    {rebuilt, Forecast{Applied: 10, Secured: 40, Reach: 40}, true},
 		"every spool goes far enough":         {rebuilt, Forecast{Applied: 10, Reach: 50}, false},

@@ -263,3 +263,19 @@ func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 		t.Errorf("a number in the gap is verified with: %v", err)
 	}
 }
+
+// The lease is long, so that the member is back in time on any machine. The scenario lapsed-leases has to allow for one that is late.
+func TestAMemberOfEtcdThatRestartsWithinALeaseNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	const lease = time.Minute
+	lab := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Lease = lease }})
+	ctx := t.Context()
+	pgtest.Must(t, lab.Kill(ctx, "west"))
+	pgtest.Must(t, lab.Restart(ctx, "etcd:witness"))
+	restarted := time.Now()
+	pgtest.Eventually(t, "east has a lease that began after the restart", func() bool {
+		renewed := fmt.Sprintf(`SELECT writable AND lease_ms > %d FROM tidemark.state()`, (lease - time.Since(restarted)).Milliseconds())
+		fresh, _ := trial.Ask[bool](ctx, lab.Leaders("east")[0].AdminConninfo, renewed)
+		return fresh
+	})
+}
