@@ -13,4 +13,6 @@ A node that was silent during the plan, or whose transaction was prepared after 
 
 **Tests.** `TestASwitchoverIsRefusedWhileAnotherDatabaseKeepsTheStandbysIdsDown` and `TestTransactionIdsDoNotGoBackOnTheWayBack` have further steps.
 
+**The attack** hid a forgotten transaction among many that passed, and gave a second node only passing ones. The first node was named, and the second was not.
+
 **The cost.** One more query on each node in a failover's plan, and half a second if such a transaction is in the way. The other nodes then open only after a second command.

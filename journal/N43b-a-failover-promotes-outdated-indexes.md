@@ -16,5 +16,7 @@ The flag is not `--accept-damage`, so that consent to one is never taken for con
 
 **Tests.** `TestNoFailoverPromotesOutdatedIndexesUnasked`, `TestEveryCollationThatAnIndexCanSortByIsLookedAt`, and the transcript `late_consent_to_indexes`.
 
+**The attack** tried silent nodes, a late consent without coordinators, a forced failover, and a `REFRESH VERSION` inside a function. The fix held. The siblings are [N43c](N43c-a-read-by-an-outdated-index.md) and [N43d](N43d-twins-sort-partitions-otherwise.md).
+
 **The cost.** One query on each node in the plan, over a connection that it has already, and one in the promotion. Neither grows with the number of tables. A handoff's record has one more field. A handoff is also
 refused for an outdated collation that no index uses, until its version is refreshed. A rebuild of etcd forgets the consent, so a node that has not opened by then needs that refresh.

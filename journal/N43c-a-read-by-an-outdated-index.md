@@ -11,4 +11,6 @@ did not find rows that the sync point held.
 
 **The test.** `TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted`.
 
+**The attack** read by a key, through an inlined function, with pruned partitions and by a prepared statement. Every answer was right.
+
 **The cost.** Each session's first read at a sync point looks through `pg_collation`. After such an upgrade no read at a sync point uses an index, until the indexes are built again and the version is refreshed.

@@ -78,6 +78,7 @@ while the standby catches up, the failover waits until you run it again with tha
 
 It is refused if the C library or ICU has been upgraded under a node's indexes, unless you pass --accept-outdated-indexes. A
 node that could not be asked beforehand stays closed until they are built again, or until you run it again with that flag.
+The flag is also needed if a scan has found that the standby would look for rows in the wrong partitions.
 
 After a node's copy, its sync points can be restored only once it has stored a base snapshot, which a failover would end. The
 command waits for that for half of its deadline, and is then refused unless you pass --accept-unarchived. If no
@@ -133,7 +134,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
 		cmd.Flags().BoolVar(&wish.AcceptShortGaps, "accept-short-gaps", false, "go ahead although sequences that only functions name could repeat lost values")
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
-		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes")
+		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions")
 		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
@@ -220,11 +221,10 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
-		if plan.OutdatedIndexes != "" {
-			fmt.Fprintln(o.commentary(), plan.OutdatedIndexes)
-		}
-		if plan.Blocked != "" {
-			fmt.Fprintln(o.commentary(), plan.Blocked)
+		for _, accepted := range []string{plan.OutdatedIndexes, plan.Misplaced, plan.Blocked} {
+			if accepted != "" {
+				fmt.Fprintln(o.commentary(), accepted)
+			}
 		}
 		gaps.Describe(o.commentary())
 		if plan.Needless && !c.dryRun {

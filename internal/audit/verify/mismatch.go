@@ -2,7 +2,6 @@ package verify
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
@@ -93,7 +92,7 @@ func (m Mismatch) Hint() string {
 			`If the primary has such rows too, delete them there and insert them again. Then run "tidemark verify --deep".`
 	case m.In == InIndexes:
 		return "This concerns the standby. " + database.RebuildIndexes
-	case strings.HasPrefix(m.Object, strings.ToLower(kindKeyCollation)):
+	case m.isOfKeyCollation():
 		return `A partition key sorts by it. Give both twins the same C library or ICU, unless "tidemark verify --deep" finds no row in the wrong partition.`
 	case m.In == InRoles:
 		return `Make the standby's like the primary's, in a session with tidemark.internal on. If the role is meant to differ, add it to tidemark.local_roles.`

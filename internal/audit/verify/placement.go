@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -100,4 +101,25 @@ func keyCollations(ctx context.Context, q database.Querier) (map[string]string, 
 		return nil
 	})
 	return versions, err
+}
+
+// DoubtedPlacement says why a standby's node may look for rows in other partitions than those that hold them, by what its last scan
+// or comparison has found. It is empty if they found nothing of the kind. It needs nothing from the primary.
+func DoubtedPlacement(ctx context.Context, q database.Querier) (string, error) {
+	var found []Mismatch
+	err := q.QueryRow(ctx, `
+		SELECT coalesce((SELECT mismatches FROM tidemark.scans JOIN tidemark.node USING (reign) WHERE side = 'standby'), '[]')`).Scan(&found)
+	for _, m := range found {
+		switch {
+		case m.In == InPartitions:
+			return fmt.Sprintf("%s.%s holds rows that belong in another partition", m.Shard, m.Table), nil
+		case m.isOfKeyCollation():
+			return fmt.Sprintf("the %s is not its twin's, and a partition key sorts by it", m.Object), nil
+		}
+	}
+	return "", err
+}
+
+func (m Mismatch) isOfKeyCollation() bool {
+	return strings.HasPrefix(m.Object, strings.ToLower(kindKeyCollation))
 }

@@ -46,12 +46,21 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 			return strings.Contains(err.Error(), want)
 		})
 	}
+	failoverRefusal := func(want string) {
+		t.Helper()
+		pgtest.Eventually(t, "a failover names "+want, func() bool {
+			_, _ = s.Output(t.Context(), "verify", "--schemas") // a failover goes by what a comparison has recorded
+			_, err := s.Output(t.Context(), "failover", "--dry-run")
+			return err != nil && strings.Contains(err.Error(), want)
+		})
+	}
 	const bucket = `CREATE OR REPLACE FUNCTION shard_0.bucket(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS `
 	s.fresh()
 	s.tamper(bucket + `'BEGIN RETURN 1; END'`)
 	s.expect("--deep --shard shard_0", "partitions shard_0.all_even")
 	s.expectObjects("partitions: all_even", "schema: function shard_0.bucket(integer)")
 	refusal("shard_0.all_even on node n0")
+	failoverRefusal("shard_0.all_even holds rows that belong in another partition")
 	s.tamper(bucket + `'BEGIN RETURN id % 2; END'`)
 	s.expectObjects()
 
@@ -76,4 +85,5 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 
 	s.tamper(`CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
 	refusal(`library version of collation "en-x-icu" on node n0`)
+	failoverRefusal(`library version of collation "en-x-icu" is not its twin's`)
 }

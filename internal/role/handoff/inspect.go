@@ -26,6 +26,9 @@ func (s *scout) inspect(ctx context.Context, plan *Plan) error {
 			if failures[i] == nil {
 				failures[i] = s.findBlockingPrepared(ctx, n, plan.Course)
 			}
+			if failures[i] == nil {
+				failures[i] = n.findMisplacedRows(ctx)
+			}
 		})
 	}
 	asking.Wait()
@@ -35,6 +38,7 @@ func (s *scout) inspect(ctx context.Context, plan *Plan) error {
 		}
 	}
 	plan.OutdatedIndexes = s.describeOutdated()
+	plan.Misplaced = s.describeMisplaced()
 	plan.Blocked = s.describeBlocked()
 	return nil
 }
@@ -45,5 +49,5 @@ func (plan Plan) requireOpenable(wish Wish) error {
 	if plan.Begun && plan.Target.Number == 0 {
 		return nil
 	}
-	return cmp.Or(plan.requireSortedIndexes(wish), plan.requireRaisableXids(wish))
+	return cmp.Or(plan.requireSortedIndexes(wish), plan.requirePlacedRows(wish), plan.requireRaisableXids(wish))
 }

@@ -80,6 +80,8 @@ type Plan struct {
 	Losses []string
 	// OutdatedIndexes says which nodes have indexes that another version of a collation has sorted, if any have.
 	OutdatedIndexes string
+	// Misplaced says which nodes may hold rows in the wrong partitions, if any may.
+	Misplaced string
 	// Blocked says which nodes a prepared transaction would keep closed, if it would any.
 	Blocked string
 

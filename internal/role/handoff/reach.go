@@ -121,6 +121,7 @@ type scouted struct {
 
 	// These are what inspect has found.
 	outdated  []database.OutdatedCollation
+	misplaced string
 	blockedBy string
 }
 
