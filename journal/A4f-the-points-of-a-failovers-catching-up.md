@@ -17,3 +17,5 @@ sync point covers yet. `--accept-loss` is taken as consent too, since it allows 
 **The test.** `TestAFailoverCatchesUpWithANodeThatHasJustBeenCopied` now expects the refusal. With the flag, it holds the failover to keeping every secured commit, as before.
 
 **The cost.** Availability: between the end of a node's copy and the first sync point that covers it, a failover needs one more flag.
+
+**An attack** showed that `--accept-loss`, given for another reason, passes for this consent. That is [A4i](A4i-accept-loss-and-a-new-copy.md).

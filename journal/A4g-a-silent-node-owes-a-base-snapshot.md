@@ -18,3 +18,5 @@ To ask whenever it is behind, or away, would hold up nearly every failover past 
 
 **The cost.** Availability: such a failover waits for half of its deadline and needs one more flag, and so does nearly every forced failover past a node whose server is silent.
 Each session of a standby node starts with one more query and one more read of etcd, and a write if it has news. etcd has a new key for each node, `bases/CLUSTER/NODE`.
+
+**An attack** tried a new agent beside the silent server, an archive that was away, and `--point`, and the command asked each time. After a switchover and a leader move, a silent node that owed nothing held up no failover, with the archive away too.

@@ -17,3 +17,5 @@ A copy that an agent begins by itself was already safe, since it waits until the
 
 **Retiring a node** was checked too. With the archive away, `retire` failed and said to keep the node's agents running. Its last sync point could not be restored while the node was down, and
 was restored once the node was back. So only the loss of its disks loses anything, which is [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).
+
+**An attack** found no false refusal with the agent down, with the archive away, or just after a switchover. With the agent down and a snapshot owed, the command asked.

@@ -131,6 +131,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [F10c: numbers were published twice when etcd went back while the standby and every coordinator lost their disks](F10c-the-primary-remembers-the-ledger.md)
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
 - [A4h: `recopy` destroyed what published sync points needed, and did not ask](A4h-a-new-copy-ended-what-sync-points-needed.md)
+- [A4i: with `--accept-loss`, a failover publishes sync points past a new copy without asking for `--accept-unarchived`](A4i-accept-loss-and-a-new-copy.md)
 - [A4b: migrations after a fork moved the base snapshot past the first sync points of the reign](A4b-the-schema-of-a-fork.md)
 - [W3b: a failover to an earlier point undid sync points that the archive had just failed to take](W3b-an-outbox.md)
 - [A4c, A4d: a switchover did not ask when a base snapshot was the first, or had not begun](A4c-a-switchover-before-the-base-snapshot.md)

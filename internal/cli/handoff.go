@@ -215,7 +215,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		describePlan(o.commentary(), kind, plan, holdFor, timeOfDay)
 		if nodes := planner.UncoveredCopies(plan); len(nodes) > 0 {
-			fmt.Fprintf(o.commentary(), "The sync points that this publishes past the new copy of %s can never be restored, which needs --accept-unarchived.\n",
+			fmt.Fprintf(o.commentary(), "The sync points that this publishes past the new copy of %s can never be restored. That needs --accept-unarchived or --accept-loss.\n",
 				handoff.NameNodes(nodes))
 		}
 		for _, table := range damaged {

@@ -1,0 +1,9 @@
+# A4i: with `--accept-loss`, a failover publishes sync points past a new copy without asking for `--accept-unarchived`
+
+2027-01-05. This bug is open. It is what [A4f](A4f-the-points-of-a-failovers-catching-up.md) leaves, and an attack on that fix found it.
+
+**How it shows.** As in A4f, but the operator has passed `--accept-loss`, perhaps for another reason. The plan says that the sync points which the failover publishes past the copy can never be restored, and it goes ahead.
+The new primary has all their rows, and no sync point that existed when the command began is affected.
+
+**What was tried.** The failover was refused with `--accept-loss` too. The case which holds a failover to keeping secured commits just after a copy, and which gives `--accept-loss` when it is refused, then got no failover at all:
+the old primary was lost, and the standby stayed closed. That is worse than a few sync points that cannot be restored, whose commits the same flag allows the failover to give up altogether. So it was undone.
