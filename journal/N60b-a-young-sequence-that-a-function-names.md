@@ -18,11 +18,13 @@ command is repeated with the flag. The refusal says how to choose a longer gap. 
 **The class.** A gap is also cut short by a narrow column, a constraint, a partition or the sequence's own end. There the sequence has no room for more, so there is nothing to choose, and no refusal.
 But the operator never learned of it. Now `doctor` and every failover, a dry run too, name each such sequence with its gap. They run the query that the opening runs.
 
-**The tests.** `TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent` has thirty kinds of function, and checks that each skips what was foreseen. Without the fix they all skip 2,047 values.
-`TestAFailoverNamesShortGapsAndTakesNoGuessUnasked` shows `doctor`, the refusal, a node that stays closed, and the way forward.
+**The tests.** `TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent` has thirty kinds of function, and checks that each skips what was foreseen. Without the trial, eleven of them skip only 2,047 values.
+`TestAFailoverNamesShortGapsAndTakesNoGuessUnasked` shows `doctor`, the refusal, a node that stays closed, and the way forward. It fails if a node opens without looking.
 
 **The attack** ran twelve kinds of function against a first version, in which only the plan asked. With 500 shards on a node the plan ran out of time and went ahead, which is why each node now looks itself.
 And a value that is only used modulo a small number needs no consent, but `nextval('s') % 97 || '-' || currval('s')` passed for that. Both are in the tests.
+A second attack hid a call behind a comment, so a function with one is no longer tried out. It also rebuilt etcd before a silent node had opened. That forgets the consent, and no command can give it again.
+The node stays closed, and its error now names the way out, which is a `MAXVALUE`.
 
 **The cost.** A failover that used to go ahead now needs a flag, if a function of several statements draws from a sequence that no column of numbers shows. Every failover asks each node once more,
 for 3 s at most. If the primary is lost, that time counts towards the wait for its lease. Each sequence that is tried out costs up to about fifty small queries, in the plan and again at the opening.

@@ -28,7 +28,7 @@ const functionDraws = `
 		                                   '\s*(?:END\s+IF\s*;\s*)?RETURN\s+NEW\s*;\s*END\s*;?\s*$', 'i'),
 		                regexp_match(body, '^\s*(?:BEGIN\s+(?:ATOMIC\s+)?)?(?:RETURN|SELECT)\s([^;]+)(?:;\s*(?:END\s*;?\s*)?)?$', 'i')) m (assigned, returned),
 		regexp_replace(coalesce(assigned[2], returned[1]), '(?:pg_catalog[.])?nextval\s*[(]\s*''[^'']*''(?:::\w+)?\s*[)]', '($1::bigint)', 'i') expression
-		WHERE oid IN (SELECT function FROM named) AND pronargs = 0 AND expression !~* '\mFROM\M'
+		WHERE oid IN (SELECT function FROM named) AND pronargs = 0 AND expression !~* '\mFROM\M|--|/[*]'
 		  AND NOT EXISTS (SELECT FROM regexp_matches(expression, '([\w$".]+)\s*[(]', 'g') called
 		                  WHERE lower(called[1]) <> ALL ('{lpad,to_char,concat,format,left,right,substr,now,cast,char,varchar,numeric}'))
 		  AND lower(proname) NOT IN (SELECT lower(called[1]) FROM bodies, regexp_matches(body, '([\w$]+)"?\s*[(]', 'g') called)
@@ -84,7 +84,7 @@ const functionLimits = `
 		SELECT wraps, certain, query IS NOT NULL AS works, sign(step) * tidemark.last_passing(owner, query, used, step, ` + stepsThatMatter + `) AS tried
 		FROM draws LEFT JOIN LATERAL (
 			SELECT query FROM unnest(type_names) type_name, format(
-				E'SELECT FROM (SELECT (SELECT %s\n)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text)) AND %s',
+				'SELECT FROM (SELECT (SELECT %s)) t (made), cast(made::%s AS text) kept WHERE length(kept) >= length(rtrim(made::text)) AND %s',
 				expression, type_name, CASE WHEN certain THEN 'strpos(kept, $1::bigint::text) > 0' ELSE 'true' END) query
 			WHERE tidemark.passes(owner, query, used + step) LIMIT 1
 		) narrowest ON true

@@ -2,9 +2,12 @@ package reign
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -52,6 +55,7 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 		receipt + `CREATE TABLE t (receipt text DEFAULT left(f(), 8))`:                                        guess,
 		receipt + `CREATE FUNCTION g() RETURNS text LANGUAGE sql AS 'SELECT left(f(), 8)'`:                    guess,
 		receipt + `CREATE DOMAIN d AS varchar(8); CREATE TABLE t (id d DEFAULT f())`:                          guess,
+		returns(`abs/**/(nextval('s'))`):                                                                      guess,
 		returns(`setval('s', nextval('s') + 9)`):                                                              guess,
 		trigger(`(id bigint, code text)`, draw+`NEW.code := lpad(NEW.id::text, 6, '0');`):                     guess,
 		trigger(`(id text, land text)`, `NEW.id := NEW.land || nextval('s');`):                                guess,
@@ -80,5 +84,18 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 			t.Errorf("%s: it skipped %d values, not %d", tables, skipped, want.Values)
 		}
 		n.dropAll()
+	}
+}
+
+func TestANodeThatAGuessKeepsClosedNamesAWayOutThatWorks(t *testing.T) {
+	guessed := shortGaps{{Sequence: "public.s", Values: 2047, Guessed: true}}
+	for step, want := range map[fleet.Step]string{
+		fleet.Swapped: "failover --to west --accept-short-gaps",
+		fleet.Done:    "MAXVALUE", // as after a rebuild of etcd
+	} {
+		refusal := guessed.refusal("a", fleet.Role{Primary: "west"}, fleet.Handoff{Timeline: []fleet.Entry{{Step: step}}})
+		if hint := problem.From(refusal).Hint; !strings.Contains(hint, want) {
+			t.Errorf("at the step %s the hint is %q", step, hint)
+		}
 	}
 }

@@ -31,15 +31,23 @@ func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet
 		if err != nil {
 			return err
 		}
-		// If the handoff's record was lost with etcd, no command could add the consent to it.
-		if !began.Handoff.AcceptShortGaps && began.Handoff.Step() != fleet.Unbegun {
-			return problem.New(problem.Refused, "cannot open server %q: some sequences could give out values that lost transactions have had", env.Server.Name).
-				WithDetail("Only functions name them, and nothing shows how large their values may be. So they skip only this many: %v.", guessed.first()).
-				WithHint(`It keeps trying. %s Then run "tidemark failover --to %s --accept-short-gaps".`, ChooseGaps, role.Primary)
+		if !began.Handoff.AcceptShortGaps {
+			return guessed.refusal(env.Server.Name, role, began.Handoff)
 		}
 	}
 	if len(s) > 0 {
 		env.Log.Warn("some sequences have too little room for their whole gap, and may repeat lost values", "count", len(s), "first", s.first())
 	}
 	return nil
+}
+
+func (s shortGaps) refusal(server fleet.ServerName, role fleet.Role, began fleet.Handoff) error {
+	refusal := problem.New(problem.Refused, "cannot open server %q: some sequences could give out values that lost transactions have had", server).
+		WithDetail("Only functions name them, and nothing shows how large their values may be. So they skip only this many: %v.", s.first())
+	// A rebuild of etcd puts a finished record in place of the handoff's, and no command can add a consent to that.
+	if began.Step() != fleet.Swapped {
+		return refusal.WithHint("It keeps trying. On this server, with tidemark.internal on, give each a MAXVALUE of at most nine digits that its function can take. " +
+			"Once the server has opened, repeat that without tidemark.internal, or set NO MAXVALUE, so that the twin gets the same.")
+	}
+	return refusal.WithHint(`It keeps trying. %s Then run "tidemark failover --to %s --accept-short-gaps".`, ChooseGaps, role.Primary)
 }
