@@ -10,4 +10,7 @@ coordinator had that node take its batch back before everything crashed. The reb
 and a failover could then not reach the last sync point. So no rule is right in both, and the rebuild asks for that node first, unless it is named in `--without`.
 
 If the node has lost its disk, it lacks every sync point, and that harm does not arise. In a fleet of two, the proposal is then one machine's word, which a rebuild must not take, since a stolen machine could forge it. In a larger fleet
-it could be adopted on the word of the others. That narrower case was not tried.
+it could be adopted on the word of the others.
+
+**An attempt** at that narrower case had `notedAfter` pass over a node that answers unenrolled, as long as two others had stored the proposal. It failed: in one run with three nodes, 21 sync points that a follower had seen were still left out,
+against 24 in one run without it. Why was not found, so the change was not kept. That case may well have a fix.
