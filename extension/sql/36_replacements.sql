@@ -56,6 +56,7 @@ BEGIN
         INTO records FROM unnest(f.replacement) WITH ORDINALITY s (sql, n);
     replaced := jsonb_build_object('emptied', original->'emptied', 'defined', original->'defined', 'dropped', original->'dropped',
                                    'replaces', f.statements, 'replaced_by', f.replaced_by)
+        || jsonb_strip_nulls(jsonb_build_object('local_roles', original->'local_roles'))
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
 

@@ -126,3 +126,18 @@ func TestAReplayedDropTakesNoRowsOfALocalMaterializedView(t *testing.T) {
 	w.exec(w.applier, "DROP MATERIALIZED VIEW scratch.year_end")
 	w.ship()
 }
+
+// History keeps the replacement, so a restore depends on this too.
+func TestAReplacementKeepsTheLocalRolesOfItsStatement(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE payments (id int)")
+	w.exec(w.admin, "SET tidemark.internal = on", "CREATE ROLE dba IN ROLE app", "INSERT INTO tidemark.local_roles VALUES ('dba')", "RESET tidemark.internal")
+	w.exec(w.admin, "SET ROLE dba", "COMMENT ON TABLE s.payments IS 'first'", "RESET ROLE")
+	w.read()
+	w.exec(w.applier, `INSERT INTO tidemark.failed_changes (id, commit_ts, role, statements, replacement)
+		VALUES ('failed', 1, 'dba', '{}', ARRAY['COMMENT ON TABLE s.payments IS ''second'''])`)
+	if _, err := w.applier.Exec(t.Context(), "SELECT tidemark.apply_replacement($1, $2, 0, $3, 'failed')", w.term, w.u+1, w.pending[0].Schema); err != nil {
+		t.Fatal(schemaErrorText(err))
+	}
+	w.expect(w.reader, "SELECT obj_description('s.payments'::regclass, 'pg_class')", "second")
+}
