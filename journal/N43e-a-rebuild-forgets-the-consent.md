@@ -9,4 +9,4 @@ The node stays closed. Its error says to repeat the failover with that flag, and
 
 **The way round.** On the node's leader, with `tidemark.internal` on, run `DELETE FROM tidemark.scans`. The node then opens with its rows as they are.
 
-**No fix has been tried yet.** The error could name that way, or a repeated failover could record the consent anew.
+The node's error names that way. **No fix has been tried yet.** A repeated failover could record the consent anew.
