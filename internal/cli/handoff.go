@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
@@ -431,7 +432,7 @@ func (o *options) driveHandoff(ctx context.Context, d *deployment, m *handoff.Ma
 	})
 	h := v.Handoff
 	switch {
-	case problem.Has(err, problem.Refused):
+	case problem.Has(err, problem.Refused) || problem.Has(err, database.StaleEtcd):
 		return err
 	case err != nil && h.Step() == fleet.Unbegun:
 		return problem.New(problem.Unreachable, "could not begin the %s: %w", asked, err).

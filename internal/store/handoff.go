@@ -71,6 +71,8 @@ type Move struct {
 	Appends bool
 	// AtHead, if it is set, is the number that the ledger's head must still have.
 	AtHead uint64
+	// HeadSince is the revision of a head that the mover has seen. An etcd whose head is older has been restored since.
+	HeadSince int64
 	// Rejoin, in a move that begins a way out of a handoff, is the revision that the consent to a rejoin must still have.
 	Rejoin int64
 }
@@ -101,6 +103,9 @@ func (s *Store) Advance(ctx context.Context, m Move) (Standing, error) {
 	}
 	if m.AtHead != 0 {
 		when = append(when, s.headIs(m.AtHead)...)
+	}
+	if m.HeadSince != 0 {
+		when = append(when, clientv3.Compare(clientv3.ModRevision(s.headKey()), ">", m.HeadSince-1))
 	}
 	if m.Forget != 0 {
 		writes = append(writes, clientv3.OpDelete(s.epochPrefix(0), clientv3.WithRange(s.epochPrefix(m.Forget))))

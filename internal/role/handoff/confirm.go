@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
@@ -24,6 +25,8 @@ type Basis struct {
 	Covered int
 	// Head is the number of the ledger's head, if the plan rests on there being no later sync point. Otherwise it is 0.
 	Head uint64
+	// Checked is the number of the head that was compared with what the servers know. No handoff begins below it.
+	Checked uint64
 	// Rejoin is the revision of the consent to a rejoin, or 0 if there was none.
 	Rejoin int64
 }
@@ -31,7 +34,7 @@ type Basis struct {
 // Basis gives the plan's. Only a point that the operator has named stays right while more sync points are published. Any other
 // plan was made because some node could not go on, and a new sync point shows that it can.
 func (plan Plan) Basis(wish Wish) Basis {
-	b := Basis{Role: plan.Role.Version(), Covered: plan.Head.Nodes, Rejoin: plan.rejoin}
+	b := Basis{Role: plan.Role.Version(), Covered: plan.Head.Nodes, Checked: plan.checked, Rejoin: plan.rejoin}
 	if !wish.namesPoint() || plan.Head.Epoch < plan.Role.Reign {
 		b.Head = plan.Head.Number
 	}
@@ -76,6 +79,8 @@ var figure = regexp.MustCompile(`\b[0-9][0-9.a-zµ]*`)
 // that was shown to be alive goes on committing.
 func (plan Plan) requireSame(later Plan) error {
 	switch {
+	case !later.Begun && later.Head.Number < plan.checked:
+		return goneBack(later.Head.Number, plan.checked)
 	case later.Epoch != plan.Epoch:
 		return outdated("another handoff or a rebuild has ended the epoch")
 	case later.Begun && later.Target.Number == 0:
@@ -141,6 +146,12 @@ func (p Planner) RequireServing(ctx context.Context, role fleet.Role) error {
 			WithHint(`"tidemark status" says what that waits for. %s`, WaysOut(role))
 	}
 	return nil
+}
+
+// goneBack refuses to go on with an etcd that was restored after the command had compared it with the servers.
+func goneBack(head, seen uint64) error {
+	return problem.New(database.StaleEtcd, "could not use the ledger in etcd: it ends at sync point %d, and this command has seen sync point %d", head, seen).
+		WithDetail("Nothing was changed.").WithHint(database.RebuildHint)
 }
 
 func outdated(why string) *problem.Error {

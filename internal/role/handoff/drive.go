@@ -26,6 +26,9 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 	if v.Standing, err = s.Standing(ctx, m.Epoch); err != nil {
 		return v, err
 	}
+	if checked := m.Request.Basis.Checked; v.Head.Number < checked {
+		return v, goneBack(v.Head.Number, checked)
+	}
 	var drains <-chan Drains
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
@@ -52,6 +55,9 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 		}
 		if d.Name != "" {
 			now, err := s.Advance(ctx, d.Move)
+			if err == nil && now.Head.Revision < d.Move.HeadSince {
+				return v, goneBack(now.Head.Number, v.Head.Number)
+			}
 			if err == nil && d.Name == "choose" && now.Role.Revision == v.Role.Revision && now.Handoff.Revision == v.Handoff.Revision {
 				return v, outdated("a sync point has been published, or a rejoin has begun") // nobody else moved, and yet etcd refused
 			}

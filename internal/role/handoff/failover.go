@@ -74,6 +74,9 @@ func (w Wish) repeats(h fleet.Handoff) bool {
 // Failover plans one, or refuses. It needs nothing from the primary's region.
 func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
 	plan, err := p.planFailover(ctx, wish)
+	if err == nil && plan.Head.Number < plan.checked {
+		return plan, goneBack(plan.Head.Number, plan.checked)
+	}
 	if err == nil {
 		err = plan.requireOpenable(wish)
 	}

@@ -161,6 +161,9 @@ func (m *Machine) Step(now time.Time, v View) (d Decision) {
 		next := store.Move{Handoff: v.Handoff, Role: v.Role}
 		next.Handoff.Epoch = m.Epoch
 		next.Handoff.Timeline = append(slices.Clone(v.Handoff.Timeline), fleet.Entry{Step: row.to, At: now.Round(0).UTC(), By: m.By})
+		if step == fleet.Unbegun {
+			next.HeadSince = v.Head.Revision
+		}
 		if row.effect != nil {
 			next.ChangesRole = true
 			row.effect(s, &next)

@@ -85,6 +85,7 @@ type Plan struct {
 	// Blocked says which nodes a prepared transaction would keep closed, if it would any.
 	Blocked string
 
+	checked uint64   // see Basis.Checked
 	rejoin  int64    // see Basis.Rejoin
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is
 }
@@ -118,6 +119,7 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName, disbelieved fle
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff
+	plan.checked = plan.Head.Number
 	switch role := plan.Role; {
 	case to == role.Primary && role.Phase != fleet.Open:
 		err = problem.New(problem.Refused, "cannot hand over to %q: a handoff to %q is under way", to, role.Standby).
