@@ -9,4 +9,6 @@ The node stays closed. Its error says to repeat the failover with that flag, and
 
 **The way round.** On the node's leader, with `tidemark.internal` on, run `DELETE FROM tidemark.scans`. The node then opens with its rows as they are.
 
-The node's error names that way. **No fix has been tried yet.** A repeated failover could record the consent anew.
+A node that waits for `--accept-short-gaps` has the same flaw, since [N60b](N60b-a-young-sequence-that-a-function-names.md). It opens once the sequence has a `MAXVALUE`.
+
+The node's error names its way. **No fix has been tried yet.** A repeated failover could record the consent anew.

@@ -19,7 +19,6 @@ N45 also gave the groups for good to a role that has no login but has members, w
 of memberships. It is now lent no group. A `GRANT` or `REVOKE` whose grantor is in doubt now stops with a hint. `TestALocalRoleGrantsAsTheSameGrantorOnBothSides` shows both. A second pass found that a grant option on
 an unrelated table raised that doubt too. Now only those on objects that the statement may name do.
 
-A third found that `tidemark replace` dropped a change's list of local roles. The replacement then got no loan, and a restore could not pass it for lack of the role. The list is now kept
-(`TestAReplacementKeepsTheLocalRolesOfItsStatement`). A role that only `--role` names is not in it, so a restore's target must have that role already.
+A third found that `tidemark replace` dropped a change's list of local roles. The replacement then got no loan, and a restore could not pass it for lack of the role. That is [N45d](N45d-a-replacement-lost-its-local-roles.md).
 
 **The cost.** One more member, `administers`, in the JSON of a schema change that names a local role, and one more query when it is replayed. A loan makes and drops a role.

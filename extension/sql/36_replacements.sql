@@ -46,6 +46,7 @@ DECLARE
     original jsonb = convert_from(change, 'UTF8')::jsonb;
     f tidemark.failed_changes;
     records jsonb;
+    roles jsonb;
     replaced jsonb;
     before jsonb;
     harmed text;
@@ -54,9 +55,15 @@ BEGIN
     SELECT jsonb_agg(jsonb_build_object('sql', sql, 'role', coalesce(f.replaced_as, f.role), 'time', original->'time',
                                         'settings', original->'settings', 'builds_index', 'true') ORDER BY n)
         INTO records FROM unnest(f.replacement) WITH ORDINALITY s (sql, n);
+    -- A restore's target lacks the local roles that the replacement names, too. The primary's word on a role comes first.
+    SELECT jsonb_agg(role) INTO roles FROM (
+        SELECT DISTINCT ON (role->>'name') role
+        FROM jsonb_array_elements(coalesce(original->'local_roles', '[]') || coalesce(tidemark.local_roles_in(records::text), '[]'))
+             WITH ORDINALITY r (role, n)
+        ORDER BY role->>'name', n) named;
     replaced := jsonb_build_object('emptied', original->'emptied', 'defined', original->'defined', 'dropped', original->'dropped',
                                    'replaces', f.statements, 'replaced_by', f.replaced_by)
-        || jsonb_strip_nulls(jsonb_build_object('local_roles', original->'local_roles'))
+        || jsonb_strip_nulls(jsonb_build_object('local_roles', roles))
         || coalesce(records->0, jsonb_build_object('sql', original->'sql', 'skipped', 'true'))
         || CASE WHEN jsonb_array_length(records) > 1 THEN jsonb_build_object('then', records - 0) ELSE '{}' END;
 

@@ -141,3 +141,20 @@ func TestAReplacementKeepsTheLocalRolesOfItsStatement(t *testing.T) {
 	}
 	w.expect(w.reader, "SELECT obj_description('s.payments'::regclass, 'pg_class')", "second")
 }
+
+// A restore makes the roles that the record in history lists, and its target has no others.
+func TestAReplacementListsTheStandbysOwnRolesThatItNames(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE payments (id int)")
+	w.exec(w.admin, "COMMENT ON TABLE s.payments IS 'first'")
+	w.read()
+	w.exec(w.applier, "CREATE ROLE fixer LOGIN IN ROLE app", "CREATE ROLE watcher", "INSERT INTO tidemark.local_roles VALUES ('fixer'), ('watcher')",
+		`INSERT INTO tidemark.failed_changes (id, commit_ts, role, statements, replaced_as, replacement)
+		 VALUES ('failed', 1, 'app', '{}', 'fixer', ARRAY['GRANT SELECT ON s.payments TO watcher'])`)
+	if _, err := w.applier.Exec(t.Context(), "SELECT tidemark.apply_replacement($1, $2, 0, $3, 'failed')", w.term, w.u+1, w.pending[0].Schema); err != nil {
+		t.Fatal(schemaErrorText(err))
+	}
+	for _, role := range []string{"fixer", "watcher"} {
+		w.expect(w.applier, `SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND position('"name": "`+role+`"' IN delta) > 0`, "1")
+	}
+}
