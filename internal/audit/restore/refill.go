@@ -124,6 +124,10 @@ func (n *node) replaceTables(ctx context.Context, cfg *config.Config, news strin
 		if err := n.rehearseRefill(ctx, cfg); err != nil {
 			return nil, err
 		}
+		// The rehearsal takes as long as a restore, and an operator may have made a table meanwhile.
+		if err := seed.MayRefill(ctx, n.conn, n.server); err != nil {
+			return nil, err
+		}
 		statements := n.term.Statements()
 		seed.QueueKeepSecrets(statements, n.Marker.U)
 		if err := n.conn.SendBatch(ctx, statements).Close(); err != nil {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -94,6 +96,27 @@ func TestARefillDropsNothingIfARowCannotBeStored(t *testing.T) {
 	s.failoverKeepsTheNode(point, "passing(integer)")
 	s.locally("west", createPassing)
 	s.failoverRefills(point)
+}
+
+func TestARefillDropsNoTableThatWasMadeDuringItsRehearsal(t *testing.T) {
+	s := startSite(t, rig.Options{}, createFees)
+	pgtest.Must(t, s.load.Abort())
+	point := s.pointWithAnIndexThatFails()
+	// The rehearsal pauses at that index until another session holds this lock.
+	s.locally("west", `CREATE FUNCTION pg_catalog.passing(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 77) LOOP PERFORM pg_sleep(0.2); END LOOP; RETURN $1; END $$`)
+	west := s.Leaders("west")[0]
+	pgtest.Eventually(t, "the rehearsal has reached the index", func() bool {
+		s.try(nil, "failover --yes --to west --accept-loss --deadline 2s --point", point.Number)
+		return ask[bool](s, west, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'tidemark restore' AND wait_event = 'PgSleep')`)
+	})
+	s.locally("west", `CREATE SCHEMA mine CREATE TABLE notes (id int)`)
+	holder, err := pgx.Connect(t.Context(), west.AdminConninfo)
+	pgtest.Must(t, err)
+	defer database.Close(holder)
+	_, err = holder.Exec(t.Context(), `SELECT pg_advisory_lock(77)`)
+	pgtest.Must(t, err)
+	s.failoverKeepsTheNode(point, "mine.notes")
 }
 
 func TestARefillThatCannotBeRehearsedWaitsForAnOperator(t *testing.T) {

@@ -164,6 +164,11 @@ func (c *copier) copyTables(ctx context.Context) error {
 		}
 		c.MayReplace = nil // a later snapshot continues this copy
 	}
+	// The steps above can take long, and an operator may have made a table meanwhile.
+	if err := c.mayCopy(ctx, state); err != nil {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+		return err
+	}
 	err = c.copyUnder(ctx, state, plan)
 	// A snapshot holds back vacuum on the primary, so it is kept only for an attempt that was interrupted. What this server has
 	// refused it would refuse again, unless that came from a change on the primary, which only a new snapshot shows.

@@ -293,6 +293,20 @@ func TestTheSnapshotWaitsForACommitThatIsLoggedButNotYetVisible(t *testing.T) {
 	}
 }
 
+func TestACopyDropsNoTableThatWasMadeWhileItWaitedForASnapshot(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE t AS SELECT 1 n`)
+	w.onProgress = func(p seed.Progress) {
+		if p.Stage == "snapshot" {
+			_, err := w.admin.Exec(t.Context(), `CREATE TABLE IF NOT EXISTS public.precious AS SELECT 1 n`)
+			pgtest.Must(t, err)
+		}
+	}
+	if err := w.run(1 << 30); !problem.Has(err, problem.Refused) || w.ask(`SELECT count(*) FROM public.precious`) != "1" {
+		t.Fatalf("the copy gave %v", err)
+	}
+}
+
 func TestRowsThatNobodyGaveUpAreNeverDropped(t *testing.T) {
 	t.Parallel()
 	w := startTwins(t, `CREATE TABLE t AS SELECT 1 n`)
