@@ -7,8 +7,9 @@
 **The cause.** A refill looked for tables that only this server has, then rehearsed, and then dropped the replicated schemas. A rehearsal takes as long as a restore, and a table that was made meanwhile was lost.
 A copy had the same gap while it waited for a snapshot.
 
-**The fix.** Both look again after the long step, just before they give up the node's books. No lock joins that look to the drop, so a table that a superuser commits in the moments between the two, with `tidemark.internal` on,
-is still dropped.
+**The fix.** Both look again after the long step, just before they give up the node's books.
+
+**The attack** found no false refusal in a copy or a second copy, resumed or not. A table that is made after that last look is still dropped, which is [A2k](A2k-a-table-made-during-a-copy.md).
 
 **The tests.** `TestARefillDropsNoTableThatWasMadeDuringItsRehearsal` and `TestACopyDropsNoTableThatWasMadeWhileItWaitedForASnapshot`. Both fail without the fix. The test that showed it is unchanged.
 
