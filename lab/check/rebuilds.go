@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/oracle"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -290,11 +292,11 @@ func forcedFailover(ctx context.Context, r *Run) error {
 	if err := r.expectCommits(ctx); err != nil {
 		return err
 	}
-	// The new etcd must survive a restart of its only member.
-	if err := r.restartEtcdWithoutStandby(ctx, "etcd:"+survivor, shortLease); err != nil {
-		return err
+	// The new etcd must survive a restart of its only member, during which the old majority returns.
+	oldSideReturns := func() error {
+		return errors.Join(r.Lab.Partition(ctx, survivor), r.Lab.Start(ctx, old, topology.Witness))
 	}
-	if err := errors.Join(r.Lab.Partition(ctx, survivor), r.Lab.Start(ctx, old, topology.Witness)); err != nil {
+	if err := r.restartEtcdWithoutStandby(ctx, "etcd:"+survivor, shortLease, oldSideReturns); err != nil {
 		return err
 	}
 	if err := r.awaitAdvice(ctx, old, "unfence"); err != nil {
@@ -407,7 +409,7 @@ func lapsedLeases(ctx context.Context, r *Run) error {
 	if err := errors.Join(r.Lab.Pause(ctx, topology.Witness), trial.Sleep(ctx, defaultLease), r.Lab.Resume(ctx, topology.Witness)); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitWritable(ctx, primary), r.restartEtcdWithoutStandby(ctx, topology.Witness, defaultLease)); err != nil {
+	if err := errors.Join(r.awaitWritable(ctx, primary), r.restartEtcdWithoutStandby(ctx, topology.Witness, defaultLease, nil)); err != nil {
 		return err
 	}
 	if err := errors.Join(r.Lab.Restart(ctx, primary), r.awaitAdvice(ctx, primary, "unfence"), r.expectFenced(ctx, primary, time.Second)); err != nil {
@@ -418,8 +420,8 @@ func lapsedLeases(ctx context.Context, r *Run) error {
 
 // restartEtcdWithoutStandby restarts a member that the quorum depends on, and waits for the primary's next leases. If the member
 // is back only after the last ones have ended, it might have been restored, so the operator may be asked.
-// If it is back in time, nobody may be asked.
-func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, lease time.Duration) error {
+// If it is back in time, nobody may be asked. meanwhile, if it is not nil, runs while the member starts.
+func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, lease time.Duration, meanwhile func() error) (err error) {
 	primary, served := r.Primary(), r.timesServed(member)
 	asked := time.Now()
 	left, err := trial.Ask[int64](ctx, r.pickLeader(primary).AdminConninfo, `SELECT lease_ms::bigint FROM tidemark.state()`)
@@ -427,6 +429,11 @@ func (r *Run) restartEtcdWithoutStandby(ctx context.Context, member string, leas
 		return err
 	}
 	restarted := time.Now()
+	var beside errgroup.Group
+	if meanwhile != nil {
+		beside.Go(meanwhile)
+	}
+	defer func() { err = errors.Join(err, beside.Wait()) }()
 	// It listens sooner, but only to its peers.
 	if err := trial.Until(ctx, trial.Patience, func(context.Context) error {
 		if r.timesServed(member) == served {

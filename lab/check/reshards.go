@@ -194,7 +194,10 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 		return err
 	}
 	// The failover gives up the new node, and so must ask for consent.
-	var plan struct{ Losses []string }
+	var plan struct {
+		Losses   []string
+		Forecast forecast
+	}
 	if err := trial.Until(ctx, trial.Patience, func(ctx context.Context) error {
 		return r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
 	}); err != nil {
@@ -207,13 +210,18 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	if len(plan.Losses) != 1 {
 		return fmt.Errorf("the failover should give up only %s; its losses are %q", node, plan.Losses)
 	}
+	r.Logf("the ledger is at %d, and the secured watermark at %d", plan.Forecast.Applied, plan.Forecast.Secured)
 	fellShort := r.noted()[usedConsent]
 	failover, err := r.Handoff(ctx, "failover", "--accept-loss")
 	if err != nil {
 		return err
 	}
+	// A node that is slow to answer is taken to hold the head, so no stall can make a failover give up a sync point.
+	if failover.Fork != 0 {
+		return fmt.Errorf("the failover should have given up only %s, and went back to sync point %d", node, failover.Point)
+	}
 	if r.noted()[usedConsent] > fellShort {
-		if err := r.expectLeftOut(ctx, node); err != nil {
+		if err := r.expectLeftOut(ctx, node, plan.Forecast); err != nil {
 			return err
 		}
 	}
@@ -223,10 +231,19 @@ func failoverWhileAdding(ctx context.Context, r *Run) error {
 	return r.Lab.RetireNode(ctx, node)
 }
 
+// forecast is what the dry run of a failover says of the ledger's head and of the secured watermark.
+type forecast struct {
+	Applied int64 `json:"applied,string"`
+	Secured int64 `json:"secured,string"`
+}
+
 // expectLeftOut is for a failover that stopped short of the secured watermark. With consent it may, if a node was too slow to report.
-// The new node must not be the reason, so its record has to show that it went on without that one.
-func (r *Run) expectLeftOut(ctx context.Context, node string) error {
+// The new node must not be the reason, so its record has to show that it went on without that one. If the ledger had reached the
+// watermark before the failover began, nothing excuses a shortfall.
+func (r *Run) expectLeftOut(ctx context.Context, node string, before forecast) error {
 	var record struct {
+		Point    oracle.Point
+		Secured  int64 `json:"secured,string"`
 		Target   struct{ Number int64 }
 		Timeline []struct{ Note string }
 	}
@@ -234,6 +251,9 @@ func (r *Run) expectLeftOut(ctx context.Context, node string) error {
 		return r.Tidemark(ctx, r.Primary(), &record, "handoffs", "--last", "1")
 	}); err != nil {
 		return err
+	}
+	if before.Applied >= before.Secured && record.Point.U < max(before.Applied, record.Secured) {
+		return fmt.Errorf("the ledger had reached the secured watermark at %d, and yet the failover stopped short at %d", before.Applied, record.Point.U)
 	}
 	if record.Target.Number != 0 {
 		return nil // a server was too slow for the plan, so there was no catching up

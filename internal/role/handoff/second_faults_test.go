@@ -15,16 +15,27 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
-// pointAfter runs statements on east, and gives a sync point that holds them.
-func pointAfter(t *testing.T, lab *rig.Lab, statements ...string) (number int64) {
+// pointAfter runs statements on east, and gives a sync point that holds them, once the standby shows their effects.
+func pointAfter(t *testing.T, lab *rig.Lab, statements ...string) int64 {
+	t.Helper()
+	// A batch with a schema change is committed only after its sync point is listed, and its row in tidemark.batches with it.
+	return pointWhere(t, lab, "u <= (SELECT max(u) FROM tidemark.batches)", statements)
+}
+
+// listedAfter is pointAfter for a fault that may come while a schema change is still prepared on the standby.
+func listedAfter(t *testing.T, lab *rig.Lab, statements ...string) int64 {
+	t.Helper()
+	return pointWhere(t, lab, "true", statements)
+}
+
+func pointWhere(t *testing.T, lab *rig.Lab, condition string, statements []string) (number int64) {
 	t.Helper()
 	pgtest.Must(t, trial.Exec(t.Context(), lab.Leaders("east")[0].Conninfo, statements...))
 	clock, err := trial.Ask[int64](t.Context(), lab.Leaders("east")[0].AdminConninfo, "SELECT tidemark.clock()")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "a sync point holds the statements", func() bool {
 		number, _ = trial.Ask[int64](t.Context(), lab.Leaders("west")[0].AdminConninfo,
-			// A batch with a schema change is committed only after its sync point is listed, and its row in tidemark.batches with it.
-			fmt.Sprintf("SELECT coalesce(max(number), 0) FROM tidemark.sync_points WHERE u > %d AND u <= (SELECT max(u) FROM tidemark.batches)", clock))
+			fmt.Sprintf("SELECT coalesce(max(number), 0) FROM tidemark.sync_points WHERE u > %d AND %s", clock, condition))
 		return number != 0
 	})
 	return number
@@ -39,8 +50,8 @@ func takesWrites(t *testing.T, lab *rig.Lab, cluster string) bool {
 func TestAReportOnTheStandbyDoesNotKeepAForkFromOpening(t *testing.T) {
 	t.Parallel()
 	lab, ctx := labtest.Start(t, rig.Options{Nodes: 2, Shards: 2}), t.Context()
-	before := fmt.Sprint(pointAfter(t, lab, "CREATE TABLE public.read (id int PRIMARY KEY)", "CREATE TABLE public.dropped AS SELECT 7 AS id"))
-	pointAfter(t, lab, "DROP TABLE public.dropped")
+	before := fmt.Sprint(listedAfter(t, lab, "CREATE TABLE public.read (id int PRIMARY KEY)", "CREATE TABLE public.dropped AS SELECT 7 AS id"))
+	listedAfter(t, lab, "DROP TABLE public.dropped")
 	pgtest.Eventually(t, "the archive has the point", func() bool {
 		_, err := lab.Output(ctx, "verify", "--archive", "--point", before)
 		return err == nil
@@ -134,8 +145,8 @@ func TestAStuckFailoverKeepsItsWayBackAfterARebuild(t *testing.T) {
 func TestAForkThatHasEveryNodeCopiedAgainLeavesTheArchiveWhole(t *testing.T) {
 	t.Parallel()
 	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t.Context()
-	before := fmt.Sprint(pointAfter(t, lab, "CREATE TABLE public.dropped AS SELECT 7 AS id"))
-	pointAfter(t, lab, "DROP TABLE public.dropped")
+	before := fmt.Sprint(listedAfter(t, lab, "CREATE TABLE public.dropped AS SELECT 7 AS id"))
+	listedAfter(t, lab, "DROP TABLE public.dropped")
 	pgtest.Eventually(t, "the archive has the point", func() bool {
 		_, err := lab.Output(ctx, "verify", "--archive", "--point", before)
 		return err == nil
