@@ -22,13 +22,11 @@ const (
 
 // requireSecondWord refuses a role record, a head or a count that only one node vouches for.
 func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
+	emptied := slices.ContainsFunc(role.Nodes, func(node fleet.NodeName) bool { return e.isEmptied(role.Standby, node) })
 	for _, r := range e.servers {
 		rest := e
 		rest.servers = slices.DeleteFunc(slices.Clone(e.servers), func(other record) bool { return other.Node == r.Node || !other.enrolled })
-		isBelieved := slices.ContainsFunc(e.servers, func(other record) bool {
-			return other.Node == r.Node && slices.Contains(e.believed, string(other.Name))
-		})
-		if !r.enrolled || len(rest.servers) == 0 || isBelieved {
+		if !r.enrolled || len(rest.servers) == 0 || e.isBelieved(r.Node) {
 			continue
 		}
 		refuse := func(claim string, args ...any) error {
@@ -38,13 +36,18 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 		switch {
 		case saysTheSame(r.role, role) && !rest.confirmsRole(role):
 			return refuse("its role record, by which %s has been the primary since epoch %d, with the nodes %v", role.Primary, role.Reign, role.Nodes)
-		case slices.ContainsFunc(r.markers, func(m fleet.Marker) bool { return m.Hash() == head.Hash() }) && !rest.confirmsHead(role, head):
+		case slices.ContainsFunc(r.markers, func(m fleet.Marker) bool { return m.Hash() == head.Hash() }) && !rest.confirmsHead(role, head, emptied && r.Cluster == role.Standby):
 			return refuse("its sync point %d, at %v", head.Number, head.U)
 		case rest.isLeftBehindBy(r):
 			return refuse("its epoch, %d, or its count of sync points, %d", r.highestEpoch(), r.highestNumber())
 		}
 	}
 	return nil
+}
+
+// isBelieved reports whether the operator has vouched for a server of the node, in either cluster.
+func (e evidence) isBelieved(node fleet.NodeName) bool {
+	return slices.ContainsFunc(e.servers, func(r record) bool { return r.Node == node && slices.Contains(e.believed, string(r.Name)) })
 }
 
 // saysTheSame compares two role records, apart from what a rebuild sets anew.
@@ -61,22 +64,37 @@ func (e evidence) confirmsRole(role fleet.Role) bool {
 }
 
 // confirmsHead allows for servers that store their markers late. Every node of the standby has applied a sync point before it
-// is published.
-func (e evidence) confirmsHead(role fleet.Role, head fleet.Marker) bool {
+// is published, and the first nodes have stored its proposal. A batch alone vouches only for the U, and not for the rest of the marker.
+//
+// If the other nodes of the standby are away, any head passes that does not lie in the future. emptied says that one of them has
+// lost its disks instead. It will never bring the true sync points back, so a coordinator or the operator must confirm them now.
+func (e evidence) confirmsHead(role fleet.Role, head fleet.Marker, emptied bool) bool {
+	hash := head.Hash()
+	same := func(m fleet.Marker) bool { return m.Hash() == hash }
 	known := slices.Concat(e.others, []fleet.Marker{role.Base, e.etcd.Head})
+	var sent, noted []fleet.Marker
 	for _, c := range e.coordinators {
 		known = append(known, c.overheard...)
+		sent = append(sent, c.proposed...)
 	}
-	latest, comparable := fleet.TimestampAt(e.now), false
+	latest, comparable, held := fleet.TimestampAt(e.now), false, false
 	for _, r := range e.servers {
-		if r.holds(head.U) {
-			return true
-		}
+		held = held || r.holds(head.U)
+		noted = append(noted, r.noted...)
 		known, latest = append(known, r.markers...), max(latest, r.state.Clock)
 		comparable = comparable || r.Cluster == role.Standby && len(r.sealed) > 0
 	}
-	hash := head.Hash()
-	return slices.ContainsFunc(known, func(m fleet.Marker) bool { return m.Hash() == hash }) || !comparable && head.U <= latest+fleet.Timestamp(leapOfTime.Microseconds())
+	switch {
+	case slices.ContainsFunc(known, same):
+		return true
+	case held:
+		return len(noted) == 0 || slices.ContainsFunc(noted, same)
+	case comparable:
+		return false
+	case emptied:
+		return slices.ContainsFunc(sent, same)
+	}
+	return head.U <= latest+fleet.Timestamp(leapOfTime.Microseconds())
 }
 
 // isLeftBehindBy finds a count that could overflow, or use up the numbers for good.

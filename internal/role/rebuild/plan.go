@@ -214,6 +214,9 @@ func (e evidence) ledger(role fleet.Role) []fleet.Marker {
 			next, found = e.notedAfter(role, m)
 		}
 		if !found {
+			next, found = e.witnessedAfter(role, m)
+		}
+		if !found {
 			break
 		}
 		m = next
@@ -268,29 +271,68 @@ func (e evidence) onlyProposalAfter(role fleet.Role, m fleet.Marker) (only fleet
 // notedAfter is onlyProposalAfter for coordinators that have lost their disks. No marker is sent to etcd before each of the first nodes
 // has stored it in place of any earlier one of its number. So if they all have the same, no other can have been published. A rival
 // that a coordinator remembers stops this all the same, since those nodes may have come back with old disks.
+//
+// A node that has lost all its disks has no say. It may have taken its batch back, but it now lacks m just as much, and is filled
+// again in either case. A node that is only away may return without the batch, so that case is left to witnessedAfter.
 func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, bool) {
-	nodes := e.standbyLeaders(role)
-	if len(nodes) == 0 {
+	intact := role
+	intact.Nodes = slices.DeleteFunc(slices.Clone(role.Nodes), func(node fleet.NodeName) bool { return e.isEmptied(role.Standby, node) })
+	nodes := e.standbyLeaders(intact)
+	listeners := slices.DeleteFunc(slices.Clone(nodes), func(r record) bool { return !slices.Contains(coordinator.Listeners(role), r.Node) })
+	if len(listeners) == 0 {
 		return fleet.Marker{}, false
 	}
-	i := slices.IndexFunc(nodes[0].noted, func(noted fleet.Marker) bool {
+	i := slices.IndexFunc(listeners[0].noted, func(noted fleet.Marker) bool {
 		return noted.Number > m.Number && noted.Follows(m) && noted.Epoch >= role.Reign
 	})
 	if i < 0 {
 		return fleet.Marker{}, false
 	}
-	next := nodes[0].noted[i]
+	next := listeners[0].noted[i]
 	hash := next.Hash()
 	same := func(other fleet.Marker) bool { return other.Number == next.Number && other.Hash() == hash }
 	rival := func(other fleet.Marker) bool { return other.Predecessor() == m.Number && other.Hash() != hash }
-	listeners := nodes[:len(coordinator.Listeners(role))]
+	sent := slices.ContainsFunc(e.coordinators, func(c recollection) bool { return slices.ContainsFunc(c.proposed, same) })
+	lone := len(listeners) == 1 && len(role.Nodes) > 1 && !sent
 	switch {
-	case len(nodes) != next.Nodes || slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(next.U) }):
+	case lone && !e.isBelieved(listeners[0].Node): // one stolen machine could have forged it
+	case len(role.Nodes) != next.Nodes || slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(next.U) }):
 	case slices.ContainsFunc(listeners, func(r record) bool { return !slices.ContainsFunc(r.noted, same) }):
 	case slices.ContainsFunc(e.coordinators, func(c recollection) bool { return slices.ContainsFunc(c.proposed, rival) }):
 	case e.numberWasUsed(m, next):
 	default:
 		return next, true
+	}
+	return fleet.Marker{}, false
+}
+
+// witnessedAfter gives the stored proposal after m if the agents of two nodes have seen it in etcd, or a later marker whose chain
+// leads back to it. One of the two is honest, so it was published, and it does not matter which nodes of the standby answer.
+// Once its reign has ended it does not count, since whoever was promoted has gone on without it.
+func (e evidence) witnessedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, bool) {
+	if e.needsNewReign(role, m) {
+		return fleet.Marker{}, false
+	}
+	noted := map[fleet.Digest]fleet.Marker{}
+	for _, r := range e.servers {
+		for _, proposal := range r.noted {
+			noted[proposal.Hash()] = proposal
+		}
+	}
+	firstWitness := map[fleet.Digest]fleet.NodeName{}
+	for _, r := range e.servers {
+		next := e.agents[r.Name].overheard
+		for next.Number > m.Number && !next.Follows(m) {
+			next = noted[next.Previous]
+		}
+		hash := next.Hash()
+		if _, stored := noted[hash]; !stored || next.Number <= m.Number || next.Epoch < role.Reign {
+			continue
+		}
+		if first, found := firstWitness[hash]; found && first != r.Node {
+			return next, true
+		}
+		firstWitness[hash] = r.Node
 	}
 	return fleet.Marker{}, false
 }

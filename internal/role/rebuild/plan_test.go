@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 )
 
 const (
@@ -23,14 +25,20 @@ func line(n int) fleet.Timestamp { return start + fleet.Timestamp(int64(n)*grid.
 
 // lost is two nodes a side with an empty etcd. East is the primary, and west has stored ten sync points. The servers are
 // east-n0, east-n1, west-n0 and west-n1.
-func lost() evidence {
+func lost() evidence { return lostFleet(2) }
+
+// lostFleet is lost with any number of nodes. East's servers come first.
+func lostFleet(nodes int) evidence {
 	role := fleet.Role{
-		Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west", Nodes: []fleet.NodeName{"n0", "n1"},
+		Epoch: 1, Reign: 1, Phase: fleet.Open, Primary: "east", Standby: "west",
 		Grid: fleet.Grid(grid), Identity: fleet.Identity{ID: "first", Since: 1, At: start},
+	}
+	for i := range nodes {
+		role.Nodes = append(role.Nodes, fleet.NodeName(fmt.Sprintf("n%d", i)))
 	}
 	var markers []fleet.Marker
 	for m := (fleet.Marker{}); len(markers) < 10; markers = append(markers, m) {
-		m = m.Next(1, line(len(markers)+1), 2, fleet.Digest{}, line(len(markers)+2).Time())
+		m = m.Next(1, line(len(markers)+1), nodes, fleet.Digest{}, line(len(markers)+2).Time())
 	}
 	e := evidence{quorum: true, now: line(500).Time()}
 	for _, cluster := range []fleet.ClusterName{"east", "west"} {
@@ -112,6 +120,47 @@ func TestOneNodesWordIsNotEnough(t *testing.T) {
 	e.servers[2].sealed[line(11)] = fleet.Digest{}
 	if head := mustPlan(t, e).Head; head.Number != 11 {
 		t.Errorf("the head is %d", head.Number)
+	}
+}
+
+func TestAnotherNodesBatchDoesNotConfirmAForgedMarker(t *testing.T) {
+	stored := lost().servers[2].markers
+	proposal := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	forged := stored[9].Next(1, line(11), 2, fleet.Digest{1}, line(12).Time())
+	e := lost()
+	e.servers[2].sealed[line(11)] = fleet.Digest{}
+	e.servers[2].noted = []fleet.Marker{proposal}
+
+	e.servers[3].markers = []fleet.Marker{forged}
+	if _, err := e.plan(nil); !strings.Contains(fmt.Sprint(err), `"west-n1" alone`) {
+		t.Errorf("with another checksum: %v", err)
+	}
+	e.servers[3].markers = []fleet.Marker{proposal}
+	if head := mustPlan(t, e).Head; head != proposal {
+		t.Errorf("with the marker that was proposed, the head is %d", head.Number)
+	}
+}
+
+func TestTheLastNodeWithADiskNeedsASecondWord(t *testing.T) {
+	e := lost()
+	stored := e.servers[2].markers
+	proposal := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	e.servers[2].sealed[line(11)] = fleet.Digest{}
+	e.servers[2].noted = []fleet.Marker{proposal}
+	e.servers[3] = record{Server: e.servers[3].Server, leader: true}
+	if _, err := e.plan(nil); !problem.Has(err, problem.Refused) || !strings.Contains(problem.From(err).Hint, "--believe west-n0") {
+		t.Errorf("with nobody else's word: %v", err)
+	}
+
+	e.coordinators = []recollection{{cluster: "west", proposed: []fleet.Marker{stored[9]}}}
+	if head := mustPlan(t, e).Head; head.Number != 10 {
+		t.Errorf("a coordinator has sent 10, and the head is %d", head.Number)
+	}
+
+	e.coordinators = nil
+	e.believed = []string{"west-n0"}
+	if head := mustPlan(t, e).Head; head != proposal {
+		t.Errorf("on the operator's word the head is %d", head.Number)
 	}
 }
 
@@ -241,6 +290,105 @@ func TestAProposalThatEveryNodeHasStoredOutlivesTheCoordinators(t *testing.T) {
 		}
 		if chain := e.ledger(plan.Role); chain[len(chain)-1] != plan.Head {
 			t.Errorf("%s: under the new record the head is %d", name, chain[len(chain)-1].Number)
+		}
+	}
+}
+
+func TestAStoredProposalOutlivesTheDiskOfANode(t *testing.T) {
+	rival := lostFleet(3).servers[3].markers[9].Next(1, line(11), 3, fleet.Digest{1}, line(12).Time())
+	replica := config.Server{Name: "west-n0-b", Cluster: "west", Node: "n0"}
+	for name, c := range map[string]struct {
+		nodes, emptied int // the first nodes are the emptied ones
+		change         func(e *evidence, last *record)
+		head           uint64
+	}{
+		"two of three are left":  {nodes: 3, emptied: 1, head: 11},
+		"two listeners are left": {nodes: 7, emptied: 3, head: 11},
+		"one of two is left":     {nodes: 2, emptied: 1, head: 10},
+		"one of three is left":   {nodes: 3, emptied: 2, head: 10},
+		"one listener is left":   {nodes: 7, emptied: 4, head: 10},
+		"no listener is left":    {nodes: 7, emptied: 5, head: 10},
+		"the one that is left is believed": {nodes: 2, emptied: 1, head: 11,
+			change: func(e *evidence, last *record) { e.believed = []string{string(last.Name)} }},
+		"a coordinator has sent what that one has": {nodes: 2, emptied: 1, head: 11,
+			change: func(e *evidence, last *record) { e.coordinators[1].proposed = last.noted }},
+		"only the emptied one is believed": {nodes: 2, emptied: 1, head: 10,
+			change: func(e *evidence, _ *record) { e.believed = []string{"west-n0"} }},
+		"one has stored none": {nodes: 3, emptied: 1, head: 10,
+			change: func(_ *evidence, last *record) { last.noted = nil }},
+		"one has stored another": {nodes: 3, emptied: 1, head: 10,
+			change: func(_ *evidence, last *record) { last.noted = []fleet.Marker{rival} }},
+		"one has taken its batch back": {nodes: 4, emptied: 1, head: 10,
+			change: func(_ *evidence, last *record) { delete(last.sealed, line(11)) }},
+		"one that is no listener has taken its batch back": {nodes: 7, emptied: 1, head: 10,
+			change: func(_ *evidence, last *record) { delete(last.sealed, line(11)) }},
+		"the node is only away": {nodes: 3, emptied: 1, head: 10,
+			change: func(e *evidence, _ *record) { e.silence(3) }},
+		"its replica is away": {nodes: 3, emptied: 1, head: 10,
+			change: func(e *evidence, _ *record) {
+				e.servers = append(e.servers, record{Server: replica, err: errors.New("no answer")})
+			}},
+		"its replica has a disk": {nodes: 3, emptied: 1, head: 10,
+			change: func(e *evidence, _ *record) { e.servers = append(e.servers, record{Server: replica, enrolled: true}) }},
+	} {
+		e := lostFleet(c.nodes)
+		west := e.servers[c.nodes:]
+		e.coordinators = []recollection{{cluster: "east", overheard: west[0].markers}, {cluster: "west"}}
+		proposal := west[0].markers[9].Next(1, line(11), c.nodes, fleet.Digest{}, line(12).Time())
+		for i := range west {
+			west[i].sealed[proposal.U] = fleet.Digest{}
+			if slices.Contains(coordinator.Listeners(west[i].role), west[i].Node) {
+				west[i].noted = []fleet.Marker{proposal}
+			}
+		}
+		for i := range c.emptied {
+			west[i] = record{Server: west[i].Server, leader: true}
+		}
+		if c.change != nil {
+			c.change(&e, &west[c.nodes-1])
+		}
+		plan := mustPlan(t, e, "west-n0")
+		if plan.Head.Number != c.head {
+			t.Errorf("%s: the head is %d, not %d", name, plan.Head.Number, c.head)
+		}
+		if written := e.contents(plan.Role).Markers; written[len(written)-1] != plan.Head {
+			t.Errorf("%s: the ledger that is written ends at %d", name, written[len(written)-1].Number)
+		}
+	}
+}
+
+func TestWithANodeAwayAProposalIsKeptIfTwoNodesSawItPublished(t *testing.T) {
+	stored := lost().servers[2].markers
+	first := stored[9].Next(1, line(11), 2, fleet.Digest{}, line(12).Time())
+	second := first.Next(1, line(12), 2, fleet.Digest{}, line(13).Time())
+	forged := stored[9].Next(1, line(11), 2, fleet.Digest{1}, line(12).Time())
+	type seen map[fleet.ServerName]fleet.Marker
+	for name, c := range map[string]struct {
+		seen seen
+		head uint64
+	}{
+		"both saw both":             {seen{"east-n0": second, "east-n1": second}, 12},
+		"one saw only the first":    {seen{"east-n0": second, "east-n1": first}, 11},
+		"one saw neither":           {seen{"east-n0": second, "east-n1": stored[9]}, 10},
+		"one does not answer":       {seen{"east-n0": second}, 10},
+		"an agent and its twin":     {seen{"east-n0": second, "west-n0": second}, 10},
+		"they saw different ones":   {seen{"east-n0": forged, "east-n1": first}, 10},
+		"what no server has stored": {seen{"east-n0": forged, "east-n1": forged}, 10},
+	} {
+		e := lost()
+		e.silence(3)
+		e.servers[2].noted = []fleet.Marker{second, first}
+		e.agents = map[fleet.ServerName]securing{}
+		for agent, m := range c.seen {
+			e.agents[agent] = securing{overheard: m}
+		}
+		plan := mustPlan(t, e, "west-n1")
+		if plan.Head.Number != c.head {
+			t.Errorf("%s: the head is %d, not %d", name, plan.Head.Number, c.head)
+		}
+		plan.Role.Reign = 2
+		if chain := e.ledger(plan.Role); chain[len(chain)-1].Number != 10 {
+			t.Errorf("%s: after a failover from 10 the head is %d", name, chain[len(chain)-1].Number)
 		}
 	}
 }

@@ -25,8 +25,8 @@ type securing struct {
 	started time.Time
 	// spooled is the newest cut on an agent's disk.
 	spooled fleet.Timestamp
-	// overheard is the newest sync point that the process has seen in etcd. An agent's word for it shows that etcd has gone back, and
-	// puts nothing into the ledger.
+	// overheard is the newest sync point that the process has seen in etcd. One agent's word for it shows that etcd has gone back, and
+	// puts nothing into the ledger. See witnessedAfter for that of two.
 	overheard fleet.Marker
 }
 

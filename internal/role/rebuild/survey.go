@@ -262,6 +262,14 @@ func (e evidence) leaderOf(cluster fleet.ClusterName, node fleet.NodeName) (lead
 	return leader, found
 }
 
+// isEmptied reports whether a node has lost all its disks: every one of its servers answers, and none is enrolled.
+func (e evidence) isEmptied(cluster fleet.ClusterName, node fleet.NodeName) bool {
+	_, found := e.leaderOf(cluster, node)
+	return found && !slices.ContainsFunc(e.servers, func(r record) bool {
+		return r.Cluster == cluster && r.Node == node && (r.err != nil || r.enrolled)
+	})
+}
+
 // holds reports whether the node has applied exactly the changes up to u, or has them prepared.
 func (r record) holds(u fleet.Timestamp) bool {
 	_, sealed := r.sealed[u]
