@@ -406,7 +406,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N54: verify cannot finish a table that is altered more often than it can be read](N54-a-table-that-is-always-altered.md)
 - [N55: adding or dropping a column costs time by the size of the table](N55-adding-a-column.md)
 - [N56: a verification holds a long snapshot on the primary](N56-a-verification-holds-back-vacuum.md)
-- [N58: a primary whose monotonic clock was frozen with it wakes with the rest of its lease](N58-a-machine-whose-clocks-were-frozen.md)
+- [N58: a primary whose clocks were all frozen with it wakes with the rest of its lease](N58-a-machine-whose-clocks-were-frozen.md)
+- [N58b: a primary woke with the rest of its lease, although its wall clock showed the pause](N58b-a-pause-that-only-the-wall-clock-shows.md)
 - [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)

@@ -136,6 +136,8 @@ type Server struct {
 	Install *Install
 	Dir     string
 	Port    int
+	// Env is added to the postmaster's environment.
+	Env []string
 }
 
 // Init runs initdb, with any further arguments.
@@ -168,6 +170,7 @@ func (s Server) Start() (*exec.Cmd, error) {
 	}
 	defer log.Close()
 	cmd := s.Install.Command("postgres", "-D", s.Dir, "-p", strconv.Itoa(s.Port), "-k", "")
+	cmd.Env = append(cmd.Environ(), s.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
 	return cmd, cmd.Start()
 }

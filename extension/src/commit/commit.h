@@ -71,6 +71,7 @@ typedef struct TmToken
 {
 	int64		value;			/* 0 if void */
 	int64		noted_at;		/* on the monotonic clock */
+	TimestampTz wall_noted_at;
 } TmToken;
 
 typedef enum TmWorkerKind
@@ -133,6 +134,7 @@ typedef struct TmShared
 	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
+	pg_atomic_uint64 lease_wall_until;	/* a TimestampTz; see lease.c */
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
@@ -243,6 +245,7 @@ typedef enum TmVerdict
 } TmVerdict;
 
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
+extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);
 extern int64 tm_open_epoch(void);
 extern void tm_lease_void(void);

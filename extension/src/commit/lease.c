@@ -11,23 +11,37 @@
  * So however long step 3 is delayed, the lease ends within its duration of a
  * moment at which the epoch was still current.  Leases and tokens live only in
  * shared memory, so a restart or a promotion voids them.
+ *
+ * A hypervisor can stop the monotonic clock while it pauses a machine, and then
+ * only the wall clock shows the pause, once it has been set right.  So a lease
+ * is in doubt if it has ended by the wall clock alone.  The server cannot tell
+ * that from a wall clock that was set wrong, which must cost no write.  Writers
+ * therefore wait: a server that is still the primary gets a renewal, and any
+ * other reaches the end of its lease.  The wall clock never prolongs a lease.
  */
 #include "postgres.h"
 
 #include "access/xlog.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
 
 #include "commit/commit.h"
+
+/* How often a writer looks whether the lease is still in doubt. */
+#define DOUBT_POLL_US	20000
 
 /* Redeemed by this transaction.  It starts at commit, when its epoch is durable. */
 static struct
 {
 	int64		epoch;
 	int64		until;
+	TimestampTz wall_until;
 	int64		grid;
 }			redeemed;
 
+/* Never waits, and so allows a lease that is in doubt.  No write may rest on it. */
 TmVerdict
 tm_fence_verdict(TmNeed need, int stated_epoch)
 {
@@ -72,6 +86,38 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	return TM_ALLOWED;
 }
 
+static bool
+lease_is_in_doubt(void)
+{
+	if (tm_mode() != TM_ARMED)
+		return false;
+	pg_read_barrier();			/* the first lease is published before the mode */
+	return GetCurrentTimestamp() >= tm_get(&tm_shared->lease_wall_until);
+}
+
+/*
+ * The verdict for a write.  It waits while the lease is in doubt, which is at
+ * most for the rest of the lease.  A caller that has committed already must hold
+ * interrupts.  If its backend is told to end, it gets TM_NO_LEASE at once.
+ */
+TmVerdict
+tm_fence_await_verdict(TmNeed need, int stated_epoch)
+{
+	for (;;)
+	{
+		TmVerdict	verdict = tm_fence_verdict(need, stated_epoch);
+
+		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING || likely(!lease_is_in_doubt()))
+			return verdict;
+		CHECK_FOR_INTERRUPTS();
+		if (ProcDiePending)
+			return TM_NO_LEASE;
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(DOUBT_POLL_US);
+		pgstat_report_wait_end();
+	}
+}
+
 static void
 refuse(const char *detail, const char *hint)
 {
@@ -90,7 +136,7 @@ tm_fence_check(TmNeed need)
 	/* A clone cannot know that it is one.  But it is never given a lease. */
 	const char *if_clone = "If this server is a clone, as from pg_basebackup, \"tidemark release-clone\" lifts its fence.";
 
-	switch (tm_fence_verdict(need, tm_stated_epoch))
+	switch (tm_fence_await_verdict(need, tm_stated_epoch))
 	{
 		case TM_ALLOWED:
 			break;
@@ -145,7 +191,13 @@ tm_lease_after_commit(bool granted)
 	if (granted && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
 	{
 		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
-		/* Grants from two agents can overtake each other. */
+
+		/*
+		 * Grants from two agents can overtake each other.  The wall clock may
+		 * have gone back, so its end is that of the later lease, not the highest.
+		 */
+		if (redeemed.until > tm_get(&tm_shared->lease_until))
+			pg_atomic_exchange_u64(&tm_shared->lease_wall_until, redeemed.wall_until);
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
 	}
@@ -183,6 +235,7 @@ tm_begin_lease(PG_FUNCTION_ARGS)
 	token.value = tm_random_id();
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	token.noted_at = tm_monotonic();
+	token.wall_noted_at = GetCurrentTimestamp();
 	tm_shared->tokens[tm_shared->next_token] = token;
 	tm_shared->next_token = (tm_shared->next_token + 1) % TM_MAX_TOKENS;
 	LWLockRelease(tm_shared->lock);
@@ -216,6 +269,7 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 		token->value = 0;
 		redeemed.epoch = PG_GETARG_INT64(1);
 		redeemed.until = token->noted_at + duration_ms * 1000;
+		redeemed.wall_until = TimestampTzPlusMilliseconds(token->wall_noted_at, duration_ms);
 		redeemed.grid = grid;
 		found = true;
 	}

@@ -91,7 +91,7 @@ tm_nextval_check(void)
 {
 	if (!used || tm_internal)
 		return;
-	if (tm_fence_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED &&
+	if (tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED &&
 		(tm_get(&tm_shared->reign) == used_in_reign || used_in_reign == 0 || tm_mode() == TM_UNENROLLED))
 		return;
 	/* A transaction that has written cannot commit either, which spares us the look at every lock. */

@@ -147,6 +147,18 @@ reign_was_lost(void)
 	return commit.reign != tm_get(&tm_shared->released_reign);
 }
 
+/* This can wait, and an error would tell the client that it has not committed. */
+static bool
+lease_still_holds(void)
+{
+	TmVerdict	verdict;
+
+	HOLD_INTERRUPTS();
+	verdict = tm_fence_await_verdict(TM_NEED_LEASE, 0);
+	RESUME_INTERRUPTS();
+	return verdict == TM_ALLOWED;
+}
+
 /*
  * Waits until the replica has all that is in the WAL now.  PostgreSQL's queue of
  * waiters relies on no two of them having one position, so we log a record of our own.
@@ -192,7 +204,7 @@ confirm(XLogRecPtr end, bool may_wait)
 			return false;
 		}
 	}
-	if (commit.need != TM_NEED_NOTHING && (tm_fence_verdict(TM_NEED_LEASE, 0) != TM_ALLOWED || reign_was_lost()))
+	if (commit.need != TM_NEED_NOTHING && (!lease_still_holds() || reign_was_lost()))
 	{
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
