@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,6 +60,10 @@ type Agent struct {
 	admitted store.Leader
 	// tenure is started by a primary's duty, and outlives it unless it fails. It too belongs to the duty.
 	tenure lease.Tenure
+	// heardAt is when the agent heard of the newest role record, and heardReign is that record's reign. beforeReign is heardAt of the
+	// last record of an earlier reign, or zero if the agent has heard of none. These too belong to the duty.
+	heardAt, beforeReign time.Time
+	heardReign           fleet.Epoch
 }
 
 // New gives an agent that does nothing until Run.
@@ -129,6 +134,11 @@ func (a *Agent) Run(ctx context.Context) error {
 		defer a.tenure.End()
 		return supervise.Follow(ctx, a.store.WatchRole(ctx), func(ctx context.Context, role fleet.Role) error {
 			a.tenure.Follow(role)
+			if role.Reign > a.heardReign {
+				a.beforeReign = a.heardAt
+			}
+			a.heardAt = time.Now()
+			a.heardReign = role.Reign
 			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error {
 				err := a.serve(ctx, life, role)
 				if ctx.Err() == nil {

@@ -136,6 +136,11 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		if err != nil || state.Side == fleet.Primary && state.Reign == d.role.Reign {
 			return err
 		}
+		if d.store.ConnectedSince(d.beforeReign) {
+			if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+				return err
+			}
+		}
 		defer database.StartEndingBlockers(ctx, d.server, d.config.Agent.ReaderPatience, d.log)()
 		// A node that goes on with its own commits may have prepared transactions, which must end before it opens.
 		if d.role.Course == fleet.Back && state.Side == fleet.Primary {
@@ -146,6 +151,9 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			defer stop()
 		}
 		refill := func(ctx context.Context) error {
+			if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+				return err
+			}
 			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
 				return err
 			}

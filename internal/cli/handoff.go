@@ -273,7 +273,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 			fmt.Fprintf(o.commentary(), "Accepted: %s\n", loss)
 		}
 		past := plan.Epoch < plan.Role.Epoch
-		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse}
+		machine := &handoff.Machine{Epoch: plan.Epoch, By: d.transport.Who().Name, Pulse: plan.Pulse, Recheck: planner.Recheck(wish.Disbelieve)}
 		hold := handoff.NewHold(cmd.Context(), d.config.Cluster(plan.Role.Primary), holdFor+*deadline)
 		defer hold.Close()
 		if !plan.Begun || plan.Target.Number != 0 {

@@ -134,7 +134,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 			return c.Run(ctx)
 		})
 		group.Go(func() error { return c.WatchRivals(ctx, cfg.Cluster(self.Cluster).Coordinators) })
-		group.Go(func() error { return handoff.Assist(ctx, d.store, handoff.AskServers(cfg), name, o.log) })
+		planner := handoff.Planner{Config: cfg, Store: d.store, Transport: d.transport}
+		group.Go(func() error { return handoff.Assist(ctx, planner, name, o.log) })
 		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })

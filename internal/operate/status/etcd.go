@@ -95,7 +95,7 @@ func (d *diagnosis) recordsHoldup() (Holdup, bool) {
 	h := Holdup{Server: "etcd", Shards: []string{}, Stage: StagePublish}
 	if d.Contradiction != "" {
 		h.Code, h.Cause = string(database.StaleEtcd), d.Contradiction
-		h.Hint = `etcd has lost its data, or was restored from a snapshot. Run "tidemark rebuild". Nothing is lost meanwhile.`
+		h.Hint = `etcd has lost its data, or was restored from a snapshot. Run "tidemark rebuild".`
 		return h, true
 	}
 	if d.EtcdErr != nil || d.Role.Phase == fleet.Revoked {

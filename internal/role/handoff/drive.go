@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -17,6 +18,7 @@ const tick = 20 * time.Millisecond
 // Drive makes a machine's moves until its handoff is over or ctx ends, and gives the last view. progress is called with
 // each view and what it waits for. A lost quorum ends it only if the handoff is not known to have begun. It ends
 // with problem.Refused if the machine's own request is a failover that has not caught up by its deadline, and has no consent to fall short.
+// It ends with database.StaleEtcd if etcd has been restored from a snapshot.
 func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Machine, progress func(v View, waitingFor string)) (v View, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -28,6 +30,9 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 	}
 	if checked := m.Request.Basis.Checked; v.Head.Number < checked {
 		return v, goneBack(v.Head.Number, checked)
+	}
+	if v.Handoff.Step() == fleet.Unbegun {
+		m.Recheck.sawNoHandoff()
 	}
 	var drains <-chan Drains
 	asking, stopAsking := context.WithCancel(ctx)
@@ -54,7 +59,11 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 			return v, outdated("a sync point has been published, or the members have changed")
 		}
 		if d.Name != "" {
-			now, err := s.Advance(ctx, d.Move)
+			var now store.Standing
+			err := m.Recheck.permit(ctx, v.Handoff.Step(), d.Move.Handoff)
+			if err == nil {
+				now, err = s.Advance(ctx, d.Move)
+			}
 			if err == nil && now.Head.Revision < d.Move.HeadSince {
 				return v, goneBack(now.Head.Number, v.Head.Number)
 			}
@@ -121,9 +130,15 @@ func (v *View) hear(news store.Standing) {
 
 // Assist drives every handoff that anyone begins, until ctx ends. Every coordinator runs it, elected or not, so that a
 // handoff neither depends on its command staying alive nor waits on that command's distance from etcd.
-func Assist(ctx context.Context, s *store.Store, watchDrains DrainWatcher, name string, log *slog.Logger) error {
-	for {
-		err := assistNext(ctx, s, watchDrains, name, log)
+func Assist(ctx context.Context, p Planner, name string, log *slog.Logger) error {
+	recheck := &Recheck{planner: p, ask: p.pinsByAgents}
+	for refused := false; ; {
+		err := assistNext(ctx, p.Store, AskServers(p.Config), recheck, name, log)
+		stale := problem.Has(err, database.StaleEtcd)
+		if stale && !refused {
+			log.Error("the handoff in etcd is not driven on", "error", err)
+		}
+		refused = stale
 		if err == nil {
 			continue
 		}
@@ -136,7 +151,7 @@ func Assist(ctx context.Context, s *store.Store, watchDrains DrainWatcher, name 
 }
 
 // assistNext drives the newest handoff if it is not over, and else waits for the next.
-func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, name string, log *slog.Logger) error {
+func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, recheck *Recheck, name string, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	role, err := s.Role(ctx)
@@ -148,7 +163,9 @@ func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, n
 		return err
 	}
 	if len(newest) == 0 || newest[0].Over() {
-		if !awaitHandoff(ctx, s, role.Epoch) {
+		recheck.sawNoHandoff()
+		// After a new connection to etcd this looks again, so that the next handoff need not wait for a comparison.
+		if !awaitHandoff(ctx, s, role.Epoch, recheck.due) {
 			return context.Cause(ctx)
 		}
 		newest = []fleet.Handoff{{Epoch: role.Epoch}}
@@ -156,12 +173,12 @@ func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, n
 	epoch := newest[0].Epoch
 	// A node that never opens must not keep this process from the failover that follows.
 	go func() {
-		if awaitHandoff(ctx, s, epoch+1) {
+		if awaitHandoff(ctx, s, epoch+1, func() bool { return false }) {
 			cancel()
 		}
 	}()
 	var logged fleet.Step
-	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name}, func(v View, _ string) {
+	_, err = Drive(ctx, s, watchDrains, &Machine{Epoch: epoch, By: name, Recheck: recheck}, func(v View, _ string) {
 		if step := v.Handoff.Step(); step != logged {
 			logged = step
 			log.Info("handoff", "kind", v.Handoff.Kind, "epoch", epoch, "step", step)
@@ -170,12 +187,17 @@ func assistNext(ctx context.Context, s *store.Store, watchDrains DrainWatcher, n
 	return err
 }
 
-// awaitHandoff waits until the handoff that ends an epoch has begun. It is false if ctx ends first.
-func awaitHandoff(ctx context.Context, s *store.Store, epoch fleet.Epoch) bool {
+// awaitHandoff waits until the handoff that ends an epoch has begun. It is false if ctx ends first, or if giveUp says so.
+func awaitHandoff(ctx context.Context, s *store.Store, epoch fleet.Epoch, giveUp func() bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	ticks := time.Tick(time.Second)
 	for handoffs := s.WatchHandoff(ctx, epoch); ; {
 		select {
+		case <-ticks:
+			if giveUp() {
+				return false
+			}
 		case <-ctx.Done():
 			return false
 		case h := <-handoffs:

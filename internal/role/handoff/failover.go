@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
@@ -97,7 +98,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 			WithDetail("Without a quorum, a lost primary cannot be told from one that is cut off and still taking writes. Nothing was changed.").
 			WithHint("Bring back the witness, or the link to it. Only if the primary's region and the witness are both certainly down, pass --force with --to.")
 	}
-	if plan.Role.Phase == fleet.Revoked {
+	if plan.Role.Phase == fleet.Revoked && !problem.Has(err, database.StaleEtcd) {
 		return p.joinFailover(ctx, plan, wish)
 	}
 	if err != nil {

@@ -65,6 +65,8 @@ type Machine struct {
 
 	// Pulse is what the command saw of the primary's leases before it asked for a failover. It is zero in other processes.
 	Pulse lease.Pulse
+	// Recheck is what Drive asks before it makes a move.
+	Recheck *Recheck
 
 	// quietSince is Pulse.QuietSince, once etcd refuses renewals and has shown that it allowed none after that.
 	quietSince time.Time

@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
-	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 )
 
@@ -101,21 +100,9 @@ func (p Planner) look(ctx context.Context, to fleet.ClusterName, disbelieved fle
 	if len(plan.Role.Nodes) == 0 {
 		return plan, last, halfRemoved()
 	}
-	// etcd is read after the servers, so it is behind them only if it has gone back.
-	overheard := make(chan coordinator.Overheard, 1)
-	coordinators := p.Config.Cluster(plan.Role.Standby).Coordinators
-	go func() { overheard <- coordinator.AskOverheard(ctx, p.Transport, coordinators, nil) }()
-	standby := p.Config.Cluster(plan.Role.Standby).Servers()
-	known := database.PinsOf(ctx, standby)
-	seen := <-overheard
-	previous, err := p.Store.Standing(ctx, plan.Role.Epoch-1)
+	var previous store.Standing
+	previous, plan.dissent, err = p.compare(ctx, plan.Role.Standby, plan.Role.Epoch-1, pinsByServers, disbelieved)
 	if err != nil {
-		return plan, last, err
-	}
-	if err := seen.Check(previous.Role, previous.Head.Marker); err != nil {
-		return plan, last, err
-	}
-	if plan.dissent, err = judgePins(standby, known, previous, disbelieved); err != nil {
 		return plan, last, err
 	}
 	plan.Epoch, plan.Head, last = plan.Role.Epoch, previous.Head.Marker, previous.Handoff

@@ -2,6 +2,7 @@ package handoff_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -72,4 +74,80 @@ func TestNoFailoverBeginsInAnEtcdThatWasRestoredSinceItsPlan(t *testing.T) {
 	}
 	refuses("just before the first move")
 	refuses("before the driver began")
+}
+
+// restoreWithoutDisk loses the disk of west's second node, and restores etcd. The processes that could finish a handoff start afresh.
+func (o operator) restoreWithoutDisk() {
+	t, ctx := o.t, o.t.Context()
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n1", "coordinator:west"))
+	pgtest.Must(t, o.EmptyDisk(ctx, "server:west-n1"))
+	pgtest.Must(t, o.RollBackEtcd(ctx))
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	o.awaitQuorum()
+}
+
+func TestAFailoverIsNotFinishedAgainInARestoredEtcd(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	pgtest.Must(t, o.Kill(ctx, "coordinator:all"))
+	o.note("east", 1, "late")
+	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:east"))
+	driving, stop := context.WithCancel(ctx)
+	defer stop()
+	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Second, AcceptLoss: true}
+	_, _ = handoff.Drive(driving, o.store, nil, &handoff.Machine{Epoch: 1, Request: request}, func(v handoff.View, _ string) {
+		if v.Handoff.Step() == fleet.CatchingUp {
+			stop()
+		}
+	})
+	pgtest.Must(t, o.SnapshotEtcd(ctx))
+	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
+	o.note("west", 0, "west")
+	o.note("west", 1, "west")
+
+	o.restoreWithoutDisk()
+	pgtest.Eventually(t, "a coordinator refuses to go on", func() bool {
+		if role, err := o.store.Role(ctx); err == nil && !role.CatchingUp {
+			t.Fatal("the failover went on")
+		}
+		return strings.Contains(o.LogTail("coordinator:west-c0", 1<<20), "is not driven on")
+	})
+	pgtest.Eventually(t, "a repeat of the command is refused", func() bool {
+		_, err := o.Output(ctx, "failover", "--dry-run", "--to", "west", "--accept-loss")
+		return err != nil && strings.Contains(err.Error(), "tidemark rebuild")
+	})
+	o.insist("rebuild --yes --without east --believe west-n0-a")
+	o.note("west", 0, "rebuilt")
+}
+
+// The snapshot is from after the swap, and from before the node's first lease. So no driver has anything left to do.
+func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	blocker := o.blockOpening("west", 1)
+	pgtest.Eventually(t, "the clusters are swapped", func() bool {
+		_, _ = o.Output(ctx, "switchover", "--yes", "--to", "west", "--deadline", "4s") // it waits for n1 in vain
+		return o.role().Primary == "west"
+	})
+	pgtest.Must(t, o.SnapshotEtcd(ctx))
+	pgtest.Must(t, blocker.Close(ctx))
+	o.note("west", 1, "west")
+	clock := o.ask("west", 1, "SELECT tidemark.clock()")
+	pgtest.Eventually(t, "the row is published", func() bool { return int64(o.head().U) > clock })
+
+	o.restoreWithoutDisk()
+	pgtest.Eventually(t, "the node refuses to open", func() bool {
+		if trial.Exec(ctx, o.Leaders("west")[1].Conninfo, "INSERT INTO public.notes VALUES ('again')") == nil {
+			t.Fatal("the node takes writes without a published row")
+		}
+		reports, _ := o.store.Reports(ctx, o.role().Epoch, store.Opened)
+		obstacle := reports["n1"].Obstacle
+		return obstacle != nil && obstacle.Code == database.StaleEtcd
+	})
+	o.insist("rebuild --yes")
+	o.insist("failover --yes --to east --accept-loss")
+	if rows := o.ask("east", 1, countNotes); rows != 2 {
+		t.Fatalf("%d rows are left", rows)
+	}
 }
