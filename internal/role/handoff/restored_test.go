@@ -95,7 +95,7 @@ func TestAFailoverIsNotFinishedAgainInARestoredEtcd(t *testing.T) {
 	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:east"))
 	driving, stop := context.WithCancel(ctx)
 	defer stop()
-	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Second, AcceptLoss: true}
+	request := handoff.Request{Kind: fleet.Failover, Deadline: time.Minute, AcceptLoss: true}
 	_, _ = handoff.Drive(driving, o.store, nil, &handoff.Machine{Epoch: 1, Request: request}, func(v handoff.View, _ string) {
 		if v.Handoff.Step() == fleet.CatchingUp {
 			stop()
@@ -130,6 +130,7 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 		_, _ = o.Output(ctx, "switchover", "--yes", "--to", "west", "--deadline", "4s") // it waits for n1 in vain
 		return o.role().Primary == "west"
 	})
+	epoch := o.role().Epoch
 	pgtest.Must(t, o.SnapshotEtcd(ctx))
 	pgtest.Must(t, blocker.Close(ctx))
 	o.note("west", 1, "west")
@@ -141,7 +142,7 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 		if trial.Exec(ctx, o.Leaders("west")[1].Conninfo, "INSERT INTO public.notes VALUES ('again')") == nil {
 			t.Fatal("the node takes writes without a published row")
 		}
-		reports, _ := o.store.Reports(ctx, o.role().Epoch, store.Opened)
+		reports, _ := o.store.Reports(ctx, epoch, store.Opened)
 		obstacle := reports["n1"].Obstacle
 		return obstacle != nil && obstacle.Code == database.StaleEtcd
 	})

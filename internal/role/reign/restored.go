@@ -3,7 +3,10 @@ package reign
 import (
 	"context"
 
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -16,15 +19,25 @@ import (
 // shows that it has taken writes since, and it would open at the base although later sync points hold its rows.
 //
 // The coordinators remember those. Only its own cluster's are asked, whose word the handoff's plan has taken too, so that no stolen
-// node or machine of the old primary can keep this one closed. The other cluster's are asked only if none of those answers.
+// node or machine of the old primary can keep this one closed. Only if none of those answers are the others asked who follow the ledger.
 func RequireUnrestored(ctx context.Context, env lease.Env, role fleet.Role) error {
 	seen := coordinator.AskOverheard(ctx, env.Transport, env.Config.Cluster(role.Primary).Coordinators, nil)
-	if len(seen) == 0 {
-		seen = coordinator.AskOverheard(ctx, env.Transport, env.Config.Cluster(role.Standby).Coordinators, nil)
+	secondHand := len(seen) == 0
+	if secondHand {
+		var listeners []config.Server
+		for _, node := range coordinator.Listeners(role) {
+			listeners = append(listeners, env.Config.Cluster(role.Primary).Node(node).Servers...)
+		}
+		seen = coordinator.AskOverheard(ctx, env.Transport, env.Config.Cluster(role.Standby).Coordinators, listeners)
 	}
 	now, err := env.Store.Standing(ctx, role.Reign-1)
 	if err != nil {
 		return err
 	}
-	return Explain(ctx, env, role.Epoch, store.Opened, seen.Check(now.Role, now.Head.Marker))
+	err = seen.Check(now.Role, now.Head.Marker)
+	if err != nil && secondHand {
+		err = problem.New(database.StaleEtcd, "%w", err).
+			WithHint("%s If etcd is well, that claim is forged: start a coordinator of %s, whose word then counts instead.", database.RebuildHint, role.Primary)
+	}
+	return Explain(ctx, env, role.Epoch, store.Opened, err)
 }
