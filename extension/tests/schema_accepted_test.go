@@ -66,6 +66,25 @@ func TestSchemaUserMappingsReachTheStandby(t *testing.T) {
 	w.expect(w.reader, "SELECT count(*) FROM tidemark.history WHERE table_id = 0 AND encode(delta, 'escape') ~ 'hunter'", "0")
 }
 
+// After a refill on a new disk, one twin has a foreign server's secrets and the other has not.
+func TestSchemaAForeignServersSecretCanBeSetWhicheverTwinHasIt(t *testing.T) {
+	const options = "SELECT string_agg(o, ' ' ORDER BY o) FROM pg_foreign_server, unnest(srvoptions) o"
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE FOREIGN DATA WRAPPER nowhere", "CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', pwd 'b', secret 'c')")
+	w.replicates()
+	for _, c := range []struct{ standby, primary string }{
+		{"ADD token 'kept'", "ADD token 'new'"},
+		{"DROP token", "SET token 'newer', SET host 'd'"},
+		{"DROP pwd", "DROP pwd"},
+		{"DROP secret", "DROP secret, ADD secret 'e', SET secret 'f', DROP token, ADD token 'g'"},
+	} {
+		w.exec(w.applier, "ALTER SERVER far OPTIONS ("+c.standby+")")
+		w.exec(w.admin, "ALTER SERVER far OPTIONS ("+c.primary+")")
+		w.replicates()
+		w.expect(w.reader, options, w.text(w.admin, options))
+	}
+}
+
 // The remote table is dropped before the standby replays the import, so the standby cannot have asked for it.
 func TestSchemaImportedForeignTablesAreLoggedAsTheyWereMade(t *testing.T) {
 	w := startSchemaTwins(t)

@@ -22,6 +22,7 @@
 #include "commands/dbcommands.h"
 #include "commands/tablecmds.h"
 #include "executor/tuptable.h"
+#include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
 #include "parser/parse_type.h"
@@ -479,6 +480,37 @@ tm_check_local_values(Oid relid, int column)
 }
 
 /*
+ * ALTER SERVER fails if it adds an option that is there, or sets or drops one that
+ * is not.  After a refill on a new disk, only one twin has the options that are
+ * secrets.  So each action becomes the one that has the same outcome here.
+ */
+static void
+adapt_server_options(AlterForeignServerStmt *alter)
+{
+	List	   *present = NIL;
+	ListCell   *cell;
+
+	foreach(cell, GetForeignServerByName(alter->servername, false)->options)
+		present = lappend(present, makeString(lfirst_node(DefElem, cell)->defname));
+	foreach(cell, alter->options)
+	{
+		DefElem    *option = lfirst(cell);
+		String	   *name = makeString(option->defname);
+		bool		is_present = list_member(present, name);
+
+		if (option->defaction != DEFELEM_DROP)
+		{
+			option->defaction = is_present ? DEFELEM_SET : DEFELEM_ADD;
+			present = list_append_unique(present, name);
+		}
+		else if (is_present)
+			present = list_delete(present, name);
+		else
+			alter->options = foreach_delete_current(alter->options, cell);
+	}
+}
+
+/*
  * Gives the statements to run in place of a raw parse tree.  Drops cascade,
  * since only the standby's local objects can be in their way.  The replicated
  * database may have another name here.
@@ -527,6 +559,9 @@ tm_adapt_statement(Node *tree, const char *bound)
 			return drop_roles((DropRoleStmt *) tree);
 		case T_DropUserMappingStmt:
 			((DropUserMappingStmt *) tree)->missing_ok = true;
+			break;
+		case T_AlterForeignServerStmt:
+			adapt_server_options((AlterForeignServerStmt *) tree);
 			break;
 		case T_GrantStmt:
 			if (((GrantStmt *) tree)->objtype == OBJECT_DATABASE)
