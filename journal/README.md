@@ -397,6 +397,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N44b: an extension's object that was changed before init was the script's on the standby](N44b-an-extension-that-was-changed-before-init.md)
 - [N57: from PostgreSQL 17 on, the operator's transaction_timeout applied to Tidemark's own sessions](N57-a-timeout-on-our-transactions.md)
 - [D4c: a node that is refilled on a new disk has no passwords](D4c-a-refill-on-a-new-disk.md)
+- [D4d: a copy from a primary on a new disk could erase the last secret](D4d-a-copy-erased-the-last-secret.md)
+- [D4e: setting a foreign server's secret again stopped the stream](D4e-setting-a-secret-again-stopped-the-stream.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
 - [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)

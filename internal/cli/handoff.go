@@ -222,7 +222,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		for _, table := range damaged {
 			fmt.Fprintf(o.commentary(), "%s is damaged, and will be promoted as it is.\n", table)
 		}
-		for _, accepted := range []string{plan.OutdatedIndexes, plan.Misplaced, plan.Blocked} {
+		for _, accepted := range []string{plan.OutdatedIndexes, plan.Misplaced, plan.Blocked, plan.Ways.DescribePasswords()} {
 			if accepted != "" {
 				fmt.Fprintln(o.commentary(), accepted)
 			}

@@ -31,6 +31,11 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 
 	pgtest.Must(t, s.Kill(t.Context(), "east"))
 	pgtest.Must(t, s.EmptyDisk(t.Context(), "server:west-n1"))
+	// Both nodes are refilled, and only n1 has lost its secrets.
+	_, plan := s.try(nil, "failover --dry-run --to west --point", point.Number, "--deadline", trial.Patience)
+	if !strings.Contains(plan, "\nn1 may open without the passwords") {
+		t.Errorf("the plan does not say that n1, and no other node, will lack its passwords:\n%s", plan)
+	}
 	code, said := s.try(nil, "failover --yes --to west --accept-loss --point", point.Number, "--deadline", trial.Patience)
 	if code != 0 {
 		t.Fatalf("the failover ended with %d:\n%s", code, said)

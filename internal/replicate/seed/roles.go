@@ -19,6 +19,7 @@ const readRoles = `
 		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'),
 		                                            'doubtful', ` + doubtfulPassword + `)
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
+		'lacks_secrets', EXISTS (SELECT FROM tidemark.doubtful_passwords),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
 		                                           'admin', admin_option, 'grantor', g.rolname, 'by_bootstrap', grantor = 10,

@@ -12,6 +12,15 @@ import (
 // doubtfulPassword is a condition on pg_authid r. See tidemark.doubtful_passwords.
 const doubtfulPassword = `EXISTS (SELECT FROM tidemark.doubtful_passwords d WHERE d.role = r.oid AND d.password IS NOT DISTINCT FROM r.rolpassword)`
 
+// currentSecrets is true on a node that has applied all changes through the timestamp $1, and so has missed no change to a password.
+const currentSecrets = `EXISTS (SELECT FROM tidemark.batches WHERE u >= $1)`
+
+// HasCurrentSecrets reports whether a node has the secrets to give back after a refill to u.
+func HasCurrentSecrets(ctx context.Context, q database.Querier, u fleet.Timestamp) (current bool, err error) {
+	err = q.QueryRow(ctx, `SELECT `+currentSecrets, int64(u)).Scan(&current)
+	return current, err
+}
+
 // QueueKeepSecrets sets aside the passwords of a node's roles, user mappings and foreign servers before a refill to u, which drops many of them and
 // makes them again from an archive that has no secrets. What an unfinished refill has set aside stays as it is.
 func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
@@ -20,7 +29,7 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 	statements.Queue(`DELETE FROM tidemark.kept_options WHERE EXISTS (SELECT FROM tidemark.batches)`)
 	statements.Queue(`
 		INSERT INTO tidemark.kept_passwords
-		SELECT rolname, rolpassword, EXISTS (SELECT FROM tidemark.batches WHERE u >= $1) AND NOT `+doubtfulPassword+` FROM pg_authid r
+		SELECT rolname, rolpassword, `+currentSecrets+` AND NOT `+doubtfulPassword+` FROM pg_authid r
 		ON CONFLICT DO NOTHING`, int64(u))
 	statements.Queue(`SELECT tidemark.rewind_kept_passwords($1)`, int64(u)) // history goes together with the books
 	queueKeepOptions(statements)
@@ -75,9 +84,28 @@ func queueReturnOptions(statements *pgx.Batch) {
 
 // queueSecretsOfCopy begins a copy, which brings the primary's secrets. But a primary that was refilled on a new disk has none, and its
 // roles say so. This node's user mappings and foreign servers then keep theirs, which may be the only ones left.
+//
+// A role that the copy drops may be one that such a primary has under another name. So its password is stored for an operator, at
+// the timestamp 0, which no refill reads.
 func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
 	queueKeepOptions(statements)
-	statements.Queue(`DELETE FROM tidemark.kept_options WHERE NOT $1::jsonb -> 'roles' @> '[{"doubtful": true}]'`, string(roles))
+	statements.Queue(`DELETE FROM tidemark.kept_options WHERE NOT $1::jsonb @> '{"lacks_secrets": true}'`, string(roles))
+	statements.Queue(`
+		INSERT INTO tidemark.dropped_passwords
+		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.dropped_passwords WHERE u = 0), rolname, rolpassword, false FROM pg_authid
+		WHERE $1::jsonb @> '{"lacks_secrets": true}' AND rolpassword IS NOT NULL AND oid IN (TABLE tidemark.replicated_roles)
+		  AND NOT $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))
+		  AND NOT EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))`, string(roles))
+}
+
+// queueEndSecretsOfCopy gives back the options that queueSecretsOfCopy kept. Those of objects that the copy did not make again are
+// stored for an operator, as the passwords of such roles are.
+func queueEndSecretsOfCopy(statements *pgx.Batch) {
+	statements.Queue(`
+		INSERT INTO tidemark.former_options
+		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.former_options WHERE u = 0), object, options FROM tidemark.kept_options
+		WHERE object NOT IN (SELECT object FROM tidemark.present_options())`)
+	queueReturnOptions(statements)
 }

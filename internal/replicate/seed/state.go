@@ -156,7 +156,7 @@ func NoteFirstPoint(ctx context.Context, q database.Querier, number uint64) erro
 func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		statements := &pgx.Batch{}
-		queueReturnOptions(statements)
+		queueEndSecretsOfCopy(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}

@@ -103,6 +103,11 @@ func (plan Plan) requireSame(later Plan) error {
 			return outdated(string(node) + " would now be restored from the archive")
 		}
 	}
+	for _, node := range later.Ways.lackingPasswords() {
+		if !slices.Contains(plan.Ways.lackingPasswords(), node) {
+			return outdated(string(node) + " may now open without its passwords")
+		}
+	}
 	return nil
 }
 

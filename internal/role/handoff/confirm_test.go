@@ -28,6 +28,7 @@ func TestAnAnswerCoversOnlyThePlanThatWasShown(t *testing.T) {
 		"the point":                {func(p *Plan) { p.Target.Number = 0 }, false},
 		"the course":               {func(p *Plan) { p.Course = fleet.Again }, false},
 		"a node needs the archive": {func(p *Plan) { p.Ways = Ways{{Node: "n0", Source: FromArchive}} }, false},
+		"a node lacks passwords":   {func(p *Plan) { p.Ways = Ways{{Node: "n0", LacksPasswords: true}} }, false},
 	} {
 		later := shown
 		c.change(&later)

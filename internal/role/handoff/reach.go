@@ -55,6 +55,8 @@ type Way struct {
 	Source Source         `json:"source"`
 	// Why says what keeps its tables from the point.
 	Why string `json:"why,omitempty"`
+	// LacksPasswords says that it may open without some passwords, or with outdated ones, because the archive has none.
+	LacksPasswords bool `json:"lacks_passwords,omitempty"`
 
 	silent  bool            // its server did not answer
 	nearest fleet.Timestamp // the newest U, at or below the point, that it might reach

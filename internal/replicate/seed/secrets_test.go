@@ -1,0 +1,47 @@
+package seed_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestACopyFromANewDiskErasesNoLastSecret(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE ROLE pay LOGIN PASSWORD 'first'; CREATE FOREIGN DATA WRAPPER nowhere;
+		CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'second');
+		CREATE USER MAPPING FOR pay SERVER far OPTIONS (password 'third')`)
+	w.finish()
+	password := w.ask(`SELECT rolpassword FROM pg_authid WHERE rolname = 'pay'`)
+
+	// The primary is left as a refill on a new disk leaves it.
+	primary := w.connect(w.server("east", w.primary))
+	statements := &pgx.Batch{}
+	statements.Queue(`ALTER ROLE pay PASSWORD NULL`)
+	statements.Queue(`ALTER SERVER far OPTIONS (DROP token)`)
+	statements.Queue(`ALTER USER MAPPING FOR pay SERVER far OPTIONS (DROP password)`)
+	seed.QueueReturnSecrets(statements)
+	statements.Queue(`ALTER ROLE pay RENAME TO payments`)
+	pgtest.Must(t, primary.SendBatch(t.Context(), statements).Close())
+
+	w.recopy()
+	if got := w.ask(`ARRAY(SELECT password FROM tidemark.dropped_passwords WHERE role = 'pay') = ARRAY['` + password + `']`); got != "true" {
+		t.Error("the password of a role that has another name on the primary is gone")
+	}
+	if got := w.ask(`ARRAY(SELECT object || ' ' || options::text FROM tidemark.former_options)`); got != `{"FOR pay SERVER far {password=third}"}` {
+		t.Errorf("of that role's user mapping, the standby has kept %s", got)
+	}
+
+	t.Log("an operator gives every role a password, and has not come to the foreign server yet")
+	_, err := primary.Exec(t.Context(), `DO $$ DECLARE role name; BEGIN
+		FOR role IN SELECT rolname FROM pg_authid WHERE rolname !~ '^pg_' LOOP EXECUTE format('ALTER ROLE %I PASSWORD %L', role, 'new'); END LOOP; END $$`)
+	pgtest.Must(t, err)
+	w.recopy()
+	if got := w.ask(`SELECT coalesce(srvoptions, '{}') FROM pg_foreign_server`); got != "{token=second}" {
+		t.Errorf("the foreign server has the options %s", got)
+	}
+}
