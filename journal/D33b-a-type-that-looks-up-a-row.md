@@ -1,11 +1,20 @@
 # D33b: a value whose type looks up a deleted row cannot be copied or restored
 
-2027-01-05
+2027-01-06
 
 **Open.** The case in `test/known-bugs` compiles a type whose input function looks its value up in a table. It stores a value, deletes that row, and has the node copied. The copy fails at the value, and says so.
 A restore reads values by the same function. `pg_dump` has the same flaw.
 
-**Why it stays.** Values travel as text, and the input function is the only way back. It is C code, so the primary cannot tell which later commit makes which stored value unreadable, short of reading every such value again at every commit.
-Refusing each type that is seen to read a table would not do either. [D33](D33-a-deleted-reference-system.md) found that a session remembers what it has looked up, so the read need not be seen. That fix goes round the lookup, by knowing PostGIS's format.
+**The cause.** Values travel as text, and the input function is the only way back. It is C code, so the primary cannot tell which later commit makes which stored value unreadable, short of reading every such value again at every commit.
+[D33](D33-a-deleted-reference-system.md) goes round the lookup for PostGIS, by knowing its format.
 
-What could work for every type is to carry its stored bytes in place of its text. That was not tried: it changes the stream, the archive and the checksum, which an auditor recomputes from the text.
+**The attempt.** The branch `later/types` refuses such a value before it commits. The primary reads each new value of an extension's base type back from its text, and refuses the row if a query reads a table meanwhile.
+
+With that the case passed, because the `INSERT` was refused. The same case was then run with one change: the type remembers in each session the row that it has found, as PostGIS does. It failed as before, with `there is no unit 1`.
+The `INSERT` reads its own constant first, so the lookup is over before the check begins. That variant is on the branch too.
+
+So the attempt would mend only a type that remembers nothing. It would also refuse every value of such a type, although the stream carries them and most users never delete the row, and would read back every value of `citext`, `hstore` and the like. It was not kept.
+
+**What was not built.** Reading the value back in a new process would see past what a session remembers. But whether a type looks anything up can depend on the value, so that takes a process for each value.
+A copy could use a type's binary functions, but the case's type has none, they may look the row up as well, and a restore has only the text. What could work for every type is to carry its stored bytes in place of its text.
+That changes the stream, the archive and the checksum, which an auditor recomputes from the text.
