@@ -14,6 +14,6 @@ is made only if the head in etcd is no older than the one that the driver saw, s
 **The test.** `TestNoFailoverBeginsInAnEtcdThatWasRestoredSinceItsPlan`. Without the fix the failover begins at the old sync point.
 
 **The attack.** etcd was restored during the plan, during the question, just after the revocation, after the close, and while a switchover sealed. No node opened below a published sync point. No healthy deployment was refused
-after a rebuild, with two operators, with `--force`, or on either way out of a stuck failover. But only the beginning of a handoff is guarded: see [N31b](N31b-a-snapshot-from-amid-a-failover.md).
+after a rebuild, with two operators, with `--force`, or on either way out of a stuck failover. But only the beginning of a handoff was guarded: see [N31b](N31b-a-snapshot-from-amid-a-failover.md).
 
 **What it cost.** One more comparison in the transaction that begins a handoff.

@@ -1,12 +1,24 @@
-# N31b: a restored etcd has a failover finished a second time, at an older sync point
+# N31b: a restored etcd had a failover finished a second time, at an older sync point
 
-2027-01-05. This bug is open, and loses data. An attack on the fix of [N31](N31-etcd-restored-while-a-failover-plans.md) found it.
+2027-01-06. An attack on the fix of [N31](N31-etcd-restored-while-a-failover-plans.md) found it.
 
-**How it shows.** A snapshot of etcd is taken in the seconds in which a `failover --accept-loss` catches up. The failover ends at a later sync point. Then one node of the new primary loses its disk, and etcd is restored from that
-snapshot. The coordinators close and swap again, at the snapshot's sync point. The empty node is refilled to that point, and takes writes without a row that was published. `status` says that etcd is stale, and wrongly
-adds that nothing is lost meanwhile. Without `--accept-loss` the restored failover stayed where it was, and no node opened.
+**How it showed.** A snapshot of etcd was taken in the seconds in which a `failover --accept-loss` caught up. The failover ended at a later sync point. Then one node of the new primary lost its disk, and etcd was restored from that
+snapshot. The coordinators closed and swapped again, at the snapshot's sync point. The empty node was refilled to that point, and took writes without a row that had been published. `status` added that nothing was lost meanwhile.
 
-**The cause.** A command compares etcd with the servers before it begins a handoff. A coordinator that finds one under way drives it on, and compares nothing. A node with its disk knows better, but an empty one cannot.
+A snapshot from just after the swap of a switchover did the same with no driver at all. In it the node has had no lease yet, so it was refilled to the base of a reign in which it had since published rows.
 
-**No fix has been tried yet.** A driver that has had to connect to etcd again could make the plan's comparison before its next move. That must not let one stolen node's forged records stop a failover, as in
-[X18](X18-one-false-pin.md). Until then, restore no snapshot that was taken during a handoff: `tidemark rebuild` on an empty etcd needs none.
+**The cause.** A command compares etcd with the servers before it begins a handoff. A coordinator that found one under way compared nothing, a repeated command ignored what it had found, and a node asked only its own disk.
+
+**The fix.** A restore ends every connection to etcd, so only a process that has connected anew has to doubt it.
+
+- Such a driver makes the plan's comparison again before it closes the epoch or swaps. A lone claim is outvoted as in [X18](X18-one-false-pin.md), and silence counts for nothing. An abort is never held up.
+- Such an agent asks its own cluster's coordinators for later sync points before its node opens, and every agent does so before it enrols an empty server or refills one. Only if none of them answers does it ask the other cluster's, and the agents that follow the ledger.
+- A command that joins a failover is refused with `stale_etcd`. `status` names the rebuild while a failover catches up too, and no longer says that nothing is lost.
+
+If all who remember the later sync points are silent or have lost their disks, a restore still cannot be seen. That is F10e. A node also cannot learn from sync points of commits that were in none.
+
+**The tests.** `TestAFailoverIsNotFinishedAgainInARestoredEtcd` and `TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd`. Without the fix the failover goes on in the first, and the node takes writes without a published row in the second.
+Both then rebuild. The second fails over to the other cluster, and finds the row there.
+
+**What it cost.** A handoff in which nobody connects to etcd anew asks nothing more. Otherwise a silent process costs a driver up to 1.5 s. A node that asks waits up to 1.5 s for its own coordinators, and as long again if none answers.
+A stolen node can stop a coordinator that has just connected, with a claim that a plan would refuse too. The command that began the failover goes on, or is run again with `--accept-loss --disbelieve NODE`.

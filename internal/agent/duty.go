@@ -221,6 +221,10 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 	if err != nil || incumbent.Ceiling != 0 {
 		return cmp.Or(err, notEnrolled)
 	}
+	// A rebuild takes a server that is enrolled, and has had no lease, for one that has never taken writes.
+	if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+		return err
+	}
 	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil {
 		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
 			WithDetail("It is not enrolled.").WithHint("It stays fenced.")

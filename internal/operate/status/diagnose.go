@@ -141,7 +141,10 @@ func (d *diagnosis) findHoldups() {
 		return
 	}
 	if d.Role.CatchingUp && d.EtcdErr == nil {
-		r.HoldingBack = d.catchUpHoldups()
+		if records, found := d.recordsHoldup(); found { // no driver finishes a failover in a restored etcd
+			r.HoldingBack = append(r.HoldingBack, records)
+		}
+		r.HoldingBack = append(r.HoldingBack, d.catchUpHoldups()...)
 		return
 	}
 	if h, found := d.regionHoldup(); found {

@@ -34,6 +34,9 @@ func RequireUnrestored(ctx context.Context, env lease.Env, role fleet.Role) erro
 	if err != nil {
 		return err
 	}
+	if err := (database.Pins{Role: role.Version()}).CheckRole(now.Role); err != nil { // the agent has outlived the restore
+		return err
+	}
 	err = seen.Check(now.Role, now.Head.Marker)
 	if err != nil && secondHand {
 		err = problem.New(database.StaleEtcd, "%w", err).
