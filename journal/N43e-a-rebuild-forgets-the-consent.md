@@ -1,14 +1,14 @@
-# N43e: after a rebuild of etcd, a node with rows in the wrong partitions stays closed
+# N43e: after a rebuild of etcd, a node with rows in the wrong partitions stayed closed
 
-2027-01-05. This bug is open.
+2027-01-06
 
-**How it shows.** A scan has found rows of a node in the wrong partition. A failover with `--accept-outdated-indexes` goes past that node while its agent is down, and etcd is rebuilt before the agent returns.
-The node stays closed. Its error says to repeat the failover with that flag, and that command is refused. Nothing is lost.
+**How it showed.** A scan had found rows of a node in the wrong partition. A failover with `--accept-outdated-indexes` went past that node while its agent was down, and etcd was rebuilt before the agent returned.
+The node stayed closed, and a repeat of the failover with that flag was refused. Nothing was lost. A node that waited for `--accept-short-gaps` had the same flaw, since [N60b](N60b-a-young-sequence-that-a-function-names.md).
 
-**The cause.** Since [N43d](N43d-twins-sort-partitions-otherwise.md) the node reads the consent from the handoff's record. A rebuild loses that record, and no command can add a consent afterwards.
+**The cause.** Since [N43d](N43d-twins-sort-partitions-otherwise.md) the node reads the consent from the handoff's record. A rebuild puts a finished record in its place, and no move changes a finished one.
 
-**The way round.** On the node's leader, with `tidemark.internal` on, run `DELETE FROM tidemark.scans`. The node then opens with its rows as they are.
+**The fix.** A repeated command adds its consents to the finished record of the handoff that began the reign, if some node has yet to open. The record's timeline says who gave them. The nodes' errors now name that one way.
 
-A node that waits for `--accept-short-gaps` has the same flaw, since [N60b](N60b-a-young-sequence-that-a-function-names.md). It opens once the sequence has a `MAXVALUE`.
+**The test.** `TestAConsentCanBeGivenAgainAfterARebuild`. Without the fix the repeated failover is refused each time. The test of the hint for short gaps no longer expects another hint after a rebuild.
 
-The node's error names its way. **No fix has been tried yet.** A repeated failover could record the consent anew.
+**What it cost.** Nothing.

@@ -366,7 +366,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N24: a forced failover gave up when the session that fenced a standby's server was ended](N24-an-agent-ended-the-rebuilds-fence.md)
 - [N30: a rebuild gave up when its session was ended during a commit](N30-fence-ended-in-a-commit.md)
 - [N31: a failover began at an old sync point, because etcd was restored while it was planning](N31-etcd-restored-while-a-failover-plans.md)
-- [N31b: a restored etcd has a failover finished a second time, at an older sync point](N31b-a-snapshot-from-amid-a-failover.md)
+- [N31b: a restored etcd had a failover finished a second time, at an older sync point](N31b-a-snapshot-from-amid-a-failover.md)
 - [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)
 - [N60b: a failover gave out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
 - [N61: a statement that ran an application's code with no row at hand defeated copies and restores](N61-code-that-runs-with-no-row.md)
@@ -383,7 +383,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N43b: a failover promoted indexes that another version of a collation had sorted, and did not ask](N43b-a-failover-promotes-outdated-indexes.md)
 - [N43c: a read at a sync point missed rows, by an index that another version of a collation had sorted](N43c-a-read-by-an-outdated-index.md)
 - [N43d: a failover promotes rows that lie in the wrong partitions, if no scan has compared the twins' libraries yet](N43d-twins-sort-partitions-otherwise.md)
-- [N43e: after a rebuild of etcd, a node with rows in the wrong partitions stays closed](N43e-a-rebuild-forgets-the-consent.md)
+- [N43e: after a rebuild of etcd, a node with rows in the wrong partitions stayed closed](N43e-a-rebuild-forgets-the-consent.md)
 - [N44: a copy brought back what had been dropped from an extension's table, and lost other changes to its objects](N44-what-was-done-to-an-extensions-objects.md)
 - [N45: a migration by one of the primary's own roles stopped the stream, and defeated a restore](N45-a-local-roles-groups.md)
 - [N45b: a migration by a local role that can log in to the standby stopped the stream](N45b-a-local-role-that-can-log-in.md)

@@ -339,6 +339,13 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		if past {
 			old, err := d.store.Standing(cmd.Context(), plan.Epoch)
+			var consented bool
+			if err == nil {
+				consented, err = planner.ConsentAgain(cmd.Context(), old, machine.Request, machine.By)
+			}
+			if consented {
+				fmt.Fprintln(o.commentary(), "The consent is recorded. The nodes that waited for it go on opening.")
+			}
 			if err == nil && old.Handoff.Over() {
 				err = planner.RequireServing(cmd.Context(), plan.Role)
 			}

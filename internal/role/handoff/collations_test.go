@@ -60,3 +60,30 @@ func TestNoFailoverPromotesOutdatedIndexesUnasked(t *testing.T) {
 	o.admin("east", 0, rebuild...)
 	o.awaitError(`of n1: collation`, "failover --to east --dry-run --accept-loss")
 }
+
+// The node's agent is away until the rebuild has lost the record with the consent.
+func TestAConsentCanBeGivenAgainAfterARebuild(t *testing.T) {
+	o := withNotes(t, 2)
+	ctx := t.Context()
+	o.awaitWrite("east", 1, `CREATE TABLE IF NOT EXISTS public.payees (name text COLLATE "de-x-icu" PRIMARY KEY)`)
+	pgtest.Eventually(t, "the standby has the table", func() bool {
+		return o.ask("west", 1, `SELECT count(to_regclass('public.payees'))`) == 1
+	})
+	o.awaitPoint("east")
+	o.admin("west", 1, `UPDATE pg_collation SET collversion = 'earlier' WHERE collname = 'de-x-icu'`)
+	pgtest.Must(t, o.Kill(ctx, "server:east", "agent:east", "agent:west-n1"))
+	o.awaitError("(unfinished)", "failover --yes --to west --accept-loss --accept-unarchived --accept-outdated-indexes --deadline 1s")
+	o.note("west", 0, "west")
+	o.insist("rebuild --yes --without east")
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	pgtest.Eventually(t, "the node asks for the consent", func() bool {
+		return strings.Contains(o.LogTail("agent:west-n1-a", 1<<20), "--accept-outdated-indexes")
+	})
+
+	o.insist("failover --yes --to west --accept-outdated-indexes --accept-short-gaps")
+	o.note("west", 1, "west")
+	began, err := o.store.Standing(ctx, 1)
+	if pgtest.Must(t, err); !began.Handoff.AcceptShortGaps {
+		t.Fatal("the consent to short gaps was not recorded")
+	}
+}

@@ -3,6 +3,8 @@ package handoff
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -29,6 +31,27 @@ func Unopened(ctx context.Context, s *store.Store, role fleet.Role, head fleet.M
 		return nil, err
 	}
 	return opened.Missing(role.Nodes), nil
+}
+
+// ConsentAgain adds a request's consents to the record of the handoff that began the reign, if that record is finished and yet some
+// node has not opened. That is so after a rebuild of etcd, which puts a finished record without consents in place of the lost one.
+// It reports whether it has added any.
+func (p Planner) ConsentAgain(ctx context.Context, began store.Standing, r Request, by string) (bool, error) {
+	role, h := began.Role, began.Handoff
+	news := r.AcceptOutdatedIndexes && !h.AcceptOutdatedIndexes || r.AcceptShortGaps && !h.AcceptShortGaps
+	if !news || h.Step() != fleet.Done || h.Epoch != role.Reign-1 {
+		return false, nil
+	}
+	unopened, err := Unopened(ctx, p.Store, role, began.Head.Marker)
+	if err != nil || len(unopened) == 0 {
+		return false, err
+	}
+	h.AcceptOutdatedIndexes = h.AcceptOutdatedIndexes || r.AcceptOutdatedIndexes
+	h.AcceptShortGaps = h.AcceptShortGaps || r.AcceptShortGaps
+	entry := fleet.Entry{Step: fleet.Done, At: time.Now().Round(0).UTC(), By: by, Note: by + " gives a consent for the nodes that have yet to open"}
+	h.Timeline = append(slices.Clone(h.Timeline), entry)
+	now, err := p.Store.Advance(ctx, store.Move{Handoff: h, Role: role})
+	return err == nil && now.Handoff.Revision != h.Revision, err
 }
 
 // WaysOut is the hint for a handoff that is stuck.

@@ -26,9 +26,6 @@ func requireSortedIndexes(ctx context.Context, env lease.Env, conn *pgx.Conn, ro
 		return err
 	}
 	hint := fmt.Sprintf(`To open it as it is, run "tidemark failover --to %s --accept-outdated-indexes".`, role.Primary)
-	if why != "" {
-		hint += " If etcd has been rebuilt since the failover, run DELETE FROM tidemark.scans on this server instead, with tidemark.internal on."
-	}
 	if len(outdated) > 0 {
 		why = fmt.Sprintf("%v has changed under its indexes", outdated[0])
 		hint = database.RebuildIndexes + " " + hint

@@ -89,13 +89,8 @@ func TestASequenceThatOnlyAFunctionNamesGetsTheGapThatFitsOrAsksForConsent(t *te
 
 func TestANodeThatAGuessKeepsClosedNamesAWayOutThatWorks(t *testing.T) {
 	guessed := shortGaps{{Sequence: "public.s", Values: 2047, Guessed: true}}
-	for step, want := range map[fleet.Step]string{
-		fleet.Swapped: "failover --to west --accept-short-gaps",
-		fleet.Done:    "MAXVALUE", // as after a rebuild of etcd
-	} {
-		refusal := guessed.refusal("a", fleet.Role{Primary: "west"}, fleet.Handoff{Timeline: []fleet.Entry{{Step: step}}})
-		if hint := problem.From(refusal).Hint; !strings.Contains(hint, want) {
-			t.Errorf("at the step %s the hint is %q", step, hint)
-		}
+	refusal := guessed.refusal("a", fleet.Role{Primary: "west"})
+	if hint := problem.From(refusal).Hint; !strings.Contains(hint, "failover --to west --accept-short-gaps") {
+		t.Errorf("the hint is %q", hint)
 	}
 }

@@ -32,7 +32,7 @@ func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet
 			return err
 		}
 		if !began.Handoff.AcceptShortGaps {
-			return guessed.refusal(env.Server.Name, role, began.Handoff)
+			return guessed.refusal(env.Server.Name, role)
 		}
 	}
 	if len(s) > 0 {
@@ -41,13 +41,8 @@ func (s shortGaps) requireConsent(ctx context.Context, env lease.Env, role fleet
 	return nil
 }
 
-func (s shortGaps) refusal(server fleet.ServerName, role fleet.Role, began fleet.Handoff) error {
+func (s shortGaps) refusal(server fleet.ServerName, role fleet.Role) error {
 	refusal := problem.New(problem.Refused, "cannot open server %q: some sequences could give out values that lost transactions have had", server).
 		WithDetail("Only functions name them, and nothing shows how large their values may be. So they skip only this many: %v.", s.first())
-	// A rebuild of etcd puts a finished record in place of the handoff's, and no command can add a consent to that.
-	if began.Step() != fleet.Swapped {
-		return refusal.WithHint("It keeps trying. On this server, with tidemark.internal on, give each a MAXVALUE of at most nine digits that its function can take. " +
-			"Once the server has opened, repeat that without tidemark.internal, or set NO MAXVALUE, so that the twin gets the same.")
-	}
 	return refusal.WithHint(`It keeps trying. %s Then run "tidemark failover --to %s --accept-short-gaps".`, ChooseGaps, role.Primary)
 }
