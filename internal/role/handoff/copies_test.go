@@ -64,7 +64,9 @@ func (o operator) loseACommit() {
 	ctx := t.Context()
 	pointAfter(t, o.Lab, "CREATE TABLE public.notes (id int PRIMARY KEY)")
 	pgtest.Must(t, o.SnapshotDisk(ctx, "server:east-n0"))
-	pointAfter(t, o.Lab, "INSERT INTO public.notes VALUES (1)")
+	// The snapshot pauses the server, and on a busy disk that outlasts its lease.
+	o.awaitWrite("east", 0, "INSERT INTO public.notes VALUES (1) ON CONFLICT DO NOTHING")
+	pointAfter(t, o.Lab)
 	pgtest.Must(t, o.Kill(ctx, "agent:west-n0", "agent:east-n0"))
 	pgtest.Must(t, o.RollBackDisk(ctx, "server:east-n0"))
 	// These stand in for a loss that is too short for admission to notice, and for the log's growth since.
