@@ -106,7 +106,7 @@ func (f Fleet) differingCollations(ctx context.Context, standby *pgx.Conn, prima
 	theirs, err := keyCollations(ctx, conn)
 	for name, version := range theirs {
 		if ours[name] != "" && ours[name] != version {
-			found = append(found, object{kind: kindKeyCollation, name: name}.mismatch("The twins' libraries have different versions."))
+			found = append(found, object{kind: kindKeyCollation, name: name}.mismatch(librariesDiffer))
 		}
 	}
 	return found, err

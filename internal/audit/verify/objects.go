@@ -231,10 +231,15 @@ func readInventory(ctx context.Context, server config.Server, conn *pgx.Conn, ow
 		return found, err
 	}
 	for o, list := range texts {
-		slices.Sort(list)
-		found.digests[o] = blake3.Sum256([]byte(strings.Join(list, "\x00")))
+		found.digests[o] = digestOf(list)
 	}
 	return found, conn.QueryRow(ctx, `SELECT tidemark.clock()`).Scan(&found.through)
+}
+
+// digestOf hashes the texts that describe an object, in whatever order they come.
+func digestOf(texts []string) fleet.Digest {
+	slices.Sort(texts)
+	return blake3.Sum256([]byte(strings.Join(texts, "\x00")))
 }
 
 // noDefault finds the DEFAULT NULL that pg_dump makes up for a column that has no default while its parent's has one. Whether

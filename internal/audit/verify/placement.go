@@ -38,7 +38,10 @@ const readKeyCollations = `
 		              WHERE inhparent = partrelid AND nspname !~ '^pg_' AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[]))
 	) collations (name, version) WHERE version IS NOT NULL`
 
-const kindKeyCollation = "LIBRARY VERSION OF COLLATION"
+const (
+	kindKeyCollation = "LIBRARY VERSION OF COLLATION"
+	librariesDiffer  = "The twins' libraries have different versions."
+)
 
 // watchPlacement has the reader count misplaced rows in its tally as it scans these tables.
 func (r *reader) watchPlacement(ctx context.Context, tables []int64) error {

@@ -86,4 +86,17 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	s.tamper(`CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
 	refusal(`library version of collation "en-x-icu" on node n0`)
 	failoverRefusal(`library version of collation "en-x-icu" is not its twin's`)
+
+	t.Log("nobody verifies while the standby's library is put back, and the primary's is upgraded")
+	s.tamper(`CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text STRICT LANGUAGE internal AS 'pg_collation_actual_version'`)
+	pgtest.Eventually(t, "the finding is taken back", func() bool {
+		return ask[bool](s, "west", `SELECT mismatches = '[]' FROM tidemark.scans`)
+	})
+	onPrimary(`SET tidemark.internal = on;
+		CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
+	pgtest.Must(t, s.Restart(t.Context(), "server:east"))
+	pgtest.Eventually(t, "a failover names the collation", func() bool {
+		_, err := s.Output(t.Context(), "failover", "--dry-run")
+		return err != nil && strings.Contains(err.Error(), `library version of collation "en-x-icu" is not its twin's`)
+	})
 }
