@@ -9,7 +9,7 @@ A copy had the same gap while it waited for a snapshot.
 
 **The fix.** Both look again after the long step, just before they give up the node's books.
 
-**The attack** found no false refusal in a copy or a second copy, resumed or not. A table that is made after that last look is still dropped, which is [A2k](A2k-a-table-made-during-a-copy.md).
+**The attack** found no false refusal in a copy or a second copy, resumed or not. A table that is made after that last look was still dropped, which is [A2k](A2k-a-table-made-during-a-copy.md).
 
 **The tests.** `TestARefillDropsNoTableThatWasMadeDuringItsRehearsal` and `TestACopyDropsNoTableThatWasMadeWhileItWaitedForASnapshot`. Both fail without the fix. The test that showed it is unchanged.
 

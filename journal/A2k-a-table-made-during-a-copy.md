@@ -1,11 +1,22 @@
-# A2k: a copy drops a table that was made on the standby while an earlier copy was unfinished
+# A2k: a copy dropped a table that was made on the standby while an earlier copy was unfinished
 
-2027-01-05. This bug is open. An attack on the fix of [A2j](A2j-a-table-made-during-a-rehearsal.md) found it, and it is older than that fix.
+2027-01-06. An attack on the fix of [A2j](A2j-a-table-made-during-a-rehearsal.md) found it, and it was older than that fix.
 
-**How it shows.** A copy of a node has begun, and stops. A superuser, with `tidemark.internal` on, makes a table in a replicated schema of that standby. The next copy drops it without asking.
-No row of the primary is lost. A table in an excluded schema is safe.
+**How it showed.** A copy of a node had begun, and stopped. A superuser, with `tidemark.internal` on, made a table in a replicated schema of that standby. The next copy dropped it without asking.
+So did a refill, and so did a copy whose `DROP SCHEMA` had waited for the transaction that made the table. No row of the primary was lost.
 
-**The cause.** A copy takes a table with no identity for one that Tidemark did not make. The tables of an unfinished copy may have none yet, so nothing is checked then. A refill also skips the check once a node has given up its books.
-And no lock joins the last check to the drop.
+**The cause.** A copy took a table with no identity for one that Tidemark did not make. The tables of an unfinished copy may have none yet, so nothing was checked then. A refill also skipped the check once a node had given up its books.
+And nothing joined the last check to the drop.
 
-**No fix has been tried yet.** A copy could record each table as it makes it, and drop a schema only in a transaction that has found no other table in it.
+**The fix.** The transaction in which a copy or a restore creates a table also enters it in `tidemark.copy_tables`. Each of Tidemark's tables is therefore in that list or has an identity, wherever an attempt has stopped,
+and the check is made at every stage, whenever schemas are about to be dropped. A copy that only goes on drops nothing, and is not checked.
+
+Each drop is also checked before it commits. Its transaction then holds a lock on every table that it has dropped, and a second session still sees them. If one is not Tidemark's, or the drop has reached values in an excluded schema, it is rolled back.
+
+Two kinds of table are treated as before. An extension's tables go with the extension. Unlogged tables and materialized views count only on a new node: a standby's agent empties those of the replicated schemas whenever it starts to follow, so no rows can be kept in them.
+
+**The tests.** `TestACopyThatStartsAgainDropsOnlyItsOwnTables`, `TestACopyDropsNoTableThatIsCommittedWhileItsDropWaits` and `TestARefillDropsOnlyTablesThatTidemarkMade`. All three fail without the fix.
+They also hold an interrupted copy or refill to starting again by itself when the only tables are its own.
+
+**What it cost.** A new table in the schema `tidemark`, a row in it for each table that is copied, and two queries for each schema that is dropped. A copy or a refill that has to start again now waits until such a table has been dropped or moved.
+If the table appears while the schemas are being dropped, the node has given up some of its own by then, and waits without them.

@@ -36,6 +36,10 @@ CREATE TABLE tidemark.copy_steps (
     key_choices text    NOT NULL -- or empty
 );
 
+-- The tables that a copy or a restore has made, and that may have no identity yet: see src/copy/made.c.
+CREATE TABLE tidemark.copy_tables (relid oid NOT NULL);
+CREATE INDEX copy_tables_relid_idx ON tidemark.copy_tables (relid);
+
 -- Ranges of the primary's pages. All of a table's pieces come from one snapshot.
 CREATE TABLE tidemark.copy_pieces (
     table_id   bigint NOT NULL,

@@ -34,6 +34,7 @@ _PG_init(void)
 	tm_source_init();
 	tm_schema_init();
 	tm_restored_init();
+	tm_made_init();
 	tm_commit_init();
 	/* It may wait, and a commit that does must get a later timestamp than the one that it waited for. */
 	tm_builds_init();

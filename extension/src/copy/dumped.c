@@ -247,6 +247,7 @@ tidemark_run_dumped(PG_FUNCTION_ARGS)
 
 	if (PG_ARGISNULL(0))
 		PG_RETURN_VOID();
+	tm_list_made_tables();
 	gate = tm_gate_enter(PG_ARGISNULL(1) ? GetUserId() : get_role_oid(NameStr(*PG_GETARG_NAME(1)), false));
 	guarding = PG_ARGISNULL(1);
 	PG_TRY();

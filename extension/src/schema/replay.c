@@ -542,6 +542,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 		ereport(ERROR, (errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED), errmsg("only u may be NULL")));
 	tm_hold_term(PG_GETARG_INT64(0));
 	restoring = PG_ARGISNULL(1);
+	if (restoring)
+		tm_list_made_tables();
 	bytes = PG_GETARG_BYTEA_PP(3);
 	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
 	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));

@@ -116,7 +116,7 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 // release makes the target an ordinary database.
 func (n *node) release(ctx context.Context) error {
 	statements := n.term.Statements()
-	for _, table := range []string{"restore_loads", "copy", "regroupings", "tables", "node"} {
+	for _, table := range []string{"restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
 	statements.Queue(`UPDATE tidemark.restore SET finished = now(), plan = '{}'`)

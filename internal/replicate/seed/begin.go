@@ -2,7 +2,6 @@ package seed
 
 import (
 	"context"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/protobuf/proto"
@@ -17,14 +16,19 @@ import (
 
 // mayCopy refuses if a copy would destroy rows that nobody asked to give up.
 func (c *copier) mayCopy(ctx context.Context, s state) error {
-	if s.stage == stageSchema || s.stage == stageRows {
-		return nil // it was checked when this copy began
+	if s.unfinishedCopy() && s.reign != 0 && s.reign == c.TwinID.GetReign() && !s.wanted {
+		return nil // going on drops nothing, and copyTables asks mayStartAgain if the plan does not allow that
 	}
+	return c.mayStartAgain(ctx, s)
+}
+
+// mayStartAgain is mayCopy for a copy that will drop the replicated schemas.
+func (c *copier) mayStartAgain(ctx context.Context, s state) error {
 	var tracked bool
 	if err := c.Conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.tables)`).Scan(&tracked); err != nil {
 		return err
 	}
-	if tracked && s.stage != stageClear && !s.wanted {
+	if tracked && s.stage != stageClear && !s.unfinishedCopy() && !s.wanted {
 		return problem.New(problem.Refused, "cannot copy into server %q: it holds rows of an earlier reign, and no record of them", c.Server.Name).
 			WithHint(`If it was the primary, run "tidemark rejoin". To give its rows up, run "tidemark recopy --node %s".`, c.Server.Node)
 	}
@@ -37,27 +41,7 @@ func (c *copier) mayCopy(ctx context.Context, s state) error {
 
 // MayRefill refuses if a refill would destroy rows that the archive never had, by the rules for a copy.
 func MayRefill(ctx context.Context, q database.Querier, server config.Server) error {
-	s, err := readState(ctx, q)
-	if err != nil || s.stage != stageNone && s.stage != stageDone {
-		return err // the tables of a copy that is under way have no identities yet
-	}
 	return requireNoForeignTables(ctx, q, server, false)
-}
-
-func requireNoForeignTables(ctx context.Context, q database.Querier, server config.Server, unloggedToo bool) error {
-	var foreign []string
-	if err := q.QueryRow(ctx, `
-		SELECT ARRAY(
-			SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-			WHERE `+replicatedSchema+` AND (c.relkind = 'r' AND c.relpersistence = 'p' OR $1 AND c.relkind IN ('r', 'm'))
-			  AND c.oid NOT IN (SELECT relid FROM tidemark.tables)
-			  AND c.oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')
-			ORDER BY 1 LIMIT 5)`, unloggedToo).Scan(&foreign); err != nil || len(foreign) == 0 {
-		return err
-	}
-	return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", server.Name).
-		WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
-		WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
 }
 
 // begin drops the replicated schemas, and stores the plan of a new copy.
@@ -111,14 +95,19 @@ func (c *copier) begin(ctx context.Context, plan *wire.CopyPlan) error {
 // dropSchemas leaves the database as pg_dump expects to find it. It takes a transaction for each schema, because one
 // transaction can hold only so many locks.
 func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
+	if err := requireNoForeignTables(ctx, c.Conn, c.Server, false); err != nil {
+		return err
+	}
 	script, err := dropScript(ctx, c.Conn, wantPublic)
 	if err != nil {
 		return err
 	}
 	for _, sql := range script {
 		if err := holding(ctx, c.workers[0], c.Term, func(tx pgx.Tx) error {
-			_, err := tx.Exec(ctx, sql)
-			return err
+			if _, err := tx.Exec(ctx, sql); err != nil {
+				return err
+			}
+			return c.mayCommitDrop(ctx, tx)
 		}); err != nil {
 			return err
 		}
@@ -136,7 +125,7 @@ func dropScript(ctx context.Context, q database.Querier, wantPublic bool) ([]str
 	if err != nil {
 		return nil, err
 	}
-	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`)
+	script = append(script, resetDefaultPrivileges, `DELETE FROM tidemark.tables; DELETE FROM tidemark.regroupings`, pruneMadeTables)
 	if wantPublic {
 		script = append(script, `DO $$ BEGIN IF to_regnamespace('public') IS NULL THEN
 			CREATE SCHEMA public AUTHORIZATION pg_database_owner;

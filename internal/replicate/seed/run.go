@@ -165,9 +165,11 @@ func (c *copier) copyTables(ctx context.Context) error {
 		c.MayReplace = nil // a later snapshot continues this copy
 	}
 	// The steps above can take long, and an operator may have made a table meanwhile.
-	if err := c.mayCopy(ctx, state); err != nil {
-		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
-		return err
+	if state.obstacle(plan, c.TwinID.Reign) != "" {
+		if err := c.mayStartAgain(ctx, state); err != nil {
+			_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+			return err
+		}
 	}
 	err = c.copyUnder(ctx, state, plan)
 	// A snapshot holds back vacuum on the primary, so it is kept only for an attempt that was interrupted. What this server has
@@ -237,7 +239,7 @@ func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
 	switch {
 	case s.wanted:
 		return "a new one has been asked for"
-	case s.stage != stageSchema && s.stage != stageRows:
+	case !s.unfinishedCopy():
 		return "there is none yet"
 	case s.reign != reign:
 		return "it was made in an earlier reign"

@@ -36,6 +36,9 @@ type state struct {
 	wanted      bool   // an operator has asked for a new copy
 }
 
+// unfinishedCopy reports whether a copy or a restore has begun to replace the tables, and has not ended.
+func (s state) unfinishedCopy() bool { return s.stage == stageSchema || s.stage == stageRows }
+
 func readState(ctx context.Context, q database.Querier) (s state, err error) {
 	err = q.QueryRow(ctx, `
 		SELECT stage, reign, coalesce(slot_lsn - '0/0', 0)::bigint, fingerprint,
@@ -157,6 +160,7 @@ func (c *copier) openBooks(ctx context.Context) error {
 	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
 		statements := &pgx.Batch{}
 		queueEndSecretsOfCopy(statements)
+		statements.Queue(pruneMadeTables)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}

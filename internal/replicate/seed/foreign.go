@@ -1,0 +1,77 @@
+package seed
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// This file keeps a copy or a refill from dropping a table that Tidemark did not make. From the transaction that creates it on,
+// each of Tidemark's own has an identity in tidemark.tables or a row in tidemark.copy_tables. So the same test holds at every stage.
+
+// foreignTables lists the first few tables that Tidemark did not make, among the rows c of pg_class that pass a condition.
+func foreignTables(condition string) string {
+	return `ARRAY(
+		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+		WHERE ` + replicatedSchema + ` AND (` + condition + `)
+		  AND NOT EXISTS (SELECT FROM tidemark.tables WHERE relid = c.oid)
+		  AND NOT EXISTS (SELECT FROM tidemark.copy_tables WHERE relid = c.oid)
+		  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+		ORDER BY 1 LIMIT 5)`
+}
+
+const loggedTable = `c.relkind = 'r' AND c.relpersistence = 'p'`
+
+// pruneMadeTables forgets the tables that are gone or have an identity, since another table may get such an OID one day.
+const pruneMadeTables = `
+	DELETE FROM tidemark.copy_tables m
+	WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = m.relid AND NOT EXISTS (SELECT FROM tidemark.tables t WHERE t.relid = c.oid))`
+
+func requireNoForeignTables(ctx context.Context, q database.Querier, server config.Server, unloggedToo bool) error {
+	var foreign []string
+	err := q.QueryRow(ctx, `SELECT `+foreignTables(loggedTable+` OR $1 AND c.relkind IN ('r', 'm')`), unloggedToo).Scan(&foreign)
+	if err != nil || len(foreign) == 0 {
+		return err
+	}
+	return foreignTablesRefusal(server, foreign)
+}
+
+func foreignTablesRefusal(server config.Server, foreign []string) error {
+	return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", server.Name).
+		WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
+		WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
+}
+
+// mayCommitDrop refuses if a transaction has dropped a table that Tidemark did not make, or values of an excluded schema.
+//
+// No look before a drop can tell, because the drop waits for whoever is creating a table, and then takes that too. Afterwards the
+// transaction holds an exclusive lock on all that it has dropped, and another session, c.Conn, still sees every one of those.
+func (c *copier) mayCommitDrop(ctx context.Context, drop pgx.Tx) error {
+	var locked []uint32
+	if err := drop.QueryRow(ctx, `
+		SELECT ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock')`).
+		Scan(&locked); err != nil || len(locked) == 0 {
+		return err
+	}
+	var foreign []string
+	var reachesLocal bool
+	if err := c.Conn.QueryRow(ctx, `
+		SELECT `+foreignTables(loggedTable+` AND c.oid = ANY ($1)`)+`, EXISTS (
+			SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+			WHERE c.oid = ANY ($1) AND n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[]))`, locked).
+		Scan(&foreign, &reachesLocal); err != nil {
+		return err
+	}
+	if len(foreign) > 0 {
+		return foreignTablesRefusal(c.Server, foreign)
+	}
+	if reachesLocal {
+		return RequireNoLocalData(ctx, c.Conn)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package seed_test
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+const (
+	tablesOfEachKind = `
+		CREATE TABLE t AS SELECT 1 n; CREATE UNLOGGED TABLE scratch (n int); CREATE MATERIALIZED VIEW total AS SELECT 1 n;
+		CREATE SCHEMA other CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE other.part PARTITION OF other.whole DEFAULT`
+	makePrecious = `CREATE TABLE public.precious AS SELECT 1 n`
+)
+
+// mustSpare expects a refusal that names the table, and then drops it as the hint says.
+func (w *twins) mustSpare(table, when string, err error) {
+	w.t.Helper()
+	if p := problem.From(err); p == nil || !strings.Contains(p.Error()+p.Detail, table) || w.ask(`SELECT count(*) FROM `+table) != "1" {
+		w.t.Fatalf("%s, the copy gave %v", when, err)
+	}
+	w.onStandby(`DROP TABLE ` + table)
+}
+
+// stopAmidSchema ends a new copy when it has made its tables, and has given none of them an identity.
+func (w *twins) stopAmidSchema() {
+	w.t.Helper()
+	pgtest.Must(w.t, seed.Request(w.t.Context(), w.admin, 1))
+	w.onProgress = func(p seed.Progress) {
+		if p.Stage == "schema" && p.Done == p.Total {
+			w.onStandby(`SELECT tidemark.take_term()`)
+		}
+	}
+	err := w.run(1 << 30)
+	w.onProgress = nil
+	if err == nil || w.ask(`SELECT to_regclass('public.t') IS NOT NULL AND NOT EXISTS (SELECT FROM tidemark.tables)`) != "true" {
+		w.t.Fatalf("the copy should have stopped amid its schema, and gave %v", err)
+	}
+}
+
+func TestACopyThatStartsAgainDropsOnlyItsOwnTables(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	request := func() { pgtest.Must(t, seed.Request(t.Context(), w.admin, 1)) }
+	columns := 0
+	migrate := func() {
+		columns++
+		w.service.Close() // so that the next attempt gets a new snapshot, which shows the change
+		w.primary.Exec(fmt.Sprintf(`ALTER TABLE t ADD added_%d int`, columns))
+	}
+	for stage, stop := range map[string]func(){"schema": w.stopAmidSchema, "rows": func() { request(); w.interrupt(0) }} {
+		for reason, startAgain := range map[string]func(){"a request": request, "a migration": migrate} {
+			stop()
+			w.onStandby(makePrecious)
+			startAgain()
+			w.mustSpare("public.precious", "in the stage "+stage+" and after "+reason, w.run(1<<30))
+			w.finish()
+		}
+		// A copy that only goes on drops nothing, so it has nothing to ask.
+		stop()
+		w.onStandby(makePrecious)
+		w.finish()
+		w.onStandby(`DROP TABLE public.precious`)
+	}
+	w.mustBeEqual()
+}
+
+func TestACopyDropsNoTableThatIsCommittedWhileItsDropWaits(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	w.finish()
+	w.onStandby(`CREATE SCHEMA "Local"`)
+	maker := w.connect(w.server("west", w.standby))
+	for table, sql := range map[string]string{
+		"public.precious":  makePrecious,
+		`"Local".precious`: `CREATE TABLE "Local".precious () INHERITS (public.t); INSERT INTO "Local".precious VALUES (1)`,
+	} {
+		_, err := maker.Exec(t.Context(), `BEGIN; `+sql)
+		pgtest.Must(t, err)
+		pgtest.Must(t, seed.Request(t.Context(), w.admin, 1))
+		result := make(chan error, 1)
+		go func() { result <- w.run(1 << 30) }()
+		pgtest.Eventually(t, "the drop waits", func() bool {
+			return w.ask(`SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE 'DROP SCHEMA%'`) == "1"
+		})
+		_, err = maker.Exec(t.Context(), `COMMIT`)
+		pgtest.Must(t, err)
+		w.mustSpare(table, "with a drop that had waited", <-result)
+		w.finish()
+	}
+	w.mustBeEqual()
+}
+
+func TestARefillDropsOnlyTablesThatTidemarkMade(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	w := startTwins(t, tablesOfEachKind)
+	west := w.server("west", w.standby)
+	// It has no definitions, so its tables stay without identities, as those of a refill that is interrupted do.
+	schema, err := seed.Describe(ctx, w.server("east", w.primary))
+	pgtest.Must(t, err)
+	worker, err := seed.ConnectWorker(ctx, west, "restore")
+	pgtest.Must(t, err)
+	defer database.Close(worker)
+
+	w.stopAmidSchema()
+	conn, term := w.takeTerm()
+	env := seed.Env{Server: west, Conn: conn, Term: term, Log: slog.New(slog.DiscardHandler)}
+	for range 2 {
+		pgtest.Must(t, seed.MayRefill(ctx, conn, west))
+		w.onStandby(makePrecious)
+		w.mustSpare("public.precious", "after an unfinished attempt", seed.MayRefill(ctx, conn, west))
+
+		pgtest.Must(t, seed.Reset(ctx, conn, term))
+		w.onStandby(makePrecious)
+		w.mustSpare("public.precious", "with the books given up", seed.MayRefill(ctx, conn, west))
+		w.onStandby(makePrecious)
+		w.mustSpare("public.precious", "in a refill that goes on", seed.Install(ctx, env, []*pgx.Conn{worker}, schema))
+		pgtest.Must(t, seed.Install(ctx, env, []*pgx.Conn{worker}, schema))
+	}
+}
