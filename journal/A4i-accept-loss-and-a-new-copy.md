@@ -7,3 +7,6 @@ The new primary has all their rows, and no sync point that existed when the comm
 
 **What was tried.** The failover was refused with `--accept-loss` too. The case which holds a failover to keeping secured commits just after a copy, and which gives `--accept-loss` when it is refused, then got no failover at all:
 the old primary was lost, and the standby stayed closed. That is worse than a few sync points that cannot be restored, whose commits the same flag allows the failover to give up altogether. So it was undone.
+
+**Why it stays.** This was looked at again on 2027-01-06, and nothing more was built. That case and this bug's script give the same command in the same state. One needs the failover to go ahead, so no rule for refusing can satisfy both.
+Only a base snapshot that a node finishes after its promotion would, and that is a new way of writing the archive, not a small change.
