@@ -9,6 +9,8 @@ The plan now names each node that may open without its passwords, in a dry run t
 and those that an earlier refill or a salvage has left without. A yes does not cover a node that comes to lack them while the question is open. The plan does not name the roles: those made since the base snapshot are
 known only by replaying the archive. `TestWhatWasDroppedAfterThePointReturnsWithItsSecrets` fails without the sentence. It costs one or two queries for each node, and the field `lacks_passwords` in `ways`.
 
+A node that had fallen behind keeps the passwords that it had then, so the plan also says that an earlier password may still log in.
+
 No flag is asked for. If the primary is lost, a refusal could offer nothing better. If it is alive, the failover needs `--accept-loss` already.
 
 Following the secrets that the old primary still has led to [D4d](D4d-a-copy-erased-the-last-secret.md) and [D4e](D4e-setting-a-secret-again-stopped-the-stream.md).

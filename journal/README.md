@@ -399,6 +399,9 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D4c: a node that is refilled on a new disk has no passwords](D4c-a-refill-on-a-new-disk.md)
 - [D4d: a copy from a primary on a new disk could erase the last secret](D4d-a-copy-erased-the-last-secret.md)
 - [D4e: setting a foreign server's secret again stopped the stream](D4e-setting-a-secret-again-stopped-the-stream.md)
+- [D4f: a refill to before a rename lost or mixed up the secrets of foreign servers and user mappings](D4f-a-rename-misplaced-secrets.md)
+- [D4g: a copy from a primary on a new disk left a revoked password, or another role's](D4g-a-revoked-password-stayed-on-the-twin.md)
+- [D4h: after a refill on a new disk, the old primary keeps secrets by name](D4h-names-swapped-after-the-point.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
 - [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)

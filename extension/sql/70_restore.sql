@@ -60,7 +60,10 @@ CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); --
 
 -- The roles for which a refill had no password that is known to be current, with the one that it left them. For as long as that
 -- has not been changed, a copy does not let it replace the twin's, which may be the only right one.
-CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text);
+--
+-- The twin's password is found by the role's name. So it stays only while the role still has the name that is noted here. A statement
+-- that sets the password erases that name, because PASSWORD NULL revokes a password without changing what the refill left.
+CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text, name name);
 
 -- The secrets that a standby's node had for objects which the primary has dropped. A refill to an earlier sync point makes those
 -- objects again. Tidemark never removes these rows, and an operator may.
@@ -79,8 +82,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping UNION ALL SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server
 $$;
 
--- Any drop may cascade to a user mapping or a foreign server. So the options of all of them are kept before it, and those of the
--- ones that are still there are forgotten after it.
+-- Any drop may cascade to a user mapping or a foreign server, and a rename takes a name away as a drop does. So the options of all
+-- of them are kept before it, and those of the ones that are still there under the same name are forgotten after it.
 CREATE FUNCTION tidemark.keep_former_options(u bigint, step int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO tidemark.former_options SELECT $1, $2, object, options FROM tidemark.present_options() ON CONFLICT DO NOTHING
 $$;

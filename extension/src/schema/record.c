@@ -370,6 +370,8 @@ record_text(TmStatement *statement)
 		else
 			clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
 		put_member(json, "secret_sql", with_password(statement, clause));
+		(void) tm_query("WITH decided AS (UPDATE tidemark.doubtful_passwords SET name = NULL WHERE role = $1 AND name IS NOT NULL)"
+						" SELECT NULL::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});
 	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{

@@ -194,13 +194,21 @@ run_tree(Node *tree, const char *sql, const char *dropped_constraints)
 	return statement->created;
 }
 
-/* Calls a function on tidemark.former_options, if the statement may drop a user mapping or a foreign server. */
+/* A user mapping is named after its role and its foreign server. */
+static bool
+renames_role_or_server(Node *tree)
+{
+	return IsA(tree, RenameStmt) &&
+		(((RenameStmt *) tree)->renameType == OBJECT_ROLE || ((RenameStmt *) tree)->renameType == OBJECT_FOREIGN_SERVER);
+}
+
+/* Calls a function on tidemark.former_options, if the statement may drop or rename a user mapping or a foreign server. */
 static void
 track_options(Node *tree, const char *sql)
 {
 	TmArgument	args[] = {{INT8OID, Int64GetDatum(replayed_batch)}, {INT4OID, Int32GetDatum(replayed_step)}};
 
-	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt))
+	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt) || renames_role_or_server(tree))
 		tm_query(sql, false, lengthof(args), args);
 }
 

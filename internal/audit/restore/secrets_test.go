@@ -14,11 +14,14 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	pgtest.Must(t, s.load.Abort())
 	s.asSuperuser(0, `CREATE ROLE pay LOGIN PASSWORD 'first'`, `CREATE ROLE fees LOGIN PASSWORD 'second'`, `CREATE ROLE cards LOGIN PASSWORD 'third'`,
 		`CREATE FOREIGN DATA WRAPPER nowhere`, `CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'fourth')`,
-		`CREATE USER MAPPING FOR pay SERVER far OPTIONS (password 'fifth')`)
+		`CREATE USER MAPPING FOR pay SERVER far OPTIONS (password 'fifth')`,
+		`CREATE FOREIGN DATA WRAPPER lasting`, `CREATE SERVER bank FOREIGN DATA WRAPPER lasting OPTIONS (token 'of the bank')`,
+		`CREATE SERVER mint FOREIGN DATA WRAPPER lasting OPTIONS (token 'of the mint')`, `CREATE SERVER post FOREIGN DATA WRAPPER lasting`,
+		`CREATE ROLE clerk`, `CREATE USER MAPPING FOR clerk SERVER post OPTIONS (password 'of the clerk')`)
 	s.asSuperuser(1, `CREATE ROLE ledger LOGIN PASSWORD 'sixth'`)
 	const secrets = `
 		SELECT string_agg(rolname || ' ' || coalesce(rolpassword, 'none'), ', ' ORDER BY rolname) ||
-		       (SELECT concat(srvoptions, umoptions) FROM pg_foreign_server, pg_user_mapping)
+		       (SELECT string_agg(concat(' ', object, options), '' ORDER BY object) FROM tidemark.present_options())
 		FROM pg_authid WHERE rolname IN ('pay', 'fees', 'cards')`
 	want := ask[string](s, s.Leaders("east")[0], secrets)
 	s.archived()
@@ -26,7 +29,8 @@ func TestWhatWasDroppedAfterThePointReturnsWithItsSecrets(t *testing.T) {
 	s.asSuperuser(0, `DROP FOREIGN DATA WRAPPER nowhere CASCADE`, `ALTER ROLE fees RENAME TO oops`, `DROP ROLE pay, oops, cards`,
 		`CREATE ROLE cards LOGIN PASSWORD 'another'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
 		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'a later one')`, `DROP SERVER far`,
-		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'the last one')`)
+		`CREATE SERVER far FOREIGN DATA WRAPPER nowhere OPTIONS (token 'the last one')`,
+		`ALTER ROLE clerk RENAME TO teller`, `ALTER SERVER bank RENAME TO aside`, `ALTER SERVER mint RENAME TO bank`)
 	s.archived()
 
 	pgtest.Must(t, s.Kill(t.Context(), "east"))

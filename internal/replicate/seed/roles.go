@@ -17,7 +17,7 @@ const readRoles = `
 	SELECT jsonb_build_object(
 		'roles', ARRAY(SELECT to_jsonb(r) - 'oid' - CASE WHEN oid = 10 OR rolname IN (session_user, 'tidemark_lease') THEN 'rolpassword' ELSE '' END
 		                      || jsonb_build_object('rolvaliduntil', rolvaliduntil AT TIME ZONE 'UTC', 'comment', shobj_description(oid, 'pg_authid'),
-		                                            'doubtful', ` + doubtfulPassword + `)
+		                                            'doubtful', ` + twinKeepsPassword + `)
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
 		'lacks_secrets', EXISTS (SELECT FROM tidemark.doubtful_passwords),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),

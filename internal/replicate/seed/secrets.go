@@ -12,6 +12,9 @@ import (
 // doubtfulPassword is a condition on pg_authid r. See tidemark.doubtful_passwords.
 const doubtfulPassword = `EXISTS (SELECT FROM tidemark.doubtful_passwords d WHERE d.role = r.oid AND d.password IS NOT DISTINCT FROM r.rolpassword)`
 
+// twinKeepsPassword is a condition on pg_authid r. It holds if a copy is to leave the password of the twin's role of that name.
+const twinKeepsPassword = doubtfulPassword + ` AND (r.oid, r.rolname) IN (SELECT role, name FROM tidemark.doubtful_passwords WHERE name IS NOT NULL)`
+
 // currentSecrets is true on a node that has applied all changes through the timestamp $1, and so has missed no change to a password.
 const currentSecrets = `EXISTS (SELECT FROM tidemark.batches WHERE u >= $1)`
 
@@ -47,7 +50,7 @@ func QueueReturnSecrets(statements *pgx.Batch) {
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
 	statements.Queue(`
 		INSERT INTO tidemark.doubtful_passwords
-		SELECT oid, rolpassword FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
+		SELECT oid, rolpassword, rolname FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
 }
 
@@ -85,8 +88,8 @@ func queueReturnOptions(statements *pgx.Batch) {
 // queueSecretsOfCopy begins a copy, which brings the primary's secrets. But a primary that was refilled on a new disk has none, and its
 // roles say so. This node's user mappings and foreign servers then keep theirs, which may be the only ones left.
 //
-// A role that the copy drops may be one that such a primary has under another name. So its password is stored for an operator, at
-// the timestamp 0, which no refill reads.
+// A password that the copy drops or replaces may be that of a role which such a primary has under another name. So it is stored for
+// an operator, at the timestamp 0, which no refill reads.
 func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
@@ -96,7 +99,9 @@ func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
 		INSERT INTO tidemark.dropped_passwords
 		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.dropped_passwords WHERE u = 0), rolname, rolpassword, false FROM pg_authid
 		WHERE $1::jsonb @> '{"lacks_secrets": true}' AND rolpassword IS NOT NULL AND oid IN (TABLE tidemark.replicated_roles)
-		  AND NOT $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname))
+		  AND NOT EXISTS (
+			SELECT FROM jsonb_array_elements($1::jsonb -> 'roles') theirs
+			WHERE theirs ->> 'rolname' = rolname AND (theirs -> 'doubtful' = 'true' OR NOT theirs ? 'rolpassword' OR theirs ->> 'rolpassword' = rolpassword))
 		  AND NOT EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))`, string(roles))
 }
 

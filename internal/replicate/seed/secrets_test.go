@@ -45,3 +45,39 @@ func TestACopyFromANewDiskErasesNoLastSecret(t *testing.T) {
 		t.Errorf("the foreign server has the options %s", got)
 	}
 }
+
+func TestACopyFromANewDiskLeavesNoPasswordThatWasRevokedOrIsAnotherRoles(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE ROLE pay LOGIN PASSWORD 'first'; CREATE ROLE fees LOGIN PASSWORD 'second'; CREATE ROLE cards LOGIN PASSWORD 'third';
+		CREATE ROLE loans LOGIN PASSWORD 'fourth'; CREATE ROLE untouched LOGIN PASSWORD 'fifth'`)
+	w.finish()
+
+	// The primary is left as a refill on a new disk leaves it.
+	primary := w.connect(w.server("east", w.primary))
+	statements := &pgx.Batch{}
+	statements.Queue(`UPDATE pg_authid SET rolpassword = NULL WHERE oid >= 16384`)
+	seed.QueueReturnSecrets(statements)
+	pgtest.Must(t, primary.SendBatch(t.Context(), statements).Close())
+
+	w.primary.Exec(`
+		ALTER ROLE pay RENAME TO aside; ALTER ROLE fees RENAME TO pay; ALTER ROLE aside RENAME TO fees;
+		ALTER ROLE cards PASSWORD NULL; ALTER ROLE untouched CONNECTION LIMIT 5`)
+	elsewhere := primary.Config()
+	elsewhere.Database = "template1"
+	elsewhere.RuntimeParams = nil
+	conn, err := pgx.ConnectConfig(t.Context(), elsewhere)
+	pgtest.Must(t, err)
+	defer conn.Close(t.Context())
+	_, err = conn.Exec(t.Context(), `ALTER ROLE loans PASSWORD NULL`)
+	pgtest.Must(t, err)
+	w.primary.Exec(`SELECT tidemark.log_role_changes()`) // as the agent does
+
+	w.recopy()
+	if got := w.ask(`ARRAY(SELECT rolname FROM pg_authid WHERE oid >= 16384 AND rolpassword IS NOT NULL ORDER BY 1)`); got != "{untouched}" {
+		t.Errorf("on the standby, the roles %s have passwords", got)
+	}
+	if got := w.ask(`ARRAY(SELECT role FROM tidemark.dropped_passwords ORDER BY 1)`); got != "{cards,fees,loans,pay}" {
+		t.Errorf("the standby has stored the passwords of %s for an operator", got)
+	}
+}

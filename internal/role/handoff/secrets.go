@@ -54,6 +54,6 @@ func (ws Ways) DescribePasswords() string {
 		return ""
 	}
 	return fmt.Sprintf("%s may open without the passwords of roles, user mappings and foreign servers: the archive has none, and the server "+
-		"is not known to hold the current ones. Clients cannot log in there by password until you set them again. "+
-		"This command names the roles that have none when it ends. The old primary keeps its own through a rejoin.", NameNodes(nodes))
+		"is not known to hold the current ones. Until you set them again, a role there may have no password, or an earlier one that still logs in. "+
+		"When it ends, this command names only the roles that have none. The old primary keeps its own through a rejoin.", NameNodes(nodes))
 }
