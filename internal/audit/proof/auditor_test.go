@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -70,7 +71,9 @@ const awkwardRows = `
 // It runs the commands of the reference page, with rows that came by the first copy and rows that came by the stream.
 func TestAnAuditorNeedsNoneOfOurCode(t *testing.T) {
 	t.Parallel()
-	lab := labtest.Start(t, rig.Options{Shards: 2, Populate: func(ctx context.Context, lab *rig.Lab) error {
+	// The auditor's script must find the damage at the end by itself. A scan that came first would have the server refuse the read.
+	noScans := func(c *config.Config) { c.Verify.Disabled = true }
+	lab := labtest.Start(t, rig.Options{Shards: 2, Tune: noScans, Populate: func(ctx context.Context, lab *rig.Lab) error {
 		return trial.Exec(ctx, lab.Leaders("east")[0].Conninfo, awkwardTables, awkwardRows)
 	}})
 	east, west := lab.Leaders("east")[0], lab.Leaders("west")[0]
