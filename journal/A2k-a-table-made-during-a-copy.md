@@ -18,5 +18,16 @@ Two kinds of table are treated as before. An extension's tables go with the exte
 **The tests.** `TestACopyThatStartsAgainDropsOnlyItsOwnTables`, `TestACopyDropsNoTableThatIsCommittedWhileItsDropWaits` and `TestARefillDropsOnlyTablesThatTidemarkMade`. All three fail without the fix.
 They also hold an interrupted copy or refill to starting again by itself when the only tables are its own.
 
+**The attack** found five faults, and each now has a test that failed before it was mended. The first two came with this fix, and the others are older.
+
+- A salvage that had been interrupted waited until such a table was dropped, although it had nothing more to drop. The twin keeps its log only for a while, so the wait put unarchived sync points at risk. It now goes on, and the copy after it waits.
+  See `TestASalvageGoesOnBesideATableThatTidemarkDidNotMake`.
+- Each drop that locked anything in an excluded schema searched all of `pg_depend`. With 2,400 shards and a local view on each, the drops had not ended after six minutes. Only a table that is gone or has lost a column counts now, and that copy takes 12 s.
+  See `TestADropThatOnlyLocksLocalTablesDoesNotSearchForLocalData`.
+- The table that `pg_repack` fills has no identity, so it stopped a copy or a failover's refill. See `TestATableThatPgRepackIsFillingStopsNoCopyOrRefill`.
+- A former primary or a refilled node passed for a new one, so its own unlogged tables and materialized views stopped the copy after a gap. See `TestAFormerPrimaryWithUnloggedTablesIsCopiedAfterAGap`.
+- The restore of one shard dropped the other shards unchecked, with a table that had been made in one meanwhile. It now uses the same check, and a restore keeps its list of tables until it ends.
+  See `TestARestoreThatStoppedAmidItsSchemaChangesDropsOnlyItsOwnTables`.
+
 **What it cost.** A new table in the schema `tidemark`, a row in it for each table that is copied, and two queries for each schema that is dropped. A copy or a refill that has to start again now waits until such a table has been dropped or moved.
 If the table appears while the schemas are being dropped, the node has given up some of its own by then, and waits without them.

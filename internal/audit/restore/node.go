@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 )
 
@@ -240,10 +241,11 @@ func (n *node) dropOtherShards(ctx context.Context, conn *pgx.Conn) error {
 	rows, _ := conn.Query(ctx, `SELECT name FROM tidemark.shards WHERE name <> $1`, n.shard)
 	others, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for i := 0; err == nil && i < len(others); i++ {
-		statements := n.term.Statements()
-		statements.Queue(`DROP SCHEMA ` + pgx.Identifier{others[i]}.Sanitize() + ` CASCADE`)
-		statements.Queue(`DELETE FROM tidemark.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relid)`)
-		err = conn.SendBatch(ctx, statements).Close()
+		err = seed.Drop(ctx, n.seedEnv(), conn, `DROP SCHEMA `+pgx.Identifier{others[i]}.Sanitize()+` CASCADE;
+			DELETE FROM tidemark.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relid)`)
+	}
+	if p := problem.From(err); p != nil && (p.Code == problem.Refused || p.Code == seed.LocalData) {
+		p.WithHint("With tidemark.internal on, save and drop what is named. Then run the restore again.")
 	}
 	return err
 }

@@ -63,6 +63,7 @@ func Refill(ctx context.Context, cfg *config.Config, server config.Server, conn 
 		statements.Queue(`DELETE FROM tidemark.refilled`)
 		statements.Queue(`INSERT INTO tidemark.refilled (u, resume) VALUES ($1, $2)`, int64(role.Origin().U), int64(resume))
 		seed.QueueReturnSecrets(statements)
+		seed.QueuePruneMadeTables(statements)
 		if err := tx.SendBatch(ctx, statements).Close(); err != nil {
 			return err
 		}
@@ -97,6 +98,7 @@ func Salvage(ctx context.Context, cfg *config.Config, server config.Server, conn
 		}
 		statements := &pgx.Batch{}
 		seed.QueueReturnSecrets(statements)
+		seed.QueuePruneMadeTables(statements)
 		seed.QueueSalvaging(statements)
 		statements.Queue(`DELETE FROM tidemark.restore`)
 		statements.Queue(`DELETE FROM tidemark.restore_loads`)

@@ -155,3 +155,44 @@ func TestARefillThatWasInterruptedKeepsItsIndexes(t *testing.T) {
 		t.Fatal("the node has opened without its index")
 	}
 }
+
+func TestARestoreThatStoppedAmidItsSchemaChangesDropsOnlyItsOwnTables(t *testing.T) {
+	s := startSite(t, rig.Options{}, createFees)
+	ctx := t.Context()
+	pgtest.Must(t, s.load.Abort())
+	s.archived()
+	const createCollation = `CREATE COLLATION pg_catalog.passing FROM "C"`
+	s.locally("east", createCollation)
+	s.locally("west", createCollation)
+	s.write(`CREATE TABLE shard_0001.whole (id int) PARTITION BY LIST (id)`, `CREATE TABLE shard_0001.part PARTITION OF shard_0001.whole DEFAULT`,
+		`CREATE UNLOGGED TABLE shard_0001.scratch (id int)`, `ALTER TABLE shard_0001.scratch SET LOGGED`,
+		`ALTER TABLE public.fees ADD note text COLLATE passing`, `ALTER TABLE public.fees DROP note`)
+	point := s.pointThatNeedsARefill()
+
+	t.Log("the restore of one shard drops the others, but not a table that was made there meanwhile")
+	oneShard := []any{"restore --shard shard_0000 --point", point.Number, s.into()}
+	mustStop := func(reason string) {
+		t.Helper()
+		if code, said := s.try(nil, oneShard...); code == 0 || !strings.Contains(said, reason) {
+			t.Fatalf("the restore should have stopped at %s, and said:\n%s", reason, said)
+		}
+	}
+	mustStop("could not replay")
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `SET tidemark.internal = on`, createCollation, `CREATE TABLE shard_0001.mine AS SELECT 1 id`))
+	mustStop("shard_0001.mine")
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `SET tidemark.internal = on`, `DROP TABLE shard_0001.mine`))
+	s.run(nil, oneShard...)
+
+	t.Log("a refill is killed there, and then starts from nothing without asking")
+	s.locally("west", fmt.Sprintf(`DROP COLLATION pg_catalog.passing; INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, point.Number))
+	pgtest.Eventually(t, "the refill has failed at the statement", func() bool {
+		_, said := s.try(nil, "failover --yes --to west --accept-loss --deadline 5s --point", point.Number)
+		return strings.Contains(said, "could not replay")
+	})
+	pgtest.Must(t, s.Kill(ctx, "agent:west-n0"))
+	pgtest.Must(t, s.Kill(ctx, "server:west-n0"))
+	pgtest.Must(t, s.Start(ctx, "server:west-n0"))
+	s.locally("west", createCollation+`; DELETE FROM tidemark.restore`)
+	pgtest.Must(t, s.Start(ctx, "agent:west-n0"))
+	s.failoverRefills(point)
+}

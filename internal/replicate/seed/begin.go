@@ -33,7 +33,8 @@ func (c *copier) mayStartAgain(ctx context.Context, s state) error {
 			WithHint(`If it was the primary, run "tidemark rejoin". To give its rows up, run "tidemark recopy --node %s".`, c.Server.Node)
 	}
 	// A replica has unlogged tables and materialized views with no identity, so those count only on a new node.
-	if err := requireNoForeignTables(ctx, c.Conn, c.Server, s.stage == stageNone); err != nil {
+	// A former primary and a refilled node have no stage either, but their tables have identities.
+	if err := requireNoForeignTables(ctx, c.Conn, c.Server, s.stage == stageNone && !tracked); err != nil {
 		return err
 	}
 	return RequireNoLocalData(ctx, c.Conn)
@@ -103,12 +104,7 @@ func (c *copier) dropSchemas(ctx context.Context, wantPublic bool) error {
 		return err
 	}
 	for _, sql := range script {
-		if err := holding(ctx, c.workers[0], c.Term, func(tx pgx.Tx) error {
-			if _, err := tx.Exec(ctx, sql); err != nil {
-				return err
-			}
-			return c.mayCommitDrop(ctx, tx)
-		}); err != nil {
+		if err := Drop(ctx, c.Env, c.workers[0], sql); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 // each of Tidemark's own has an identity in tidemark.tables or a row in tidemark.copy_tables. So the same test holds at every stage.
 
 // foreignTables lists the first few tables that Tidemark did not make, among the rows c of pg_class that pass a condition.
+// The table that pg_repack fills is the primary's although it has no identity: see is_copy_for_repack in the extension.
 func foreignTables(condition string) string {
 	return `ARRAY(
 		SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
@@ -22,6 +23,7 @@ func foreignTables(condition string) string {
 		  AND NOT EXISTS (SELECT FROM tidemark.tables WHERE relid = c.oid)
 		  AND NOT EXISTS (SELECT FROM tidemark.copy_tables WHERE relid = c.oid)
 		  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+		  AND NOT (n.nspname = 'repack' AND c.relname ~ '^table_[0-9]+$' AND EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_repack'))
 		ORDER BY 1 LIMIT 5)`
 }
 
@@ -31,6 +33,9 @@ const loggedTable = `c.relkind = 'r' AND c.relpersistence = 'p'`
 const pruneMadeTables = `
 	DELETE FROM tidemark.copy_tables m
 	WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = m.relid AND NOT EXISTS (SELECT FROM tidemark.tables t WHERE t.relid = c.oid))`
+
+// QueuePruneMadeTables ends a refill or a salvage. Until then a replayed statement may still take a table's identity away.
+func QueuePruneMadeTables(statements *pgx.Batch) { statements.Queue(pruneMadeTables) }
 
 func requireNoForeignTables(ctx context.Context, q database.Querier, server config.Server, unloggedToo bool) error {
 	var foreign []string
@@ -47,14 +52,29 @@ func foreignTablesRefusal(server config.Server, foreign []string) error {
 		WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
 }
 
+// Drop runs sql on worker, and commits it unless it has dropped something that is not Tidemark's. worker must not be env.Conn.
+func Drop(ctx context.Context, env Env, worker *pgx.Conn, sql string) error {
+	return holding(ctx, worker, env.Term, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, sql); err != nil {
+			return err
+		}
+		return (&copier{Env: env}).mayCommitDrop(ctx, tx)
+	})
+}
+
 // mayCommitDrop refuses if a transaction has dropped a table that Tidemark did not make, or values of an excluded schema.
 //
 // No look before a drop can tell, because the drop waits for whoever is creating a table, and then takes that too. Afterwards the
 // transaction holds an exclusive lock on all that it has dropped, and another session, c.Conn, still sees every one of those.
 func (c *copier) mayCommitDrop(ctx context.Context, drop pgx.Tx) error {
+	// A table that has only lost a foreign key is locked too. It must not count, since RequireNoLocalData is too slow to ask for each shard.
+	// OFFSET 0 keeps the planner from hashing a whole catalog.
 	var locked []uint32
 	if err := drop.QueryRow(ctx, `
-		SELECT ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock')`).
+		SELECT ARRAY(
+			SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
+			   AND (NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
+			        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attisdropped AND xmin = pg_current_xact_id()::xid OFFSET 0)))`).
 		Scan(&locked); err != nil || len(locked) == 0 {
 		return err
 	}
@@ -63,7 +83,7 @@ func (c *copier) mayCommitDrop(ctx context.Context, drop pgx.Tx) error {
 	if err := c.Conn.QueryRow(ctx, `
 		SELECT `+foreignTables(loggedTable+` AND c.oid = ANY ($1)`)+`, EXISTS (
 			SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-			WHERE c.oid = ANY ($1) AND n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[]))`, locked).
+			WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'c') AND n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[]))`, locked).
 		Scan(&foreign, &reachesLocal); err != nil {
 		return err
 	}

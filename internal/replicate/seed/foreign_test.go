@@ -1,6 +1,7 @@
 package seed_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -126,4 +128,69 @@ func TestARefillDropsOnlyTablesThatTidemarkMade(t *testing.T) {
 		w.mustSpare("public.precious", "in a refill that goes on", seed.Install(ctx, env, []*pgx.Conn{worker}, schema))
 		pgtest.Must(t, seed.Install(ctx, env, []*pgx.Conn{worker}, schema))
 	}
+}
+
+// The stream creates such a table on the standby, and gives it no identity.
+func TestATableThatPgRepackIsFillingStopsNoCopyOrRefill(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind, `CREATE EXTENSION pg_repack`)
+	w.finish()
+	w.onStandby(`CREATE TABLE repack.table_16400 (n int); CREATE TABLE repack.table_precious AS SELECT 1 n`)
+	w.mustSpare("repack.table_precious", "beside a table of pg_repack's", seed.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	pgtest.Must(t, seed.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	pgtest.Must(t, seed.Request(t.Context(), w.admin, 1))
+	w.finish()
+}
+
+func TestAFormerPrimaryWithUnloggedTablesIsCopiedAfterAGap(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	w.finish()
+	w.onStandby(`DELETE FROM tidemark.copy`) // neither a former primary nor a refilled node has a row here
+	conn, term := w.takeTerm()
+	pgtest.Must(t, seed.Run(t.Context(), seed.Env{
+		Config: w.config, Server: w.server("west", w.standby), Conn: conn, Term: term, Twin: w.link, TwinID: &wire.Twin{Reign: 1},
+		Log: slog.New(slog.DiscardHandler), MayReplace: func(context.Context) error { return nil },
+	}))
+	w.mustBeEqual()
+}
+
+// That search reads all of pg_depend, which would take many minutes if it were repeated for thousands of shards.
+func TestADropThatOnlyLocksLocalTablesDoesNotSearchForLocalData(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	w.finish()
+	w.onStandby(`
+		CREATE SCHEMA "Local" CREATE TABLE codes (n int PRIMARY KEY, former int) CREATE VIEW report AS TABLE public.t;
+		ALTER TABLE "Local".codes DROP former; INSERT INTO "Local".codes VALUES (1);
+		ALTER TABLE public.t ADD FOREIGN KEY (n) REFERENCES "Local".codes`)
+	conn, term := w.takeTerm()
+	env := seed.Env{Server: w.server("west", w.standby), Conn: conn, Term: term}
+	pgtest.Must(t, seed.Drop(t.Context(), env, w.connect(env.Server), `DROP SCHEMA public CASCADE`))
+	if w.ask(fmt.Sprintf(`SELECT query LIKE '%%WITH RECURSIVE dropped%%' FROM pg_stat_activity WHERE pid = %d`, conn.PgConn().PID())) != "false" {
+		t.Error("the drop searched for local data")
+	}
+
+	w.onStandby(`CREATE SCHEMA kinds; CREATE DOMAIN kinds.amount AS int; ALTER TABLE "Local".codes ADD precious kinds.amount DEFAULT 7`)
+	if err := seed.Drop(t.Context(), env, w.connect(env.Server), `DROP SCHEMA kinds CASCADE`); !problem.Has(err, seed.LocalData) {
+		t.Errorf("a drop that takes a local column gave %v", err)
+	}
+}
+
+// The twin keeps its log for a salvage only for a while, so one that drops nothing must not wait for an operator.
+func TestASalvageGoesOnBesideATableThatTidemarkDidNotMake(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	w := startTwins(t, tablesOfEachKind)
+	west := w.server("west", w.standby)
+	schema, err := seed.Describe(ctx, w.server("east", w.primary))
+	pgtest.Must(t, err)
+	conn, term := w.takeTerm()
+	w.onStandby(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES (1, '', 'n0', '', '{}', 'schema')`)
+	pgtest.Must(t, seed.Install(ctx, seed.Env{Server: west, Conn: conn, Term: term, Log: slog.New(slog.DiscardHandler)}, []*pgx.Conn{w.connect(west)}, schema))
+	w.onStandby(makePrecious)
+	if awaits, err := seed.AwaitsCopy(ctx, conn, west); err != nil || !awaits {
+		t.Fatalf("the salvage would not go on: %v", err)
+	}
+	w.mustSpare("public.precious", "after the salvage", w.run(1<<30))
 }

@@ -85,11 +85,5 @@ func Install(ctx context.Context, env Env, workers []*pgx.Conn, schema *wire.Cop
 // Complete creates what Install has left out: indexes, constraints, views, grants and so on. It too can be repeated.
 func Complete(ctx context.Context, env Env, workers []*pgx.Conn) error {
 	c := &copier{Env: env, workers: workers}
-	if err := c.runSteps(ctx, "indexes", false); err != nil {
-		return err
-	}
-	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, pruneMadeTables)
-		return err
-	})
+	return c.runSteps(ctx, "indexes", false)
 }

@@ -23,6 +23,11 @@ func AwaitsCopy(ctx context.Context, conn *pgx.Conn, server config.Server) (bool
 	if err != nil || s.reign != 0 {
 		return false, err
 	}
+	// A salvage that goes on drops nothing. It cannot wait for an operator, since the twin keeps its log only for a while.
+	var restoring bool
+	if err := conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tidemark.restore)`).Scan(&restoring); err != nil || restoring && s.unfinishedCopy() {
+		return err == nil, err
+	}
 	c := &copier{Env: Env{Conn: conn, Server: server}}
 	err = c.mayCopy(ctx, s)
 	if problem.From(err) != nil {
