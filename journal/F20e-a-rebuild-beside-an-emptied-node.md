@@ -6,7 +6,7 @@
 
 **The cause.** A rebuild adopted a [stored proposal](F20b-the-nodes-store-each-proposal.md) only if every node answered with its batch.
 
-**Why the first attempt seemed to fail.** Its test was wrong. That listed the ledger with `points --last 1500`, which counts numbers, and the gap alone takes 1,000 of them and 50 for each second until the rebuild.
+**Why the first attempt seemed to fail.** Its test was wrong. That listed the ledger with `points --last 1500`, which [then counted numbers](F20h-the-numbers-in-a-gap-were-counted.md), and the gap alone takes 1,000 of them and 50 for each second until the rebuild.
 So after a slow rebuild the *oldest* sync points that the follower had seen were missing from the listing, and were counted as lost. The logs of those runs are gone, but this fits their 21 with the attempt and 24 without, since a node's markers are only one or two behind. The attempt was run again, unchanged. It lost nothing in five rebuilds.
 With a pause of 4 s before the rebuild, the old listing lacked 36 sync points that `points --from` listed.
 

@@ -134,6 +134,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
 - [F20e: the last sync points fell into the rebuild's gap when a node of the standby had lost its disk too, or was away](F20e-a-rebuild-beside-an-emptied-node.md)
 - [F20f: a rebuild took a forged marker from one machine](F20f-a-batch-confirmed-a-forged-marker.md)
+- [F20g: the hint that names `--believe` led to another refusal](F20g-a-hint-that-led-to-another-refusal.md)
+- [F20h: the numbers in a rebuild's gap were counted as sync points](F20h-the-numbers-in-a-gap-were-counted.md)
 - [A4h: `recopy` destroyed what published sync points needed, and did not ask](A4h-a-new-copy-ended-what-sync-points-needed.md)
 - [A4i: with `--accept-loss`, a failover publishes sync points past a new copy without asking for `--accept-unarchived`](A4i-accept-loss-and-a-new-copy.md)
 - [A4b: migrations after a fork moved the base snapshot past the first sync points of the reign](A4b-the-schema-of-a-fork.md)

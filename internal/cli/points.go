@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/ledger"
 )
 
@@ -44,10 +45,20 @@ new one is printed as soon as it is published, and the command waits out any los
 			if err != nil {
 				return err
 			}
-			if cmd.Flags().Changed("last") {
-				from = head.Number + 1 - min(last, head.Number)
-			}
 			older := ledger.NewOlder(d.config)
+			if cmd.Flags().Changed("last") {
+				from, err = ledger.StartOfLast(ctx, d.store, older, head, last)
+				for follow && problem.Has(err, problem.Unreachable) {
+					o.log.Warn("waiting to read the ledger", "error", err)
+					if supervise.Pause(ctx, time.Second) != nil {
+						return nil // a follower runs until it is stopped
+					}
+					from, err = ledger.StartOfLast(ctx, d.store, older, head, last)
+				}
+				if err != nil {
+					return err
+				}
+			}
 			if !cmd.Flags().Changed("last") && !cmd.Flags().Changed("from") {
 				return o.listPoints(ctx, ledger.NewCursor(d.store, older, older.Retained(ctx)).OrLater(), head, follow)
 			}

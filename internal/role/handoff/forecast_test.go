@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -26,6 +27,19 @@ func TestAFailoverAsksWhenARebuildHasLostTheSecuredWatermark(t *testing.T) {
 	} {
 		if why := test.forecast.shortOfLostWatermark(test.role); (why != "") != test.want {
 			t.Errorf("%s: got %q", name, why)
+		}
+	}
+}
+
+func TestTheNumbersInARebuildsGapAreNotCountedAsLostSyncPoints(t *testing.T) {
+	now := store.Standing{
+		Role:    fleet.Role{Nodes: []fleet.NodeName{"a"}, FirstNumber: 2000},
+		Head:    store.Tip{Marker: fleet.Marker{Number: 2005, U: 300, Nodes: 1}},
+		Secured: store.Secured{Through: 300},
+	}
+	for target, want := range map[uint64]string{7: "and the published sync points up to 2005.", 2000: "and 5 published sync points."} {
+		if losses := lossesAt(fleet.Marker{Number: target, U: 100, Nodes: 1}, fleet.Across, now); !strings.HasSuffix(losses[0], want) {
+			t.Errorf("going to %d: %q", target, losses)
 		}
 	}
 }

@@ -150,8 +150,12 @@ func (p Planner) countLoss(ctx context.Context, plan *Plan) error {
 // lossesAt is for a failover that promotes a point without catching up. foresee has the same for one that does catch up.
 func lossesAt(target fleet.Marker, course fleet.Course, now store.Standing) (losses []string) {
 	if now.Secured.Through > target.U {
-		losses = append(losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %d published sync points.",
-			Describe(target), now.Secured.Through.Sub(target.U).Round(time.Millisecond), now.Head.Number-target.Number))
+		points := fmt.Sprintf("%d published sync points", now.Head.Number-target.Number)
+		if target.Number < min(now.Role.FirstNumber, now.Head.Number) { // a rebuild's gap may lie between them
+			points = fmt.Sprintf("the published sync points up to %d", now.Head.Number)
+		}
+		losses = append(losses, fmt.Sprintf("Going to %s gives up %v of commits that had crossed the link, and %s.",
+			Describe(target), now.Secured.Through.Sub(target.U).Round(time.Millisecond), points))
 	}
 	if course != fleet.Across {
 		return losses

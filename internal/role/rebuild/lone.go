@@ -1,8 +1,10 @@
 package rebuild
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -21,7 +23,7 @@ const (
 )
 
 // requireSecondWord refuses a role record, a head or a count that only one node vouches for.
-func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
+func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker, without []string) error {
 	emptied := slices.ContainsFunc(role.Nodes, func(node fleet.NodeName) bool { return e.isEmptied(role.Standby, node) })
 	for _, r := range e.servers {
 		rest := e
@@ -31,7 +33,7 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 		}
 		refuse := func(claim string, args ...any) error {
 			return problem.New(problem.Refused, "cannot rebuild on the word of server %q alone", r.Name).WithDetail("No other node confirms "+claim+".", args...).
-				WithHint(`If that is what happened, run "tidemark rebuild --believe %s". If not, its records may be forged: stop it, and name it in --without.`, r.Name)
+				WithHint(`If that is what happened, %s. If not, its records may be forged: stop it, and name it in the rebuild's --without.`, e.howToBelieve(r, without))
 		}
 		switch {
 		case saysTheSame(r.role, role) && !rest.confirmsRole(role):
@@ -43,6 +45,19 @@ func (e evidence) requireSecondWord(role fleet.Role, head fleet.Marker) error {
 		}
 	}
 	return nil
+}
+
+// howToBelieve gives the whole command, since a forced failover has none of these flags, and leaves out the lost cluster by itself.
+func (e evidence) howToBelieve(r record, without []string) string {
+	command := "tidemark rebuild"
+	if len(without) > 0 {
+		command += " --without " + strings.Join(without, ",")
+	}
+	command += " --believe " + strings.Join(append([]string{string(r.Name)}, e.believed...), ",")
+	if e.promote != "" {
+		return fmt.Sprintf("run %q, and then the failover again", command)
+	}
+	return fmt.Sprintf("run %q", command)
 }
 
 // isBelieved reports whether the operator has vouched for a server of the node, in either cluster.

@@ -82,7 +82,7 @@ func (e evidence) plan(without []string) (Plan, error) {
 	if chain := e.ledger(newest); len(chain) > 0 {
 		p.Head = chain[len(chain)-1]
 	}
-	if err := e.requireSecondWord(newest, p.Head); err != nil {
+	if err := e.requireSecondWord(newest, p.Head, without); err != nil {
 		return p, err
 	}
 

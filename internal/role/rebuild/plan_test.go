@@ -164,6 +164,28 @@ func TestTheLastNodeWithADiskNeedsASecondWord(t *testing.T) {
 	}
 }
 
+// A forced failover has neither --believe nor --without, so the hint has to give the whole command.
+func TestTheRefusalOfOneNodesWordNamesACommandThatWorks(t *testing.T) {
+	e := lostFleet(3)
+	e.promote = "west"
+	for i := range 3 {
+		e.silence(i)
+	}
+	e.servers[4] = record{Server: e.servers[4].Server, leader: true}
+	e.servers[5].markers, e.servers[5].sealed = nil, nil // it is being copied
+	_, err := e.plan([]string{"east"})
+	if !problem.Has(err, problem.Refused) {
+		t.Fatal(err)
+	}
+	const want = `run "tidemark rebuild --without east --believe west-n0", and then the failover again`
+	if hint := problem.From(err).Hint; !strings.Contains(hint, want) {
+		t.Errorf("the hint is: %s", hint)
+	}
+	e.promote = ""
+	e.believed = []string{"west-n0"}
+	mustPlan(t, e, "east")
+}
+
 func TestNoNumberCanHaveBeenUsed(t *testing.T) {
 	e := lost()
 	if plan := mustPlan(t, e); plan.Head.Number != 10 || plan.Role.FirstNumber <= 500 {

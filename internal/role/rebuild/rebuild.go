@@ -317,7 +317,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	if chain := e.ledger(role); len(chain) > 0 {
 		head = chain[len(chain)-1]
 	}
-	if err := e.requireSecondWord(role, head); err != nil { // the markers have been read again
+	if err := e.requireSecondWord(role, head, b.Without); err != nil { // the markers have been read again
 		return e, err
 	}
 	// The digest of a prepared batch cannot be read. It is about to be published, so it may be committed.

@@ -51,6 +51,34 @@ func (c *Cursor) OrLater() *Cursor {
 	return c
 }
 
+// StartOfLast gives the number from which the ledger has n markers up to head, or all of them if it has fewer. It has to read them,
+// because only the marker after a rebuild's gap says how many numbers were passed over.
+func StartOfLast(ctx context.Context, recent Recent, older Source, head fleet.Marker, n uint64) (uint64, error) {
+	if n == 0 || head.Number == 0 {
+		return head.Number + 1, nil
+	}
+	oldest, wanted := head, n-1
+	for wanted > 0 && oldest.Predecessor() > 0 {
+		end := oldest
+		from := end.Predecessor() + 1 - min(wanted, end.Predecessor())
+		if err := NewCursor(recent, older, from).ReadThrough(ctx, end, func(m fleet.Marker) error {
+			if m.Number < oldest.Number {
+				oldest = m
+			}
+			if m.Number < end.Number && wanted > 0 {
+				wanted--
+			}
+			return nil
+		}); err != nil {
+			return 0, err
+		}
+		if oldest.Number == end.Number {
+			return from, nil // the sources disagree on the gap before end, and whoever reads from here checks the chain
+		}
+	}
+	return oldest.Number, nil
+}
+
 // ReadThrough gives each marker up to and including head. After an error it can be called again, and goes on where it
 // stopped.
 func (c *Cursor) ReadThrough(ctx context.Context, head fleet.Marker, each func(fleet.Marker) error) error {

@@ -131,3 +131,28 @@ func TestAGapIsPassedOnlyWhereTheLedgerRecordsOne(t *testing.T) {
 		t.Errorf("a forged gap gave %v, %v", got, err)
 	}
 }
+
+func TestTheLastMarkersAreCountedAcrossGaps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var all []fleet.Marker
+		var head fleet.Marker
+		for i, gap := range rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 0, 0, 1, 5, 5000}), 0, 30).Draw(t, "gaps") {
+			head = head.Next(1, fleet.Timestamp(1000*(i+1)), 2, fleet.Digest{}, time.UnixMicro(int64(1000*i))).NumberedFrom(head.Number + 1 + gap)
+			all = append(all, head)
+		}
+		n := rapid.IntRange(0, len(all)+2).Draw(t, "wanted")
+		want := all[max(len(all)-n, 0):]
+		// Nothing older than what was asked for is needed.
+		recent, older := &shelf{markers: want[rapid.IntRange(0, len(want)).Draw(t, "trimmed"):]}, &shelf{markers: want}
+
+		from, err := StartOfLast(context.Background(), recent, older, head, uint64(n))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []fleet.Marker
+		err = NewCursor(recent, older, from).ReadThrough(context.Background(), head, func(m fleet.Marker) error { got = append(got, m); return nil })
+		if err != nil || !slices.Equal(got, want) {
+			t.Fatalf("got %d markers from %d on, and not %d: %v", len(got), from, len(want), err)
+		}
+	})
+}
