@@ -22,5 +22,7 @@ A proposal is also adopted, whichever nodes are away, if the agents of two nodes
 With one of two nodes away and the primary's agents up, 43 sync points were lost before the fix and none after it.
 
 **The cost.** If the primary is lost too, the emptied node's archive lacks the adopted sync points, so a failover needs consent to go back before them. That was already so for any that were not archived yet.
+If an adopted one holds a schema change, the nodes that made it are restored from the archive for that failover too, and `archive check` names the sync points that the emptied node lacks.
+That holds even for a proposal that etcd never got.
 
 What remains is [F20d](F20d-a-rebuild-without-one-nodes-batch.md).

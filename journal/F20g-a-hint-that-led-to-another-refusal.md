@@ -9,6 +9,6 @@ That command is refused too, because the lost region does not answer. Its hint n
 
 **The fix.** The hint gives the whole command, with all that was left out or believed so far. In a forced failover it also says to run that again.
 
-**The test.** `TestTheRefusalOfOneNodesWordNamesACommandThatWorks`.
+**The test.** `TestTheRefusalOfOneNodesWordNamesACommandThatWorks`. In a lab, the command in the hint rebuilt etcd, and the failover then finished.
 
 **The cost.** None.
