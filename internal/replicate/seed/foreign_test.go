@@ -177,6 +177,19 @@ func TestADropThatOnlyLocksLocalTablesDoesNotSearchForLocalData(t *testing.T) {
 	}
 }
 
+// A node that was only said not to await a copy would be copied with no salvage, if the table went just afterwards.
+func TestATableThatStopsASalvageIsARefusal(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	conn, _ := w.takeTerm()
+	w.onStandby(makePrecious)
+	_, err := seed.AwaitsCopy(t.Context(), conn, w.server("west", w.standby))
+	w.mustSpare("public.precious", "before the salvage", err)
+	if awaits, err := seed.AwaitsCopy(t.Context(), conn, w.server("west", w.standby)); err != nil || !awaits {
+		t.Fatalf("the salvage would not begin: %v", err)
+	}
+}
+
 // The twin keeps its log for a salvage only for a while, so one that drops nothing must not wait for an operator.
 func TestASalvageGoesOnBesideATableThatTidemarkDidNotMake(t *testing.T) {
 	t.Parallel()

@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
 // This file keeps the state of a salvage, which a session runs before it copies a node that has lost its disk.
@@ -16,8 +15,8 @@ import (
 // StageSalvage is the Progress.Stage of a node that recovers its last sync points for the archive, before it is copied.
 const StageSalvage = "salvage"
 
-// AwaitsCopy reports whether no copy has begun, and one would be allowed to replace what the node holds. A restore from the archive
-// goes through the stages of a copy, but has no reign.
+// AwaitsCopy reports whether no copy has begun. If one would not be allowed to replace what the node holds, the error is its refusal.
+// A restore from the archive goes through the stages of a copy, but has no reign.
 func AwaitsCopy(ctx context.Context, conn *pgx.Conn, server config.Server) (bool, error) {
 	s, err := readState(ctx, conn)
 	if err != nil || s.reign != 0 {
@@ -30,9 +29,6 @@ func AwaitsCopy(ctx context.Context, conn *pgx.Conn, server config.Server) (bool
 	}
 	c := &copier{Env: Env{Conn: conn, Server: server}}
 	err = c.mayCopy(ctx, s)
-	if problem.From(err) != nil {
-		return false, nil // the copy will say why not
-	}
 	return err == nil, err
 }
 

@@ -76,6 +76,9 @@ type session struct {
 	conn *pgx.Conn // took the term
 	term history.Term
 
+	// refusal has kept a salvage from beginning. It holds for this session's copy even if its cause goes, so that the salvage comes first.
+	refusal error
+
 	// Set by settle.
 	head    fleet.Marker
 	overlap *wire.Overlap   // of the copy that the node has had in this reign, if any
@@ -198,11 +201,14 @@ func (s *session) copyIfEmpty(ctx context.Context) error {
 	if !found {
 		s.Receiver.disown()
 	}
-	empty, err := seed.AwaitsCopy(ctx, s.conn, s.Server)
-	if err != nil {
-		return err
+	if !requested && !salvaging && !found {
+		if salvaging, err = seed.AwaitsCopy(ctx, s.conn, s.Server); problem.From(err) != nil {
+			s.refusal = err
+		} else if err != nil {
+			return err
+		}
 	}
-	if !requested && (salvaging || !found && empty) {
+	if !requested && salvaging {
 		if requested, err = s.salvage(ctx); err != nil {
 			return err
 		}
@@ -244,6 +250,9 @@ func (s *session) copy(ctx context.Context, mayReplace func(context.Context) err
 	}
 	defer twin.Close()
 	s.Monitor.enter(Copying)
+	if s.refusal != nil {
+		return s.refusal
+	}
 	err = seed.Run(ctx, seed.Env{
 		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: twin, TwinID: twinID(s.Config, s.Server, s.role), Log: s.Log,
 		MayReplace: mayReplace,

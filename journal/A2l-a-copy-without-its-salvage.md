@@ -1,0 +1,12 @@
+# A2l: a copy could begin without the salvage that a foreign table had held back
+
+2027-01-06. An attack on the fix of [A2k](A2k-a-table-made-during-a-copy.md) found this by reading. It is older than that fix.
+
+**How it showed.** A standby node has lost its disk, and somebody has made a table on the new one. Neither a salvage nor a copy may begin. The operator drops the table, as the error advises.
+If that came after a session had looked for the salvage, and before it looked again for the copy, the copy began at once. The sync points that the node had not archived could then never be restored.
+
+**The cause.** `AwaitsCopy` swallowed the refusal, and left it to the copy to find again.
+
+**The fix.** It returns the refusal, and the session ends with it. The next session begins with the salvage.
+
+**The test.** `TestATableThatStopsASalvageIsARefusal`. The fix costs nothing.
