@@ -12,9 +12,12 @@ need `--accept-outdated-indexes`. `TestAStandbyThatWouldLookInOtherPartitionsIsN
 
 That left the time to the end of the next scan, which starts an hour after the last by default, or never. But a server loads its libraries only when it starts. So a standby's node that has such a key now compares
 the versions with its twin's once for each life of the primary's leader, and whenever its own keys or versions change (`internal/audit/verify/libraries.go`). It records a difference, and takes the finding back once they agree.
-The same test has two more steps, and fails without this. It costs each node a query of its catalog every 10 s. One that has such a key also reads one record of etcd each time, and has the primary's schema dumped after each start of its own agent or of the primary's server.
+The same test has two more steps, and fails without this. It costs each node a query of its catalog every 10 s. One that has such a key also reads one record of etcd each time, and has the primary's catalog queried after each start of its own agent or of the primary's server.
 
-**What is left** is a primary that is lost within about 10 s of its start with the new library, plus the time of that dump, or longer while migrations interrupt the dump. Rules that change with no new version, as in the script, are still found only by a scan
+The first form of that had two faults, and the test has a step for each. It dumped the primary's whole schema, even with scans disabled and again every 10 s if that failed, and a migration's lock held the comparison up.
+And a finding stayed after the last key that sorted by the collation had been dropped, so a failover asked for a consent that nothing needed.
+
+**What is left** is a primary that is lost within about 10 s of its start with the new library. Rules that change with no new version, as in the script, are still found only by a scan
 or by `tidemark verify --schemas`. A read at a sync point by such a key can miss those rows too.
 
 **The attempt.** Only the rows can show it without the primary, so the scan's own test, `tidemark.misplaced_rows`, was tried as the plan's check. It took 1.1 to 1.5 s for one cached partition of 269 MB, on a busy machine. That is minutes for a

@@ -469,9 +469,11 @@ type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Twin  *Twin                  `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
 	// The caller's own roles, which are left out.
-	OwnRoles      []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnRoles []string `protobuf:"bytes,2,rep,name=own_roles,json=ownRoles,proto3" json:"own_roles,omitempty"`
+	// Asks only for the versions of the collations that partition keys sort by, which takes no dump. An older peer gives everything.
+	KeyCollationsOnly bool `protobuf:"varint,3,opt,name=key_collations_only,json=keyCollationsOnly,proto3" json:"key_collations_only,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InventoryRequest) Reset() {
@@ -516,6 +518,13 @@ func (x *InventoryRequest) GetOwnRoles() []string {
 		return x.OwnRoles
 	}
 	return nil
+}
+
+func (x *InventoryRequest) GetKeyCollationsOnly() bool {
+	if x != nil {
+		return x.KeyCollationsOnly
+	}
+	return false
 }
 
 type InventoryReply struct {
@@ -756,10 +765,11 @@ const file_internal_wire_audit_proto_rawDesc = "" +
 	"\tuntracked\x18\b \x03(\v2\x16.tidemark.v1.TableNameR\tuntracked\x1a9\n" +
 	"\vImagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x86\x01\n" +
 	"\x10InventoryRequest\x12%\n" +
 	"\x04twin\x18\x01 \x01(\v2\x11.tidemark.v1.TwinR\x04twin\x12\x1b\n" +
-	"\town_roles\x18\x02 \x03(\tR\bownRoles\"\x93\x01\n" +
+	"\town_roles\x18\x02 \x03(\tR\bownRoles\x12.\n" +
+	"\x13key_collations_only\x18\x03 \x01(\bR\x11keyCollationsOnly\"\x93\x01\n" +
 	"\x0eInventoryReply\x12\x1b\n" +
 	"\town_roles\x18\x01 \x03(\tR\bownRoles\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +

@@ -4,12 +4,16 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
 
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // A failover cannot ask the primary by which version of a collation it has chosen the partitions, so it goes by tidemark.scans.
@@ -42,7 +46,10 @@ func (s *Service) watchLibraries(ctx context.Context, newAudit func() *audit) er
 		// The agent's other work reports a server that does not answer.
 		_ = a.connected(ctx, func(conn *pgx.Conn) error {
 			versions, err := keyCollations(ctx, conn)
-			if err != nil || len(versions) == 0 {
+			if err != nil {
+				return err
+			}
+			if err := s.forgetUnusedLibraries(ctx, a, conn, versions); err != nil || len(versions) == 0 {
 				return err
 			}
 			if err := s.compareLibraries(ctx, a, conn, versions, &last); err != nil && ctx.Err() == nil && err.Error() != logged {
@@ -53,6 +60,40 @@ func (s *Service) watchLibraries(ctx context.Context, newAudit func() *audit) er
 		})
 	}
 	return context.Cause(ctx)
+}
+
+// forgetUnusedLibraries takes back the findings about collations by which no key of the standby sorts any longer.
+func (s *Service) forgetUnusedLibraries(ctx context.Context, a *audit, conn *pgx.Conn, versions map[string]string) error {
+	var unused []string
+	for _, m := range s.Scans().Mismatches {
+		name, isOfLibrary := strings.CutPrefix(m.Object, object{kind: kindKeyCollation}.String())
+		if isOfLibrary && m.Detail == librariesDiffer && versions[name] == "" {
+			unused = append(unused, m.Object)
+		}
+	}
+	if len(unused) == 0 {
+		return nil
+	}
+	return s.recordLibraries(ctx, a, conn, nil, unused)
+}
+
+// sendKeyCollations is the primary's side of compareLibraries. Unlike a dump it locks none of the application's tables.
+func (s *Service) sendKeyCollations(stream grpc.ServerStreamingServer[wire.InventoryReply]) error {
+	conn, err := database.Connect(stream.Context(), s.Server, "verify")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	versions, err := keyCollations(stream.Context(), conn)
+	if err != nil {
+		return err
+	}
+	reply := &wire.InventoryReply{}
+	for name, version := range versions {
+		digest := digestOf([]string{version})
+		reply.Objects = append(reply.Objects, &wire.InventoryObject{Kind: kindKeyCollation, Name: name, Digest: digest[:]})
+	}
+	return stream.Send(reply)
 }
 
 // compareLibraries asks the primary unless last still holds. A difference is noted again in any case, since a copy forgets it.
@@ -68,7 +109,7 @@ func (s *Service) compareLibraries(ctx context.Context, a *audit, conn *pgx.Conn
 	if leader.Is(last.primary) && maps.Equal(versions, last.standby) && !isAbout(s.Scans().Mismatches, last.agreeing...) {
 		return s.recordLibraries(ctx, a, conn, last.differing, nil)
 	}
-	primary, err := a.primaryInventory(ctx, nil)
+	primary, err := a.primaryInventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), KeyCollationsOnly: true})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -95,8 +97,21 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	onPrimary(`SET tidemark.internal = on;
 		CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text LANGUAGE sql AS $$SELECT text 'another'$$`)
 	pgtest.Must(t, s.Restart(t.Context(), "server:east"))
+	// A migration would hold up a dump of the schema, and must not hold up this comparison.
+	migration, err := pgx.Connect(t.Context(), s.Leaders("east")[0].AdminConninfo)
+	pgtest.Must(t, err)
+	defer migration.Close(t.Context())
+	_, err = migration.Exec(t.Context(), `SET tidemark.internal = on; BEGIN; LOCK TABLE shard_0.private`)
+	pgtest.Must(t, err)
 	pgtest.Eventually(t, "a failover names the collation", func() bool {
 		_, err := s.Output(t.Context(), "failover", "--dry-run")
 		return err != nil && strings.Contains(err.Error(), `library version of collation "en-x-icu" is not its twin's`)
+	})
+	pgtest.Must(t, migration.Close(t.Context()))
+
+	t.Log("the last key that sorts by the collation is dropped")
+	onPrimary(`DROP TABLE IF EXISTS shard_0.names`)
+	pgtest.Eventually(t, "the finding goes with the key", func() bool {
+		return ask[bool](s, "west", `SELECT mismatches = '[]' FROM tidemark.scans`)
 	})
 }

@@ -42,6 +42,9 @@ func (s *Service) Inventory(request *wire.InventoryRequest, stream grpc.ServerSt
 	if err := s.Admit(request.Twin); err != nil {
 		return err
 	}
+	if request.KeyCollationsOnly {
+		return s.sendKeyCollations(stream)
+	}
 	select {
 	case s.dumping <- struct{}{}:
 		defer func() { <-s.dumping }()
@@ -150,7 +153,7 @@ func (a *audit) compareSchemas(ctx context.Context) (differences map[object]stri
 	if err := conn.QueryRow(ctx, `SELECT ARRAY(SELECT pg_get_userbyid(tidemark.own_roles()))`).Scan(&ownRoles); err != nil {
 		return nil, nil, err
 	}
-	primary, err := a.primaryInventory(ctx, ownRoles)
+	primary, err := a.primaryInventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), OwnRoles: ownRoles})
 	if err != nil {
 		return nil, nil, fmt.Errorf("could not read the primary's schema: %w", err)
 	}
@@ -199,14 +202,14 @@ func appliedThrough(ctx context.Context, q database.Querier) (fleet.Timestamp, e
 	return batch.U, err
 }
 
-func (a *audit) primaryInventory(ctx context.Context, ownRoles []string) (inventory, error) {
+func (a *audit) primaryInventory(ctx context.Context, request *wire.InventoryRequest) (inventory, error) {
 	found := inventory{digests: map[object]fleet.Digest{}}
 	twin, err := dialLeader(ctx, a.config, a.Store, a.Transport, a.role.Primary, a.Server.Node)
 	if err != nil {
 		return found, err
 	}
 	defer twin.Close()
-	stream, err := wire.NewAuditClient(twin).Inventory(ctx, &wire.InventoryRequest{Twin: a.primaryID(), OwnRoles: ownRoles})
+	stream, err := wire.NewAuditClient(twin).Inventory(ctx, request)
 	for err == nil {
 		var reply *wire.InventoryReply
 		if reply, err = stream.Recv(); err == io.EOF {
