@@ -14,7 +14,11 @@ To refuse at once was rejected, since one wrong wall clock would then fail payme
 
 **The tests.** `TestALeaseThatHasEndedByTheWallClockWaitsForARenewal` and `TestACommitThatWasFrozenOnItsWayWaitsForARenewal` fail without the fix.
 
-**The cost.** One more reading of the wall clock in each check. A step ahead by more than is left of the lease, which is 5 to 6 s, holds that server's writes until the next renewal, in about a second. Sync points can wait as long.
-It takes a few seconds if the server's agent is down and another process renews for it.
+**The cost.** One more reading of the wall clock in each check. A step ahead by more than is left of the lease, which is 5 to 6 s, holds that server's writes until the next renewal. Sync points can wait as long.
+With a link of 80 ms, ten steps of an hour held a writer for 0.5 to 1.0 s each, and refused nothing. With the agent paused, so that a coordinator renewed, it was up to 2.5 s. Since [N58c](N58c-a-lapse-that-only-the-wall-clock-shows.md) a coordinator steps in sooner, and it was up to 1.1 s.
+Each further step can renew the wait: under steps several times a second, one write took 7 s.
+
+A writer keeps its locks while it waits. If a superuser's transaction has locked a table that the renewal reads, such as `tidemark.node`, each waits for the other until the lease ends. Then that transaction fails, writes are refused
+until the next renewal, and a client whose commit was on its way is cut off.
 
 **What is left** is [N58](N58-a-machine-whose-clocks-were-frozen.md): the time before the wall clock is set right. And while the lease is in doubt, `tidemark.state()` and the report to libpq still call the server writable.

@@ -16,6 +16,8 @@ CREATE FUNCTION tidemark.state(
     OUT writable boolean, OUT sealed_epoch bigint, OUT clock bigint, OUT resolved bigint, OUT ceiling bigint,
     OUT boot_ceiling bigint)
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_state';
+CREATE FUNCTION tidemark.lease_wall_ms() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_lease_wall_ms';
 CREATE FUNCTION tidemark.enrolment_required() RETURNS boolean
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_enrolment_required';
 CREATE FUNCTION tidemark.begin_lease() RETURNS bigint
@@ -167,5 +169,5 @@ REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
     tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
-    tidemark.drain
+    tidemark.drain, tidemark.lease_wall_ms
 FROM PUBLIC;

@@ -54,6 +54,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
     SELECT jsonb_build_object(
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
+        'lease_wall_ms', tidemark.lease_wall_ms(),
         'node', (SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node),
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),

@@ -95,7 +95,10 @@ func TestALeaseThatHasEndedByTheWallClockWaitsForARenewal(t *testing.T) {
 	setClock(0)
 	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	const vouches = `SELECT (tidemark.lease_facts() -> 'lease_wall_ms')::bigint > 0`
+	commitExpect(t, admin, `SET tidemark.internal = on`, "", vouches, "t")
 	setClock(time.Hour)
+	commitExpect(t, admin, vouches, "f")
 	commitExpect(t, app, `SET statement_timeout = 100`, "", `INSERT INTO t VALUES (1)`, "57014")
 }
 

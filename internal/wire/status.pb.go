@@ -527,8 +527,10 @@ type Database struct {
 	Writable bool                   `protobuf:"varint,4,opt,name=writable,proto3" json:"writable,omitempty"`
 	Epoch    int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	LeaseMs  int64                  `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	Clock    int64                  `protobuf:"varint,7,opt,name=clock,proto3" json:"clock,omitempty"`
-	Resolved int64                  `protobuf:"varint,8,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// The lease has ended by the server's wall clock alone, so writes wait for a renewal.
+	LeaseInDoubt bool  `protobuf:"varint,81,opt,name=lease_in_doubt,json=leaseInDoubt,proto3" json:"lease_in_doubt,omitempty"`
+	Clock        int64 `protobuf:"varint,7,opt,name=clock,proto3" json:"clock,omitempty"`
+	Resolved     int64 `protobuf:"varint,8,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	// How far the node's clock is ahead of the agreed time.
 	ClockAheadMs int64 `protobuf:"varint,9,opt,name=clock_ahead_ms,json=clockAheadMs,proto3" json:"clock_ahead_ms,omitempty"`
 	// How far the server's wall clock is ahead of the agreed time.
@@ -629,6 +631,13 @@ func (x *Database) GetLeaseMs() int64 {
 		return x.LeaseMs
 	}
 	return 0
+}
+
+func (x *Database) GetLeaseInDoubt() bool {
+	if x != nil {
+		return x.LeaseInDoubt
+	}
+	return false
 }
 
 func (x *Database) GetClock() int64 {
@@ -1361,14 +1370,15 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x05point\x18\x02 \x01(\x04R\x05point\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x1f\n" +
 	"\vawaits_base\x18\x04 \x01(\bR\n" +
-	"awaitsBase\"\xe5\x06\n" +
+	"awaitsBase\"\x8b\a\n" +
 	"\bDatabase\x12.\n" +
 	"\afailure\x18\x01 \x01(\v2\x14.tidemark.v1.FailureR\afailure\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\tR\x06shards\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\bR\areplica\x12\x1a\n" +
 	"\bwritable\x18\x04 \x01(\bR\bwritable\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x03R\x05epoch\x12\x19\n" +
-	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x14\n" +
+	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12$\n" +
+	"\x0elease_in_doubt\x18Q \x01(\bR\fleaseInDoubt\x12\x14\n" +
 	"\x05clock\x18\a \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bresolved\x18\b \x01(\x03R\bresolved\x12$\n" +
 	"\x0eclock_ahead_ms\x18\t \x01(\x03R\fclockAheadMs\x12-\n" +

@@ -97,8 +97,9 @@ lease_is_in_doubt(void)
 
 /*
  * The verdict for a write.  It waits while the lease is in doubt, which is at
- * most for the rest of the lease.  A caller that has committed already must hold
- * interrupts.  If its backend is told to end, it gets TM_NO_LEASE at once.
+ * most for the rest of the lease, unless another step puts the next one in doubt
+ * too.  A caller that has committed already must hold interrupts.  If its backend
+ * is told to end, it gets TM_NO_LEASE at once.
  */
 TmVerdict
 tm_fence_await_verdict(TmNeed need, int stated_epoch)
@@ -223,6 +224,17 @@ tm_current_epoch(PG_FUNCTION_ARGS)
 	if ((epoch = tm_open_epoch()) < 0)
 		PG_RETURN_NULL();
 	PG_RETURN_INT64(epoch);
+}
+
+/* What the wall clock leaves of the last lease, even if that has been voided. */
+PG_FUNCTION_INFO_V1(tm_lease_wall_ms);
+Datum
+tm_lease_wall_ms(PG_FUNCTION_ARGS)
+{
+	int64		until = tm_get(&tm_shared->lease_wall_until);
+	int64		left = until - GetCurrentTimestamp();
+
+	PG_RETURN_INT64(until != 0 && left > 0 ? (left + 999) / 1000 : 0);
 }
 
 PG_FUNCTION_INFO_V1(tm_begin_lease);

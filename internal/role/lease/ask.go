@@ -115,7 +115,7 @@ func writesNow(ctx context.Context, agent wire.StatusClient, role fleet.Role) bo
 	for first := int64(0); ; {
 		status, err := agent.Describe(ctx, &wire.StatusRequest{})
 		db := status.GetDatabase()
-		if err != nil || !holdsLease(db) || db.GetPins().Version() != role.Version() {
+		if err != nil || !holdsLease(db) || db.GetLeaseInDoubt() || db.GetPins().Version() != role.Version() {
 			return false
 		}
 		first = cmp.Or(first, db.Clock)

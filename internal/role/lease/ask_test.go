@@ -37,6 +37,7 @@ func TestALookFromBeforeTheQuestionDoesNotShowThatANodeWrites(t *testing.T) {
 		"it still writes":           {[]*wire.Database{look(1, true), look(1, true), look(2, true)}, true},
 		"its lease has ended since": {[]*wire.Database{look(1, true), look(2, false)}, false},
 		"it has never had a lease":  {[]*wire.Database{{Clock: 1, Writable: true}, {Clock: 2, Writable: true}}, false},
+		"its lease is in doubt":     {[]*wire.Database{look(1, true), {Clock: 2, Writable: true, LeaseMs: 1, LeaseInDoubt: true}}, false},
 		"it takes no other look":    {[]*wire.Database{look(1, true), look(1, true)}, false},
 	} {
 		if got := writesNow(t.Context(), &looks{left: c.answers}, fleet.Role{}); got != c.want {

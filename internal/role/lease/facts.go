@@ -10,10 +10,14 @@ import (
 )
 
 // Observe asks a server that is out of recovery who it is and what it holds. It needs only database.LeaseLogin.
+//
+// LeaseLeft is the lesser of what the server's two clocks leave, because a lease that is in doubt proves nothing. So unlike
+// that of database.ReadState, it does not show that the server can no longer commit.
 func Observe(ctx context.Context, q database.Querier, name fleet.ServerName) (o Observation, err error) {
 	var leaseMillis int64
 	err = q.QueryRow(ctx, `
-		SELECT s.enrolled, coalesce(s.side, ''), coalesce(s.reign, 0), s.incarnation::text, coalesce(s.epoch, 0), coalesce(s.lease_ms, 0),
+		SELECT s.enrolled, coalesce(s.side, ''), coalesce(s.reign, 0), s.incarnation::text, coalesce(s.epoch, 0),
+		       least(coalesce(s.lease_ms, 0), (facts ->> 'lease_wall_ms')::bigint),
 		       s.writable, coalesce(s.sealed_epoch, 0), s.clock, coalesce(s.resolved, 0), coalesce(s.ceiling, 0), coalesce(s.boot_ceiling, 0),
 		       system_identifier::text, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
 		       coalesce(facts ->> 'node', ''), (facts -> 'knows_time')::boolean,

@@ -39,7 +39,11 @@ const Lapsed problem.Code = "lease_lapsed"
 // OutlastLapse is how long a primary must get no lease, so that it never gets one again without the standby's consent.
 func OutlastLapse(lease time.Duration) time.Duration { return Outlast((1 + shortLapseLeases) * lease) }
 
-// Memory is what one process has seen of its cluster's leases, on its own monotonic clock. Its renewers share it, so a
+// precedes reports whether a is before b by the monotonic clock and by the wall clock. A hypervisor can stop the first during a
+// pause in which a forced failover passes. So a wall clock that is stepped ahead makes a lapse too, for this process alone.
+func precedes(a, b time.Time) bool { return a.Before(b) && a.Round(0).Before(b.Round(0)) }
+
+// Memory is what one process has seen of its cluster's leases, on its own clocks. Its renewers share it, so a
 // coordinator covers a server that restarts by the leases of the others.
 // The zero Memory has seen nothing. It is safe for concurrent use.
 type Memory struct {
@@ -107,7 +111,7 @@ func (m *Memory) lapseBefore(role fleet.Role, server database.State) lapse {
 }
 
 func (l lapse) isShort(role fleet.Role, now time.Time) bool {
-	return !l.leasesEnded.IsZero() && now.Sub(l.leasesEnded) < shortLapseLeases*role.Lease
+	return !l.leasesEnded.IsZero() && precedes(now, l.leasesEnded.Add(shortLapseLeases*role.Lease))
 }
 
 // grounds are the reasons, other than the standby's word, for which a cluster may resume its leases.
@@ -169,7 +173,7 @@ func (m *Memory) settle(last *verdict, role fleet.Role, server database.State, f
 		return err
 	}
 	v := verdict{err: judge(), role: role.Version(), until: from.Add(role.Lease)}
-	if time.Now().Before(m.lapseBefore(role, server).began) {
+	if precedes(time.Now(), m.lapseBefore(role, server).began) {
 		return nil // another renewer has seen a lease meanwhile
 	}
 	m.mu.Lock()
@@ -183,12 +187,12 @@ func (m *Memory) settle(last *verdict, role fleet.Role, server database.State, f
 }
 
 func (m *Memory) recall(last *verdict, role fleet.Role, server database.State) (settled bool, err error) {
-	if time.Now().Before(m.lapseBefore(role, server).began) {
+	if precedes(time.Now(), m.lapseBefore(role, server).began) {
 		return true, nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return last.role == role.Version() && time.Now().Before(last.until), last.err
+	return last.role == role.Version() && precedes(time.Now(), last.until), last.err
 }
 
 // inquire asks the standby, etcd's members and the primary's other nodes, all at once, and judges their answers.

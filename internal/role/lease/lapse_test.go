@@ -3,6 +3,7 @@ package lease
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -58,6 +59,32 @@ func TestALapseIsShortForThreeLeases(t *testing.T) {
 		if (lapse{leasesEnded: ended}).isShort(role, now) != short {
 			t.Errorf("the leases ended at %v, and at %v the lapse is short: %v", ended, now, !short)
 		}
+	}
+}
+
+// beforeAFreeze gives a time that is an hour ago by the wall clock, and now by the monotonic one. Package time has no way to
+// make one, so this sets the second word of a time.Time, which holds the monotonic reading.
+func beforeAFreeze(t *testing.T) time.Time {
+	then := time.Now().Add(-time.Hour)
+	(*[2]time.Duration)(unsafe.Pointer(&then))[1] += time.Hour
+	if time.Since(then) >= time.Hour || time.Since(then.Round(0)) < time.Hour {
+		t.Fatal("the layout of time.Time has changed")
+	}
+	return then
+}
+
+// A forced failover can have passed while the monotonic clocks of the primary's region stood still.
+func TestALapseThatOnlyTheWallClockShowsIsOne(t *testing.T) {
+	role := fleet.Role{Epoch: 1, Lease: 10 * time.Minute}
+	server := database.State{Epoch: 1, LeaseLeft: role.Lease}
+	var m Memory
+	_ = m.settle(&m.proof, role, server, beforeAFreeze(t), func() error { return nil })
+	m.sawLease(role, beforeAFreeze(t), server)
+	if m.lapseBefore(role, server).isShort(role, time.Now()) {
+		t.Error("the lapse counts as short")
+	}
+	if m.settle(&m.proof, role, server, time.Now(), func() error { return problem.New(Lapsed, "the standby is silent") }) == nil {
+		t.Error("a lease or a verdict from before the freeze allows a renewal")
 	}
 }
 
