@@ -11,14 +11,18 @@ A snapshot from just after the swap of a switchover did the same with no driver 
 
 **The fix.** A restore ends every connection to etcd, so only a process that has connected anew has to doubt it.
 
-- Such a driver makes the plan's comparison again before it closes the epoch or swaps. A lone claim is outvoted as in [X18](X18-one-false-pin.md), and silence counts for nothing. An abort is never held up.
-- Such an agent asks its own cluster's coordinators for later sync points before its node opens, and every agent does so before it enrols an empty server or refills one. Only if none of them answers does it ask the other cluster's, and the agents that follow the ledger.
+- Such a driver makes the plan's comparison again before it closes the epoch or swaps. A lone claim is outvoted as in [X18](X18-one-false-pin.md), and silence counts for nothing. A switchover that may not be closed is aborted at its deadline.
+- Such an agent asks its own cluster for later sync points before its node opens, and every agent does so before it enrols an empty server or refills one. A coordinator's word is enough. The word of a node that follows the ledger
+  counts once another node or the other cluster's coordinators confirm it. If none of its own coordinators answers, any one word counts.
 - A command that joins a failover is refused with `stale_etcd`. `status` names the rebuild while a failover catches up too, and no longer says that nothing is lost.
 
-If all who remember the later sync points are silent or have lost their disks, a restore still cannot be seen. That is F10e. A node also cannot learn from sync points of commits that were in none.
+**What an attack found.** At first the others were asked only if no coordinator of the new primary answered. So coordinators with old disks let an empty node open without a published row. And a driver that was refused
+the closing of a switchover gave up before it came to the abort, so a forged claim kept the primary sealed beyond the deadline.
+
+If all who remember the later sync points are silent or have lost their disks, a restore still cannot be seen. That is F10e. What else a node cannot learn is [N31c](N31c-restored-before-any-sync-point.md).
 
 **The tests.** `TestAFailoverIsNotFinishedAgainInARestoredEtcd` and `TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd`. Without the fix the failover goes on in the first, and the node takes writes without a published row in the second.
-Both then rebuild. The second fails over to the other cluster, and finds the row there.
+Both then rebuild. The second fails over to the other cluster, and finds the row there. It also gives the coordinators old disks. `TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed` has the abort.
 
-**What it cost.** A handoff in which nobody connects to etcd anew asks nothing more. Otherwise a silent process costs a driver up to 1.5 s. A node that asks waits up to 1.5 s for its own coordinators, and as long again if none answers.
+**What it cost.** A handoff in which nobody connects to etcd anew asks nothing more. Otherwise a silent process costs a driver up to 1.5 s. A node that asks waits up to 1.5 s for its own cluster, and as long again if no coordinator answers or a single node makes a claim.
 A stolen node can stop a coordinator that has just connected, with a claim that a plan would refuse too. The command that began the failover goes on, or is run again with `--accept-loss --disbelieve NODE`.

@@ -9,6 +9,8 @@ The node stayed closed, and a repeat of the failover with that flag was refused.
 
 **The fix.** A repeated command adds its consents to the finished record of the handoff that began the reign, if some node has yet to open. The record's timeline says who gave them. The nodes' errors now name that one way.
 
-**The test.** `TestAConsentCanBeGivenAgainAfterARebuild`. Without the fix the repeated failover is refused each time. The test of the hint for short gaps no longer expects another hint after a rebuild.
+**What an attack found.** `switchover --accept-schema-differences`, run after a failover, gave that failover the consent to outdated indexes. That flag now counts only for a switchover.
+
+**The test.** `TestAConsentCanBeGivenAgainAfterARebuild`. Without the fix the repeated failover is refused each time. It runs that switchover too. The test of the hint for short gaps no longer expects another hint after a rebuild.
 
 **What it cost.** Nothing.

@@ -24,7 +24,7 @@ But the operator never learned of it. Now `doctor` and every failover, a dry run
 **The attack** ran twelve kinds of function against a first version, in which only the plan asked. With 500 shards on a node the plan ran out of time and went ahead, which is why each node now looks itself.
 And a value that is only used modulo a small number needs no consent, but `nextval('s') % 97 || '-' || currval('s')` passed for that. Both are in the tests.
 A second attack hid a call behind a comment, so a function with one is no longer tried out. It also rebuilt etcd before a silent node had opened. That forgets the consent, and no command can give it again.
-The node stays closed, and its error now names the way out, which is a `MAXVALUE`.
+Since [N43e](N43e-a-rebuild-forgets-the-consent.md) a repeat of the command gives it again.
 
 **The cost.** A failover that used to go ahead now needs a flag, if a function of several statements draws from a sequence that no column of numbers shows. Every failover asks each node once more,
 for 3 s at most. If the primary is lost, that time counts towards the wait for its lease. Each sequence that is tried out costs up to about fifty small queries, in the plan and again at the opening.

@@ -332,7 +332,8 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		}
 		machine.Request.AcceptDamage = acceptDamage
 		machine.Request.AcceptShortGaps = wish.AcceptShortGaps
-		machine.Request.AcceptOutdatedIndexes = wish.AcceptOutdatedIndexes || acceptDifferences
+		machine.Request.AcceptOutdatedIndexes = wish.AcceptOutdatedIndexes
+		machine.Request.AcceptDifferences = acceptDifferences
 		timeout := left + lease.Outlast(plan.Role.Lease)
 		if kind == fleet.Failover {
 			timeout += left / 2 // for the nodes to open, if catching up takes all of its time

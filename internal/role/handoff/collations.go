@@ -86,9 +86,14 @@ func (plan Plan) requirePlacedRows(wish Wish) error {
 			`Then delete such rows from their partitions and insert them again, before applications rely on the new primary.`)
 }
 
+// acceptsIndexes reports whether the request consents to outdated indexes in this handoff.
+func (r Request) acceptsIndexes(h fleet.Handoff) bool {
+	return r.AcceptOutdatedIndexes || r.AcceptDifferences && h.Kind == fleet.Switchover
+}
+
 // acceptingIndexes: the operator accepts outdated indexes, and whoever began the handoff did not.
 func acceptingIndexes(s situation) (bool, string) {
-	return s.Request.AcceptOutdatedIndexes && !s.Handoff.AcceptOutdatedIndexes, ""
+	return s.Request.acceptsIndexes(s.Handoff) && !s.Handoff.AcceptOutdatedIndexes, ""
 }
 
 func acceptIndexes(s situation, m *store.Move) {

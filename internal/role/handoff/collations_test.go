@@ -80,6 +80,14 @@ func TestAConsentCanBeGivenAgainAfterARebuild(t *testing.T) {
 		return strings.Contains(o.LogTail("agent:west-n1-a", 1<<20), "--accept-outdated-indexes")
 	})
 
+	pgtest.Eventually(t, "a switchover finds the failover over", func() bool {
+		_, err := o.Output(ctx, "switchover", "--yes", "--to", "west", "--accept-schema-differences")
+		return err == nil || strings.Contains(err.Error(), "n1")
+	})
+	if now, err := o.store.Standing(ctx, 1); err != nil || now.Handoff.AcceptOutdatedIndexes {
+		t.Fatalf("a switchover's consent to differences was taken for the failover's, or etcd did not answer: %v", err)
+	}
+
 	o.insist("failover --yes --to west --accept-outdated-indexes --accept-short-gaps")
 	o.note("west", 1, "west")
 	began, err := o.store.Standing(ctx, 1)

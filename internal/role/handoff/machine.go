@@ -53,6 +53,8 @@ type Request struct {
 	AcceptDamage bool
 	// AcceptOutdatedIndexes lets nodes open with indexes that another version of a collation has sorted.
 	AcceptOutdatedIndexes bool
+	// AcceptDifferences is a switchover's consent, which includes that one. It counts for no failover that the command joins.
+	AcceptDifferences bool
 	// AcceptShortGaps lets nodes open with a sequence whose gap is cut short by a guess.
 	AcceptShortGaps bool
 }
@@ -77,6 +79,8 @@ type Machine struct {
 	sawProgress time.Time
 	// sawQuarantine is when View.Quarantined was read.
 	sawQuarantine time.Time
+	// doubt is why Recheck has refused to close a switchover. This process then only aborts it.
+	doubt error
 }
 
 // situation is what guards and effects look at.
@@ -216,6 +220,9 @@ func flowing(s situation) (bool, string) {
 // caughtUp: no node will commit again, and the head holds all that they did commit. It takes both words. The report in etcd
 // keeps a server that lacks the seal from ever getting a lease, and the server's word keeps a stolen key from forging it.
 func caughtUp(s situation) (bool, string) {
+	if s.doubt != nil {
+		return false, fmt.Sprintf("etcd and the standby to agree (%v)", s.doubt)
+	}
 	if missing := s.Sealed.Missing(s.Role.Nodes); len(missing) > 0 {
 		return false, NameNodes(missing) + " to finish the commits in flight"
 	}
@@ -257,7 +264,7 @@ func allOpen(s situation) (bool, string) {
 
 func begin(s situation, m *store.Move, phase fleet.Phase) {
 	m.Handoff.Kind, m.Handoff.From, m.Handoff.To = s.Request.Kind, s.Role.Primary, s.Role.Standby
-	m.Handoff.AcceptOutdatedIndexes = s.Request.AcceptOutdatedIndexes
+	m.Handoff.AcceptOutdatedIndexes = s.Request.acceptsIndexes(m.Handoff)
 	m.Handoff.AcceptShortGaps = s.Request.AcceptShortGaps
 	m.Role.Phase = phase
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -125,6 +126,11 @@ func TestAFailoverIsNotFinishedAgainInARestoredEtcd(t *testing.T) {
 func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 	o := withNotes(t, 2)
 	ctx := t.Context()
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	pgtest.Must(t, o.SnapshotDisk(ctx, "coordinator:west"))
 	blocker := o.blockOpening("west", 1)
 	pgtest.Eventually(t, "the clusters are swapped", func() bool {
 		_, _ = o.Output(ctx, "switchover", "--yes", "--to", "west", "--deadline", "4s") // it waits for n1 in vain
@@ -137,18 +143,73 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 	clock := o.ask("west", 1, "SELECT tidemark.clock()")
 	pgtest.Eventually(t, "the row is published", func() bool { return int64(o.head().U) > clock })
 
-	o.restoreWithoutDisk()
-	pgtest.Eventually(t, "the node refuses to open", func() bool {
+	refusesToOpen := func() bool {
 		if trial.Exec(ctx, o.Leaders("west")[1].Conninfo, "INSERT INTO public.notes VALUES ('again')") == nil {
 			t.Fatal("the node takes writes without a published row")
 		}
 		reports, _ := o.store.Reports(ctx, epoch, store.Opened)
 		obstacle := reports["n1"].Obstacle
 		return obstacle != nil && obstacle.Code == database.StaleEtcd
+	}
+	o.restoreWithoutDisk()
+	pgtest.Eventually(t, "the node refuses to open", refusesToOpen)
+
+	// Now the coordinators answer, and know no more than etcd. The second restore takes the node's report away again.
+	pgtest.Must(t, o.Kill(ctx, "agent:west-n1"))
+	pgtest.Must(t, o.RollBackEtcd(ctx))
+	pgtest.Must(t, o.RollBackDisk(ctx, "coordinator:west"))
+	o.awaitQuorum()
+	pgtest.Eventually(t, "a coordinator answers", func() bool {
+		return len(coordinator.AskOverheard(ctx, network, cfg.Cluster("west").Coordinators, nil)) > 0
 	})
+	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
+	pgtest.Eventually(t, "the node refuses to open on the word of others", refusesToOpen)
 	o.insist("rebuild --yes")
 	o.insist("failover --yes --to east --accept-loss")
 	if rows := o.ask("east", 1, countNotes); rows != 2 {
 		t.Fatalf("%d rows are left", rows)
+	}
+}
+
+// The claim comes when nothing else is left to wait for, and to a driver that has just connected to etcd. The test plays the primary's part.
+func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1})
+	ctx := t.Context()
+	cfg, err := config.Load(o.ConfigPath())
+	pgtest.Must(t, err)
+	network, err := transport.New(cfg, "")
+	pgtest.Must(t, err)
+	o.awaitPoint("east")
+	pgtest.Must(t, o.Kill(ctx, "agent:all", "coordinator:all"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.pins SET highest_epoch = 99"))
+
+	draining := o.role()
+	draining.Phase = fleet.Draining
+	sealing := fleet.Handoff{Epoch: 1, Kind: fleet.Switchover, From: "east", To: "west", Timeline: []fleet.Entry{{Step: fleet.Sealing, At: time.Now()}}}
+	sealing.Deadline = time.Hour
+	_, err = o.store.Advance(ctx, store.Move{Handoff: sealing, Role: draining, ChangesRole: true})
+	pgtest.Must(t, err)
+	pgtest.Must(t, o.store.Report(ctx, 1, store.Sealed, "n0", store.Report{Server: "east-n0-a", Clock: 1}))
+	drained := func(context.Context, fleet.Role) <-chan handoff.Drains {
+		drains := make(chan handoff.Drains, 1)
+		drains <- handoff.Drains{"n0": {Answers: true, Clock: 1}}
+		return drains
+	}
+
+	driving, stop := context.WithTimeout(ctx, trial.Patience)
+	defer stop()
+	machine := &handoff.Machine{Epoch: 1, Recheck: handoff.Planner{Config: cfg, Store: o.store, Transport: network}.Recheck("")}
+	v, err := handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
+		if v.Handoff.Step() != fleet.Sealing {
+			stop()
+		} else if len(v.Sealed) > 0 && len(v.Drains) > 0 && v.Handoff.Deadline == time.Hour {
+			v.Handoff.Deadline = time.Millisecond
+			_, err := o.store.Advance(ctx, store.Move{Handoff: v.Handoff, Role: v.Role})
+			pgtest.Must(t, err)
+		}
+	})
+	// A busy server that does not answer in time is passed over, and the epoch is then closed.
+	if v.Handoff.Step() == fleet.Sealing {
+		t.Fatalf("the primary stays sealed beyond the deadline: %v", err)
 	}
 }
