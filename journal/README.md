@@ -370,6 +370,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N30: a rebuild gave up when its session was ended during a commit](N30-fence-ended-in-a-commit.md)
 - [N31: a failover began at an old sync point, because etcd was restored while it was planning](N31-etcd-restored-while-a-failover-plans.md)
 - [N31b: a restored etcd had a failover finished a second time, at an older sync point](N31b-a-snapshot-from-amid-a-failover.md)
+- [N31c: under a restored etcd, an empty node opens again without the commits that no sync point held](N31c-restored-before-any-sync-point.md)
 - [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)
 - [N60b: a failover gave out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
 - [N61: a statement that ran an application's code with no row at hand defeated copies and restores](N61-code-that-runs-with-no-row.md)
