@@ -14,4 +14,6 @@ Every password that a copy from such a primary replaces goes into `tidemark.drop
 
 **The cost.** A column, and a query for each statement that sets a password. If such a role is renamed while the twin follows, a later copy moves the twin's password into `tidemark.dropped_passwords`, though it was the right one.
 
-[D4h](D4h-names-swapped-after-the-point.md) is what remains.
+At first a password that was revoked from another database stayed on the twin if the role had another name just then, and later got its own back. The test now does that too.
+
+[D4h](D4h-names-swapped-after-the-point.md) is the same for renames on the old primary.

@@ -1,11 +1,17 @@
-# D4h: after a refill on a new disk, the old primary keeps secrets by name
+# D4h: roles that had swapped names kept each other's passwords through a rejoin
 
 2027-01-06
 
-**Open.** The case in `test/known-bugs` has two roles swap names on the primary after the sync point, loses that primary and the standby's disk, fails over and rejoins. On the old primary, each role is then left with the other's password.
-The options of user mappings and foreign servers are kept by name too, so by the code the same happens to them, whichever twin made the swap. That was not run.
+**How it showed.** Two roles swapped names on the primary after a sync point. That primary and the standby's disk were lost, and a failover went back to the point. After the rejoin, each role on the old primary had the other's password.
 
-**Why it stays.** The twins know an object only by its name, and these secrets may be the last ones, so the copy must not simply erase them. No fix was tried. One would have the rejoin follow the renames among the lost transactions,
-as a refill follows those in its history ([D4f](D4f-a-rename-misplaced-secrets.md)). [D4g](D4g-a-revoked-password-stayed-on-the-twin.md) mended the roles that are renamed on the new primary.
+**The cause.** A copy from [a primary on a new disk](D4c-a-refill-on-a-new-disk.md) leaves the twin's passwords in place, by name.
 
-**What an operator can do.** Set every secret again on the new primary, as the failover's plan asks. That replaces the twin's. Until then `verify` names those that differ.
+**The fix.** A primary notes in `tidemark.former_role_names` each name that a role gives up in a rename. In such a copy, a role whose name is noted for another role does not keep its password. That goes into
+`tidemark.dropped_passwords`, so [none is lost](D4d-a-copy-erased-the-last-secret.md). Every copy empties the table of names.
+
+**The test.** `TestACopyFromANewDiskLeavesNoPasswordUnderANameThatWasAnotherRoles`.
+
+**The cost.** A table, and a query for each rename of a role. The note does not say when the rename committed. So a role that took its name before the sync point also gives up its password on the twin, though that was
+the right one, and has what the new primary has until an operator sets it.
+
+[D4i](D4i-servers-that-swapped-names.md) is what remains.

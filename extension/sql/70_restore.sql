@@ -65,6 +65,10 @@ CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); --
 -- that sets the password erases that name, because PASSWORD NULL revokes a password without changing what the refill left.
 CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text, name name);
 
+-- The names that roles have given up in a rename, on this node as the primary since its last copy. A refilled twin may have gone back to
+-- before that. So a role that has taken such a name from another does not keep its password in a copy from there.
+CREATE TABLE tidemark.former_role_names (name name, role oid, PRIMARY KEY (name, role));
+
 -- The secrets that a standby's node had for objects which the primary has dropped. A refill to an earlier sync point makes those
 -- objects again. Tidemark never removes these rows, and an operator may.
 CREATE TABLE tidemark.dropped_passwords (u bigint, step int, role name, password text, current boolean NOT NULL, PRIMARY KEY (u, step, role));

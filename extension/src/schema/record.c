@@ -375,6 +375,13 @@ record_text(TmStatement *statement)
 	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{
+		TmArgument	args[] = {
+			{TEXTOID, CStringGetTextDatum(((RenameStmt *) statement->tree)->subname)},
+			{OIDOID, ObjectIdGetDatum(first_of_class(statement->altered, AuthIdRelationId))},
+		};
+
+		(void) tm_query("WITH noted AS (INSERT INTO tidemark.former_role_names VALUES ($1, $2) ON CONFLICT DO NOTHING)"
+						" SELECT NULL::text", false, lengthof(args), args);
 		put_member(json, "role_was", ((RenameStmt *) statement->tree)->subname);
 		put_member(json, "role_is", ((RenameStmt *) statement->tree)->newname);
 	}

@@ -15,6 +15,9 @@ const doubtfulPassword = `EXISTS (SELECT FROM tidemark.doubtful_passwords d WHER
 // twinKeepsPassword is a condition on pg_authid r. It holds if a copy is to leave the password of the twin's role of that name.
 const twinKeepsPassword = doubtfulPassword + ` AND (r.oid, r.rolname) IN (SELECT role, name FROM tidemark.doubtful_passwords WHERE name IS NOT NULL)`
 
+// tookName is a condition on pg_authid r. It holds if another role has had that name here. See tidemark.former_role_names.
+const tookName = `EXISTS (SELECT FROM tidemark.former_role_names f WHERE f.name = r.rolname AND f.role <> r.oid)`
+
 // currentSecrets is true on a node that has applied all changes through the timestamp $1, and so has missed no change to a password.
 const currentSecrets = `EXISTS (SELECT FROM tidemark.batches WHERE u >= $1)`
 
@@ -97,12 +100,20 @@ func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
 	statements.Queue(`DELETE FROM tidemark.kept_options WHERE NOT $1::jsonb @> '{"lacks_secrets": true}'`, string(roles))
 	statements.Queue(`
 		INSERT INTO tidemark.dropped_passwords
-		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.dropped_passwords WHERE u = 0), rolname, rolpassword, false FROM pg_authid
+		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.dropped_passwords WHERE u = 0), rolname, rolpassword, false FROM pg_authid r
 		WHERE $1::jsonb @> '{"lacks_secrets": true}' AND rolpassword IS NOT NULL AND oid IN (TABLE tidemark.replicated_roles)
 		  AND NOT EXISTS (
 			SELECT FROM jsonb_array_elements($1::jsonb -> 'roles') theirs
-			WHERE theirs ->> 'rolname' = rolname AND (theirs -> 'doubtful' = 'true' OR NOT theirs ? 'rolpassword' OR theirs ->> 'rolpassword' = rolpassword))
+			WHERE theirs ->> 'rolname' = rolname
+			  AND (theirs -> 'doubtful' = 'true' AND NOT `+tookName+` OR NOT theirs ? 'rolpassword' OR theirs ->> 'rolpassword' = rolpassword))
 		  AND NOT EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))`, string(roles))
+	// The primary's role of that name may be another one. Only a password that has been stored is taken away.
+	statements.Queue(`
+		UPDATE pg_authid r SET rolpassword = NULL
+		WHERE `+tookName+` AND oid NOT IN (SELECT tidemark.own_roles()) AND NOT $1::jsonb -> 'own' ? rolname
+		  AND $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname, 'doubtful', true))
+		  AND EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))`, string(roles))
+	statements.Queue(`DELETE FROM tidemark.former_role_names`)
 }
 
 // queueEndSecretsOfCopy gives back the options that queueSecretsOfCopy kept. Those of objects that the copy did not make again are

@@ -50,7 +50,7 @@ func TestACopyFromANewDiskLeavesNoPasswordThatWasRevokedOrIsAnotherRoles(t *test
 	t.Parallel()
 	w := startTwins(t, `
 		CREATE ROLE pay LOGIN PASSWORD 'first'; CREATE ROLE fees LOGIN PASSWORD 'second'; CREATE ROLE cards LOGIN PASSWORD 'third';
-		CREATE ROLE loans LOGIN PASSWORD 'fourth'; CREATE ROLE untouched LOGIN PASSWORD 'fifth'`)
+		CREATE ROLE loans LOGIN PASSWORD 'fourth'; CREATE ROLE untouched LOGIN PASSWORD 'fifth'; CREATE ROLE debts LOGIN PASSWORD 'sixth'`)
 	w.finish()
 
 	// The primary is left as a refill on a new disk leaves it.
@@ -69,15 +69,45 @@ func TestACopyFromANewDiskLeavesNoPasswordThatWasRevokedOrIsAnotherRoles(t *test
 	conn, err := pgx.ConnectConfig(t.Context(), elsewhere)
 	pgtest.Must(t, err)
 	defer conn.Close(t.Context())
-	_, err = conn.Exec(t.Context(), `ALTER ROLE loans PASSWORD NULL`)
+	w.primary.Exec(`ALTER ROLE debts RENAME TO aside`)
+	_, err = conn.Exec(t.Context(), `ALTER ROLE loans PASSWORD NULL; ALTER ROLE aside PASSWORD NULL`)
 	pgtest.Must(t, err)
 	w.primary.Exec(`SELECT tidemark.log_role_changes()`) // as the agent does
+	w.primary.Exec(`ALTER ROLE aside RENAME TO debts`)
 
 	w.recopy()
 	if got := w.ask(`ARRAY(SELECT rolname FROM pg_authid WHERE oid >= 16384 AND rolpassword IS NOT NULL ORDER BY 1)`); got != "{untouched}" {
 		t.Errorf("on the standby, the roles %s have passwords", got)
 	}
-	if got := w.ask(`ARRAY(SELECT role FROM tidemark.dropped_passwords ORDER BY 1)`); got != "{cards,fees,loans,pay}" {
+	if got := w.ask(`ARRAY(SELECT role FROM tidemark.dropped_passwords ORDER BY 1)`); got != "{cards,debts,fees,loans,pay}" {
+		t.Errorf("the standby has stored the passwords of %s for an operator", got)
+	}
+}
+
+func TestACopyFromANewDiskLeavesNoPasswordUnderANameThatWasAnotherRoles(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE pay LOGIN; CREATE ROLE fees LOGIN; CREATE ROLE cards LOGIN; CREATE ROLE loans LOGIN`)
+	statements := &pgx.Batch{}
+	seed.QueueReturnSecrets(statements)
+	pgtest.Must(t, w.connect(w.server("east", w.primary)).SendBatch(t.Context(), statements).Close())
+
+	// The standby has a term as the primary, in which it renames roles.
+	side := func(side string) {
+		_, err := w.admin.Exec(t.Context(), `UPDATE tidemark.node SET side = $1, armed = false`, side)
+		pgtest.Must(t, err)
+	}
+	side("primary")
+	w.standby.Exec(`CREATE ROLE pay PASSWORD 'first'; CREATE ROLE fees PASSWORD 'second'; CREATE ROLE cards PASSWORD 'third'; CREATE ROLE credit PASSWORD 'fourth'`)
+	w.standby.Exec(`
+		ALTER ROLE pay RENAME TO aside; ALTER ROLE fees RENAME TO pay; ALTER ROLE aside RENAME TO fees;
+		ALTER ROLE cards RENAME TO aside; ALTER ROLE aside RENAME TO cards; ALTER ROLE credit RENAME TO loans`)
+	side("standby")
+
+	w.finish()
+	if got := w.ask(`ARRAY(SELECT rolname FROM pg_authid WHERE oid >= 16384 AND rolpassword IS NOT NULL ORDER BY 1)`); got != "{cards,loans}" {
+		t.Errorf("on the standby, the roles %s have passwords", got)
+	}
+	if got := w.ask(`ARRAY(SELECT role FROM tidemark.dropped_passwords ORDER BY 1)`); got != "{fees,pay}" {
 		t.Errorf("the standby has stored the passwords of %s for an operator", got)
 	}
 }
