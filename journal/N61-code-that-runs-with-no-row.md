@@ -12,7 +12,7 @@ generated column with `fee()` did the same, if that function is declared immutab
 (`tidemark.pass_over_code`). While there is no row that could take its answer, an immutable function in a procedural language is not called either, and gives NULL.
 The catalogs keep the expression and not that answer, and an index that calls a function is built after the rows. Storing a row no longer loads the expressions of an index that is switched off.
 
-A partition key needed more, which is [N61b](N61b-a-partition-key-that-reads-a-table.md).
+A partition key cannot do without the answer. That is open, as [N61b](N61b-a-partition-key-that-reads-a-table.md).
 
 **The tests.** `TestACopyRunsNoCheckOfADomainInsideALiteral`, `TestACopyTakesAnImmutableFunctionThatLooksUpAConstant`, and five more statements in
 `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild`.

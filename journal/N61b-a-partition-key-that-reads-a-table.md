@@ -1,22 +1,19 @@
-# N61b: a partition key that looked up a constant defeated a copy and a restore
+# N61b: a partition key that looks up a constant defeats a copy and a restore
 
-2027-01-06
+2027-01-05. This bug is open.
 
-**How it showed.** A table was partitioned by `id / bucket_size()`, and that function is declared immutable but reads its answer from a table. A copy of the node did not end, and a restore failed.
+**How it shows.** A table is partitioned by `id / bucket_size()`, and that function is declared immutable but reads its answer from a table. A copy of the node does not end, and a restore
+fails. The error names the table. The way forward is to give the function on the primary a body that reads no table; that helps the copy, and restores from a later base snapshot.
 
-**The cause.** PostgreSQL calls the function when it creates the partitioned table, which is before any table has rows. [N61](N61-code-that-runs-with-no-row.md) takes NULL for such an answer.
-Here that made the whole key a constant, which PostgreSQL refuses.
+**The cause.** PostgreSQL calls the function when it creates the partitioned table, which is before any table has rows.
 
-**An attempt that failed.** A refusal on the primary went by the words of the function's body. It also refused a key whose function does no harm on empty tables, and could not see a function that is replaced later.
+**What was tried.** [N61](N61-code-that-runs-with-no-row.md) takes NULL for such an answer. Here that makes the whole key a constant, which PostgreSQL refuses. Any other stand-in would stay in
+the session's cached copy of the key. We then built a refusal on the primary, which went by the words of the function's body. It also refused a key whose function does
+no harm on empty tables, as in `TestGateConfinesCodeOnEveryPath`, and could not see a function that is replaced later. So it was taken out again.
 
-**The fix.** PostgreSQL simplifies a new key only to check it, and the primary has done that. So when a statement that has failed is tried again with calls left blank, each expression of the key is put into a branch of a `CASE`
-that is never taken (`extension/src/copy/partition_keys.c`). There it is parsed but not evaluated. Before the statement ends, the `CASE` is taken out of the catalog, which then has the primary's key.
-Nothing is refused on the primary, so it does not matter when the function got its body.
+**A fix that was undone, on 2027-01-06.** PostgreSQL simplifies a new key only to check it. So when a failed statement was tried again, each expression of the key was put into a branch of a `CASE` that is never taken,
+and the `CASE` was then taken out of the catalog. The copy and the restore of this bug's table succeeded. But PostgreSQL had derived more than the expression from the `CASE`. A key of the type `name` got the collation `C`
+where the primary's had the database's. In a database that sorts as English does, the copy ended without an error, and a query on the standby then missed a row that the primary found. A wrong answer is worse than a copy
+that fails, so the fix was taken out. Keys of a domain's type also got other rows in `pg_depend`, from which we saw no harm.
 
-The session that attaches a partition may keep a key with a blank answer in its cache. It routes no rows by that key, since each row is stored in the partition that the primary chose.
-
-**The tests.** `TestACopyTakesAPartitionKeyThatLooksUpAConstant`, and a partitioned table more in `TestARefillEvaluatesNoDefaultAndDropsNothingThatItCannotBuild`.
-
-**The cost.** None. The stream and the primary do not take this path.
-
-**What is left** is [N61c](N61c-a-function-in-sql-that-fails-on-empty-tables.md).
+The code is on the branch `later/unevaluated-partition-keys`, with a correction of the collation. With that, the query finds its row and the dumps of 25 kinds of key agree. The rows in `pg_depend` still differ, and nobody but its author has tried to break the correction.

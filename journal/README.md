@@ -374,7 +374,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N60: a failover's gap spoiled the numbers that are made of a sequence's values](N60-gap-spoiled-formatted-numbers.md)
 - [N60b: a failover gave out again the lost values of a young sequence that only a function names](N60b-a-young-sequence-that-a-function-names.md)
 - [N61: a statement that ran an application's code with no row at hand defeated copies and restores](N61-code-that-runs-with-no-row.md)
-- [N61b: a partition key that looked up a constant defeated a copy and a restore](N61b-a-partition-key-that-reads-a-table.md)
+- [N61b: a partition key that looks up a constant defeats a copy and a restore](N61b-a-partition-key-that-reads-a-table.md)
 - [N61c: a function in SQL that fails on empty tables defeats a copy and a restore](N61c-a-function-in-sql-that-fails-on-empty-tables.md)
 - [A7b: the checksum did not cover the names of columns](A7b-the-names-of-columns.md)
 - [X11b: a revoked agent's signatures in the archive were still believed](X11b-a-revoked-keys-objects.md)

@@ -25,7 +25,6 @@ _PG_init(void)
 				 errhint("Add tidemark to shared_preload_libraries and restart the server.")));
 
 	tm_copy_init();
-	tm_partition_keys_init();
 	tm_xid_epoch_init();
 
 	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */

@@ -62,7 +62,6 @@ extern void tm_xid_epoch_init(void);
 extern void tm_restored_init(void);
 extern void tm_made_init(void);
 extern void tm_list_made_tables(void);
-extern void tm_partition_keys_init(void);
 
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
 extern Oid	tm_own_schema(void);

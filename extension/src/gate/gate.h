@@ -70,7 +70,6 @@ extern bool tm_gate_is_open_to_script(void);
 extern bool tm_gate_runs_for_statement(struct QueryDesc *query);
 extern bool tm_has_our_rights(void);
 extern bool tm_in_gated_call(void);
-extern bool tm_calls_are_blank(void);
 extern struct TypeCacheEntry *tm_load_domain_blank(Oid domain, bool *spoiled);
 extern void tm_gate_tighten(void);
 

@@ -79,29 +79,3 @@ func TestACopyTakesAnImmutableFunctionThatLooksUpAConstant(t *testing.T) {
 		t.Errorf("the copy has %s", got)
 	}
 }
-
-func TestACopyTakesAPartitionKeyThatLooksUpAConstant(t *testing.T) {
-	t.Parallel()
-	for name, body := range map[string]string{
-		"sql":     `sql AS 'SELECT size FROM public.settings'`,
-		"plpgsql": `plpgsql AS 'DECLARE n int; BEGIN SELECT size INTO STRICT n FROM public.settings; RETURN n; END'`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
-				CREATE TABLE settings AS SELECT 100 AS size; CREATE DOMAIN bucket AS int;
-				CREATE FUNCTION size() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 100';
-				CREATE TABLE payments (id int, note text) PARTITION BY LIST ((id / size()));
-				CREATE TABLE low PARTITION OF payments FOR VALUES IN (0);
-				CREATE TABLE high PARTITION OF payments DEFAULT PARTITION BY RANGE (id, ((id % size())::bucket), (note || size()) COLLATE "C");
-				CREATE TABLE rest PARTITION OF high DEFAULT;
-				CREATE INDEX ON payments (id); INSERT INTO payments VALUES (1, 'low'), (101, 'high');
-				CREATE OR REPLACE FUNCTION size() RETURNS int IMMUTABLE LANGUAGE `+body)
-			w.finish()
-			const want = `LIST (((id / public.size()))) RANGE (id, (((id % public.size()))::public.bucket), ((note || public.size())) COLLATE "C") low`
-			if got := w.ask(`SELECT concat_ws(' ', pg_get_partkeydef('public.payments'::regclass), pg_get_partkeydef('public.high'::regclass), note)
-				FROM public.payments WHERE id / public.size() = 0`); got != want {
-				t.Errorf("the copy has %s", got)
-			}
-		})
-	}
-}
