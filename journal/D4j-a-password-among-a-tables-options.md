@@ -15,3 +15,4 @@ Leaving the option out of history was not tried. A restore would then fail where
 **The tests.** `TestSchemaAPasswordIsRefusedAmongOptionsThatHistoryKeeps` and `TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling`.
 
 **The cost.** A wrapper that takes a password only among a table's options can have its tables only in an excluded schema. One that takes it only among its own options cannot be used, unless an extension's script sets that.
+The rule goes by the name alone, so it refuses `password_file` too. The error does not show the value, but PostgreSQL writes the refused statement to the server's log, as it does any that fails.

@@ -17,12 +17,13 @@ A snapshot from just after the swap of a switchover did the same with no driver 
 - A command that joins a failover is refused with `stale_etcd`. `status` names the rebuild while a failover catches up too, and no longer says that nothing is lost.
 
 **What an attack found.** At first the others were asked only if no coordinator of the new primary answered. So coordinators with old disks let an empty node open without a published row. And a driver that was refused
-the closing of a switchover gave up before it came to the abort, so a forged claim kept the primary sealed beyond the deadline.
+the closing of a switchover gave up before it came to the abort, so a forged claim kept the primary sealed beyond the deadline. The first mend of that also caught a failover to a chosen point
+that would take such a switchover's place: it asked again without a pause, and never gave the refusal. It now ends with `stale_etcd`.
 
 If all who remember the later sync points are silent or have lost their disks, a restore still cannot be seen. That is F10e. What else a node cannot learn is [N31c](N31c-restored-before-any-sync-point.md).
 
 **The tests.** `TestAFailoverIsNotFinishedAgainInARestoredEtcd` and `TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd`. Without the fix the failover goes on in the first, and the node takes writes without a published row in the second.
-Both then rebuild. The second fails over to the other cluster, and finds the row there. It also gives the coordinators old disks. `TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed` has the abort.
+Both then rebuild. The second fails over to the other cluster, and finds the row there. It also gives the coordinators old disks. `TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed` has that refusal and the abort.
 
 **What it cost.** A handoff in which nobody connects to etcd anew asks nothing more. Otherwise a silent process costs a driver up to 1.5 s. A node that asks waits up to 1.5 s for its own cluster, and as long again if no coordinator answers or a single node makes a claim.
 A stolen node can stop a coordinator that has just connected, with a claim that a plan would refuse too. The command that began the failover goes on, or is run again with `--accept-loss --disbelieve NODE`.

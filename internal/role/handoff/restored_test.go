@@ -172,6 +172,7 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 }
 
 // The claim comes when nothing else is left to wait for, and to a driver that has just connected to etcd. The test plays the primary's part.
+// A failover that would take the switchover's place is refused instead.
 func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1})
 	ctx := t.Context()
@@ -195,11 +196,31 @@ func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 		drains <- handoff.Drains{"n0": {Answers: true, Clock: 1}}
 		return drains
 	}
+	planner := handoff.Planner{Config: cfg, Store: o.store, Transport: network}
+
+	head, tries := o.head(), 0
+	request := handoff.Request{Kind: fleet.Failover, Target: head, Basis: handoff.Basis{Role: o.role().Version(), Covered: head.Nodes}}
+	choosing, giveUp := context.WithTimeout(ctx, trial.Patience)
+	defer giveUp()
+	v, err := handoff.Drive(choosing, o.store, drained, &handoff.Machine{Epoch: 1, Request: request, Recheck: planner.Recheck("")}, func(v handoff.View, waitingFor string) {
+		if waitingFor == "" {
+			tries++
+		}
+		if v.Handoff.Step() != fleet.Sealing || tries > 20 {
+			giveUp()
+		}
+	})
+	if v.Handoff.Step() != fleet.Sealing {
+		return // a busy server that does not answer in time is passed over
+	}
+	if !problem.Has(err, database.StaleEtcd) || tries > 20 {
+		t.Fatalf("after %d tries, a failover to a chosen point ends with: %v", tries, err)
+	}
 
 	driving, stop := context.WithTimeout(ctx, trial.Patience)
 	defer stop()
-	machine := &handoff.Machine{Epoch: 1, Recheck: handoff.Planner{Config: cfg, Store: o.store, Transport: network}.Recheck("")}
-	v, err := handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
+	machine := &handoff.Machine{Epoch: 1, Recheck: planner.Recheck("")}
+	v, err = handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
 		if v.Handoff.Step() != fleet.Sealing {
 			stop()
 		} else if len(v.Sealed) > 0 && len(v.Drains) > 0 && v.Handoff.Deadline == time.Hour {
