@@ -103,6 +103,18 @@ func TestRemovalDoesNotFreeAPrimaryThatMayHaveBeenDeposed(t *testing.T) {
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), update)
 }
 
+// To the server, the step is a pause in which its monotonic clock stood still, and a forced failover may have passed.
+func TestRemovalTakesNoLeaseThatIsInDoubtForItsProof(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, FakeClocks: true}), t: t}
+	ctx := t.Context()
+	must(t, d.Kill(ctx, "agent:all", "coordinator:all", "server:west"))
+	must(t, d.SetClock(ctx, time.Hour, "server:east"))
+	if _, err := d.Output(ctx, "remove", "--dry-run"); err == nil || !strings.Contains(err.Error(), "lease_lapsed") {
+		t.Fatalf("remove gave %v", err)
+	}
+}
+
 // The silent server may have replaced that leader, and have been promoted by force, without this etcd hearing of either.
 func TestRemovalTakesNoWordFromAStandbysLeaderThatMayHaveBeenReplaced(t *testing.T) {
 	t.Parallel()

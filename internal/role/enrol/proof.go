@@ -48,9 +48,8 @@ func (r *Removal) proveReign(ctx context.Context) ([]proof, error) {
 			if proofs[i].until == 0 {
 				return nil
 			}
-			state, err := database.ReadState(ctx, conn)
-			proofs[i].leased = state.LeaseLeft > 0
-			return err
+			// A lease that has ended by the wall clock alone is in doubt, and proves nothing.
+			return conn.QueryRow(ctx, `SELECT coalesce(lease_ms, 0) > 0 AND tidemark.lease_wall_ms() > 0 FROM tidemark.state()`).Scan(&proofs[i].leased)
 		})
 	}
 	if err != nil {
