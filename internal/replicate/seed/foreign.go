@@ -69,21 +69,28 @@ func Drop(ctx context.Context, env Env, worker *pgx.Conn, sql string) error {
 func (c *copier) mayCommitDrop(ctx context.Context, drop pgx.Tx) error {
 	// A table that has only lost a foreign key is locked too. It must not count, since RequireNoLocalData is too slow to ask for each shard.
 	// OFFSET 0 keeps the planner from hashing a whole catalog.
-	var locked []uint32
+	var gone []uint32
+	var lostColumn bool
 	if err := drop.QueryRow(ctx, `
-		SELECT ARRAY(
-			SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
-			   AND (NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)
-			        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attisdropped AND xmin = pg_current_xact_id()::xid OFFSET 0)))`).
-		Scan(&locked); err != nil || len(locked) == 0 {
+		SELECT array_agg(relation) FILTER (WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation OFFSET 0)),
+		       bool_or(EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attisdropped AND xmin = pg_current_xact_id()::xid OFFSET 0)) IS TRUE
+		FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'`).
+		Scan(&gone, &lostColumn); err != nil || len(gone) == 0 && !lostColumn {
 		return err
+	}
+	// Any table may store the rows of what has lost a column, and such a table is not locked.
+	if lostColumn {
+		if err := requireNoForeignTables(ctx, c.Conn, c.Server, false); err != nil {
+			return err
+		}
+		return RequireNoLocalData(ctx, c.Conn)
 	}
 	var foreign []string
 	var reachesLocal bool
 	if err := c.Conn.QueryRow(ctx, `
 		SELECT `+foreignTables(loggedTable+` AND c.oid = ANY ($1)`)+`, EXISTS (
 			SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-			WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'c') AND n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[]))`, locked).
+			WHERE c.oid = ANY ($1) AND c.relkind IN ('r', 'm', 'c') AND n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[]))`, gone).
 		Scan(&foreign, &reachesLocal); err != nil {
 		return err
 	}

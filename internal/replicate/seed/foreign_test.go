@@ -207,3 +207,29 @@ func TestASalvageGoesOnBesideATableThatTidemarkDidNotMake(t *testing.T) {
 	}
 	w.mustSpare("public.precious", "after the salvage", w.run(1<<30))
 }
+
+// A table that stores the rows of a type loses a field with it, and is not even locked.
+func TestADropTakesNoFieldOfAValueThatIsNotTidemarks(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind)
+	w.finish()
+	conn, term := w.takeTerm()
+	env := seed.Env{Server: w.server("west", w.standby), Conn: conn, Term: term}
+	worker := w.connect(env.Server)
+	for _, c := range []struct {
+		sql  string
+		want problem.Code
+	}{
+		{`CREATE TABLE "Local".shape (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::"Local".shape`, seed.LocalData},
+		{`CREATE TABLE "Local".shape (n int, v kinds.amount) PARTITION BY LIST (n); CREATE TABLE "Local".kept AS SELECT ARRAY[(1, 7)::"Local".shape]`, seed.LocalData},
+		{`CREATE TYPE other.shape AS (v kinds.amount); CREATE TABLE "Local".kept AS SELECT ROW(7)::other.shape`, seed.LocalData},
+		{`CREATE TYPE other.shape AS (v kinds.amount); CREATE TABLE other.kept AS SELECT ROW(7)::other.shape`, problem.Refused},
+		{`CREATE TABLE "Local".shape (v kinds.amount); CREATE VIEW "Local".report AS TABLE "Local".shape`, ""},
+	} {
+		w.onStandby(`DROP SCHEMA IF EXISTS kinds, other, "Local" CASCADE; CREATE SCHEMA kinds; CREATE SCHEMA other; CREATE SCHEMA "Local";
+			CREATE DOMAIN kinds.amount AS int;` + c.sql)
+		if err := seed.Drop(t.Context(), env, worker, `DROP SCHEMA kinds CASCADE`); c.want == "" && err != nil || c.want != "" && !problem.Has(err, c.want) {
+			t.Errorf("after %s the drop gave %v", c.sql, err)
+		}
+	}
+}

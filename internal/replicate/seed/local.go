@@ -14,7 +14,7 @@ const LocalData problem.Code = "local_data"
 // reachedLocalData follows pg_depend as DROP ... CASCADE does, from all that a copy drops. An object takes with it whatever depends on
 // it, and also the whole of which it is an internal part, as an expression takes its generated column. It lists the local tables,
 // materialized views and columns that would go, unless they have never had a row.
-// An attribute of a composite type counts, since other tables store it.
+// An attribute of a composite type counts, since other tables store it. So does a column of a table whose row type is in such use.
 //
 // It takes no lock on a table, as pg_relation_size would. A prepared batch may hold one until the copy has begun.
 const reachedLocalData = `
@@ -34,7 +34,10 @@ const reachedLocalData = `
 		SELECT pg_describe_object(class, object, part)
 		FROM dropped JOIN pg_class c ON (c.tableoid, c.oid) = (class, object) JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE n.nspname = ANY ((SELECT excluded_schemas FROM tidemark.node)::name[])
-		  AND CASE WHEN relkind IN ('r', 'm') THEN (pg_stat_file(pg_relation_filepath(c.oid), true)).size > 0 ELSE relkind = 'c' AND part > 0 END
+		  AND (CASE WHEN relkind IN ('r', 'm') THEN (pg_stat_file(pg_relation_filepath(c.oid), true)).size > 0 ELSE relkind = 'c' AND part > 0 END
+		       OR part > 0 AND relkind IN ('r', 'p', 'f') AND EXISTS (
+		           SELECT FROM pg_type t JOIN pg_depend d ON d.refclassid = t.tableoid AND d.refobjid IN (t.oid, t.typarray)
+		           WHERE t.oid = c.reltype AND d.deptype = 'n' AND d.classid IN (c.tableoid, t.tableoid) OFFSET 0))
 		ORDER BY 1 LIMIT 10)`
 
 // RequireNoLocalData fails if dropping the replicated schemas would take values of an excluded schema with them.
