@@ -8,10 +8,10 @@ A restore reads values by the same function. `pg_dump` has the same flaw.
 **The cause.** Values travel as text, and the input function is the only way back. It is C code, so the primary cannot tell which later commit makes which stored value unreadable, short of reading every such value again at every commit.
 [D33](D33-a-deleted-reference-system.md) goes round the lookup for PostGIS, by knowing its format.
 
-**The attempt.** The branch `later/types` refuses such a value before it commits. The primary reads each new value of an extension's base type back from its text, and refuses the row if a query reads a table meanwhile.
+**The attempt.** We built a refusal of such a value before it commits. The primary read each new value of an extension's base type back from its text, and refused the row if a query read a table meanwhile.
 
 With that the case passed, because the `INSERT` was refused. The same case was then run with one change: the type remembers in each session the row that it has found, as PostGIS does. It failed as before, with `there is no unit 1`.
-The `INSERT` reads its own constant first, so the lookup is over before the check begins. That variant is on the branch too.
+The `INSERT` reads its own constant first, so the lookup is over before the check begins.
 
 So the attempt would mend only a type that remembers nothing. It would also refuse every value of such a type, although the stream carries them and most users never delete the row, and would read back every value of `citext`, `hstore` and the like. It was not kept.
 

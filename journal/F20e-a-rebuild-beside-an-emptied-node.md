@@ -23,6 +23,6 @@ With one of two nodes away and the primary's agents up, 43 sync points were lost
 
 **The cost.** If the primary is lost too, the emptied node's archive lacks the adopted sync points, so a failover needs consent to go back before them. That was already so for any that were not archived yet.
 If an adopted one holds a schema change, the nodes that made it are restored from the archive for that failover too, and `archive check` names the sync points that the emptied node lacks.
-That holds even for a proposal that etcd never got.
+That holds even for a proposal that etcd never got. The check is right, since the ledger now lists a sync point that cannot be restored. That is a form of [U1b](U1b-a-lost-disk-and-an-archive-that-is-away.md).
 
 What remains is [F20d](F20d-a-rebuild-without-one-nodes-batch.md).

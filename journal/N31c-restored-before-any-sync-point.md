@@ -11,7 +11,7 @@ By reading, it is the same with later sync points, if the coordinators of the no
 
 **The cause.** Only etcd and the node's own disk record that the node has had a lease in this reign.
 
-**The attempt.** On the branch `later/N31c-enrol-only-under-an-unbroken-watch`, an agent enrols an empty server only if it has watched etcd without a break since before the swap. The case then held.
+**The attempt.** We built a rule by which an agent enrols an empty server only if it has watched etcd without a break since before the swap. The case then held.
 But with no restore at all, a node whose machine was replaced before it had ever opened stayed closed too. Without the rule, the same steps refill and open it. A new machine always has a new agent,
 and with the old primary gone that node had no way forward. That is the far more common disaster, so the rule was not kept.
 

@@ -9,7 +9,7 @@ A pause during which the monotonic clock runs on, as of a process or of a suspen
 The server is in the same state in both, so it does the same until another machine answers a message that it sent after that moment. Its own region cannot give that answer, because a failover needs nobody there: a replica
 may have been frozen too, or cut off. So a server that refuses in the first run must, in the second, hold every write for a round trip to another site. It cannot do so only after a pause, since it does not know of one.
 
-**The attempt.** That was built, on the branch `later/confirm-each-commit`. A commit is acknowledged only once the server has a lease whose token was taken after the commit was durable, and the agent renews without a pause.
+**The attempt.** That was built, and not kept. In it a commit is acknowledged only once the server has a lease whose token was taken after the commit was durable, and the agent renews without a pause.
 The case then holds: the client is cut off with no answer. It was measured once, on a busy machine, with one node, a link of 80 ms, and 16 clients that insert one row at a time.
 
 | | As it is | The attempt |

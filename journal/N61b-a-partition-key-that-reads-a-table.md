@@ -16,4 +16,4 @@ and the `CASE` was then taken out of the catalog. The copy and the restore of th
 where the primary's had the database's. In a database that sorts as English does, the copy ended without an error, and a query on the standby then missed a row that the primary found. A wrong answer is worse than a copy
 that fails, so the fix was taken out. Keys of a domain's type also got other rows in `pg_depend`, from which we saw no harm.
 
-The code is on the branch `later/unevaluated-partition-keys`, with a correction of the collation. With that, the query finds its row and the dumps of 25 kinds of key agree. The rows in `pg_depend` still differ, and nobody but its author has tried to break the correction.
+A correction of the collation was built too, and not kept. With it, the query found its row and the dumps of 25 kinds of key agreed. The rows in `pg_depend` still differed, and nobody but its author tried to break the correction.

@@ -111,6 +111,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A2k: a copy dropped a table that was made on the standby while an earlier copy was unfinished](A2k-a-table-made-during-a-copy.md)
 - [A2l: a copy could begin without the salvage that a foreign table had held back](A2l-a-copy-without-its-salvage.md)
 - [A2m: a copy could drop a field from the values of a table that it must spare](A2m-a-field-of-a-local-value.md)
+- [A2n: a copy drops the tables of an extension that only the standby has](A2n-a-table-of-the-standbys-own-extension.md)
 - [A3: restore --at gave a sync point from long before the time, and exited 0](A3-a-time-far-from-its-point.md)
 - [A6: any 65,536 equal rows hashed alike](A6-equal-rows-hashed-alike.md)
 - [A8: a held point lost its chain of markers](A8-the-chain-from-a-held-point.md)
@@ -410,6 +411,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D4h: roles that had swapped names kept each other's passwords through a rejoin](D4h-names-swapped-after-the-point.md)
 - [D4i: after a refill on a new disk, the old primary keeps other secrets by name](D4i-servers-that-swapped-names.md)
 - [D4j: a password among the options of a foreign table or a wrapper reached the archive](D4j-a-password-among-a-tables-options.md)
+- [D4k: a secret among the options of a foreign table or a wrapper reaches the archive under another name](D4k-a-secret-under-another-name.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
 - [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)
@@ -423,6 +425,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N58b: a primary woke with the rest of its lease, although its wall clock showed the pause](N58b-a-pause-that-only-the-wall-clock-shows.md)
 - [N58c: a region that woke after a forced failover renewed its leases, although its wall clocks showed the pause](N58c-a-lapse-that-only-the-wall-clock-shows.md)
 - [N58d: a region whose clocks were all frozen renews its leases after a forced failover](N58d-frozen-clocks-hide-a-forced-failover.md)
+- [N58e: a deposed server whose lease is in doubt still reports that it takes writes](N58e-a-lease-in-doubt-is-reported-as-writable.md)
 - [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)
