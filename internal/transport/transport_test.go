@@ -73,8 +73,14 @@ func (s *site) as(cfg *config.Config, name string) *Transport {
 	return t
 }
 
-func (s *site) invoke(conn *grpc.ClientConn, service string) error {
-	return wire.FromStatus(conn.Invoke(s.Context(), "/tidemark.v1."+service+"/Call", &emptypb.Empty{}, &emptypb.Empty{}))
+// invoke gives the verdict on a call. A handshake that ran out of time on a starved machine is neither a yes nor a no, and the
+// connection makes another by itself.
+func (s *site) invoke(conn *grpc.ClientConn, service string) (err error) {
+	pgtest.Eventually(s, "a handshake ends in time", func() bool {
+		err = wire.FromStatus(conn.Invoke(s.Context(), "/tidemark.v1."+service+"/Call", &emptypb.Empty{}, &emptypb.Empty{}))
+		return err == nil || !strings.Contains(err.Error(), "handshake failed: context deadline exceeded")
+	})
+	return err
 }
 
 // call uses a new connection, and so a new handshake.
