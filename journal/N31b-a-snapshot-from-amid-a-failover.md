@@ -23,7 +23,7 @@ that would take such a switchover's place: it asked again without a pause, and n
 If all who remember the later sync points are silent or have lost their disks, a restore still cannot be seen. That is F10e. What else a node cannot learn is [N31c](N31c-restored-before-any-sync-point.md).
 
 **The tests.** `TestAFailoverIsNotFinishedAgainInARestoredEtcd` and `TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd`. Without the fix the failover goes on in the first, and the node takes writes without a published row in the second.
-Both then rebuild. The second fails over to the other cluster, and finds the row there. It also gives the coordinators old disks. `TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed` has that refusal and the abort.
+Both then rebuild. The second fails over to the other cluster, and finds the row there. It also gives the coordinators old disks. `TestAForgedClaimRefusesAFailoverThatWouldTakeASwitchoversPlace` has that refusal, and `TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed` the abort.
 
 **What it cost.** A handoff in which nobody connects to etcd anew asks nothing more. Otherwise a silent process costs a driver up to 1.5 s. A node that asks waits up to 1.5 s for its own cluster, and as long again if no coordinator answers or a single node makes a claim.
 A stolen node can stop a coordinator that has just connected, with a claim that a plan would refuse too. The command that began the failover goes on, or is run again with `--accept-loss --disbelieve NODE`.

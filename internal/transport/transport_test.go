@@ -78,7 +78,11 @@ func (s *site) as(cfg *config.Config, name string) *Transport {
 func (s *site) invoke(conn *grpc.ClientConn, service string) (err error) {
 	pgtest.Eventually(s, "a handshake ends in time", func() bool {
 		err = wire.FromStatus(conn.Invoke(s.Context(), "/tidemark.v1."+service+"/Call", &emptypb.Empty{}, &emptypb.Empty{}))
-		return err == nil || !strings.Contains(err.Error(), "handshake failed: context deadline exceeded")
+		late := err != nil && strings.Contains(err.Error(), "handshake failed: context deadline exceeded")
+		if late {
+			s.Log(err)
+		}
+		return !late
 	})
 	return err
 }

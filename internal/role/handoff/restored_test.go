@@ -171,9 +171,9 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 	}
 }
 
-// The claim comes when nothing else is left to wait for, and to a driver that has just connected to etcd. The test plays the primary's part.
-// A failover that would take the switchover's place is refused instead.
-func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
+// sealUnderAForgedClaim leaves a switchover with nothing else to wait for, and a planner that has just connected to etcd.
+// The test plays the primary's part.
+func sealUnderAForgedClaim(t *testing.T) (operator, handoff.DrainWatcher, handoff.Planner) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1})
 	ctx := t.Context()
 	cfg, err := config.Load(o.ConfigPath())
@@ -196,8 +196,12 @@ func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 		drains <- handoff.Drains{"n0": {Answers: true, Clock: 1}}
 		return drains
 	}
-	planner := handoff.Planner{Config: cfg, Store: o.store, Transport: network}
+	return o, drained, handoff.Planner{Config: cfg, Store: o.store, Transport: network}
+}
 
+func TestAForgedClaimRefusesAFailoverThatWouldTakeASwitchoversPlace(t *testing.T) {
+	o, drained, planner := sealUnderAForgedClaim(t)
+	ctx := t.Context()
 	head, tries := o.head(), 0
 	request := handoff.Request{Kind: fleet.Failover, Target: head, Basis: handoff.Basis{Role: o.role().Version(), Covered: head.Nodes}}
 	choosing, giveUp := context.WithTimeout(ctx, trial.Patience)
@@ -210,17 +214,21 @@ func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 			giveUp()
 		}
 	})
-	if v.Handoff.Step() != fleet.Sealing {
-		return // a busy server that does not answer in time is passed over
+	if v.Handoff.Kind == fleet.Failover {
+		t.Skip("the failover began, as it does when a busy server does not answer in time")
 	}
 	if !problem.Has(err, database.StaleEtcd) || tries > 20 {
 		t.Fatalf("after %d tries, a failover to a chosen point ends with: %v", tries, err)
 	}
+}
 
+func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
+	o, drained, planner := sealUnderAForgedClaim(t)
+	ctx := t.Context()
 	driving, stop := context.WithTimeout(ctx, trial.Patience)
 	defer stop()
 	machine := &handoff.Machine{Epoch: 1, Recheck: planner.Recheck("")}
-	v, err = handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
+	v, err := handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
 		if v.Handoff.Step() != fleet.Sealing {
 			stop()
 		} else if len(v.Sealed) > 0 && len(v.Drains) > 0 && v.Handoff.Deadline == time.Hour {
