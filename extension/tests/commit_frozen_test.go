@@ -35,7 +35,7 @@ func frozenPrimary(t *testing.T) (s *pgtest.Server, setClock func(time.Duration)
 	}
 }
 
-// frozenSend sends statements without waiting for their answer.
+// frozenSend sends statements without waiting for their answer. The connection is not free until that has been received.
 func frozenSend(t *testing.T, conn *pgx.Conn, sql string) chan string {
 	answer := make(chan string, 1)
 	done := make(chan struct{})
@@ -118,8 +118,10 @@ func TestACommitThatWasFrozenOnItsWayWaitsForARenewal(t *testing.T) {
 			// The setting takes effect a moment later, so the first writes may get their answer.
 			answer := frozenSend(t, app, `INSERT INTO t VALUES (1)`)
 			pgtest.Eventually(t, "a commit waits for the replica", func() bool {
-				if len(answer) > 0 {
+				select {
+				case <-answer:
 					answer = frozenSend(t, app, `INSERT INTO t VALUES (1)`)
+				default:
 				}
 				return commitAsk(t, admin, `SELECT wait_event FROM pg_stat_activity WHERE usename = 'app' AND wait_event = 'SyncRep'`) != ""
 			})
