@@ -13,7 +13,7 @@ and the check is made at every stage, whenever schemas are about to be dropped. 
 
 Each drop is also checked before it commits. Its transaction then holds a lock on every table that it has dropped, and a second session still sees them. If one is not Tidemark's, or the drop has reached values in an excluded schema, it is rolled back.
 
-Two kinds of table are treated as before. An extension's tables go with the extension, which is open as [A2n](A2n-a-table-of-the-standbys-own-extension.md) if only the standby has it. Unlogged tables and materialized views count only on a new node: a standby's agent empties those of the replicated schemas whenever it starts to follow, so no rows can be kept in them.
+This fix passed over the tables of extensions, which [A2n](A2n-a-table-of-the-standbys-own-extension.md) has since mended. Unlogged tables and materialized views count only on a new node: a standby's agent empties those of the replicated schemas whenever it starts to follow, so no rows can be kept in them.
 
 **The tests.** `TestACopyThatStartsAgainDropsOnlyItsOwnTables`, `TestACopyDropsNoTableThatIsCommittedWhileItsDropWaits` and `TestARefillDropsOnlyTablesThatTidemarkMade`. All three fail without the fix.
 They also hold an interrupted copy or refill to starting again by itself when the only tables are its own.

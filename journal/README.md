@@ -111,7 +111,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [A2k: a copy dropped a table that was made on the standby while an earlier copy was unfinished](A2k-a-table-made-during-a-copy.md)
 - [A2l: a copy could begin without the salvage that a foreign table had held back](A2l-a-copy-without-its-salvage.md)
 - [A2m: a copy could drop a field from the values of a table that it must spare](A2m-a-field-of-a-local-value.md)
-- [A2n: a copy drops the tables of an extension that only the standby has](A2n-a-table-of-the-standbys-own-extension.md)
+- [A2n: a copy dropped the tables of an extension that only the standby had](A2n-a-table-of-the-standbys-own-extension.md)
 - [A3: restore --at gave a sync point from long before the time, and exited 0](A3-a-time-far-from-its-point.md)
 - [A6: any 65,536 equal rows hashed alike](A6-equal-rows-hashed-alike.md)
 - [A8: a held point lost its chain of markers](A8-the-chain-from-a-held-point.md)

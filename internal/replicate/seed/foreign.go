@@ -13,6 +13,7 @@ import (
 
 // This file keeps a copy or a refill from dropping a table that Tidemark did not make. From the transaction that creates it on,
 // each of Tidemark's own has an identity in tidemark.tables or a row in tidemark.copy_tables. So the same test holds at every stage.
+// That includes the tables that an extension's script makes in a copy or a restore.
 
 // foreignTables lists the first few tables that Tidemark did not make, among the rows c of pg_class that pass a condition.
 // The table that pg_repack fills is the primary's although it has no identity: see is_copy_for_repack in the extension.
@@ -22,7 +23,6 @@ func foreignTables(condition string) string {
 		WHERE ` + replicatedSchema + ` AND (` + condition + `)
 		  AND NOT EXISTS (SELECT FROM tidemark.tables WHERE relid = c.oid)
 		  AND NOT EXISTS (SELECT FROM tidemark.copy_tables WHERE relid = c.oid)
-		  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
 		  AND NOT (n.nspname = 'repack' AND c.relname ~ '^table_[0-9]+$' AND EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_repack'))
 		ORDER BY 1 LIMIT 5)`
 }
@@ -49,7 +49,8 @@ func requireNoForeignTables(ctx context.Context, q database.Querier, server conf
 func foreignTablesRefusal(server config.Server, foreign []string) error {
 	return problem.New(problem.Refused, "cannot copy into server %q: it holds tables that Tidemark did not make", server.Name).
 		WithDetail("Among them are %s.", strings.Join(foreign, ", ")).
-		WithHint("Drop them, or move them to a schema that is in exclude_schemas. The copy then starts by itself.")
+		WithHint("Drop them, or move them to a schema that is in exclude_schemas. " +
+			"For an extension's table, do that to the extension. The copy then starts by itself.")
 }
 
 // Drop runs sql on worker, and commits it unless it has dropped something that is not Tidemark's. worker must not be env.Conn.

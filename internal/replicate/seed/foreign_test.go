@@ -233,3 +233,34 @@ func TestADropTakesNoFieldOfAValueThatIsNotTidemarks(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOrARefillDropsNoTableOfTheStandbysOwnExtension(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, tablesOfEachKind, `CREATE SCHEMA partman; CREATE EXTENSION pg_partman SCHEMA partman`)
+	// The tables that the script of the primary's extension has made here have no identities yet, and must stop nothing.
+	for range 2 {
+		w.stopAmidSchema()
+	}
+	pgtest.Must(t, seed.MayRefill(t.Context(), w.admin, w.server("west", w.standby)))
+	w.finish()
+
+	w.onStandby(makePrecious + `; CREATE EXTENSION citext SCHEMA public; ALTER EXTENSION citext ADD TABLE public.precious`)
+	pgtest.Must(t, seed.Request(t.Context(), w.admin, 1))
+	conn, term := w.takeTerm()
+	env := seed.Env{Server: w.server("west", w.standby), Conn: conn, Term: term}
+	mustRefuse := func(what string, err error) {
+		t.Helper()
+		if !problem.Has(err, problem.Refused) || problem.From(err).Detail != "Among them are public.precious." {
+			t.Fatalf("%s gave %v", what, err)
+		}
+	}
+	mustRefuse("a refill", seed.MayRefill(t.Context(), conn, env.Server))
+	mustRefuse("a drop", seed.Drop(t.Context(), env, w.connect(env.Server), `DROP EXTENSION citext CASCADE`))
+	mustRefuse("a copy", w.run(1<<30))
+	if got := w.ask(`SELECT count(*) FROM public.precious`); got != "1" {
+		t.Fatalf("the table has %s rows", got)
+	}
+	w.onStandby(`DROP EXTENSION citext`)
+	w.finish()
+	w.mustBeEqual()
+}
