@@ -30,6 +30,9 @@ still reaches the witness, goes on taking writes. One that is down comes back fe
 
 --force also gives that word if the primary has been silent since etcd was without a quorum for long. It may have been
 given a new etcd meanwhile, with "tidemark rebuild --without", and would then still take writes.`
+	// This gains a primary when etcd cannot give one; the time saved was not measured. It is off because both sides take writes if
+	// the word is false. Pass it only once the old primary is known to be down. See
+	// journal/N52-a-forced-failover-on-a-false-word.md.
 	force := failover.Flags().Bool("force", false, "go ahead without a quorum of etcd, or after a long loss of it, on your word that the primary is down")
 	ordinary := failover.RunE
 	failover.RunE = func(cmd *cobra.Command, args []string) error {

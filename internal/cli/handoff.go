@@ -125,20 +125,30 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	var holdFor time.Duration
 	var wish handoff.Wish
 	var at string
+	// Each consent below gains a handoff that would otherwise be refused; the time that this saves was not measured. Each is off
+	// because it gives up what its help names. Pass one only after a refusal has named it, and if waiting or mending costs more.
+	// For this one see journal/U1-a-point-that-is-not-yet-archived.md.
 	cmd.Flags().BoolVar(&wish.AcceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	if kind == fleet.Failover {
 		cmd.Flags().Uint64Var(&wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
 		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
+		// See journal/handoff.md and journal/M6-a-late-yes.md.
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
 		cmd.Flags().StringVar((*string)(&wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
+		// See journal/H2-rejoin-trusted-a-short-log.md.
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
+		// See journal/N60b-a-young-sequence-that-a-function-names.md.
 		cmd.Flags().BoolVar(&wish.AcceptShortGaps, "accept-short-gaps", false, "go ahead although sequences that only functions name could repeat lost values")
+		// See journal/W4-damage-met-while-catching-up.md.
 		cmd.Flags().BoolVar(&acceptDamage, "accept-damage", false, "go ahead although tables of the standby are in quarantine")
+		// See journal/N43b-a-failover-promotes-outdated-indexes.md.
 		cmd.Flags().BoolVar(&wish.AcceptOutdatedIndexes, "accept-outdated-indexes", false, "go ahead although the C library or ICU has changed under the standby's indexes, or rows lie in the wrong partitions")
+		// See journal/D17g-a-failover-waits-for-another-database.md.
 		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
+		// See journal/N43-an-upgrade-under-the-standbys-indexes.md.
 		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
 	}
 	cmd.Args = cobra.NoArgs

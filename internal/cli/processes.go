@@ -157,6 +157,8 @@ func witnessCommand(o *options) *cobra.Command {
 		}
 		return witness.Run(ctx, cfg, member, replace, o.log)
 	})
+	// This brings back a member with an empty disk; there is no gain to measure. It is off because it needs a quorum of the
+	// others, which a restart of all members lacks. Pass it once, after the disk was lost. See journal/forgetful-members.md.
 	cmd.Flags().BoolVar(&replace, "replace", false, "first take the place of this member, which has lost its disk")
 	return cmd
 }

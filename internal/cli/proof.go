@@ -87,6 +87,9 @@ The first use makes an Ed25519 key. Give auditors the file beside it that ends i
 	cmd.Flags().StringVar(&out, "out", "", "write the bundle to this `file` (default: standard output)")
 	cmd.Flags().StringVar(&report, "report", "", "also write a one-page HTML report to this `file`")
 	cmd.Flags().StringVar(&keyPath, "key", "", "the signing key's `file` (default: proof.key, beside the configuration)")
+	// This saves reading every row; the time saved was not measured by itself. It is off because such a proof cannot show damage
+	// to stored rows. Pass it if the auditor asks only what was recorded. It has no journal entry of its own;
+	// journal/deep-verification.md says why rows are read.
 	cmd.Flags().BoolVar(&recorded, "recorded", false, "sign the recorded digests without reading the rows again; the proof says so")
 	cmd.AddCommand(proofCheckCommand(o))
 	return cmd

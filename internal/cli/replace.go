@@ -51,6 +51,8 @@ The command returns once the node has passed the statement, or has failed again.
 	cmd.Flags().StringVar(&r.node, "node", "", "the node that has stopped")
 	cmd.Flags().StringVar(&r.id, "statement", "", `the statement's id, as "tidemark status" gives it`)
 	cmd.Flags().StringArrayVar(&r.statements, "with", nil, "one statement to run in its place; repeat the flag for several")
+	// This gets the stream past a statement with no replacement; there is no gain to measure. It is off because the standby then
+	// lacks what the statement did. Pass it if the standby needs none of that. See journal/replacing-a-statement.md.
 	cmd.Flags().BoolVar(&r.skip, "skip", false, "run nothing in its place")
 	cmd.Flags().StringVar(&r.role, "role", "", "run the replacement as this role, and not as the original one")
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 10*time.Minute, "how long to wait for the outcome")

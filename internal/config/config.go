@@ -41,6 +41,8 @@ type Agent struct {
 	// ReaderPatience is how long a reader on the standby may keep a schema change or a copy waiting before its session is ended.
 	ReaderPatience time.Duration `yaml:"reader_patience,omitempty"`
 	// KeepIdleTransactions leaves an idle transaction on the primary alone, even if it is about to cost the node its slot.
+	// That spares the application's session; the gain was not measured. It is off because a lost slot means a new copy of the
+	// whole node. Turn it on only if such a transaction matters more than the standby does. See journal/forks.md.
 	KeepIdleTransactions bool `yaml:"keep_idle_transactions,omitempty"`
 }
 
@@ -60,6 +62,9 @@ type Archive struct {
 
 // Verify paces the scan of stored rows that runs in the background.
 type Verify struct {
+	// Disabled spares the primary the scan's long snapshot, which took pgbench from 7,000 to 3,950 transactions a second. It is
+	// off because no stream shows a row that rots on disk. Turn it on only if "tidemark verify --deep" is run at quiet times
+	// instead. See journal/N56-a-verification-holds-back-vacuum.md and journal/deep-verification.md.
 	Disabled bool          `yaml:"disabled,omitempty"`
 	Every    time.Duration `yaml:"every,omitempty"` // from the end of one scan to the start of the next
 	RateMiB  int           `yaml:"rate_mib,omitempty"`
@@ -67,6 +72,9 @@ type Verify struct {
 
 // TLS protects the traffic between Tidemark's processes and to etcd.
 type TLS struct {
+	// Disabled does without certificates; any gain in speed was not measured. It is off because payments then travel as plain
+	// text, and anyone who can connect may do anything. Turn it on only for a trial on one machine. See
+	// journal/who-may-do-what.md.
 	Disabled bool   `yaml:"disabled,omitempty"`
 	Dir      string `yaml:"dir,omitempty"`
 }
@@ -81,6 +89,9 @@ type EtcdMember struct {
 	ListenPeer   string `yaml:"listen_peer,omitempty"`   // defaults to Peer
 	HTTP         string `yaml:"http,omitempty"`          // metrics and health
 	// WaitForAll keeps a member from starting until every other one has vouched for its disk, and not just a quorum.
+	// A member with an old disk then cannot take etcd back in time; this was not measured. It is off because one restart during
+	// the loss of a region would stop all writes and failovers. Turn it on for a member whose disk may lose synced writes. See
+	// journal/N59-a-member-of-etcd-with-an-old-disk.md.
 	WaitForAll bool `yaml:"wait_for_all,omitempty"`
 }
 

@@ -82,6 +82,12 @@ on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg
 void
 tm_order_init(void)
 {
+	/*
+	 * A fixed delay also covers a difference between clocks that no agent has seen. With one clock 200 ms ahead, 343
+	 * of 678 pairs of commits were out of order with no delay, and none of 186 with 5 ms. It is off because every
+	 * commit would wait. Set it for clients that need the order and pass no timestamps. See
+	 * journal/what-a-reply-promises.md and journal/C10c-a-difference-that-nobody-has-seen.md.
+	 */
 	DefineCustomIntVariable("tidemark.order_delay",
 							"Holds a commit's reply until this long after its timestamp was taken.",
 							"Later commits on nodes whose clocks are behind by less than this are then ordered after it. "

@@ -196,11 +196,23 @@ tm_commit_init(void)
 							   "The database that is replicated.",
 							   NULL, &tm_database, "postgres",
 							   PGC_POSTMASTER, 0, NULL, NULL, NULL);
+
+	/*
+	 * On, this keeps a server fenced that has lost its enrolment with its disk or its database; it was not measured.
+	 * It is off because loading the library would otherwise stop all writes until "tidemark init" had finished. Turn
+	 * it on everywhere as soon as that has. See journal/lost-enrolment.md.
+	 */
 	DefineCustomBoolVariable("tidemark.require_enrolment",
 							 "Refuses writes unless this server is enrolled and holds a lease.",
 							 "Set it outside the data directory, so that it outlives a restore or an empty disk.",
 							 &tm_require_enrolment, false,
 							 PGC_SIGHUP, 0, NULL, NULL, NULL);
+
+	/*
+	 * A session that states the new epoch is refused by an old primary whatever the clocks say; it was not measured.
+	 * None is stated by default, because only the application knows which epoch it has seen. Set it in applications
+	 * that can learn the epoch. See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 */
 	DefineCustomIntVariable("tidemark.epoch",
 							"The epoch that this session's writes carry.",
 							"They are refused unless it is current. 0 states none.",

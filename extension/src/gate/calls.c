@@ -268,6 +268,12 @@ tm_gate_calls_init(void)
 	DefineCustomIntVariable("tidemark.code_timeout",
 							"How long one call of an application's function may take when Tidemark makes it.",
 							"0 sets no limit.", &timeout_ms, timeout_ms, 0, INT_MAX, PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
+
+	/*
+	 * This lets a copy or a restore create an object whose function would fail on empty tables; there is no gain to
+	 * measure. It is off because a row could take the NULL for a true answer. Only pass_over_code() should turn it on.
+	 * See journal/N61-code-that-runs-with-no-row.md.
+	 */
 	DefineCustomBoolVariable("tidemark.blank_calls",
 							 "Takes NULL for the answer of an application's immutable function when Tidemark calls it.",
 							 "Only for a copy or a restore, before it has any row.", &blank_calls, false, PGC_SUSET,

@@ -250,6 +250,11 @@ show_internal(void)
 void
 tm_gate_init(void)
 {
+	/*
+	 * This lets Tidemark write to a fenced server; there is no gain to measure. It is off because such a session
+	 * passes the fence. Tidemark turns it on for its own sessions, and an operator should only where a runbook says
+	 * so. See journal/one-gate.md.
+	 */
 	DefineCustomBoolVariable("tidemark.internal",
 							 "Marks a session as Tidemark's own.",
 							 "It passes the fence, and its schema changes are not captured.",
