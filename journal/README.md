@@ -429,4 +429,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)
-- [N72: no coordinator is elected after etcd is restored from before an election](N72-no-coordinator-after-a-restored-etcd.md)
+- [N72: no coordinator was elected after etcd was restored from before an election](N72-no-coordinator-after-a-restored-etcd.md)

@@ -329,16 +329,18 @@ func (d duty) startStandby(ctx context.Context, group *errgroup.Group) {
 	d.finish(ctx, group, "the handoff", rejoin.Acknowledge)
 }
 
-// whileLeading fails once a later leader of this node has been admitted.
+// whileLeading fails once a later leader of this node has been admitted, or a restored etcd names another.
 func (d duty) whileLeading(ctx context.Context, self store.Leader) error {
+	heardOwn := false // until then the watch may still show an earlier leader
 	for leaders := d.store.WatchLeader(ctx, d.server.Cluster, d.server.Node); ; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case leader := <-leaders:
-			if leader.Term > self.Term {
+			if leader.Term > self.Term || heardOwn && leader.Term != 0 && !leader.Is(self) {
 				return fmt.Errorf("%s has been admitted as this node's leader", leader.Server)
 			}
+			heardOwn = heardOwn || leader == self
 		}
 	}
 }

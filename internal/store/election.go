@@ -41,19 +41,24 @@ func (s *Store) Campaign(ctx context.Context, cluster fleet.ClusterName, name st
 	holders := s.WatchCoordinator(ctx, cluster)
 	var term int64
 	var lease clientv3.LeaseID
+	var seen Elected
+	var again <-chan time.Time
 	for term == 0 {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case holder := <-holders:
-			if holder.Term != 0 && holder.Name != name {
-				continue
-			}
-			var err error
-			if term, lease, err = s.takeSeat(ctx, cluster, name, holder.Term); err != nil {
-				return err
-			}
+		case seen = <-holders:
+		case <-again:
 		}
+		if seen.Term != 0 && seen.Name != name {
+			continue
+		}
+		var err error
+		if term, lease, err = s.takeSeat(ctx, cluster, name, seen.Term); err != nil {
+			return err
+		}
+		// If another had the seat, it may come and go while the watch is broken, and then no change is ever heard of.
+		again = time.After(electionTTL)
 	}
 	go func() {
 		defer cancel()

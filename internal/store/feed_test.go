@@ -12,9 +12,10 @@ func TestReadersShareAWatchThatOutlastsThem(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var watches []context.Context
-		var offer offerFunc
+		var offer func(storeRevision, keyRevision int64, text []byte)
 		fs := feeds{life: t.Context(), byKey: map[string]*feed{}, source: func(ctx context.Context, _ string, o offerFunc) {
-			watches, offer = append(watches, ctx), o
+			watches = append(watches, ctx)
+			offer = func(storeRevision, keyRevision int64, text []byte) { o(storeRevision, keyRevision, text, time.Time{}) }
 		}}
 		// read follows the key while something happens.
 		read := func(meanwhile func(), want ...int64) {
@@ -45,4 +46,43 @@ func TestReadersShareAWatchThatOutlastsThem(t *testing.T) {
 			t.Errorf("a watch with no reader was kept")
 		}
 	})
+}
+
+func TestOnlySomeKeysFollowARestoredEtcdBack(t *testing.T) {
+	t.Parallel()
+	s := &Store{prefix: "/d/"}
+	for key, want := range map[string][]string{
+		s.coordinatorKey("west"):  {"lost", "restored", "written", "written again"},
+		s.leaderKey("west", "n0"): {"lost", "restored", "written", "written again"},
+		s.roleKey():               {"lost", "written again"},
+		s.headKey():               {"lost", "written again"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var offer offerFunc
+			fs := feeds{life: t.Context(), mayGoBack: s.namesAProcess, byKey: map[string]*feed{}, source: func(_ context.Context, _ string, o offerFunc) {
+				offer = o
+			}}
+			var heard []string
+			fs.follow(t.Context(), key, func(_ int64, text []byte) { heard = append(heard, string(text)) })
+			read := func(storeRevision, keyRevision int64, text string) {
+				time.Sleep(time.Millisecond)
+				offer(storeRevision, keyRevision, []byte(text), time.Now())
+			}
+			event := func(revision int64, text string) { offer(revision, revision, []byte(text), time.Time{}) }
+
+			early := time.Now()
+			read(90, 50, "lost")
+			offer(40, 10, []byte("a slow answer"), early)
+			event(45, "a late event")
+			beforeRestore := offer
+			read(20, 10, "restored") // this one has the members asked anew
+			beforeRestore(95, 95, []byte("an event from before the restore"), time.Time{})
+			read(20, 10, "restored")
+			event(30, "written")
+			event(50, "written again")
+			if !slices.Equal(heard, want) {
+				t.Errorf("of %s a reader heard %q, want %q", key, heard, want)
+			}
+		})
+	}
 }

@@ -21,8 +21,10 @@ type Leader struct {
 	Term int64 `json:"-"` // the key's revision
 }
 
+func (s *Store) leadersPrefix() string { return s.prefix + "leaders/" }
+
 func (s *Store) leaderKey(cluster fleet.ClusterName, node fleet.NodeName) string {
-	return s.prefix + "leaders/" + string(cluster) + "/" + string(node)
+	return s.leadersPrefix() + string(cluster) + "/" + string(node)
 }
 
 // Leader reads a node's leader.

@@ -38,10 +38,17 @@ func (s *Store) WatchMarkers(ctx context.Context) <-chan fleet.Marker {
 type Authority struct {
 	Role fleet.Role
 	Term int64
+	// Coordinator is the one that was elected in Term. A restored etcd may elect another at the same revision.
+	Coordinator string
 }
 
 func (s *Store) holds(a Authority) []clientv3.Cmp {
-	return append(s.roleIs(a.Role), unchanged(s.coordinatorKey(a.Role.Standby), a.Term))
+	key := s.coordinatorKey(a.Role.Standby)
+	when := append(s.roleIs(a.Role), unchanged(key, a.Term))
+	if a.Coordinator != "" {
+		when = append(when, clientv3.Compare(clientv3.Value(key), "=", string(put(key, Elected{Name: a.Coordinator}).ValueBytes())))
+	}
+	return when
 }
 
 func lapsed(a Authority) error {

@@ -183,7 +183,7 @@ func (s *Store) WatchReports(ctx context.Context, epoch fleet.Epoch, m Milestone
 	for _, member := range s.members {
 		go func() {
 			for ctx.Err() == nil {
-				watchPrefix(ctx, member.client, prefix, offer)
+				watchPrefix(ctx, member, prefix, offer)
 				select {
 				case <-ctx.Done():
 				case <-time.After(rewatchAfter):
@@ -194,17 +194,17 @@ func (s *Store) WatchReports(ctx context.Context, epoch fleet.Epoch, m Milestone
 	return values
 }
 
-func watchPrefix(ctx context.Context, c *clientv3.Client, prefix string, offer func(...*mvccpb.KeyValue)) {
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+func watchPrefix(ctx context.Context, m member, prefix string, offer func(...*mvccpb.KeyValue)) {
+	ctx, cancel := m.connected.untilNext(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	getCtx, cancelGet := context.WithTimeout(ctx, requestTimeout)
 	defer cancelGet()
-	now, err := c.Get(getCtx, prefix, clientv3.WithPrefix())
+	now, err := m.client.Get(getCtx, prefix, clientv3.WithPrefix())
 	if err != nil {
 		return
 	}
 	offer(now.Kvs...)
-	for reply := range c.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(now.Header.Revision+1), clientv3.WithFilterDelete()) {
+	for reply := range m.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(now.Header.Revision+1), clientv3.WithFilterDelete()) {
 		for _, event := range reply.Events {
 			offer(event.Kv)
 		}

@@ -61,7 +61,7 @@ type detour struct {
 // Open connects lazily, so it works while etcd is away. site is where the caller runs, or empty if that is unknown.
 func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*Store, error) {
 	s := &Store{prefix: keyPrefix(cfg.Deployment)}
-	s.feeds = feeds{source: s.watchMembers, byKey: map[string]*feed{}}
+	s.feeds = feeds{source: s.watchMembers, mayGoBack: s.namesAProcess, byKey: map[string]*feed{}}
 	s.bound.replaced = make(chan struct{})
 	s.feeds.life, s.end = context.WithCancel(context.Background())
 	for _, m := range cfg.Etcd {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +18,39 @@ import (
 // monotonic clock, is a time for which the member at its other end has forgotten nothing.
 
 // connections notes when the newest connection to one member was made. gRPC calls TagConn before it sends anything on one.
-type connections struct{ newest atomic.Pointer[time.Time] }
+type connections struct {
+	newest atomic.Pointer[time.Time]
+
+	mu        sync.Mutex
+	current   context.Context // ends when a connection is made in the place of another; nil until somebody asks
+	supersede context.CancelFunc
+}
 
 func (c *connections) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
 	now := time.Now()
-	c.newest.Store(&now)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if earlier := c.newest.Swap(&now); earlier != nil && c.current != nil {
+		c.supersede()
+		c.current = nil
+	}
 	return ctx
+}
+
+// untilNext gives a context that also ends when the member is connected to again. A watch needs that. etcd's client would resume
+// it by itself at the revision that it had reached, and so miss all that a restored etcd does below that revision.
+func (c *connections) untilNext(ctx context.Context) (context.Context, context.CancelFunc) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.current == nil {
+		c.current, c.supersede = context.WithCancel(context.Background())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.current, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
 }
 
 func (*connections) HandleConn(context.Context, stats.ConnStats)                     {}

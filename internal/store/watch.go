@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,7 +17,8 @@ const rewatchAfter = 200 * time.Millisecond
 // key gives the zero value, with revision 0.
 //
 // It listens to every member and takes whichever speaks first, so that no single member can hide a change. Values only
-// move forward, but even the first may be stale: a decision that needs the present value must compare revisions in a transaction.
+// move forward unless etcd is restored from a snapshot (see feeds.mayGoBack), but even the first may be stale: a decision that
+// needs the present value must compare revisions in a transaction.
 func watch[T any](ctx context.Context, s *Store, key string, setRevision func(*T, int64)) <-chan T {
 	return watchQueued(ctx, s, key, 1, setRevision)
 }
@@ -41,11 +43,17 @@ func watchQueued[T any](ctx context.Context, s *Store, key string, few int, setR
 	return values
 }
 
+// namesAProcess reports whether a key says who coordinates a cluster or who leads a node. Its readers look for that process, and
+// would wait for ever for one that a restored etcd does not name. Whoever acts on such a key compares it in a transaction.
+func (s *Store) namesAProcess(key string) bool {
+	return strings.HasPrefix(key, s.coordinatorKey("")) || strings.HasPrefix(key, s.leadersPrefix())
+}
+
 func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {
 	for _, m := range s.members {
 		go func() {
 			for ctx.Err() == nil {
-				s.watchMember(ctx, m.client, key, offer)
+				s.watchMember(ctx, m, key, offer)
 				select {
 				case <-ctx.Done():
 				case <-time.After(rewatchAfter):
@@ -55,12 +63,13 @@ func (s *Store) watchMembers(ctx context.Context, key string, offer offerFunc) {
 	}
 }
 
-func (s *Store) watchMember(ctx context.Context, c *clientv3.Client, key string, offer offerFunc) {
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+func (s *Store) watchMember(ctx context.Context, m member, key string, offer offerFunc) {
+	ctx, cancel := m.connected.untilNext(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	getCtx, cancelGet := context.WithTimeout(ctx, requestTimeout)
 	defer cancelGet()
-	now, err := c.Txn(getCtx).Then(clientv3.OpGet(key), clientv3.OpGet(s.identityKey())).Commit()
+	asked := time.Now()
+	now, err := m.client.Txn(getCtx).Then(clientv3.OpGet(key), clientv3.OpGet(s.identityKey())).Commit()
 	if err != nil {
 		return
 	}
@@ -70,19 +79,19 @@ func (s *Store) watchMember(ctx context.Context, c *clientv3.Client, key string,
 		return
 	}
 	if kvs := now.Responses[0].GetResponseRange().GetKvs(); len(kvs) == 0 {
-		offer(now.Header.Revision, 0, nil)
+		offer(now.Header.Revision, 0, nil, asked)
 	} else {
-		offer(now.Header.Revision, kvs[0].ModRevision, kvs[0].Value)
+		offer(now.Header.Revision, kvs[0].ModRevision, kvs[0].Value, asked)
 	}
-	for reply := range c.Watch(ctx, key, clientv3.WithRev(now.Header.Revision+1)) {
+	for reply := range m.client.Watch(ctx, key, clientv3.WithRev(now.Header.Revision+1)) {
 		if len(reply.Events) > 0 && reply.Header.ClusterId != now.Header.ClusterId {
 			return // the client has resumed the watch on a member of another cluster
 		}
 		for _, event := range reply.Events {
 			if event.Type == clientv3.EventTypeDelete {
-				offer(event.Kv.ModRevision, 0, nil)
+				offer(event.Kv.ModRevision, 0, nil, time.Time{})
 			} else {
-				offer(event.Kv.ModRevision, event.Kv.ModRevision, event.Kv.Value)
+				offer(event.Kv.ModRevision, event.Kv.ModRevision, event.Kv.Value, time.Time{})
 			}
 		}
 	}

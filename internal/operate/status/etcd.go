@@ -2,6 +2,7 @@ package status
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -48,7 +49,25 @@ func (s *Survey) contradiction() string {
 			return fmt.Sprintf("etcd's ledger ends at sync point %d, but %s has seen %d", s.Head.Number, name, seen.Number)
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.Agents)) {
+		if s.followsLostRole(s.Agents[name]) {
+			return fmt.Sprintf("the agent of %s follows a role record that etcd no longer has", name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Coordinators)) {
+		if s.followsLostRole(s.Coordinators[name]) {
+			return fmt.Sprintf("%s follows a role record that etcd no longer has", name)
+		}
+	}
 	return ""
+}
+
+// followsLostRole reports whether a process has heard of a role record that a restore has taken from etcd. It does not go back
+// to the earlier one, so etcd refuses its work, even if no server has stored anything that etcd lacks.
+func (s *Survey) followsLostRole(a Answer) bool {
+	var heard fleet.Role
+	return s.Role.Epoch != 0 && a.Status.GetRoleRevision() > s.Role.Revision &&
+		json.Unmarshal(a.Status.GetRole(), &heard) == nil && heard.Identity == s.Role.Identity
 }
 
 // etcdIsAnother is how a process that has run for a while sees an etcd that was emptied: its store takes no answers from the

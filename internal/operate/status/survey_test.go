@@ -57,3 +57,23 @@ func TestALapseThatIsOverIsNotReported(t *testing.T) {
 		return s.Agents["east-n0"].Status.GetDatabase().GetWritable()
 	})
 }
+
+// The phase is no part of what servers pin, so nothing else shows a restore from just before a switchover began.
+func TestARoleRecordThatEtcdHasLostIsReported(t *testing.T) {
+	stored := fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Open, Identity: fleet.Identity{ID: "present"}, Revision: 10}
+	for _, c := range []struct {
+		identity string
+		revision int64
+		lost     bool
+	}{{"present", 20, true}, {"present", 10, false}, {"present", 5, false}, {"before a rebuild", 20, false}} {
+		text, err := json.Marshal(fleet.Role{Epoch: 1, Reign: 1, Phase: fleet.Draining, Identity: fleet.Identity{ID: c.identity}})
+		pgtest.Must(t, err)
+		answer := Answer{Status: &wire.ProcessStatus{Role: text, RoleRevision: c.revision}}
+		for _, s := range []*Survey{{Agents: map[fleet.ServerName]Answer{"west-n0": answer}}, {Coordinators: map[string]Answer{"west-c0": answer}}} {
+			s.Role = stored
+			if found := s.contradiction(); (found != "") != c.lost {
+				t.Errorf("for %+v the contradiction is %q", c, found)
+			}
+		}
+	}
+}

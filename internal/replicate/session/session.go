@@ -289,7 +289,7 @@ func (s *session) withdraw(ctx context.Context) (store.Authority, error) {
 	if err == nil {
 		seat.close()
 	}
-	return store.Authority{Role: s.role, Term: elected.Term}, err
+	return store.Authority{Role: s.role, Term: elected.Term, Coordinator: elected.Name}, err
 }
 
 // follow joins the barrier, settles, and applies until something fails.
@@ -309,7 +309,7 @@ func (s *session) follow(ctx context.Context) error {
 	defer seat.close()
 
 	s.Monitor.enter(Settling)
-	state, err := s.settle(ctx, store.Authority{Role: s.role, Term: elected.Term})
+	state, err := s.settle(ctx, store.Authority{Role: s.role, Term: elected.Term, Coordinator: elected.Name})
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 					return nil
 				}
 				role.Nodes = role.Covering()
-				return c.publish(ctx, store.Authority{Role: role, Term: term})
+				return c.publish(ctx, store.Authority{Role: role, Term: term, Coordinator: c.self.Name})
 			})
 		})
 	})
