@@ -14,4 +14,4 @@
 **The cost.** A table, and a query for each rename of a role. The note does not say when the rename committed. So a role that took its name before the sync point also gives up its password on the twin, though that was
 the right one, and has what the new primary has until an operator sets it.
 
-[D4i](D4i-servers-that-swapped-names.md) is what remains.
+[D4i](D4i-servers-that-swapped-names.md) has since extended this to drops, to a standby's replay, and to foreign servers and user mappings.

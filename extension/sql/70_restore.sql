@@ -56,7 +56,11 @@ CREATE TABLE tidemark.kept_passwords (
     password text,
     current  boolean NOT NULL -- false if the node had fallen behind, and may have missed a change to it
 );
-CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); -- of user mappings and foreign servers
+CREATE TABLE tidemark.kept_options (
+    object      text PRIMARY KEY, -- a user mapping or a foreign server
+    options     text[],
+    description text -- from tidemark.option_holders. If it is NULL, a copy must not give the options to the object of that name.
+);
 
 -- The roles for which a refill had no password that is known to be current, with the one that it left them. For as long as that
 -- has not been changed, a copy does not let it replace the twin's, which may be the only right one.
@@ -65,9 +69,35 @@ CREATE TABLE tidemark.kept_options (object text PRIMARY KEY, options text[]); --
 -- that sets the password erases that name, because PASSWORD NULL revokes a password without changing what the refill left.
 CREATE TABLE tidemark.doubtful_passwords (role oid PRIMARY KEY, password text, name name);
 
--- The names that roles have given up in a rename, on this node as the primary since its last copy. A refilled twin may have gone back to
--- before that. So a role that has taken such a name from another does not keep its password in a copy from there.
+-- The user mappings and foreign servers that a refill left, with the names that they had then. Only those may lack a secret that the twin has.
+CREATE TABLE tidemark.doubtful_options (id oid, object text);
+
+-- The names that roles and foreign servers have given up in a rename or a drop, on this node since its last copy. A refilled twin may have
+-- gone back to before that. So one that has taken such a name from another keeps no secret in a copy from there, nor do its user mappings.
+-- The role is 0 if it was dropped from another database.
 CREATE TABLE tidemark.former_role_names (name name, role oid, PRIMARY KEY (name, role));
+CREATE TABLE tidemark.former_server_names (name name, server oid, PRIMARY KEY (name, server));
+
+-- The options that are no secrets, by the rule of tidemark.user_mapping_sql, in a fixed order.
+CREATE FUNCTION tidemark.open_options(options text[]) RETURNS text[] LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT ARRAY(SELECT option FROM unnest(options) option, split_part(option, '=', 1) name
+                 WHERE name = 'password_required' OR name !~* 'pass|pwd|secret|token|credential' ORDER BY option COLLATE "C")
+$$;
+
+-- Every user mapping and foreign server. The description holds what decides where its secrets are sent, and no secret.
+CREATE FUNCTION tidemark.option_holders(OUT id oid, OUT object text, OUT options text[], OUT description text, OUT took_name boolean)
+RETURNS SETOF record LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    WITH servers AS (
+        SELECT s.oid, srvname, srvoptions, jsonb_build_array(fdwname, srvtype, tidemark.open_options(srvoptions)) AS description,
+               EXISTS (SELECT FROM tidemark.former_server_names f WHERE f.name = srvname AND f.server <> s.oid) AS took_name
+        FROM pg_foreign_server s JOIN pg_foreign_data_wrapper w ON w.oid = srvfdw)
+    SELECT oid, 'SERVER ' || srvname, srvoptions, description::text, took_name FROM servers
+    UNION ALL
+    SELECT m.oid, tidemark.user_mapping_name(m.oid), umoptions, jsonb_build_array(description, tidemark.open_options(umoptions))::text,
+           took_name OR EXISTS (SELECT FROM tidemark.former_role_names f WHERE f.name = pg_get_userbyid(umuser) AND f.role <> umuser)
+    FROM pg_user_mapping m JOIN servers s ON s.oid = umserver
+$$;
+REVOKE ALL ON FUNCTION tidemark.open_options, tidemark.option_holders FROM PUBLIC;
 
 -- The secrets that a standby's node had for objects which the primary has dropped. A refill to an earlier sync point makes those
 -- objects again. Tidemark never removes these rows, and an operator may.

@@ -85,6 +85,18 @@ func TestSchemaAForeignServersSecretCanBeSetWhicheverTwinHasIt(t *testing.T) {
 	}
 }
 
+// A standby may go on to be the primary, and then be copied from a twin that has gone back to before these statements.
+func TestSchemaBothTwinsNoteTheNamesThatRolesAndServersGiveUp(t *testing.T) {
+	const names = `SELECT coalesce(string_agg(name, ' ' ORDER BY name), '') FROM (
+		SELECT name FROM tidemark.former_role_names UNION ALL SELECT name FROM tidemark.former_server_names) n`
+	w := startSchemaTwins(t)
+	w.exec(w.admin, "CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere; CREATE ROLE pay",
+		"ALTER SERVER far RENAME TO near; ALTER ROLE pay RENAME TO fees", "DROP FOREIGN DATA WRAPPER nowhere CASCADE; DROP ROLE IF EXISTS fees, nobody")
+	w.replicates()
+	w.expect(w.admin, names, "far fees near pay")
+	w.expect(w.applier, names, "far fees near pay")
+}
+
 func TestSchemaAPasswordIsRefusedAmongOptionsThatHistoryKeeps(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, "CREATE FOREIGN DATA WRAPPER nowhere OPTIONS (password_required 'true', bypass 'a')",

@@ -17,8 +17,10 @@
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
+#include "catalog/pg_authid.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_extension.h"
+#include "catalog/pg_foreign_server.h"
 #include "catalog/pg_inherits.h"
 #include "catalog/pg_largeobject.h"
 #include "commands/defrem.h"
@@ -308,6 +310,9 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (is_replaying() && class == RelationRelationId && column != 0 &&
 		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(statement->tree, RenameStmt))))
 		tm_note_lost_field(object);
+	if ((class == AuthIdRelationId || class == ForeignServerRelationId) &&
+		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(statement->tree, RenameStmt))))
+		tm_note_former_name(class, object);
 	if (change == NULL)
 		return;
 

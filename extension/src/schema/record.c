@@ -375,13 +375,6 @@ record_text(TmStatement *statement)
 	}
 	if (IsA(statement->tree, RenameStmt) && ((RenameStmt *) statement->tree)->renameType == OBJECT_ROLE)
 	{
-		TmArgument	args[] = {
-			{TEXTOID, CStringGetTextDatum(((RenameStmt *) statement->tree)->subname)},
-			{OIDOID, ObjectIdGetDatum(first_of_class(statement->altered, AuthIdRelationId))},
-		};
-
-		(void) tm_query("WITH noted AS (INSERT INTO tidemark.former_role_names VALUES ($1, $2) ON CONFLICT DO NOTHING)"
-						" SELECT NULL::text", false, lengthof(args), args);
 		put_member(json, "role_was", ((RenameStmt *) statement->tree)->subname);
 		put_member(json, "role_is", ((RenameStmt *) statement->tree)->newname);
 	}
@@ -419,6 +412,19 @@ tm_note_of_role_change(TmStatement *statement)
 	if (without_password != NULL)
 		put_member(json, "password_of", IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->role :
 				   get_rolespec_name(((AlterRoleStmt *) tree)->role));
+	if (IsA(tree, DropRoleStmt))
+	{
+		ListCell   *cell;
+
+		appendStringInfoString(json, ",\"dropped_roles\":[");
+		foreach(cell, ((DropRoleStmt *) tree)->roles)
+		{
+			if (foreach_current_index(cell) > 0)
+				appendStringInfoChar(json, ',');
+			escape_json(json, lfirst_node(RoleSpec, cell)->rolename);
+		}
+		appendStringInfoChar(json, ']');
+	}
 	(void) tm_require_utf8(json->data); /* a note that cannot be logged would stand in the way of every later change */
 	return psprintf("{%s}", json->data);
 }

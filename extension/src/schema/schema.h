@@ -296,6 +296,7 @@ extern Datum tm_query(const char *sql, bool read_only, int nargs, TmArgument *ar
 extern List *tm_oids_of(Datum array);
 extern List *tm_query_oids(const char *sql, Oid argument);
 extern void tm_note_replicated_role(const char *name);
+extern void tm_note_former_name(Oid class, Oid object);
 extern TmArgument tm_address_array(List *addresses, bool classes);
 
 #endif							/* TIDEMARK_SCHEMA_H */

@@ -20,6 +20,8 @@ const readRoles = `
 		                                            'doubtful', ` + twinKeepsPassword + `)
 		               FROM pg_authid r WHERE rolname !~ '^pg_' ORDER BY rolname),
 		'lacks_secrets', EXISTS (SELECT FROM tidemark.doubtful_passwords),
+		'doubtful_options', (SELECT jsonb_object_agg(object, description)
+		                     FROM tidemark.option_holders() JOIN tidemark.doubtful_options USING (id, object)),
 		'own', ARRAY(SELECT rolname FROM pg_authid WHERE oid IN (SELECT tidemark.own_roles()) ORDER BY 1),
 		'members', ARRAY(SELECT jsonb_build_object('role', pg_get_userbyid(roleid), 'member', pg_get_userbyid(member),
 		                                           'admin', admin_option, 'grantor', g.rolname, 'by_bootstrap', grantor = 10,

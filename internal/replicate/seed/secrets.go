@@ -2,6 +2,7 @@ package seed
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/jackc/pgx/v5"
 
@@ -42,7 +43,7 @@ func QueueKeepSecrets(statements *pgx.Batch, u fleet.Timestamp) {
 	// Of the objects that have had a name since u, the first to be dropped is the one that had it then.
 	statements.Queue(`
 		INSERT INTO tidemark.kept_options SELECT DISTINCT ON (object) object, options FROM tidemark.former_options WHERE u > $1 ORDER BY object, u, step
-		ON CONFLICT (object) DO UPDATE SET options = excluded.options`, int64(u))
+		ON CONFLICT (object) DO UPDATE SET options = excluded.options, description = NULL`, int64(u))
 }
 
 // QueueReturnSecrets ends a refill. It gives back what QueueKeepSecrets set aside, to each object of the same name that
@@ -55,6 +56,8 @@ func QueueReturnSecrets(statements *pgx.Batch) {
 		INSERT INTO tidemark.doubtful_passwords
 		SELECT oid, rolpassword, rolname FROM pg_authid WHERE rolname NOT IN (SELECT role FROM tidemark.kept_passwords WHERE current)`)
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
+	statements.Queue(`DELETE FROM tidemark.doubtful_options`)
+	statements.Queue(`INSERT INTO tidemark.doubtful_options SELECT id, object FROM tidemark.option_holders()`)
 }
 
 // Passwordless names some of the roles that can log in, and for which the node's last refill had no password.
@@ -74,8 +77,9 @@ func withKeptSecrets(column string) string {
 }
 
 func queueKeepOptions(statements *pgx.Batch) {
-	statements.Queue(`INSERT INTO tidemark.kept_options SELECT tidemark.user_mapping_name(oid), umoptions FROM pg_user_mapping ON CONFLICT DO NOTHING`)
-	statements.Queue(`INSERT INTO tidemark.kept_options SELECT 'SERVER ' || srvname, srvoptions FROM pg_foreign_server ON CONFLICT DO NOTHING`)
+	statements.Queue(`
+		INSERT INTO tidemark.kept_options SELECT object, options, CASE WHEN NOT took_name THEN description END FROM tidemark.option_holders()
+		ON CONFLICT DO NOTHING`)
 }
 
 func queueReturnOptions(statements *pgx.Batch) {
@@ -89,15 +93,19 @@ func queueReturnOptions(statements *pgx.Batch) {
 }
 
 // queueSecretsOfCopy begins a copy, which brings the primary's secrets. But a primary that was refilled on a new disk has none, and its
-// roles say so. This node's user mappings and foreign servers then keep theirs, which may be the only ones left.
+// roles say so. This node's user mappings and foreign servers then keep theirs, which may be the only ones left. That holds
+// only for an object whose name has been no other's on either twin, and whose other options are those that the primary has.
 //
 // A password that the copy drops or replaces may be that of a role which such a primary has under another name. So it is stored for
 // an operator, at the timestamp 0, which no refill reads.
-func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
+func queueSecretsOfCopy(statements *pgx.Batch, roles []byte, log *slog.Logger) {
 	statements.Queue(`DELETE FROM tidemark.kept_passwords`)
 	statements.Queue(`DELETE FROM tidemark.doubtful_passwords`)
+	statements.Queue(`DELETE FROM tidemark.doubtful_options`)
 	queueKeepOptions(statements)
 	statements.Queue(`DELETE FROM tidemark.kept_options WHERE NOT $1::jsonb @> '{"lacks_secrets": true}'`, string(roles))
+	statements.Queue(`UPDATE tidemark.kept_options SET description = NULL WHERE description IS DISTINCT FROM $1::jsonb -> 'doubtful_options' ->> object`,
+		string(roles))
 	statements.Queue(`
 		INSERT INTO tidemark.dropped_passwords
 		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.dropped_passwords WHERE u = 0), rolname, rolpassword, false FROM pg_authid r
@@ -112,16 +120,33 @@ func queueSecretsOfCopy(statements *pgx.Batch, roles []byte) {
 		UPDATE pg_authid r SET rolpassword = NULL
 		WHERE `+tookName+` AND oid NOT IN (SELECT tidemark.own_roles()) AND NOT $1::jsonb -> 'own' ? rolname
 		  AND $1::jsonb -> 'roles' @> jsonb_build_array(jsonb_build_object('rolname', rolname, 'doubtful', true))
-		  AND EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))`, string(roles))
+		  AND EXISTS (SELECT FROM tidemark.dropped_passwords WHERE (u, role, password) = (0, rolname, rolpassword))
+		RETURNING rolname::text`, string(roles)).Query(warnOfStoredSecrets(log, "tidemark.dropped_passwords"))
 	statements.Queue(`DELETE FROM tidemark.former_role_names`)
+	statements.Queue(`DELETE FROM tidemark.former_server_names`)
 }
 
 // queueEndSecretsOfCopy gives back the options that queueSecretsOfCopy kept. Those of objects that the copy did not make again are
-// stored for an operator, as the passwords of such roles are.
-func queueEndSecretsOfCopy(statements *pgx.Batch) {
+// stored for an operator, as the passwords of such roles are. So are secrets that may belong to another object of the same name.
+func queueEndSecretsOfCopy(statements *pgx.Batch, log *slog.Logger) {
 	statements.Queue(`
 		INSERT INTO tidemark.former_options
-		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.former_options WHERE u = 0), object, options FROM tidemark.kept_options
-		WHERE object NOT IN (SELECT object FROM tidemark.present_options())`)
+		SELECT 0, (SELECT coalesce(max(step), 0) + 1 FROM tidemark.former_options WHERE u = 0), object, k.options
+		FROM tidemark.kept_options k LEFT JOIN tidemark.present_options() p USING (object)
+		WHERE p.object IS NULL OR k.description IS NULL AND NOT k.options <@ (p.options || tidemark.open_options(k.options))
+		RETURNING object`).Query(warnOfStoredSecrets(log, "tidemark.former_options"))
+	statements.Queue(`DELETE FROM tidemark.kept_options WHERE description IS NULL`)
 	queueReturnOptions(statements)
+}
+
+// warnOfStoredSecrets logs the names that a query gives, if there are any.
+func warnOfStoredSecrets(log *slog.Logger, table string) func(pgx.Rows) error {
+	return func(rows pgx.Rows) error {
+		names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if len(names) > 0 {
+			log.Warn("setting secrets aside, because the primary has no object of that name, or may have another one: set them again there",
+				"count", len(names), "among_them", names[:min(len(names), 20)], "stored_in", table)
+		}
+		return err
+	}
 }

@@ -1,6 +1,7 @@
 package seed_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -109,5 +110,70 @@ func TestACopyFromANewDiskLeavesNoPasswordUnderANameThatWasAnotherRoles(t *testi
 	}
 	if got := w.ask(`ARRAY(SELECT role FROM tidemark.dropped_passwords ORDER BY 1)`); got != "{fees,pay}" {
 		t.Errorf("the standby has stored the passwords of %s for an operator", got)
+	}
+}
+
+func TestACopyFromANewDiskGivesNoSecretToAnotherObjectOfTheSameName(t *testing.T) {
+	t.Parallel()
+	// Each server and each role has a secret of its own, if the argument is true.
+	objects := func(secrets bool) string {
+		return fmt.Sprintf(`DO $$ DECLARE n text; BEGIN
+			CREATE FOREIGN DATA WRAPPER nowhere; CREATE FOREIGN DATA WRAPPER doomed;
+			FOREACH n IN ARRAY '{same,back,bank,mint,remade,moved,east_a,east_b}'::text[] LOOP
+				EXECUTE format('CREATE SERVER %%I FOREIGN DATA WRAPPER %%s OPTIONS (host ''a''%%s)', n,
+					CASE n WHEN 'remade' THEN 'doomed' ELSE 'nowhere' END, CASE WHEN %[1]t THEN format(', token %%L', n) END);
+				EXECUTE format('CREATE USER MAPPING FOR PUBLIC SERVER %%I %%s', n, CASE WHEN %[1]t THEN format('OPTIONS (password %%L)', n) END);
+			END LOOP;
+			FOREACH n IN ARRAY '{kept,pay,fees,cards,loans}'::text[] LOOP
+				EXECUTE format('CREATE ROLE %%I PASSWORD %%L', n, CASE WHEN %[1]t THEN n END);
+				CONTINUE WHEN n IN ('cards', 'loans');
+				EXECUTE format('CREATE USER MAPPING FOR %%I SERVER same %%s', n, CASE WHEN %[1]t THEN format('OPTIONS (password %%L)', n) END);
+			END LOOP; END $$`, secrets)
+	}
+	// The primary is left as a refill on a new disk leaves it, and two of its servers then swap names.
+	w := startTwins(t, objects(false), `CREATE TABLE t AS SELECT 1 n`)
+	statements := &pgx.Batch{}
+	seed.QueueReturnSecrets(statements)
+	pgtest.Must(t, w.connect(w.server("east", w.primary)).SendBatch(t.Context(), statements).Close())
+	w.primary.Exec(`ALTER SERVER east_a RENAME TO aside; ALTER SERVER east_b RENAME TO east_a; ALTER SERVER aside RENAME TO east_b`)
+
+	// The standby has a term as the primary, of which its twin knows nothing.
+	w.onStandby(`UPDATE tidemark.node SET side = 'primary', armed = false`)
+	w.standby.Exec(objects(true))
+	w.standby.Exec(`
+		ALTER SERVER bank RENAME TO aside; ALTER SERVER mint RENAME TO bank; ALTER SERVER aside RENAME TO mint;
+		ALTER SERVER back RENAME TO aside; ALTER SERVER aside RENAME TO back;
+		DROP FOREIGN DATA WRAPPER doomed CASCADE; CREATE FOREIGN DATA WRAPPER doomed;
+		CREATE SERVER remade FOREIGN DATA WRAPPER doomed OPTIONS (host 'a', token 'another');
+		ALTER SERVER moved OPTIONS (SET host 'b', SET token 'of b');
+		ALTER ROLE pay RENAME TO aside; ALTER ROLE fees RENAME TO pay; ALTER ROLE aside RENAME TO fees;
+		DROP ROLE cards; CREATE ROLE cards PASSWORD 'another'`)
+	elsewhere := w.admin.Config()
+	elsewhere.Database = "template1"
+	elsewhere.RuntimeParams = nil
+	conn, err := pgx.ConnectConfig(t.Context(), elsewhere)
+	pgtest.Must(t, err)
+	defer conn.Close(t.Context())
+	_, err = conn.Exec(t.Context(), `DROP ROLE loans`)
+	pgtest.Must(t, err)
+	w.standby.Exec(`CREATE ROLE loans PASSWORD 'another'`)
+	w.onStandby(`UPDATE tidemark.node SET side = 'standby'`)
+
+	// What the first attempt has found must outlast the objects that it drops.
+	w.interrupt(0)
+	w.recopy()
+	for _, c := range []struct{ what, sql, want string }{
+		{"the roles with passwords", `SELECT rolname::text FROM pg_authid WHERE oid >= 16384 AND rolpassword IS NOT NULL`, "kept"},
+		{"the stored passwords", `SELECT role::text FROM tidemark.dropped_passwords`, "cards, fees, loans, pay"},
+		{"the secrets in place", `SELECT object || ' ' || o FROM tidemark.present_options(), unnest(options) o WHERE o <> 'host=a'`,
+			"FOR PUBLIC SERVER back password=back, FOR PUBLIC SERVER same password=same, FOR kept SERVER same password=kept, " +
+				"SERVER back token=back, SERVER same token=same"},
+		{"the stored secrets", `SELECT o FROM tidemark.former_options, unnest(options) o WHERE o !~ '^host='`,
+			"password=bank, password=east_a, password=east_b, password=fees, password=mint, password=moved, password=pay, " +
+				"token=another, token=bank, token=east_a, token=east_b, token=mint, token=of b"},
+	} {
+		if got := w.ask(`SELECT coalesce(string_agg(v, ', ' ORDER BY v COLLATE "C"), '') FROM (` + c.sql + `) q (v)`); got != c.want {
+			t.Errorf("%s are\n%s, not\n%s", c.what, got, c.want)
+		}
 	}
 }
