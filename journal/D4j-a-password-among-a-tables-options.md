@@ -9,8 +9,8 @@
 **The fix.** The primary refuses an option of a wrapper, of a replicated foreign table or of its column if its name holds `passw` or `pwd`, other than `password_required`. `init` and `doctor` refuse a database that has one.
 The hint points to user mappings, foreign servers and excluded schemas.
 
-Leaving the option out of history was not tried. A restore would then fail wherever a wrapper's validator demands it, and a refill would have to keep it. The rule is narrower than the one for foreign servers, which also takes
-`token` or `pass`: there a wrong guess only hides an option, and here it would refuse one such as `next_token`. A secret under another name is archived like any other text of a statement, which is open as [D4k](D4k-a-secret-under-another-name.md).
+Leaving the option out of history was not tried. A restore would then fail wherever a wrapper's validator demands it, and a refill would have to keep it. This rule was narrower than the one for foreign servers, which also takes
+`token` or `pass`: there a wrong guess only hides an option, and here it would refuse one such as `next_token`. [D4k](D4k-a-secret-under-another-name.md) has since widened it.
 
 **The tests.** `TestSchemaAPasswordIsRefusedAmongOptionsThatHistoryKeeps` and `TestWhatNoStatementMayMakeIsRefusedBeforeEnrolling`.
 

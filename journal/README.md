@@ -411,8 +411,9 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D4h: roles that had swapped names kept each other's passwords through a rejoin](D4h-names-swapped-after-the-point.md)
 - [D4i: after a refill on a new disk, the old primary gave secrets to other objects of the same name](D4i-servers-that-swapped-names.md)
 - [D4j: a password among the options of a foreign table or a wrapper reached the archive](D4j-a-password-among-a-tables-options.md)
-- [D4k: a secret among the options of a foreign table or a wrapper reaches the archive under another name](D4k-a-secret-under-another-name.md)
+- [D4k: a secret among the options of a foreign table or a wrapper reached the archive under another name](D4k-a-secret-under-another-name.md)
 - [D4l: a refilled node that had fallen behind keeps its secrets by name](D4l-a-swap-that-an-old-disk-missed.md)
+- [D4m: a secret in an option that is not named like one reaches the archive](D4m-a-secret-that-is-not-named-like-one.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
 - [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)

@@ -112,6 +112,11 @@ func TestSchemaAPasswordIsRefusedAmongOptionsThatHistoryKeeps(t *testing.T) {
 		"ALTER TABLE s.mail OPTIONS (ADD password 'hunter2', DROP password)",
 		"ALTER FOREIGN TABLE s.mail ALTER i OPTIONS (password 'hunter2')",
 		"ALTER FOREIGN TABLE s.mail ADD j int OPTIONS (password 'hunter2')",
+		"CREATE FOREIGN DATA WRAPPER other OPTIONS (pass 'hunter2')",
+		"ALTER FOREIGN DATA WRAPPER nowhere OPTIONS (ADD client_secret 'hunter2')",
+		"CREATE FOREIGN TABLE s.other () SERVER far OPTIONS (token 'hunter2')",
+		`ALTER FOREIGN TABLE s.mail ALTER i OPTIONS ("Credentials" 'hunter2')`,
+		"ALTER FOREIGN TABLE s.mail OPTIONS (standbypass 'hunter2')",
 	} {
 		w.refuses(w.admin, sql)
 	}

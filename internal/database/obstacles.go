@@ -95,9 +95,10 @@ var unrepeatableSchema = []obstacleKind{
 	        UNION ALL SELECT 'pg_class'::regclass, ftrelid, ftoptions FROM pg_foreign_table
 	        UNION ALL SELECT 'pg_class'::regclass, attrelid, attfdwoptions FROM pg_attribute JOIN pg_foreign_table ON ftrelid = attrelid WHERE NOT attisdropped
 	  ) o (class, object, options), pg_options_to_table(options)
-	  WHERE option_name ~* 'passw|pwd' AND lower(option_name) <> 'password_required'
+	  WHERE option_name ~* 'pass|pwd|secret|token|credential'
+	    AND lower(option_name) <> ALL ('{bypass,continuation_token,next_page_token,next_token,page_token,passive,passthrough,password_required,tokenizer}')
 	    AND (class, object) NOT IN (TABLE local) AND (class, object) NOT IN (TABLE scripted)`,
-		"a password would be in the archive", "Put it into a user mapping or among the foreign server's options, or move the table to an excluded schema."},
+		"a password or another secret would be in the archive", "Put it into a user mapping or among the foreign server's options, or move the table to an excluded schema."},
 }
 
 // Obstacles finds what keeps a database from being replicated faithfully, given the schemas that are excluded.

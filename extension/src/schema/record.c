@@ -557,8 +557,8 @@ catch_up_with_build(TmStatement *statement, Oid index)
 }
 
 /* As in tidemark.user_mapping_sql. */
-static bool
-is_secret_option(const char *name)
+bool
+tm_is_secret_option(const char *name)
 {
 	static const char *const parts[] = {"pass", "pwd", "secret", "token", "credential"};
 	char	   *lower = lowered(name);
@@ -595,7 +595,7 @@ server_without_secrets(Node *tree)
 	{
 		DefElem    *option = lfirst(cell);
 
-		if (is_secret_option(option->defname))
+		if (tm_is_secret_option(option->defname))
 			continue;
 		appendStringInfo(&sql, "%s%s%s", kept++ == 0 ? " OPTIONS (" : ", ",
 						 option->defaction == DEFELEM_SET ? "SET " : option->defaction == DEFELEM_DROP ? "DROP " : "", quote_identifier(option->defname));

@@ -199,7 +199,25 @@ overloads(TmStatement *statement, Oid class, const char *sql)
 	return false;
 }
 
-/* Only the options of user mappings and foreign servers are left out of history.  internal/database/obstacles.go has the same rule. */
+/* Names that look like a secret's, and are known to be none. */
+static bool
+is_harmless_option(const char *name)
+{
+	static const char *const names[] = {
+		"bypass", "continuation_token", "next_page_token", "next_token", "page_token", "passive", "passthrough", "password_required", "tokenizer",
+	};
+
+	for (int i = 0; i < lengthof(names); i++)
+		if (strcmp(name, names[i]) == 0)
+			return true;
+	return false;
+}
+
+/*
+ * Only the secrets of user mappings and foreign servers are left out of history,
+ * so what would be one there is refused here.  internal/database/obstacles.go has
+ * the same rule.
+ */
 static void
 check_options(List *options)
 {
@@ -210,10 +228,9 @@ check_options(List *options)
 		DefElem    *option = lfirst(cell);
 		char	   *name = asc_tolower(option->defname, strlen(option->defname));
 
-		if (option->defaction != DEFELEM_DROP && (strstr(name, "passw") != NULL || strstr(name, "pwd") != NULL) &&
-			strcmp(name, "password_required") != 0)
+		if (option->defaction != DEFELEM_DROP && tm_is_secret_option(name) && !is_harmless_option(name))
 			tm_refuse(psprintf("option \"%s\" of a foreign table or a foreign-data wrapper", option->defname),
-					  "It looks like a password, and would be in history and in the archive as it was written.",
+					  "It looks like a password or another secret, and would be in history and in the archive as it was written.",
 					  "Put it into a user mapping or among the foreign server's options, or make the table in an excluded schema.");
 	}
 }

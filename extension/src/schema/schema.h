@@ -261,6 +261,7 @@ extern const char *tm_require_utf8(const char *json);
 extern void tm_note_invalid_indexes(TmChange *change);
 extern void tm_record_statement(TmChange *change, TmStatement *statement);
 extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
+extern bool tm_is_secret_option(const char *name);
 extern char *tm_note_of_role_change(TmStatement *statement);
 extern void tm_log_change(TmChange *change);
 
