@@ -21,4 +21,4 @@ Each further step can renew the wait: under steps several times a second, one wr
 A writer keeps its locks while it waits. If a superuser's transaction has locked a table that the renewal reads, such as `tidemark.node`, each waits for the other until the lease ends. Then that transaction fails, writes are refused
 until the next renewal, and a client whose commit was on its way is cut off.
 
-**What is left** is [N58](N58-a-machine-whose-clocks-were-frozen.md): the time before the wall clock is set right. And while the lease is in doubt, `tidemark.state()` and the report to libpq still call the server writable, which is [N58e](N58e-a-lease-in-doubt-is-reported-as-writable.md).
+**What is left** is [N58](N58-a-machine-whose-clocks-were-frozen.md): the time before the wall clock is set right. That libpq still took such a server for the primary was mended as [N58e](N58e-a-lease-in-doubt-is-reported-as-writable.md).

@@ -1,10 +1,7 @@
 package extension_test
 
 import (
-	"encoding/binary"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,22 +14,9 @@ import (
 // server, a step ahead is just what a pause is during which its monotonic clock stood still.
 func frozenPrimary(t *testing.T) (s *pgtest.Server, setClock func(time.Duration)) {
 	s, _, _ = commitPrimary(t)
-	library, err := os.ReadFile(filepath.Join(pgtest.BinDir(), "wallclock.so"))
-	pgtest.Must(t, err)
-	pgtest.Must(t, s.Install.WriteFile(s.Dir+".so", library))
-	pgtest.Must(t, s.Install.WriteFile(s.Dir+".clock", make([]byte, 8)))
-	clock, err := os.OpenFile(s.Dir+".clock", os.O_WRONLY, 0)
-	pgtest.Must(t, err)
-	t.Cleanup(func() { clock.Close() })
-	s.Stop()
-	s.Env = []string{"LD_PRELOAD=" + s.Dir + ".so", "TIDEMARK_LAB_CLOCK=" + clock.Name()}
-	s.Boot()
-	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), $1)`, time.Now().UnixMicro())
+	setClock = s.FakeWallClock()
 	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
-	return s, func(offset time.Duration) {
-		_, err := clock.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(offset)), 0)
-		pgtest.Must(t, err)
-	}
+	return s, setClock
 }
 
 // frozenSend sends statements without waiting for their answer. The connection is not free until that has been received.

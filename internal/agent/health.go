@@ -64,13 +64,19 @@ func (h *health) read(ctx context.Context) (state database.State, stall string, 
 	if !state.Writable {
 		err = h.conn.QueryRow(ctx, `SELECT coalesce(tidemark.write_stall(), '')`).Scan(&stall)
 	} else if state.Side == fleet.Primary {
-		err = h.conn.QueryRow(ctx, replicaStall, state.Ceiling).Scan(&stall)
+		err = h.conn.QueryRow(ctx, openStall, state.Ceiling, state.LeaseLeft > 0).Scan(&stall)
 	}
 	return state, stall, err
 }
 
-// replicaStall finds a server whose fence is open, but on which no commit can return. The clock's ceiling is committed four times
-// a second. If it is overdue and the fence has not closed for that, then its commit is waiting for a synchronous replica.
-const replicaStall = `
-SELECT CASE WHEN tidemark.next_ceiling() - $1 > 1000 * setting::bigint THEN 'commits are waiting for a synchronous replica' ELSE '' END
+// openStall finds a server whose fence is open, but on which no commit can return.
+//
+// If its lease has ended by the wall clock alone, it may have been frozen and deposed, and writes wait for a renewal.
+//
+// The clock's ceiling is committed four times a second. If it is overdue and the fence has not closed for that, then its commit
+// is waiting for a synchronous replica.
+const openStall = `
+SELECT CASE WHEN $2 AND tidemark.lease_wall_ms() = 0 THEN 'the lease has ended by the wall clock, and writes are waiting for a renewal'
+            WHEN tidemark.next_ceiling() - $1 > 1000 * setting::bigint THEN 'commits are waiting for a synchronous replica'
+            ELSE '' END
 FROM pg_settings WHERE name = 'tidemark.stall_timeout'`

@@ -245,6 +245,7 @@ typedef enum TmVerdict
 } TmVerdict;
 
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
+extern bool tm_lease_is_in_doubt(void);
 extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);
 extern int64 tm_open_epoch(void);

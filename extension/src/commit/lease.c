@@ -86,8 +86,8 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	return TM_ALLOWED;
 }
 
-static bool
-lease_is_in_doubt(void)
+bool
+tm_lease_is_in_doubt(void)
 {
 	if (tm_mode() != TM_ARMED)
 		return false;
@@ -108,7 +108,7 @@ tm_fence_await_verdict(TmNeed need, int stated_epoch)
 	{
 		TmVerdict	verdict = tm_fence_verdict(need, stated_epoch);
 
-		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING || likely(!lease_is_in_doubt()))
+		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING || likely(!tm_lease_is_in_doubt()))
 			return verdict;
 		CHECK_FOR_INTERRUPTS();
 		if (ProcDiePending)
@@ -212,18 +212,17 @@ tm_open_epoch(void)
 	return tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED ? tm_get(&tm_shared->epoch) : -1;
 }
 
+/* Clients find the primary by this, so it waits for a lease that is in doubt, as a write does. */
 PG_FUNCTION_INFO_V1(tm_current_epoch);
 Datum
 tm_current_epoch(PG_FUNCTION_ARGS)
 {
-	int64		epoch;
-
 	if (RecoveryInProgress())
 		PG_RETURN_NULL();
 	tm_node_require();
-	if ((epoch = tm_open_epoch()) < 0)
+	if (tm_fence_await_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
 		PG_RETURN_NULL();
-	PG_RETURN_INT64(epoch);
+	PG_RETURN_INT64(tm_get(&tm_shared->epoch));
 }
 
 /* What the wall clock leaves of the last lease, even if that has been voided. */

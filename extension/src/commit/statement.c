@@ -35,6 +35,7 @@
 #include "gate/gate.h"
 
 #define READ_ONLY_SETTING "default_transaction_read_only"
+#define XACT_READ_ONLY_SETTING "transaction_read_only"
 
 typedef enum Kind
 {
@@ -102,6 +103,33 @@ lift_read_only(void)
 		XactReadOnly = forced_read_only = false;
 }
 
+/* A server whose lease is in doubt may have been deposed, and must not pass for the primary. */
+static bool
+announces_doubt(void)
+{
+	return announce_fence && !tm_internal && tm_shared != NULL && tm_lease_is_in_doubt() && applies();
+}
+
+/*
+ * Drivers look for the primary with SHOW.  That waits for the verdict, as a write
+ * does, so that a step of the true primary's wall clock turns no client away.
+ * Other ways to read these settings must not wait, and say "on" meanwhile.
+ */
+static void
+before_show(const VariableShowStmt *show)
+{
+	if ((pg_strcasecmp(show->name, READ_ONLY_SETTING) == 0 || pg_strcasecmp(show->name, XACT_READ_ONLY_SETTING) == 0) &&
+		announces_doubt())
+		(void) tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch);
+}
+
+/* The transaction is not made read-only for a doubt, since its writes go on after a renewal. */
+static const char *
+show_transaction_read_only(void)
+{
+	return XactReadOnly || announces_doubt() ? "on" : "off";
+}
+
 /*
  * libpq's target_session_attrs goes by what the server reports for this
  * setting.  Only what is shown changes, so there is nothing to undo when the
@@ -110,7 +138,7 @@ lift_read_only(void)
 static const char *
 show_default_read_only(void)
 {
-	reported_fenced = announce_fence && tm_shared != NULL && applies() && is_fenced();
+	reported_fenced = announce_fence && tm_shared != NULL && applies() && (is_fenced() || announces_doubt());
 	return DefaultXactReadOnly || reported_fenced ? "on" : "off";
 }
 
@@ -334,6 +362,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 	}
 	else if (!IsA(node, VariableSetStmt) && applies())
 	{
+		if (IsA(node, VariableShowStmt))
+			before_show((VariableShowStmt *) node);
 		begin_statement();
 		writes.possible |= IsA(node, CallStmt) || IsA(node, DoStmt);
 		if (IsA(node, LockStmt))
@@ -439,6 +469,7 @@ void
 tm_statement_init(void)
 {
 	((struct config_bool *) find_setting(READ_ONLY_SETTING))->show_hook = show_default_read_only;
+	((struct config_bool *) find_setting(XACT_READ_ONLY_SETTING))->show_hook = show_transaction_read_only;
 
 	/*
 	 * Patroni asks for a read-write session to rewind from a leader.  That one

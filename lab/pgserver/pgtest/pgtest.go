@@ -3,6 +3,7 @@ package pgtest
 
 import (
 	"context"
+	"encoding/binary"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,6 +102,26 @@ func (s *Server) end(signal syscall.Signal) {
 		_ = s.postmaster.Process.Signal(signal)
 		_ = s.postmaster.Wait()
 		s.postmaster = nil
+	}
+}
+
+// FakeWallClock restarts the server, and gives a function that puts its wall clock at an offset. The server is told the true time first.
+func (s *Server) FakeWallClock() (set func(offset time.Duration)) {
+	s.t.Helper()
+	library, err := os.ReadFile(filepath.Join(BinDir(), "wallclock.so"))
+	Must(s.t, err)
+	Must(s.t, s.Install.WriteFile(s.Dir+".so", library))
+	Must(s.t, s.Install.WriteFile(s.Dir+".clock", make([]byte, 8)))
+	clock, err := os.OpenFile(s.Dir+".clock", os.O_WRONLY, 0)
+	Must(s.t, err)
+	s.t.Cleanup(func() { clock.Close() })
+	s.Stop()
+	s.Env = []string{"LD_PRELOAD=" + s.Dir + ".so", "TIDEMARK_LAB_CLOCK=" + clock.Name()}
+	s.Boot()
+	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), $1)`, time.Now().UnixMicro())
+	return func(offset time.Duration) {
+		_, err := clock.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(offset)), 0)
+		Must(s.t, err)
 	}
 }
 

@@ -1,0 +1,53 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestAServerWhoseLeaseIsInDoubtDoesNotPassForThePrimary(t *testing.T) {
+	s, setClock := frozenPrimary(t)
+	admin := s.Connect("postgres")
+	grant := fmt.Sprintf(commitGrant, 1, 600_000)
+	var offset time.Duration
+	doubt := func() {
+		s.Exec(grant)
+		offset += time.Hour
+		setClock(offset)
+	}
+
+	// What a client asks in order to find the primary waits for the verdict. So a wrong clock turns no client away.
+	for _, question := range []struct{ sql, deposed, renewed string }{
+		{`SHOW transaction_read_only`, "on", "off"},
+		{`SHOW default_transaction_read_only`, "on", "off"},
+		{`SELECT coalesce(tidemark.current_epoch(), -1)`, "-1", "1"},
+	} {
+		for outcome, want := range map[string]string{`SELECT tidemark.void_lease(false)`: question.deposed, grant: question.renewed} {
+			doubt()
+			app := s.Connect("app")
+			answer := frozenSend(t, app, question.sql)
+			frozenAwaitWait(t, admin, app, "Extension", answer)
+			s.Exec(outcome)
+			if got := <-answer; got != want {
+				t.Errorf("%s, and then %s: got %q, want %q", question.sql, outcome, got, want)
+			}
+		}
+	}
+
+	// What cannot wait says "on", and leaves the transaction free to write after the renewal.
+	doubt()
+	app := s.Connect("app")
+	reported := func(want string) {
+		t.Helper()
+		if got := app.PgConn().ParameterStatus("default_transaction_read_only"); got != want {
+			t.Errorf("the server reports default_transaction_read_only as %q, want %q", got, want)
+		}
+	}
+	reported("on")
+	commitExpect(t, app, `BEGIN; SELECT current_setting('transaction_read_only')`, "on")
+	commitExpect(t, s.Connect("app"), `SET tidemark.announce_fence = off`, "", `SHOW transaction_read_only`, "off")
+	s.Exec(grant)
+	commitExpect(t, app, `INSERT INTO t VALUES (1); COMMIT`, "")
+	reported("off")
+}
