@@ -390,7 +390,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N43b: a failover promoted indexes that another version of a collation had sorted, and did not ask](N43b-a-failover-promotes-outdated-indexes.md)
 - [N43c: a read at a sync point missed rows, by an index that another version of a collation had sorted](N43c-a-read-by-an-outdated-index.md)
 - [N43e: after a rebuild of etcd, a node with rows in the wrong partitions stayed closed](N43e-a-rebuild-forgets-the-consent.md)
-- [N43d: a failover promotes rows that lie in the wrong partitions, if the twins' libraries have not been compared yet](N43d-twins-sort-partitions-otherwise.md)
+- [N43d: a failover promoted rows that lay in the wrong partitions, if the twins' libraries had not been compared yet](N43d-twins-sort-partitions-otherwise.md)
+- [N43f: a failover promotes rows that lie in the wrong partitions, if the key calls an application's function](N43f-a-key-with-a-function-sorts-otherwise.md)
 - [N44: a copy brought back what had been dropped from an extension's table, and lost other changes to its objects](N44-what-was-done-to-an-extensions-objects.md)
 - [N45: a migration by one of the primary's own roles stopped the stream, and defeated a restore](N45-a-local-roles-groups.md)
 - [N45b: a migration by a local role that can log in to the standby stopped the stream](N45b-a-local-role-that-can-log-in.md)

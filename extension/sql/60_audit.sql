@@ -31,6 +31,10 @@ CREATE TABLE tidemark.quarantine (
     PRIMARY KEY (table_id, damaged)
 );
 
+-- Partitions in which apply has stored a row that this server would look for elsewhere: see src/rows/placement.c. The C code knows
+-- the order of the columns, and that there is no index.
+CREATE TABLE tidemark.misplaced (table_id bigint NOT NULL, noted_by xid8 NOT NULL);
+
 CREATE FUNCTION tidemark.misplaced_rows(id bigint, first_page bigint, pages bigint) RETURNS bigint
     LANGUAGE c STRICT STABLE AS 'MODULE_PATHNAME', 'tidemark_misplaced_rows';
 REVOKE ALL ON FUNCTION tidemark.misplaced_rows FROM PUBLIC;

@@ -56,6 +56,43 @@ func TestRowsApplyFindsDivergence(t *testing.T) {
 	s.expect("0", `SELECT count(*) FROM tidemark.history`)
 }
 
+// The primary chooses a row's partition. If its library sorts otherwise, the row is stored all the same, and the partition is noted.
+func TestRowsApplyNotesARowOutsideItsPartition(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`
+		CREATE TABLE names (name text COLLATE "en-x-icu", n int) PARTITION BY RANGE (name);
+		CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('m') PARTITION BY HASH (n);
+		CREATE TABLE all_early PARTITION OF early FOR VALUES WITH (MODULUS 1, REMAINDER 0); CREATE INDEX ON all_early (n);
+		CREATE TABLE others PARTITION OF names DEFAULT;
+		CREATE TABLE lowered (name text COLLATE "en-x-icu") PARTITION BY RANGE (lower(name));
+		CREATE TABLE lowered_early PARTITION OF lowered FOR VALUES FROM ('a') TO ('m');
+		CREATE FUNCTION private(name text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN name || current_setting('app.suffix'); END$$;
+		CREATE TABLE coded (name text COLLATE "en-x-icu") PARTITION BY RANGE (private(name));
+		CREATE TABLE coded_early PARTITION OF coded FOR VALUES FROM ('a') TO ('m')`)
+	const noted = `SELECT relid FROM tidemark.misplaced JOIN tidemark.tables ON id = table_id ORDER BY relid::text`
+	s.apply(1, "all_early", rowsInsert("Bob", 1))
+	s.apply(1, "others", rowsInsert("Zoe", 1), rowsInsert(nil, 2))
+	s.apply(1, "lowered_early", rowsInsert("Bob"))
+	s.apply(1, "coded_early", rowsInsert("Zoe")) // this key would fail, so it is not worked out
+	s.expect("", noted)
+
+	s.apply(2, "all_early", change.Pair{Old: rowsImage("Bob", 1), New: rowsImage("Zoe", 1)})
+	s.apply(2, "others", rowsInsert("Bob", 1), rowsInsert("Zed", 3))
+	s.apply(2, "lowered_early", rowsInsert("Zoe"))
+	s.expect("all_early lowered_early others", noted)
+	s.expect("Zoe", `SELECT name FROM all_early`)
+
+	// Two lanes replace the same note, and neither waits for the other.
+	lane := s.internal()
+	lane.run(`BEGIN`)
+	lane.run(rowsApplySQL, s.term, 3, s.id("others"), rowsDelta(rowsInsert("Cy", 1)))
+	s.apply(3, "others", rowsInsert("Di", 1))
+	lane.run(`COMMIT`)
+	s.apply(4, "others", rowsInsert("Ed", 1))
+	s.expect("all_early lowered_early others", noted)
+}
+
 // A table with no key is searched through any index that helps, and scanned once if the index does not.
 func TestRowsApplyUsesAnIndexThatIsNotUnique(t *testing.T) {
 	t.Parallel()

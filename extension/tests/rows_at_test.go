@@ -72,6 +72,21 @@ func TestRowsAtUsesNoIndexThatAnotherVersionOfACollationSorted(t *testing.T) {
 	}
 }
 
+func TestRowsAtPrunesNoPartitionOfATableWithAMisplacedRow(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`CREATE TABLE names (name text COLLATE "en-x-icu") PARTITION BY RANGE (name);
+		CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('m'); CREATE TABLE late PARTITION OF names DEFAULT`)
+	s.publish(10)
+	reader := s.internal()
+	reader.run(`SET plan_cache_mode = force_generic_plan`)
+	const query = `SELECT count(*) FROM tidemark.at(NULL::names, $1) WHERE name = 'Zoe'`
+	reader.expect("0", query, 11) // the connection keeps this plan
+	s.apply(20, "early", rowsInsert("Zoe"))
+	s.publish(20)
+	reader.expect("1", query, 21)
+}
+
 // A read by key skips the history of other rows. WITH ORDINALITY keeps the call as it is, and so skips nothing.
 func TestRowsAtByKeyGivesWhatTheWholeTableDoes(t *testing.T) {
 	t.Parallel()

@@ -44,6 +44,7 @@
 #include "rows/fit.h"
 #include "rows/history.h"
 #include "rows/multiset.h"
+#include "rows/placement.h"
 #include "rows/scan.h"
 #include "tidemark.h"
 
@@ -66,6 +67,8 @@ typedef struct Applier
 	bool		unchecked;		/* new rows are not encoded again */
 	bool		emptied;		/* the old rows are gone, and the indexes come last */
 	bool		runs_code;		/* an index calls an application's function */
+	bool		tests_bounds;	/* see placement.c */
+	bool		misplaced;		/* a new row has failed that test */
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
 	MemoryContext per_row;
@@ -81,6 +84,8 @@ typedef struct Applier
 	TupleTableSlot *found;
 	EState	   *estate;
 	ResultRelInfo *target;
+	EState	   *bounds_estate;
+	ResultRelInfo *bounds;
 	List	   *lenient;		/* the indexes in which entries may conflict */
 	TupleTableSlot *slots[INSERT_ROWS];
 	tm_multiset_hash *unfound;	/* old images left for the scan */
@@ -112,6 +117,25 @@ is_unchanged(Applier *applier, int position)
 	TmBytes		new = applier->new_texts[position];
 
 	return old.data == NULL || new.data == NULL ? old.data == new.data : tm_bytes_equal(old, new);
+}
+
+/* Would this server look for the row in this partition? */
+static bool
+is_within_bounds(Applier *applier, TupleTableSlot *slot)
+{
+	bool		within;
+
+	if (applier->bounds == NULL)
+	{
+		MemoryContextSwitchTo(applier->per_table);
+		applier->bounds_estate = CreateExecutorState();
+		applier->bounds = makeNode(ResultRelInfo);
+		InitResultRelInfo(applier->bounds, applier->rel, 0, NULL, 0);
+		MemoryContextSwitchTo(applier->per_row);
+	}
+	within = ExecPartitionCheck(applier->bounds, slot, applier->bounds_estate, false);
+	ResetPerTupleExprContext(applier->bounds_estate);
+	return within;
 }
 
 /* Builds the row in new_texts.  Unchanged values come from "old", if given. */
@@ -151,6 +175,8 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 	ExecStoreHeapTuple(heap_form_tuple(desc, row.values, row.nulls), *slot, true);
 	if (!applier->unchecked && !tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
 		diverged(applier, "A new row would be stored with other values than it came with.");
+	if (applier->tests_bounds && !applier->misplaced)
+		applier->misplaced = !is_within_bounds(applier, *slot);
 	return *slot;
 }
 
@@ -489,6 +515,7 @@ prepare(Applier *applier)
 	applier->layout = layout;
 	applier->access = tm_access(applier->rel, layout);
 	applier->runs_code = tm_indexes_run_code(applier->rel, layout);
+	applier->tests_bounds = tm_library_chooses_partition(applier->rel);
 	applier->snapshot = GetActiveSnapshot();
 	applier->command = GetCurrentCommandId(true);
 	applier->per_row = AllocSetContextCreate(applier->per_table, "tidemark row", ALLOCSET_DEFAULT_SIZES);
@@ -515,6 +542,8 @@ release(Applier *applier)
 		ExecCloseIndices(applier->target);
 		FreeExecutorState(applier->estate);
 	}
+	if (applier->bounds != NULL)
+		FreeExecutorState(applier->bounds_estate);
 	for (int i = 0; i < INSERT_ROWS && applier->slots[i] != NULL; i++)
 		ExecDropSingleTupleTableSlot(applier->slots[i]);
 }
@@ -579,6 +608,8 @@ tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode)
 
 	PopActiveSnapshot();
 	tm_gate_leave(gate);
+	if (applier.misplaced)
+		tm_note_misplaced(table_id, RelationGetRelid(rel));
 	table_close(rel, NoLock);
 	MemoryContextSwitchTo(caller);
 	MemoryContextDelete(memory);

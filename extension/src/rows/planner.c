@@ -41,6 +41,7 @@
 
 #include "rows/collations.h"
 #include "rows/decoders.h"
+#include "rows/placement.h"
 #include "rows/registry.h"
 #include "tidemark.h"
 
@@ -200,8 +201,8 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		tm_schema_aclcheck(get_rel_namespace(relid), ACL_USAGE) != ACLCHECK_OK)
 		return;
 
-	/* An index that another version of a collation has sorted would miss rows.  The call itself reads them all. */
-	if (tm_collations_outdated())
+	/* An index or partitions that another version of a collation has sorted would hide rows.  The call itself reads them all. */
+	if (tm_collations_outdated() || tm_holds_misplaced(relid))
 		return;
 	rel = try_relation_open(relid, AccessShareLock);
 	if (rel == NULL)

@@ -26,6 +26,7 @@
  * term.c		the apply term
  * access.c		which index finds old rows, and in what order
  * apply.c		one delta into one table
+ * placement.c	notes a row that this server would look for in another partition
  * fit.c		makes a row and its index entries fit, as they did on the primary
  * history.c	apply and undo, with the history that links them
  * moment.c		which batch a read of the past means, and whether it may

@@ -134,6 +134,9 @@ func (a *audit) reportStored(ctx context.Context, tables []int64, c comparison) 
 		a.report(Mismatch{Shard: table.Schema, Table: table.Name, In: InSchema, Detail: "The primary has this table, and does not replicate it."})
 	}
 	a.reportMisplaced(c)
+	if err := a.forgetMisplaced(ctx, c.standby); err != nil {
+		return err
+	}
 	// Before the rows are located, which takes longer and needs the primary.
 	wrong := a.foundIn(tables)
 	for i, id := range tables {

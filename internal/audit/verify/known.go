@@ -21,7 +21,7 @@ const askTimeout = 10 * time.Second
 // LastingDifferences gives the objects and roles that a verification has found to differ between the clusters, and that still do.
 // It compares them again only if a node remembers a difference, so it usually costs two queries on each.
 //
-// It also gives the partitions in which the last scan found misplaced rows, the collations of keys whose versions differ now, and
+// It also gives the partitions in which apply or the last scan found misplaced rows, the collations of keys whose versions differ now, and
 // those that have changed under the standby's indexes.
 func (f Fleet) LastingDifferences(ctx context.Context, role fleet.Role) ([]Mismatch, error) {
 	known, err := f.rememberedDifferences(ctx, role)
@@ -64,6 +64,13 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 			if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 				return err
 			}
+			noted, err := notedMisplaced(ctx, conn)
+			if err != nil {
+				return err
+			}
+			noted = slices.DeleteFunc(noted, func(m Mismatch) bool {
+				return slices.ContainsFunc(found, func(f Mismatch) bool { return f.In == InPartitions && f.Shard == m.Shard && f.Table == m.Table })
+			})
 			outdated, err := outdatedCollations(ctx, conn)
 			if err != nil {
 				return err
@@ -74,7 +81,7 @@ func (f Fleet) rememberedDifferences(ctx context.Context, role fleet.Role) (know
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, m := range slices.Concat(found, outdated, collations) {
+			for _, m := range slices.Concat(found, noted, outdated, collations) {
 				if m.isOfObjects() || m.In == InPartitions || m.In == InIndexes {
 					m.Node = node
 					known = append(known, m)

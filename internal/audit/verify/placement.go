@@ -50,7 +50,47 @@ func (r *reader) watchPlacement(ctx context.Context, tables []int64) error {
 	for _, id := range ids {
 		r.tally.misplaced[change.TableID(id)] = 0
 	}
+	if err != nil {
+		return err
+	}
+	rows, _ = r.Query(ctx, `SELECT table_id, noted_by::text FROM tidemark.misplaced WHERE table_id = ANY ($1)`, tables)
+	r.tally.notes, err = pgx.CollectRows(rows, pgx.RowToStructByPos[misplacedNote])
 	return err
+}
+
+// misplacedNote is a row of tidemark.misplaced: a transaction of apply has stored a row in a partition whose bounds exclude it here.
+type misplacedNote struct {
+	Table   int64
+	NotedBy string
+}
+
+// forgetMisplaced deletes the notes that a scan began with, of those tables in which it found every row in its place.
+// A note that was made since may be of a row that the scan did not see, so it stays.
+func (a *audit) forgetMisplaced(ctx context.Context, scanned *tally) error {
+	for _, note := range scanned.notes {
+		if id := change.TableID(note.Table); scanned.misplaced[id] > 0 || scanned.unreadable[id] != "" {
+			continue
+		}
+		if err := a.connected(ctx, func(conn *pgx.Conn) error {
+			_, err := conn.Exec(ctx, `DELETE FROM tidemark.misplaced WHERE table_id = $1 AND noted_by::text = $2`, note.Table, note.NotedBy)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// notedMisplaced gives the partitions of a standby's node in which apply has stored a row that the node would look for elsewhere.
+func notedMisplaced(ctx context.Context, q database.Querier) ([]Mismatch, error) {
+	rows, _ := q.Query(ctx, `
+		SELECT nspname, relname FROM tidemark.tables JOIN pg_class c ON c.oid = relid JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE id IN (SELECT table_id FROM tidemark.misplaced) AND relispartition AND (SELECT side FROM tidemark.node) = 'standby' ORDER BY 1, 2`)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (Mismatch, error) {
+		m := Mismatch{In: InPartitions, Detail: "The standby has applied a row that does not belong in this partition there, so queries by the key miss it."}
+		err := row.Scan(&m.Shard, &m.Table)
+		return m, err
+	})
 }
 
 // passingFailures are the classes of SQLSTATE that say nothing about a key: a deadlock, a lack of resources, a lock that was not
@@ -106,13 +146,17 @@ func keyCollations(ctx context.Context, q database.Querier) (map[string]string, 
 	return versions, err
 }
 
-// DoubtedPlacement says why a standby's node may look for rows in other partitions than those that hold them, by what its last scan
-// or comparison has found. It is empty if they found nothing of the kind. It needs nothing from the primary.
+// DoubtedPlacement says why a standby's node may look for rows in other partitions than those that hold them, by what apply, its last
+// scan or a comparison has found. It is empty if they found nothing of the kind. It needs nothing from the primary.
 func DoubtedPlacement(ctx context.Context, q database.Querier) (string, error) {
+	noted, err := notedMisplaced(ctx, q)
+	if err != nil {
+		return "", err
+	}
 	var found []Mismatch
-	err := q.QueryRow(ctx, `
+	err = q.QueryRow(ctx, `
 		SELECT coalesce((SELECT mismatches FROM tidemark.scans JOIN tidemark.node USING (reign) WHERE side = 'standby'), '[]')`).Scan(&found)
-	for _, m := range found {
+	for _, m := range slices.Concat(found, noted) {
 		switch {
 		case m.In == InPartitions:
 			return fmt.Sprintf("%s.%s holds rows that belong in another partition", m.Shard, m.Table), nil

@@ -114,4 +114,25 @@ func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	pgtest.Eventually(t, "the finding goes with the key", func() bool {
 		return ask[bool](s, "west", `SELECT mismatches = '[]' FROM tidemark.scans`)
 	})
+
+	t.Log("the primary sorts a new row otherwise, and nothing but apply can show it")
+	onPrimary(`SET tidemark.internal = on;
+		CREATE OR REPLACE FUNCTION pg_catalog.pg_collation_actual_version(oid) RETURNS text STRICT LANGUAGE internal AS 'pg_collation_actual_version'`)
+	onPrimary(`
+		CREATE COLLATION IF NOT EXISTS shard_0.digits (PROVIDER = icu, LOCALE = 'de');
+		CREATE TABLE IF NOT EXISTS shard_0.codes (code text COLLATE shard_0.digits PRIMARY KEY) PARTITION BY RANGE (code);
+		CREATE TABLE IF NOT EXISTS shard_0.low PARTITION OF shard_0.codes FOR VALUES FROM (MINVALUE) TO ('500')`)
+	onPrimary(`SET tidemark.internal = on; UPDATE pg_collation SET colliculocale = 'de-u-kn' WHERE collname = 'digits'`)
+	onPrimary(`INSERT INTO shard_0.codes VALUES ('6') ON CONFLICT DO NOTHING`)
+	s.fresh()
+	pgtest.Eventually(t, "a failover names the partition", func() bool {
+		_, err := s.Output(t.Context(), "failover", "--dry-run")
+		return err != nil && strings.Contains(err.Error(), "shard_0.low holds rows that belong in another partition")
+	})
+	refusal("shard_0.low on node n0")
+	onPrimary(`DELETE FROM shard_0.codes`)
+	pgtest.Eventually(t, "a scan that finds no such row takes the note back", func() bool {
+		_, _ = s.Output(t.Context(), "verify", "--deep", "--shard", "shard_0")
+		return ask[bool](s, "west", `SELECT NOT EXISTS (SELECT FROM tidemark.misplaced)`)
+	})
 }

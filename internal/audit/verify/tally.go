@@ -28,6 +28,7 @@ type tally struct {
 	unreadable map[change.TableID]string
 	// misplaced counts, for each partition that is watched, the rows that belong in another. The same goroutine uses it.
 	misplaced map[change.TableID]int64
+	notes     []misplacedNote // those that these tables had before any row was read
 }
 
 func newTally(request *wire.ScanRequest) *tally {

@@ -91,7 +91,7 @@ func Reset(ctx context.Context, conn *pgx.Conn, term history.Term) error {
 
 // queueStart forgets the copy so far, and all that was known of the rows that it will replace.
 func queueStart(statements *pgx.Batch, stage string) {
-	for _, table := range []string{"mends", "scans", "quarantine", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
+	for _, table := range []string{"mends", "scans", "misplaced", "quarantine", "copy_snapshots", "copy_steps", "copy_pieces", "copy"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)
 	}
 	statements.Queue(`INSERT INTO tidemark.copy (stage) VALUES ($1)`, stage)

@@ -16,7 +16,7 @@ import (
 
 // An index that another version of a collation has sorted can miss rows, so no handoff promotes one without an operator's consent.
 // The plan asks each node that answers, and refuses before anything is fenced. Each node looks again before it opens, and reads the
-// consent from the handoff's record. The same goes for partitions that a scan has found to be sorted otherwise than the primary's.
+// consent from the handoff's record. The same goes for partitions that have been found to be sorted otherwise than the primary's.
 
 // findOutdatedCollations notes those of one node.
 func (n *scouted) findOutdatedCollations(ctx context.Context) (err error) {
@@ -54,7 +54,7 @@ func (plan Plan) requireSortedIndexes(wish Wish) error {
 		WithHint("%s Or pass --accept-outdated-indexes, and do that on the new primary before applications rely on it.", database.RebuildIndexes)
 }
 
-// findMisplacedRows notes what one node's last scan has found of its partitions.
+// findMisplacedRows notes what one node has found of its partitions, in apply or in its last scan.
 func (n *scouted) findMisplacedRows(ctx context.Context) (err error) {
 	n.misplaced, err = verify.DoubtedPlacement(ctx, n.conn)
 	return err
