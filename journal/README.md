@@ -433,3 +433,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)
 - [N72: no coordinator was elected after etcd was restored from before an election](N72-no-coordinator-after-a-restored-etcd.md)
+- [N73: after `remove` and a lost etcd, a failover made two writable sides](N73-a-removal-that-only-etcd-remembered.md)

@@ -63,6 +63,9 @@ It needs a quorum of etcd, and nothing from the primary's region. It revokes the
 run out, so the old primary cannot acknowledge a write afterwards, even if it is only cut off or paused. Once begun it
 cannot be called off. It is safe to repeat.
 
+It is refused while a server of the primary answers and takes writes without a lease, as one does that has been released, or
+that has lost the library. Stop that server first.
+
 It first watches the leases in etcd. If the primary is alive, as when only the link is cut, it is refused unless you pass
 --accept-loss. A dry run says whether that is needed.
 

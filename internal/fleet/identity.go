@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"crypto/rand"
+	"math"
 	"time"
 )
 
@@ -32,13 +33,23 @@ type RoleVersion struct {
 	// Reign decides between two records of one epoch. An etcd that was restored from the middle of a switchover aborts
 	// it, and so reaches the same epoch with the old primary.
 	Reign Epoch
-	// Changes rises whenever a node is added or retired.
+	// Changes rises whenever a node is added or retired. It is afterRemoval for the record that "tidemark remove" has emptied.
 	Changes int
 }
 
+// afterRemoval puts the emptied record after every other of its epoch.
+const afterRemoval = math.MaxInt32
+
+// Removed reports whether "tidemark remove" has emptied the record of its members. The primary may have no fence from then on.
+func (r Role) Removed() bool { return r.Epoch != 0 && len(r.Nodes) == 0 }
+
 // Version gives the record's place among all that the deployment has had.
 func (r Role) Version() RoleVersion {
-	return RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired)}
+	v := RoleVersion{Identity: r.Identity.ID, Since: r.Identity.Since, Epoch: r.Epoch, Reign: r.Reign, Changes: len(r.Nodes) + 2*len(r.Retired)}
+	if r.Removed() {
+		v.Changes = afterRemoval
+	}
+	return v
 }
 
 // Compare is negative if v is the earlier one.
@@ -47,13 +58,16 @@ func (v RoleVersion) Compare(other RoleVersion) int {
 }
 
 // Outdates reports whether a server that knows v must not act on a record, because that record may name a deposed primary.
-// A record that merely lists other nodes is harmless.
+// A record that merely lists other nodes is harmless, unless the server knows of a removal: a failover under it would count on a fence
+// that has been lifted.
 func (v RoleVersion) Outdates(role Role) bool {
 	other := role.Version()
 	if v.Identity != other.Identity && v.Since == other.Since {
 		return true
 	}
-	v.Changes = other.Changes
+	if v.Changes != afterRemoval {
+		v.Changes = other.Changes
+	}
 	return v.Compare(other) > 0
 }
 

@@ -185,3 +185,33 @@ func TestRemovalLeavesNoHalfOfATransferPrepared(t *testing.T) {
 	})
 	d.tidemark("remove", "--yes")
 }
+
+// A server that has been released renews no lease, and takes writes all the same.
+func TestNoStandbyIsPromotedBesideAReleasedPrimary(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	ctx := t.Context()
+	awaitRefusal := func(words string, command ...string) {
+		t.Helper()
+		pgtest.Eventually(t, command[0]+" says "+words, func() bool {
+			_, err := d.Output(ctx, append(command, "--dry-run")...)
+			return err != nil && strings.Contains(err.Error(), words)
+		})
+	}
+	east := d.Leaders("east")[0]
+	d.exec(d.connect(east.Conninfo), `CREATE TABLE public.payments ()`)
+	d.awaitPoint()
+
+	// Nobody has heard of a release by hand, so only the server itself shows it.
+	admin := d.connect(east.AdminConninfo)
+	d.exec(admin, `ALTER SYSTEM SET tidemark.require_enrolment = off`)
+	d.exec(admin, `SELECT pg_reload_conf(); SET tidemark.internal = on; DELETE FROM tidemark.node`)
+	awaitRefusal("takes writes without a lease", "failover", "--to", "west", "--accept-loss")
+	awaitRefusal("takes writes without a lease", "rebuild")
+
+	// The standby remembers a removal, even if etcd has lost it and the primary cannot be asked.
+	d.tidemark("remove", "--yes")
+	must(t, d.Kill(ctx, "server:east"))
+	must(t, d.LoseEtcd(ctx))
+	awaitRefusal("has been removed", "rebuild", "--without", "east")
+}

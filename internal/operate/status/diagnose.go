@@ -125,7 +125,7 @@ func (d *diagnosis) doneThrough(name string) (point uint64) {
 func (d *diagnosis) isLate() bool { return d.Head.Number == 0 || d.report.Age() > LateAfter(d.Role) }
 
 // halfRemoved reports whether "tidemark remove" has emptied the role record, and has not erased it.
-func (d *diagnosis) halfRemoved() bool { return d.Role.Epoch != 0 && len(d.Role.Nodes) == 0 }
+func (d *diagnosis) halfRemoved() bool { return d.Role.Removed() }
 
 // findHoldups looks for one cause that is common to all nodes first, because it makes every node look stuck.
 func (d *diagnosis) findHoldups() {

@@ -85,7 +85,7 @@ func (r *Removal) askStandby(ctx context.Context) error {
 		if err != nil || pins.Role.Epoch == 0 {
 			return fmt.Errorf("server %q knows no role record", server.Name)
 		}
-		if err := pins.CheckRole(r.Role); err != nil {
+		if err := pins.CheckRole(r.emptied()); err != nil {
 			return err
 		}
 		// A leader that was replaced knows nothing of what its successor has done. But it has lost its synchronous replica.

@@ -23,7 +23,8 @@ import (
 //
 // A primary without a fence can be written to for ever, so no standby may be able to open afterwards. Hence the order:
 //
-//  1. The role record is emptied of members. From then on no node gets a lease, whatever handoff is tried.
+//  1. The role record is emptied of members. From then on no node gets a lease, whatever handoff is tried. The servers
+//     store that record too, so that an etcd which is lost or restored afterwards cannot revive the deployment.
 //  2. The primary's nodes are released, well within the leases that they still hold, so writes do not stop.
 //  3. The standby's nodes settle at the last sync point, and stay fenced.
 //  4. The deployment is erased from etcd.
@@ -120,9 +121,7 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 		return head, nil, err
 	}
 	r.waiveOnReplicas(ctx)
-	emptied := r.Role
-	emptied.Nodes = nil
-	now, err := r.store.SwapRole(ctx, emptied)
+	now, err := r.store.SwapRole(ctx, r.emptied())
 	if err != nil {
 		return head, nil, err
 	}
@@ -134,6 +133,7 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	if err != nil {
 		return head, nil, err
 	}
+	r.announce(ctx)
 	if err := each(r.primaries, func(i int, conn *pgx.Conn) error { return releaseOnProof(ctx, conn, proofs[i]) }); err != nil {
 		return head, nil, problem.New(problem.Unreachable, "could not release every node of %s: %w", r.Role.Primary, err).
 			WithHint("Run this again at once: those nodes refuse writes until then.")
@@ -149,6 +149,34 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	members := slices.DeleteFunc(standby.Nodes, func(n config.Node) bool { return slices.Contains(r.Role.Retired, n.Name) })
 	leftovers = each(members, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
 	return head, leftovers, r.store.Erase(ctx, now, head)
+}
+
+// announce stores the emptied record on every leader that answers in time. The leases are running out, so it waits for only a part
+// of one. retire tries again on the standby, and reports a failure.
+func (r *Removal) announce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.Role.Lease/4)
+	defer cancel()
+	_ = each(slices.Concat(r.config.Clusters[0].Servers(), r.config.Clusters[1].Servers()), func(_ int, server config.Server) error {
+		conn, err := database.Connect(ctx, server, "remove")
+		if err != nil {
+			return err
+		}
+		defer database.Close(conn)
+		if conn.PgConn().ParameterStatus("in_hot_standby") == "on" {
+			return nil
+		}
+		if err := database.CheckIdentity(ctx, conn, r.config.Deployment, server); err != nil {
+			return err
+		}
+		return database.PinRole(ctx, conn, r.emptied())
+	})
+}
+
+// emptied is the role record without its members.
+func (r *Removal) emptied() fleet.Role {
+	role := r.Role
+	role.Nodes = nil
+	return role
 }
 
 // preparedPatience is far longer than an agent takes to finish an abandoned transaction.
@@ -207,13 +235,16 @@ func (r *Removal) retire(ctx context.Context, node config.Node, head fleet.Marke
 	if err := database.CheckIdentity(ctx, conn, r.config.Deployment, server); err != nil {
 		return err
 	}
+	if err := database.PinRole(ctx, conn, r.emptied()); err != nil {
+		return fmt.Errorf("%s: %w", server.Name, err)
+	}
 	if r.Role.AwaitsRejoin(head) {
 		return fmt.Errorf("%s was left as it is: its slot holds the writes that the failover lost", server.Name)
 	}
 	term, err := history.TakeTerm(ctx, conn)
 	if err == nil {
 		// The command may have been frozen while the server was promoted, or enrolled anew.
-		err = database.RequireRole(ctx, conn, r.Role)
+		err = database.RequireRole(ctx, conn, r.emptied())
 	}
 	if err == nil && head.Number > 0 {
 		_, _, err = history.Settle(ctx, conn, term, head.U)

@@ -74,7 +74,12 @@ func (w Wish) repeats(h fleet.Handoff) bool {
 
 // Failover plans one, or refuses. It needs nothing from the primary's region.
 func (p Planner) Failover(ctx context.Context, wish Wish) (Plan, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // which ends askForFences, if its answers are not needed
 	plan, err := p.planFailover(ctx, wish)
+	if err == nil {
+		err = plan.requireFences()
+	}
 	if err == nil && plan.Head.Number < plan.checked {
 		return plan, goneBack(plan.Head.Number, plan.checked)
 	}
@@ -105,6 +110,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 		return plan, err
 	}
 	role := plan.Role
+	plan.fences = p.askForFences(ctx, role, plan.Head)
 	began, err := p.Store.Standing(ctx, role.Reign-1)
 	if err != nil {
 		return plan, err

@@ -87,6 +87,8 @@ type Plan struct {
 	checked uint64   // see Basis.Checked
 	rejoin  int64    // see Basis.Rejoin
 	dissent *dissent // the node that is outvoted on whether etcd has gone back, if one is
+
+	fences <-chan error // see askForFences
 }
 
 // look finds the handoff that a request would be a repeat of, if there is one. to and disbelieved may be empty.

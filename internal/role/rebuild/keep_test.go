@@ -58,7 +58,7 @@ func TestARebuildKeepsTheQuarantine(t *testing.T) {
 	s.Exec(`SET tidemark.internal = on; INSERT INTO tidemark.quarantine (table_id, reign, below_u, damaged, shard, name)
 		VALUES (1, 1, 0, 'standby', 'public', 'accounts'), (2, 1, 0, 'history', 'public', 'only_its_past')`)
 	heard := record{Server: config.Server{Name: "west-n0", Cluster: "west", Node: "n0", Conninfo: s.Conninfo("postgres")}}
-	pgtest.Must(t, heard.read(t.Context(), "d"))
+	pgtest.Must(t, heard.read(t.Context(), &config.Config{Deployment: "d"}))
 
 	e := lost()
 	e.servers[2].damaged = heard.damaged

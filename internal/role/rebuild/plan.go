@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -55,9 +56,11 @@ func (e evidence) plan(without []string) (Plan, error) {
 		highest = max(highest, r.highestEpoch())
 	}
 	switch {
-	case e.etcd.Removed || newest.Epoch != 0 && len(newest.Nodes) == 0:
+	case e.etcd.Removed || e.etcd.Role.Removed() && newest.Removed():
 		return Plan{}, problem.New(problem.Refused, "cannot rebuild: Tidemark has been removed from this deployment").
 			WithHint(`Run "tidemark init" to start again, or "tidemark remove" if that was interrupted.`)
+	case newest.Removed():
+		return Plan{}, e.removedUnseen(newest)
 	case newest.Epoch == 0:
 		return Plan{}, problem.New(store.NotInitialised, "cannot rebuild: no server that answers has ever seen a role record").
 			WithHint(`Check the configuration. For a new deployment, run "tidemark init".`)
@@ -65,6 +68,12 @@ func (e evidence) plan(without []string) (Plan, error) {
 	newest, err := e.chooseLineage(newest)
 	if err != nil {
 		return Plan{}, err
+	}
+	for _, r := range e.servers {
+		// No server of the standby need have heard of a removal, but the primary's show it.
+		if r.unfenced != "" && r.Cluster == newest.Primary && slices.Contains(newest.Nodes, r.Node) {
+			return Plan{}, database.RefuseUnfenced("rebuild", r.Server, r.unfenced)
+		}
 	}
 	p := Plan{Finding: e.finding(), NoQuorum: !e.quorum}
 	if p.Finding == "" && newest.Phase != fleet.Open {
@@ -102,6 +111,21 @@ func (e evidence) plan(without []string) (Plan, error) {
 	}
 	e.raiseBase(role, p.Head)
 	return p, nil
+}
+
+// removedUnseen refuses to revive a deployment whose removal only the servers remember.
+func (e evidence) removedUnseen(emptied fleet.Role) error {
+	var witnesses []string
+	for _, r := range e.servers {
+		if r.role.Version() == emptied.Version() {
+			witnesses = append(witnesses, string(r.Name))
+		}
+	}
+	return problem.New(problem.Refused, "cannot rebuild: Tidemark has been removed from this deployment").
+		WithDetail("etcd has lost that, but it is recorded on %s. %s may take writes without a fence, so %s must never be promoted.",
+			some(witnesses), emptied.Primary, emptied.Standby).
+		WithHint(`To finish the removal or to start again, see "If etcd is lost for good" in docs/runbooks/remove.md. ` +
+			`If nobody has removed it, that record is forged: stop the server, and name it in --without.`)
 }
 
 func (e evidence) anyOpened(reign fleet.Epoch) bool {

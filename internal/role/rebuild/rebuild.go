@@ -325,7 +325,7 @@ func (b Rebuilder) settle(ctx context.Context, role fleet.Role) (evidence, error
 	for _, r := range nodes {
 		if slices.Contains(r.held, u) {
 			i := slices.IndexFunc(e.servers, func(other record) bool { return other.Name == r.Name })
-			if err := errors.Join(commitHeld(ctx, r.Server, role, u), e.servers[i].read(ctx, b.Config.Deployment)); err != nil {
+			if err := errors.Join(commitHeld(ctx, r.Server, role, u), e.servers[i].read(ctx, b.Config)); err != nil {
 				return e, err
 			}
 		}

@@ -67,9 +67,11 @@ type recollection struct {
 // record is what one server says.
 type record struct {
 	config.Server
-	err      error // it did not answer, and nothing below is set
-	leader   bool  // it is out of recovery
-	enrolled bool  // if not, nothing below is set
+	err    error // it did not answer, and nothing below is set
+	leader bool  // it is out of recovery
+	// unfenced is database.Unfenced, of a server that is not enrolled.
+	unfenced string
+	enrolled bool // if not, nothing below is set
 
 	pins    database.Pins
 	role    fleet.Role // the pinned record, or zero
@@ -94,7 +96,7 @@ func (b Rebuilder) gather(ctx context.Context, askEtcd bool) (evidence, error) {
 	}
 	var all sync.WaitGroup
 	for i := range e.servers {
-		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg.Deployment) })
+		all.Go(func() { e.servers[i].err = e.servers[i].read(ctx, cfg) })
 	}
 	all.Go(func() { e.coordinators = b.askCoordinators(ctx) })
 	all.Go(func() { e.agents = b.askAgents(ctx) })
@@ -175,7 +177,7 @@ func (e *evidence) readArchive(ctx context.Context, cfg *config.Config) {
 	}
 }
 
-func (r *record) read(ctx context.Context, deployment string) error {
+func (r *record) read(ctx context.Context, cfg *config.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	conn, err := database.Connect(ctx, r.Server, "rebuild")
@@ -184,12 +186,10 @@ func (r *record) read(ctx context.Context, deployment string) error {
 	}
 	defer database.Close(conn)
 	read := record{Server: r.Server, leader: conn.PgConn().ParameterStatus("in_hot_standby") != "on"}
-	err = database.CheckIdentity(ctx, conn, deployment, r.Server)
+	err = database.CheckIdentity(ctx, conn, cfg.Deployment, r.Server)
 	if problem.Has(err, database.NotEnrolled) {
-		*r = read
-		return nil
-	}
-	if err == nil {
+		read.unfenced, err = database.Unfenced(ctx, conn, cfg.ExcludeSchemas)
+	} else if err == nil {
 		err = read.readEnrolled(ctx, conn)
 	}
 	if err == nil {

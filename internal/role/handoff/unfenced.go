@@ -1,0 +1,62 @@
+package handoff
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+)
+
+// A failover stops the old primary by letting its leases run out. That does nothing to a server which needs none: one that has been
+// released, or has lost its enrolment or the library. So the primary's servers are asked. One that does not answer holds nothing up
+// beyond checkTimeout, which passes while the leases are watched.
+
+// askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.
+func (p Planner) askForFences(ctx context.Context, role fleet.Role, head fleet.Marker) <-chan error {
+	var servers []config.Server
+	for _, node := range role.Nodes {
+		// A node that is being added has no fence until its first lease, and the failover may do without it.
+		if !slices.Contains(role.Uncovered(head, 0), node) {
+			servers = append(servers, p.Config.Cluster(role.Primary).Node(node).Servers...)
+		}
+	}
+	verdict := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		refusals := make([]error, len(servers))
+		var asking sync.WaitGroup
+		for i, server := range servers {
+			asking.Go(func() { refusals[i] = p.requireFence(ctx, server) })
+		}
+		asking.Wait()
+		verdict <- cmp.Or(refusals...)
+	}()
+	return verdict
+}
+
+// requireFence fails only for a server that answers, and says that it has no fence.
+func (p Planner) requireFence(ctx context.Context, server config.Server) error {
+	conn, err := database.Connect(ctx, server, "failover")
+	if err != nil {
+		return nil
+	}
+	defer database.Close(conn)
+	why, _ := database.Unfenced(ctx, conn, p.Config.ExcludeSchemas)
+	if why == "" {
+		return nil
+	}
+	return database.RefuseUnfenced("fail over", server, why)
+}
+
+// requireFences waits for the answers, if the plan would depose the primary. A handoff that has begun cannot be called off.
+func (plan Plan) requireFences() error {
+	if plan.fences == nil || plan.Begun || plan.Needless || plan.Course == fleet.Again {
+		return nil
+	}
+	return <-plan.fences
+}
