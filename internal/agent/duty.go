@@ -50,7 +50,7 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	if retired || role.SideOf(a.server.Cluster) != fleet.Primary {
 		a.renewal.set(nil) // it renews no lease now, so no later attempt would replace the last failure
 	}
-	if !retired && !slices.Contains(role.Nodes, a.server.Node) {
+	if !retired && !role.Removed() && !slices.Contains(role.Nodes, a.server.Node) {
 		a.log.Info(`this node is not a member; waiting for "tidemark init"`)
 		<-ctx.Done()
 		return nil
@@ -64,6 +64,10 @@ func (a *Agent) serve(ctx, life context.Context, role fleet.Role) error {
 	if retired {
 		a.log.Info(`this node is retired; its agent can be stopped once "tidemark retire" has succeeded`)
 		return d.archiveLastPoints(ctx)
+	}
+	if role.Removed() {
+		a.log.Info(`Tidemark is being removed; this agent can be stopped once "tidemark remove" has succeeded`)
+		return d.archiveDuringRemoval(ctx)
 	}
 	conn, err := database.Connect(ctx, a.server, "agent")
 	if err != nil {

@@ -11,12 +11,16 @@ import (
 
 func removeCommand(o *options) *cobra.Command {
 	var c consent
+	var acceptUnarchived bool
 	cmd := &cobra.Command{
 		Use:   "remove",
 		Short: "Take Tidemark out, and leave the primary as plain PostgreSQL",
 		Long: `End replication, lift the primary's fence, drop the slots, and erase the deployment from etcd. Writes go on meanwhile.
 The standby stays read-only at the last sync point, and can no longer be promoted. No row of yours is deleted, nor is
 the archive. If it is interrupted, run it again at once.
+
+Once the primary is released, it waits up to a minute for the agents to archive the last sync points. If they have not by
+then, it fails. Keep them running and run it again, or pass --accept-unarchived.
 
 Stop applications from committing across nodes first: nothing finishes their abandoned transactions afterwards.`,
 		Example: "  tidemark remove --dry-run\n  tidemark remove",
@@ -43,12 +47,15 @@ Stop applications from committing across nodes first: nothing finishes their aba
 			if err := c.ask(cmd); err != nil {
 				return err
 			}
-			head, leftovers, err := removal.Run(cmd.Context())
-			if err != nil {
-				return err
-			}
+			removal.AcceptUnarchived = acceptUnarchived
+			head, leftovers, err := removal.Run(cmd.Context(), func() {
+				fmt.Fprintf(o.commentary(), "%s is released. Waiting for the archive to get the last sync points.\n", role.Primary)
+			})
 			if leftovers != nil {
 				o.log.Warn("part of the standby is not at the last sync point, or still has its slot", "error", leftovers)
+			}
+			if err != nil {
+				return err
 			}
 			return o.print(map[string]any{"primary": role.Primary, "point": head.Number, "standby_settled": leftovers == nil}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s has no fence and no slot. %s is read-only. The last sync point was %d.\n", role.Primary, role.Standby, head.Number)
@@ -57,5 +64,6 @@ Stop applications from committing across nodes first: nothing finishes their aba
 		},
 	}
 	c.addFlags(cmd)
+	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "finish although some published sync points could then never be restored")
 	return cmd
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
@@ -99,7 +101,7 @@ func TestRemovalDoesNotFreeAPrimaryThatMayHaveBeenDeposed(t *testing.T) {
 	d.refuses(d.Leaders("east")[0].Conninfo, []string{fenced}, update)
 
 	must(t, d.Start(ctx, "server:west-n1"))
-	d.tidemark("remove", "--yes")
+	d.tidemark("remove", "--yes", "--accept-unarchived") // no agent is left to archive
 	d.exec(d.connect(d.Leaders("east")[0].Conninfo), update)
 }
 
@@ -214,4 +216,20 @@ func TestNoStandbyIsPromotedBesideAReleasedPrimary(t *testing.T) {
 	must(t, d.Kill(ctx, "server:east"))
 	must(t, d.LoseEtcd(ctx))
 	awaitRefusal("has been removed", "rebuild", "--without", "east")
+}
+
+// While sync points flow, this archive is written only once an hour.
+func TestRemovalLeavesEverySyncPointInTheArchive(t *testing.T) {
+	t.Parallel()
+	rarely := func(c *config.Config) { c.Archive.Every = time.Hour }
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: rarely}), t: t}
+	d.exec(d.connect(d.Leaders("east")[0].Conninfo), `CREATE TABLE public.payments AS SELECT 1 AS id`)
+	d.awaitPoint()
+	var removed struct{ Point uint64 }
+	must(t, json.Unmarshal([]byte(d.tidemark("remove", "--yes", "--json")), &removed))
+	var listed struct{ Restorable []archive.Run }
+	must(t, json.Unmarshal([]byte(d.tidemark("archive", "list", "--json")), &listed))
+	if len(listed.Restorable) != 1 || listed.Restorable[0].To.Number != removed.Point {
+		t.Fatalf("the last sync point was %d, and the archive can restore %v", removed.Point, listed.Restorable)
+	}
 }

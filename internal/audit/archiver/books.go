@@ -81,7 +81,8 @@ func (a *Archiver) AnnounceNeed(ctx context.Context, q database.Querier, role fl
 	return a.ledger.NoteBase(ctx, a.server.Cluster, a.server.Node, store.BaseNote{Reign: role.Reign, Needed: needed})
 }
 
-func lastStop(ctx context.Context, q database.Querier) (archive.Point, error) {
+// LastStop gives the newest sync point of which the node has the history, or zero.
+func LastStop(ctx context.Context, q database.Querier) (archive.Point, error) {
 	return onePoint(q.QueryRow(ctx, `SELECT number, u FROM `+stops+` ORDER BY number DESC LIMIT 1`))
 }
 
@@ -117,7 +118,7 @@ func (a *Archiver) keepBooks(ctx context.Context, role fleet.Role) error {
 		if err != nil {
 			return err
 		}
-		newest, err := lastStop(ctx, conn)
+		newest, err := LastStop(ctx, conn)
 		quiet, previous = newest == previous, newest
 		if a.update(func(p *Progress) { p.oldest, p.Newest = oldest.U, newest }); err != nil || !promoted {
 			return err

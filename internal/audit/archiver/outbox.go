@@ -60,7 +60,7 @@ func (a *Archiver) fillOutbox(ctx context.Context, role fleet.Role, u fleet.Time
 	if err != nil {
 		return err
 	}
-	last, err := lastStop(ctx, conn)
+	last, err := LastStop(ctx, conn)
 	if err != nil || first.Number == 0 || first == last {
 		return err
 	}

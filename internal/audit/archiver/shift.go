@@ -77,7 +77,7 @@ func (s *shift) step(ctx context.Context, flush bool) error {
 			return err
 		}
 	}
-	newest, err := lastStop(ctx, s.conn)
+	newest, err := LastStop(ctx, s.conn)
 	if err != nil {
 		return err
 	}

@@ -27,16 +27,21 @@ import (
 //     store that record too, so that an etcd which is lost or restored afterwards cannot revive the deployment.
 //  2. The primary's nodes are released, well within the leases that they still hold, so writes do not stop.
 //  3. The standby's nodes settle at the last sync point, and stay fenced.
-//  4. The deployment is erased from etcd.
+//  4. The agents archive the last sync points. This comes after the release, so that an archive which is away costs no writes.
+//  5. The deployment is erased from etcd, which ends the archivers.
 //
 // etcd's word that this cluster is the primary is not enough for step 2. See proveReign.
 //
 // If it stops half way, it can be run again.
 type Removal struct {
 	Role fleet.Role
+	// AcceptUnarchived consents to sync points that can never be restored.
+	AcceptUnarchived bool
 
-	config    *config.Config
-	store     *store.Store
+	config *config.Config
+	store  *store.Store
+	// primaries has a connection for each of nodes.
+	nodes     []config.Node
 	primaries []*pgx.Conn
 }
 
@@ -57,7 +62,7 @@ func PlanRemoval(ctx context.Context, cfg *config.Config, s *store.Store) (*Remo
 		return nil, problem.New(problem.BadConfig, "cannot find node %q in %s, so it would stay fenced", role.Nodes[i], cfg.Path).
 			WithHint("Use the deployment's current file.")
 	}
-	r := &Removal{Role: role, config: cfg, store: s, primaries: make([]*pgx.Conn, len(nodes))}
+	r := &Removal{Role: role, config: cfg, store: s, nodes: nodes, primaries: make([]*pgx.Conn, len(nodes))}
 	if err := each(nodes, func(i int, node config.Node) (err error) {
 		r.primaries[i], err = r.connectPrimary(ctx, node)
 		return err
@@ -107,8 +112,9 @@ func (r *Removal) Close() {
 	}
 }
 
-// Run carries the removal out. A standby that is gone does not stop it: leftovers says what could not be done there.
-func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err error) {
+// Run carries the removal out. A standby that is gone does not stop the release: leftovers says what could not be done there.
+// It calls waiting if it has to wait for the archive.
+func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, leftovers, err error) {
 	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return awaitPrepared(ctx, conn) }); err != nil {
 		return head, nil, err
 	}
@@ -148,6 +154,11 @@ func (r *Removal) Run(ctx context.Context) (head fleet.Marker, leftovers, err er
 	// A retired node stays at its own last sync point.
 	members := slices.DeleteFunc(standby.Nodes, func(n config.Node) bool { return slices.Contains(r.Role.Retired, n.Name) })
 	leftovers = each(members, func(_ int, node config.Node) error { return r.retire(ctx, node, head) })
+	if !r.AcceptUnarchived {
+		if err := r.awaitArchive(ctx, head, waiting); err != nil {
+			return head, leftovers, err
+		}
+	}
 	return head, leftovers, r.store.Erase(ctx, now, head)
 }
 
