@@ -264,6 +264,7 @@ typedef struct TmWrites
 extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
+extern void tm_check_reign(void);
 
 /* nextval.c */
 extern void tm_nextval_init(void);

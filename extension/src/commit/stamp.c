@@ -87,6 +87,8 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 	tm_fence_check(need);
 	if (bounded && tm_await_ceiling(ts, -1))
 		tm_fence_check(need);
+	if (need == TM_NEED_OPEN)
+		tm_check_reign();
 	return ts;
 }
 

@@ -50,6 +50,7 @@ static ProcessUtility_hook_type next_process_utility;
 static object_access_hook_type next_object_access;
 
 static TmWrites writes;			/* of this transaction */
+static int64 began_in_reign;	/* likewise, or 0 if it has seen none */
 static bool forced_read_only;	/* by us, and not by the client */
 static Kind running = READS;	/* the innermost utility statement */
 static bool reported_fenced;
@@ -67,8 +68,37 @@ void
 tm_forget_writes(void)
 {
 	memset(&writes, 0, sizeof(writes));
+	began_in_reign = 0;
 	forced_read_only = false;
 	tm_nextval_forget();
+}
+
+static void
+note_reign(void)
+{
+	if (began_in_reign == 0 && tm_shared != NULL)
+		began_in_reign = tm_get(&tm_shared->reign);
+}
+
+/*
+ * A handoff ends only the transactions that have an xid.  Another can still be
+ * open when its server is the primary again.  What it read may have been lost or
+ * changed on the other side since, and its prepared parts have been rolled back.
+ * The caller has passed the fence, so the reign that we read is that of its lease.
+ */
+void
+tm_check_reign(void)
+{
+	int64		reign;
+
+	pg_read_barrier();
+	reign = tm_get(&tm_shared->reign);
+	if (began_in_reign != 0 && reign != 0 && reign != began_in_reign)
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot write: this server was fenced while the transaction ran"),
+				 errdetail("The primary role has moved since the transaction began."),
+				 errhint("Nothing was written. Roll it back on every node, and run it again.")));
 }
 
 /* The gate has stricter rules of its own. */
@@ -92,6 +122,7 @@ tm_note_write(void)
 	else
 	{
 		tm_fence_check(TM_NEED_OPEN);
+		tm_check_reign();
 		writes.fenced = true;
 	}
 }
@@ -191,6 +222,7 @@ begin_statement(void)
 {
 	bool		fenced = is_fenced();
 
+	note_reign();
 	tm_nextval_begin_statement();
 	if (fenced && !XactReadOnly)
 		XactReadOnly = forced_read_only = true;
@@ -349,6 +381,8 @@ on_process_utility(PlannedStmt *planned, const char *text, bool read_only_tree, 
 		TransactionStmt *statement = (TransactionStmt *) node;
 
 		tm_receipt_ask(statement->kind, context == PROCESS_UTILITY_TOPLEVEL ? params : NULL);
+		if (statement->kind == TRANS_STMT_BEGIN || statement->kind == TRANS_STMT_START)
+			note_reign();
 		if (statement->chain)
 			lift_read_only();
 		if (statement->kind == TRANS_STMT_COMMIT && IsTransactionBlock())
