@@ -73,14 +73,13 @@ CREATE TABLE tidemark.resuming (
 );
 
 -- It writes even if the decision exists. After a crash a commit is visible that the replica may not have; once our own
--- later write is there, so is that commit. The lease shows that no successor is deciding otherwise.
-CREATE FUNCTION tidemark.resolve(gid text) RETURNS bigint
+-- later write is there, so is that commit.
+CREATE FUNCTION tidemark.settle(gid text) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
 DECLARE
     decided bigint;
-    resuming boolean := EXISTS (SELECT FROM tidemark.resuming WHERE incarnation = tidemark.incarnation() AND until > tidemark.monotonic());
 BEGIN
-    PERFORM tidemark.require_durable(NOT resuming), tidemark.require_home(gid);
+    PERFORM tidemark.require_durable(false), tidemark.require_home(gid);
     IF NOT EXISTS (SELECT FROM tidemark.node) THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = 'this server is not enrolled', HINT = 'Run "tidemark init".';
     END IF;
@@ -88,6 +87,16 @@ BEGIN
         ON CONFLICT ON CONSTRAINT decisions_pkey DO UPDATE SET expires = NULL
         RETURNING d.ts INTO decided;
     RETURN decided;
+END $$;
+
+-- The lease shows that no successor is deciding otherwise.
+CREATE FUNCTION tidemark.resolve(gid text) RETURNS bigint
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tidemark.internal = on AS $$
+DECLARE
+    resuming boolean := EXISTS (SELECT FROM tidemark.resuming WHERE incarnation = tidemark.incarnation() AND until > tidemark.monotonic());
+BEGIN
+    PERFORM tidemark.require_durable(NOT resuming);
+    RETURN tidemark.settle(gid);
 END $$;
 
 -- On a participant: what is known of a prepared transaction, or NULLs if there is none. floor is the clock at its PREPARE. too_early is a
@@ -109,5 +118,5 @@ SET search_path = pg_catalog, pg_temp SET tidemark.internal = on SET enable_seqs
     DELETE FROM tidemark.announcements WHERE expires <= through;
 $$;
 
-REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions,
+REVOKE ALL ON FUNCTION tidemark.require_home, tidemark.settle, tidemark.resolve, tidemark.prepared_part, tidemark.forget_decisions,
     tidemark.unannounced_parts, tidemark.part_announced, tidemark.announce, tidemark.rivals FROM PUBLIC;

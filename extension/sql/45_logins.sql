@@ -25,6 +25,14 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.resolve($1);
 $$;
 
+-- The same for a former primary, which has no lease. The caller must have made sure that this server is the home's last leader.
+-- The insert waits for a decision that is logged but not yet visible.
+CREATE FUNCTION tidemark.peer_settle(gid text) RETURNS void
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_peer');
+    SELECT tidemark.settle($1);
+$$;
+
 CREATE FUNCTION tidemark.peer_announce(gid text, speakers text[]) RETURNS boolean
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -20,9 +21,9 @@ type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 
 // FinishDeposed ends every prepared transaction on a server of a former primary, as its home decided.
 //
-// No home there has a lease any more, so none can refuse a transaction, and none needs to: a commit that it does not show
-// by now was never acknowledged. That holds only for the server that was last admitted as the home's leader, which admitted
-// names. With discard, a transaction whose home does not answer, or was committed by another login, is rolled back.
+// No home there has a lease any more to show that it speaks for its node. So only the server that was last admitted as the
+// home's leader is asked, which admitted names.
+// With discard, a transaction whose home does not answer, or was committed by another login, is rolled back.
 func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
 	if err != nil {
@@ -32,7 +33,7 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 		d, err := lookUp(ctx, cluster, admitted, p.GID)
 		if err != nil && !discard {
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
-				WithHint(`Start that node. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
+				WithHint(`Start that node, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
 		}
 		err = finish(ctx, local, d, log)
 		if discard && errors.Is(err, errOtherLogin) {
@@ -45,7 +46,11 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 	return nil
 }
 
-// lookUp reads a decision without making one. It gives a refusal if there is none, and also beside an error.
+// settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.
+const settleTimeout = 20 * time.Second
+
+// lookUp has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
+// believe one that the replica lacks. It gives a refusal beside an error.
 func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (decision, error) {
 	refusal := decision{GID: gid}
 	name, ours := homeOf(gid)
@@ -58,6 +63,11 @@ func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid 
 		return refusal, err
 	}
 	defer database.Close(conn)
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	if _, err := conn.Exec(ctx, `SELECT tidemark.peer_settle($1)`, pgx.QueryExecModeExec, gid); err != nil {
+		return refusal, err
+	}
 	found, err := readDecisions(ctx, conn, []string{gid})
 	if err != nil || len(found) == 0 {
 		return refusal, err

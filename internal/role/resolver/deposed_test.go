@@ -2,7 +2,9 @@ package resolver_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -42,5 +44,49 @@ func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 	}
 	successor.Boot()
 	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("1")
+}
+
+func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
+	p := startPair(t)
+	clock := p.prepare()
+	admin, app := p.home.Connect("postgres"), p.home.Connect("app")
+	setReplica := func(name string) {
+		p.lastValue(admin, `ALTER SYSTEM SET synchronous_standby_names = '%s'`, name)
+		p.lastValue(admin, `SELECT pg_reload_conf()`)
+	}
+	waiting := func(role string) bool {
+		return p.lastValue(admin, `SELECT count(*) FROM pg_stat_activity WHERE %s AND wait_event IN ('SyncRep', 'transactionid')`, role) == "1"
+	}
+	// A ceiling far ahead lets the commit reach its own wait for the replica.
+	p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
+	pgtest.Eventually(t, "the ceiling is ahead", func() bool { return p.lastValue(admin, `SELECT ceiling > clock + 300e6 FROM tidemark.state()`) == "t" })
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	setReplica("absent")
+	probe := p.home.Connect("intruder")
+	running.Go(func() {
+		for t.Context().Err() == nil && probe.PgConn().Exec(t.Context(), `DELETE FROM t WHERE false`).Close() == nil {
+		}
+	})
+	pgtest.Eventually(t, "commits wait for the replica", func() bool { return waiting(`usename = 'intruder'`) })
+	running.Go(func() {
+		app.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT`, gid, clock)).Close()
+	})
+	pgtest.Eventually(t, "the home's commit waits", func() bool { return waiting(`usename = 'app'`) })
+	p.local.Exec(`SELECT tidemark.void_lease(false)`)
+	p.home.Exec(`SELECT tidemark.void_lease(false)`)
+
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	done := make(chan error, 1)
+	running.Go(func() {
+		defer database.Close(conn)
+		done <- resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default())
+	})
+	pgtest.Eventually(t, "the home is asked", func() bool { return len(done) > 0 || waiting(`query LIKE '%peer_settle%'`) })
+	setReplica("")
+	pgtest.Must(t, <-done)
+	pgtest.Eventually(t, "the home's commit ends", func() bool { return !waiting(`usename = 'app'`) })
 	p.expectRowsOnBoth("1")
 }
