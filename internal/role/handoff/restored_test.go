@@ -206,7 +206,7 @@ func TestAForgedClaimRefusesAFailoverThatWouldTakeASwitchoversPlace(t *testing.T
 	request := handoff.Request{Kind: fleet.Failover, Target: head, Basis: handoff.Basis{Role: o.role().Version(), Covered: head.Nodes}}
 	choosing, giveUp := context.WithTimeout(ctx, trial.Patience)
 	defer giveUp()
-	v, err := handoff.Drive(choosing, o.store, drained, &handoff.Machine{Epoch: 1, Request: request, Recheck: planner.Recheck("")}, func(v handoff.View, waitingFor string) {
+	v, err := handoff.Drive(choosing, o.store, drained, &handoff.Machine{Epoch: 1, Request: request, Recheck: planner.PatientRecheck()}, func(v handoff.View, waitingFor string) {
 		if waitingFor == "" {
 			tries++
 		}
@@ -215,7 +215,7 @@ func TestAForgedClaimRefusesAFailoverThatWouldTakeASwitchoversPlace(t *testing.T
 		}
 	})
 	if v.Handoff.Kind == fleet.Failover {
-		t.Skip("the failover began, as it does when a busy server does not answer in time")
+		t.Fatal("the failover began")
 	}
 	if !problem.Has(err, database.StaleEtcd) || tries > 20 {
 		t.Fatalf("after %d tries, a failover to a chosen point ends with: %v", tries, err)
@@ -227,7 +227,7 @@ func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 	ctx := t.Context()
 	driving, stop := context.WithTimeout(ctx, trial.Patience)
 	defer stop()
-	machine := &handoff.Machine{Epoch: 1, Recheck: planner.Recheck("")}
+	machine := &handoff.Machine{Epoch: 1, Recheck: planner.PatientRecheck()}
 	v, err := handoff.Drive(driving, o.store, drained, machine, func(v handoff.View, _ string) {
 		if v.Handoff.Step() != fleet.Sealing {
 			stop()
@@ -237,8 +237,7 @@ func TestAForgedClaimDoesNotKeepASwitchoversPrimarySealed(t *testing.T) {
 			pgtest.Must(t, err)
 		}
 	})
-	// A busy server that does not answer in time is passed over, and the epoch is then closed.
-	if v.Handoff.Step() == fleet.Sealing {
-		t.Fatalf("the primary stays sealed beyond the deadline: %v", err)
+	if step := v.Handoff.Step(); step != fleet.Aborting && step != fleet.Aborted {
+		t.Fatalf("beyond its deadline the switchover is %s: %v", step, err)
 	}
 }
