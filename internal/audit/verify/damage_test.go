@@ -240,7 +240,8 @@ func TestDamagedMarkersAreLocatedAndMended(t *testing.T) {
 
 // A scan races with commits and with schema changes of every kind. None of that may look like damage.
 func TestAHealthyLabVerifiesDuringMigrations(t *testing.T) {
-	s := startSite(t, rig.Options{RTT: 20 * time.Millisecond})
+	withScans := func(c *config.Config) { c.Verify.Disabled = false } // there is no damage that one could find too early
+	s := startSite(t, rig.Options{RTT: 20 * time.Millisecond, Tune: withScans})
 	start := s.fresh()
 	conn, err := pgx.Connect(t.Context(), s.Leaders("east")[0].AdminConninfo)
 	pgtest.Must(t, err)

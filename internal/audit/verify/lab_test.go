@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/payments"
@@ -33,6 +34,10 @@ type site struct {
 	scanning bool // in the background, so that an older finding may be recorded at any time
 }
 
+// withoutScans leaves it to the test when its damage is found. On a slow machine the first background scan could come before that.
+func withoutScans(c *config.Config) { c.Verify.Disabled = true }
+
+// startSite has no background scans unless the test tunes its lab.
 func startSite(t *testing.T, options rig.Options) site {
 	t.Parallel()
 	layout := payments.Layout{Nodes: 2, Shards: 4, Accounts: 500, Seed: 1}
@@ -41,6 +46,9 @@ func startSite(t *testing.T, options rig.Options) site {
 			return err
 		}
 		return trial.Exec(ctx, lab.Leaders("east")[0].Conninfo, cold)
+	}
+	if options.Tune == nil {
+		options.Tune = withoutScans
 	}
 	lab := labtest.Start(t, options)
 	load, err := trial.StartLoad(t.Context(), lab, payments.Load{Layout: layout, Rate: 300, Workers: 8}, "")

@@ -16,7 +16,7 @@ import (
 // The standby's functions are replaced, to stand in for a setting and for a library that differ there.
 func TestAStandbyThatWouldLookInOtherPartitionsIsNamed(t *testing.T) {
 	t.Parallel()
-	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Populate: func(ctx context.Context, lab *rig.Lab) error {
+	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Tune: withoutScans, Populate: func(ctx context.Context, lab *rig.Lab) error {
 		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, `
 			CREATE SCHEMA shard_0;
 			SET search_path = shard_0;

@@ -35,7 +35,7 @@ func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	t.Parallel()
 	reprinted, err := os.ReadFile("../../replicate/seed/testdata/reprinted.sql")
 	pgtest.Must(t, err)
-	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Populate: func(ctx context.Context, lab *rig.Lab) error {
+	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Tune: withoutScans, Populate: func(ctx context.Context, lab *rig.Lab) error {
 		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, string(reprinted), `
 			CREATE EXTENSION earthdistance SCHEMA public CASCADE;
 			CREATE ROLE readers; CREATE ROLE clerk LOGIN PASSWORD 'hush' IN ROLE readers; CREATE ROLE hoarder LOGIN;

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -18,8 +19,10 @@ import (
 const countNotes = "SELECT count(*) FROM public.notes"
 
 // withNotes starts a lab in which each node of east has published one row.
-func withNotes(t *testing.T, nodes int) operator {
-	o := start(t, rig.Options{Nodes: nodes, Shards: nodes, Tune: shortLease})
+func withNotes(t *testing.T, nodes int) operator { return withTunedNotes(t, nodes, shortLease) }
+
+func withTunedNotes(t *testing.T, nodes int, tune func(*config.Config)) operator {
+	o := start(t, rig.Options{Nodes: nodes, Shards: nodes, Tune: tune})
 	for node := range nodes {
 		o.awaitWrite("east", node, "CREATE TABLE IF NOT EXISTS public.notes AS SELECT 'published' AS note")
 	}

@@ -17,8 +17,14 @@ import (
 	"github.com/tidemark-db/tidemark/lab/trial"
 )
 
+// withoutScans leaves it to the test when its damage is found. On a slow machine the first background scan could come before that.
+func withoutScans(c *config.Config) {
+	shortLease(c)
+	c.Verify.Disabled = true
+}
+
 func TestDamageThatAFailoverMeetsNeedsConsent(t *testing.T) {
-	o := withNotes(t, 1)
+	o := withTunedNotes(t, 1, withoutScans)
 	ctx := t.Context()
 	pgtest.Must(t, o.Kill(ctx, "coordinator:west"))
 	pgtest.Must(t, trial.Exec(ctx, o.Leaders("west")[0].AdminConninfo, "SET tidemark.internal = on", "UPDATE public.notes SET note = 'damaged'"))
@@ -54,7 +60,7 @@ func TestDamageThatAFailoverMeetsNeedsConsent(t *testing.T) {
 }
 
 func TestDamageThatASwitchoverMeetsAbortsIt(t *testing.T) {
-	o := withNotes(t, 1)
+	o := withTunedNotes(t, 1, withoutScans)
 	ctx := t.Context()
 	// The guard takes a table that is well off the list, so this one is really damaged.
 	o.admin("west", 0, "UPDATE public.notes SET note = 'damaged'")
@@ -83,7 +89,7 @@ func TestDamageThatASwitchoverMeetsAbortsIt(t *testing.T) {
 }
 
 func TestDamageThatApplyHasMetNeedsConsentForAChosenPoint(t *testing.T) {
-	o := withNotes(t, 1)
+	o := withTunedNotes(t, 1, withoutScans)
 	ctx := t.Context()
 	point, err := o.store.Head(ctx)
 	pgtest.Must(t, err)
