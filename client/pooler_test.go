@@ -25,7 +25,7 @@ func TestAPoolerNeverMakesAClientRunAnothersStatement(t *testing.T) {
 	settings := filepath.Join(filepath.Dir(s.Dir), "pgbouncer.ini")
 	pgtest.Must(t, os.WriteFile(settings, fmt.Appendf(nil, "[databases]\npostgres = %s\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
 		"unix_socket_dir =\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 1\n",
-		strings.Replace(s.Conninfo("postgres"), " sslmode=disable", "", 1), port), 0o644))
+		strings.Replace(s.Server.Conninfo("postgres"), " sslmode=disable", "", 1), port), 0o644))
 	args := []string{settings}
 	if os.Geteuid() == 0 {
 		args = []string{"-u", "nobody", settings}

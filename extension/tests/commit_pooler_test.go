@@ -16,7 +16,7 @@ import (
 func TestLibpqSeesTheFenceMoveThroughPgBouncer(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	port := pgtest.FreePort(t)
-	target := strings.Replace(s.Conninfo("app"), " sslmode=disable", "", 1)
+	target := strings.Replace(s.Server.Conninfo("app"), " sslmode=disable", "", 1)
 	settings := filepath.Join(filepath.Dir(s.Dir), "pgbouncer.ini")
 	pgtest.Must(t, os.WriteFile(settings, fmt.Appendf(nil, "[databases]\nwas_open = %[1]s\nwas_fenced = %[1]s\n[pgbouncer]\n"+
 		"listen_addr = 127.0.0.1\nlisten_port = %[2]d\nunix_socket_dir =\nauth_type = any\npool_mode = transaction\n", target, port), 0o644))

@@ -49,6 +49,11 @@ func TestACallerIsBoundedInSizeCallsAndConnections(t *testing.T) {
 		conn, err := twin.Dial(s.address)
 		pgtest.Must(t, err)
 		t.Cleanup(func() { conn.Close() })
+		// A handshake that runs out of time on a starved machine would fail the first call, and say nothing of the bounds.
+		pgtest.Eventually(t, "the connection is made", func() bool {
+			conn.Connect()
+			return conn.GetState() == connectivity.Ready
+		})
 		return conn
 	}
 	ask := func(ctx context.Context, conn *grpc.ClientConn, request proto.Message) error {

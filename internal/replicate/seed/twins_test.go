@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -81,6 +82,11 @@ func (w *twins) enrol() {
 	w.link, err = network.Dial(listener.Addr().String())
 	pgtest.Must(t, err)
 	t.Cleanup(func() { w.link.Close() })
+	// A handshake that runs out of time on a starved machine would fail the first call.
+	pgtest.Eventually(t, "the link is made", func() bool {
+		w.link.Connect()
+		return w.link.GetState() == connectivity.Ready
+	})
 }
 
 func (w *twins) server(cluster fleet.ClusterName, s *pgtest.Server) config.Server {

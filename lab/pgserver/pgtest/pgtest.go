@@ -4,6 +4,7 @@ package pgtest
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -123,6 +124,12 @@ func (s *Server) FakeWallClock() (set func(offset time.Duration)) {
 		_, err := clock.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(offset)), 0)
 		Must(s.t, err)
 	}
+}
+
+// Conninfo gives a connection as long as any other wait. An agent gives up after 3 s and tries again, but a test calls the same code
+// only once, and a busy machine can keep the test's process off the cores for longer than that.
+func (s *Server) Conninfo(role string) string {
+	return fmt.Sprintf("%s connect_timeout=%.0f", s.Server.Conninfo(role), Patience.Seconds())
 }
 
 // Connect opens a connection that is closed with the test.
