@@ -119,6 +119,16 @@ func TestAnInterruptedRestoreGoesOnAndGivesAnOrdinaryDatabase(t *testing.T) {
 		t.Errorf("it gave %+v, or the wrong tables", shard)
 	}
 
+	t.Log("the same again, after the target was emptied")
+	pgtest.Must(t, trial.Exec(ctx, s.target().AdminConninfo, `DO $$ DECLARE name name; BEGIN
+		FOR name IN SELECT DISTINCT schemaname FROM pg_stat_user_tables WHERE schemaname <> 'tidemark' LOOP
+			EXECUTE format('DROP SCHEMA %I CASCADE', name);
+		END LOOP; END $$`))
+	s.run(&shard, "restore --shard shard_0001 --point", m.Number, "--into", target)
+	if !ask[bool](s, s.target(), `SELECT to_regclass('shard_0001.keyless') IS NOT NULL`) || s.digest(s.target(), "shard_0001.keyless") != want["shard_0001.keyless"] {
+		t.Errorf("it gave %+v, and not the rows", shard)
+	}
+
 	t.Log("with nothing left but the archive")
 	pgtest.Must(t, s.load.Abort())
 	pgtest.Must(t, s.Kill(ctx, "east", "west", "witness"))

@@ -67,8 +67,9 @@ func (n *node) inspect(ctx context.Context, shard string) error {
 			return err
 		}
 	}
+	emptied := n.stage == StageDone && table == nil && len(n.Contents.Definitions) > 0
 	switch {
-	case n.stage != "" && n.continues(n.record, shard):
+	case n.stage != "" && n.continues(n.record, shard) && !emptied:
 	case n.stage != "" && (table != nil || n.stage != StageDone):
 		return refusal.WithDetail("It holds a restore of sync point %d of node %q, in the stage %q.", n.point, n.node, n.stage).
 			WithHint("To go on with that one, ask for it again with --point. Else name an empty database with --into.")
