@@ -11,7 +11,7 @@ import (
 
 func removeCommand(o *options) *cobra.Command {
 	var c consent
-	var acceptUnarchived bool
+	var acceptUnarchived, withoutStandby bool
 	cmd := &cobra.Command{
 		Use:   "remove",
 		Short: "Take Tidemark out, and leave the primary as plain PostgreSQL",
@@ -48,6 +48,7 @@ Stop applications from committing across nodes first: nothing finishes their aba
 				return err
 			}
 			removal.AcceptUnarchived = acceptUnarchived
+			removal.WithoutStandby = withoutStandby
 			head, leftovers, err := removal.Run(cmd.Context(), func() {
 				fmt.Fprintf(o.commentary(), "%s is released. Waiting for the archive to get the last sync points.\n", role.Primary)
 			})
@@ -65,5 +66,6 @@ Stop applications from committing across nodes first: nothing finishes their aba
 	}
 	c.addFlags(cmd)
 	cmd.Flags().BoolVar(&acceptUnarchived, "accept-unarchived", false, "finish although some published sync points could then never be restored")
+	cmd.Flags().BoolVar(&withoutStandby, "without-standby", false, "go ahead although nodes of the standby do not answer, on your word that nobody will promote them")
 	return cmd
 }

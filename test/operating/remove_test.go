@@ -233,3 +233,15 @@ func TestRemovalLeavesEverySyncPointInTheArchive(t *testing.T) {
 		t.Fatalf("the last sync point was %d, and the archive can restore %v", removed.Point, listed.Restorable)
 	}
 }
+
+// A restored etcd could promote a standby that has not heard of the removal.
+func TestRemovalAsksBeforeItLeavesAStandbyUntold(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	ctx := t.Context()
+	must(t, d.Kill(ctx, "server:west"))
+	if _, err := d.Output(ctx, "remove", "--yes", "--accept-unarchived"); err == nil || !strings.Contains(err.Error(), "--without-standby") {
+		t.Fatalf("with the standby down, remove gave %v", err)
+	}
+	d.tidemark("remove", "--yes", "--accept-unarchived", "--without-standby")
+}

@@ -37,6 +37,8 @@ type Removal struct {
 	Role fleet.Role
 	// AcceptUnarchived consents to sync points that can never be restored.
 	AcceptUnarchived bool
+	// WithoutStandby is the operator's word that the standby's nodes which do not answer will never be promoted.
+	WithoutStandby bool
 
 	config *config.Config
 	store  *store.Store
@@ -112,10 +114,13 @@ func (r *Removal) Close() {
 	}
 }
 
-// Run carries the removal out. A standby that is gone does not stop the release: leftovers says what could not be done there.
+// Run carries the removal out. leftovers says what could not be done on the standby.
 // It calls waiting if it has to wait for the archive.
 func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, leftovers, err error) {
 	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return awaitPrepared(ctx, conn) }); err != nil {
+		return head, nil, err
+	}
+	if err := r.requireStandby(ctx); err != nil {
 		return head, nil, err
 	}
 	// The operator may have been long in answering.
@@ -160,6 +165,27 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		}
 	}
 	return head, leftovers, r.store.Erase(ctx, now, head)
+}
+
+// requireStandby refuses to begin while a node of the standby cannot be told. Its servers would follow an etcd that was restored from
+// before the removal, and could then be promoted. A removal that has begun has no members left to ask, and is never held up.
+func (r *Removal) requireStandby(ctx context.Context) error {
+	if r.WithoutStandby {
+		return nil
+	}
+	err := each(r.Role.Nodes, func(_ int, node fleet.NodeName) error {
+		conn, _, err := database.ConnectLeader(ctx, r.config.Cluster(r.Role.Standby).Node(node), "remove")
+		if err == nil {
+			database.Close(conn)
+		}
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	return problem.New(problem.Refused, "cannot remove Tidemark: not every node of %q answers, so it would not know that it must never be promoted", r.Role.Standby).
+		WithDetail("%v. Nothing was changed.", err).
+		WithHint("Bring it back. If it is gone for good, or you will see to it that nobody fails over to it, pass --without-standby.")
 }
 
 // announce stores the emptied record on every leader that answers in time. The leases are running out, so it waits for only a part
