@@ -1,6 +1,6 @@
 # N58e: a deposed server whose lease was in doubt still reported that it takes writes
 
-2027-01-06. Found by a review of the fix for [N58b](N58b-a-pause-that-only-the-wall-clock-shows.md).
+2027-01-06. Found by an attack on the fix for [N58b](N58b-a-pause-that-only-the-wall-clock-shows.md).
 
 **How it showed.** A primary was frozen with its monotonic clock until after a failover, and woke with its wall clock right. For the rest of its lease, up to 6 s, libpq's `read-write` took it for the primary.
 A write there waited until the lease ended, and was refused. None was acknowledged, but a client that only read got the old primary's rows meanwhile.

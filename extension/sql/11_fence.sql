@@ -36,6 +36,8 @@ CREATE FUNCTION tidemark.seal_epoch(epoch bigint) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_seal';
 CREATE FUNCTION tidemark.commits_in_flight() RETURNS integer
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_commits_in_flight';
+CREATE FUNCTION tidemark.await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
+    LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_await_commit';
 CREATE FUNCTION tidemark.require_durable(under_lease boolean) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_require_durable';
 
@@ -169,5 +171,5 @@ REVOKE ALL ON FUNCTION
     tidemark.state, tidemark.begin_lease, tidemark.lock_node, tidemark.publish_node, tidemark.redeem_token,
     tidemark.void_lease, tidemark.seal_epoch, tidemark.commits_in_flight, tidemark.require_durable,
     tidemark.enrolled_node, tidemark.enrol, tidemark.take_side, tidemark.grant_lease,
-    tidemark.drain, tidemark.lease_wall_ms
+    tidemark.drain, tidemark.lease_wall_ms, tidemark.await_commit
 FROM PUBLIC;

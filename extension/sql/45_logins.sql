@@ -63,6 +63,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT jsonb_build_object(
         'state', (SELECT to_jsonb(s) FROM tidemark.state() s),
         'lease_wall_ms', tidemark.lease_wall_ms(),
+        'commit_awaits_renewal', current_setting('tidemark.commit_awaits_renewal')::boolean,
         'node', (SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node),
         'pins', (SELECT to_jsonb(p) - 'role' FROM tidemark.pins p),
         'ceiling', (SELECT to_jsonb(c) FROM tidemark.clock_ceiling c),
@@ -83,6 +84,13 @@ CREATE FUNCTION tidemark.lease_begin() RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_lease');
     SELECT tidemark.begin_lease();
+$$;
+
+-- Says whether a commit waits for a renewal that nobody else gives it: see src/commit/renewal.c.
+CREATE FUNCTION tidemark.lease_await_commit(wait_ms integer, grace_ms integer) RETURNS boolean
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT tidemark.require_login('tidemark_lease');
+    SELECT tidemark.await_commit($1, $2);
 $$;
 
 CREATE FUNCTION tidemark.note_lease(etcd_cluster text, etcd_joined boolean DEFAULT false) RETURNS void

@@ -10,6 +10,7 @@
  * nextval.c	the fence after a statement that used a sequence
  * stamp.c		the timestamp, and the fence before and after a commit
  * durable.c	has the synchronous replica got it?
+ * renewal.c	holds a reply until the lease has been renewed, if so set
  * order.c		the delay that orders commits across nodes
  * prepared.c	the participants of a cross-node transaction
  * announce.c	tells its home who may decide it
@@ -70,6 +71,7 @@ typedef struct TmNode
 typedef struct TmToken
 {
 	int64		value;			/* 0 if void */
+	int64		serial;			/* tokens are numbered in the order in which they are given */
 	int64		noted_at;		/* on the monotonic clock */
 	TimestampTz wall_noted_at;
 } TmToken;
@@ -97,6 +99,7 @@ typedef union TmFlight
 		pg_atomic_uint64 floor; /* its timestamp is above this; 0 if idle */
 		TransactionId xid;
 		bool		guarded;	/* subject to the fence */
+		bool		awaits_renewal; /* can outlast the floor; see renewal.c */
 		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
 		volatile int watched_pid;	/* it runs a statement that must not lock our tables */
 	};
@@ -138,6 +141,13 @@ typedef struct TmShared
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
+
+	/* Serial numbers of tokens; see renewal.c. */
+	pg_atomic_uint64 last_token;
+	pg_atomic_uint64 wanted_token;	/* the highest that a commit has waited for */
+	pg_atomic_uint64 redeemed_token;	/* the highest that has given a lease */
+	ConditionVariable renewal_wanted;
+	ConditionVariable renewed;
 
 	/* These three change only if the database is dropped and made again. */
 	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
@@ -252,6 +262,11 @@ extern int64 tm_open_epoch(void);
 extern void tm_lease_void(void);
 extern void tm_lease_after_commit(bool granted);
 
+/* renewal.c */
+extern void tm_renewal_init(void);
+extern void tm_renewal_want(int64 reign);
+extern void tm_renewal_await(void);
+
 /* statement.c */
 typedef struct TmWrites
 {
@@ -271,11 +286,13 @@ extern void tm_nextval_init(void);
 extern void tm_nextval_begin_statement(void);
 extern void tm_nextval_note(bool sets);
 extern void tm_nextval_check(void);
+extern void tm_nextval_after_commit(void);
 extern void tm_nextval_forget(void);
 
 /* stamp.c */
 extern void tm_stamp_init(void);
 extern void tm_forget_last_commit(void);
+extern bool tm_reign_was_lost(int64 reign);
 extern void tm_finish_begin(bool commit, int64 ts);
 extern void tm_finish_end(void);
 extern int64 tm_flights_floor(int64 limit);

@@ -36,6 +36,7 @@
 static struct
 {
 	int64		epoch;
+	int64		serial;
 	int64		until;
 	TimestampTz wall_until;
 	int64		grid;
@@ -200,6 +201,7 @@ tm_lease_after_commit(bool granted)
 		if (redeemed.until > tm_get(&tm_shared->lease_until))
 			pg_atomic_exchange_u64(&tm_shared->lease_wall_until, redeemed.wall_until);
 		tm_raise(&tm_shared->lease_until, redeemed.until);
+		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
 	}
 	redeemed.until = 0;
@@ -245,6 +247,7 @@ tm_begin_lease(PG_FUNCTION_ARGS)
 	tm_node_require();
 	token.value = tm_random_id();
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	token.serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
 	token.noted_at = tm_monotonic();
 	token.wall_noted_at = GetCurrentTimestamp();
 	tm_shared->tokens[tm_shared->next_token] = token;
@@ -279,6 +282,7 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 			continue;
 		token->value = 0;
 		redeemed.epoch = PG_GETARG_INT64(1);
+		redeemed.serial = token->serial;
 		redeemed.until = token->noted_at + duration_ms * 1000;
 		redeemed.wall_until = TimestampTzPlusMilliseconds(token->wall_noted_at, duration_ms);
 		redeemed.grid = grid;

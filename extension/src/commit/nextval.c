@@ -25,6 +25,7 @@ static ExecutorRun_hook_type next_executor_run;
 
 static bool used;				/* by this transaction, outside tidemark.internal */
 static int64 used_in_reign;
+static bool found_open;			/* by the last check since then */
 static int64 cached_in_reign;	/* of this session's last statement */
 
 /*
@@ -58,10 +59,22 @@ tm_nextval_note(bool sets)
 	used = true;
 }
 
+/*
+ * A transaction that only drew values has no commit to confirm, but its client
+ * will use them.  On a fenced server it can have drawn only from temporary sequences.
+ */
+void
+tm_nextval_after_commit(void)
+{
+	if (found_open)
+		tm_renewal_want(used_in_reign);
+}
+
 void
 tm_nextval_forget(void)
 {
 	used = false;
+	found_open = false;
 }
 
 /* Both functions lock their sequence until the transaction ends, whatever becomes of a savepoint. */
@@ -91,8 +104,9 @@ tm_nextval_check(void)
 {
 	if (!used || tm_internal)
 		return;
-	if (tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED &&
-		(tm_get(&tm_shared->reign) == used_in_reign || used_in_reign == 0 || tm_mode() == TM_UNENROLLED))
+	found_open = tm_fence_await_verdict(TM_NEED_OPEN, tm_stated_epoch) == TM_ALLOWED &&
+		(tm_get(&tm_shared->reign) == used_in_reign || used_in_reign == 0 || tm_mode() == TM_UNENROLLED);
+	if (found_open)
 		return;
 	/* A transaction that has written cannot commit either, which spares us the look at every lock. */
 	if (tm_writes().fenced)

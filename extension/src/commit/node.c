@@ -273,6 +273,7 @@ publish(const TmNode *node, bool with_lease)
 	LWLockRelease(s->lock);
 
 	ConditionVariableBroadcast(&s->progress);
+	ConditionVariableBroadcast(&s->renewed);
 	tm_wake(s->keeper);
 	tm_wake(s->marker);
 }

@@ -88,6 +88,9 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->lease_until, 0);
 	pg_atomic_init_u64(&s->keeper_missed_at, 0);
 	pg_atomic_init_u64(&s->logins_closed_until, 0);
+	pg_atomic_init_u64(&s->last_token, 0);
+	pg_atomic_init_u64(&s->wanted_token, 0);
+	pg_atomic_init_u64(&s->redeemed_token, 0);
 	for (int i = 0; i < TM_WORKER_KINDS; i++)
 		pg_atomic_init_u64(&s->workers[i].succeeded_at, 0);
 	pg_atomic_init_u32(&s->database, InvalidOid);
@@ -95,6 +98,8 @@ init_shared(TmShared *s)
 	s->lock = &locks[0].lock;
 	s->prepared_lock = &locks[1].lock;
 	ConditionVariableInit(&s->progress);
+	ConditionVariableInit(&s->renewal_wanted);
+	ConditionVariableInit(&s->renewed);
 }
 
 static void
@@ -118,7 +123,10 @@ attach_memory(void)
 		init_shared(tm_shared);
 		tm_acknowledged_attach();
 		for (int i = 0; i < MaxBackends; i++)
+		{
 			pg_atomic_init_u64(&tm_flights[i].floor, 0);
+			tm_flights[i].awaits_renewal = false;
+		}
 	}
 	LWLockRelease(AddinShmemInitLock);
 }
@@ -233,6 +241,7 @@ tm_commit_init(void)
 	tm_stamp_init();
 	tm_durable_init();
 	tm_order_init();
+	tm_renewal_init();
 	tm_decision_init();
 	tm_receipt_init();
 	tm_logins_init();

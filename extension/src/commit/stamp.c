@@ -12,6 +12,8 @@
  *	   and cuts the client off if not;
  *	6. ends its flight.
  *
+ * With tidemark.commit_awaits_renewal, the reply then waits once more: see renewal.c.
+ *
  * The marker reads the clock and then the flights.  Either it sees the flight,
  * or step 2 comes after its reading.  A drain seals and then reads the flights.
  * Either it sees the flight, or step 3 sees the seal.
@@ -138,15 +140,15 @@ must_be_durable(void)
 	return tm_mode() != TM_UNENROLLED;
 }
 
-/* Has the reign of this commit ended, other than by the removal of Tidemark from its primary? */
-static bool
-reign_was_lost(void)
+/* Has the reign of a commit ended, other than by the removal of Tidemark from its primary? */
+bool
+tm_reign_was_lost(int64 reign)
 {
 	pg_read_barrier();
-	if (commit.reign == 0 || commit.reign == tm_get(&tm_shared->reign))
+	if (reign == 0 || reign == tm_get(&tm_shared->reign))
 		return false;
 	pg_read_barrier();
-	return commit.reign != tm_get(&tm_shared->released_reign);
+	return reign != tm_get(&tm_shared->released_reign);
 }
 
 /* This can wait, and an error would tell the client that it has not committed. */
@@ -206,13 +208,15 @@ confirm(XLogRecPtr end, bool may_wait)
 			return false;
 		}
 	}
-	if (commit.need != TM_NEED_NOTHING && (!lease_still_holds() || reign_was_lost()))
+	if (commit.need != TM_NEED_NOTHING && (!lease_still_holds() || tm_reign_was_lost(commit.reign)))
 	{
 		tm_cut_off_client("The lease ran out before the commit was durable.");
 		return false;
 	}
 	if (commit.synchronous && commit.need != TM_NEED_NOTHING)
 		tm_acknowledge(commit.record, commit.reign);
+	if (commit.need != TM_NEED_NOTHING)
+		tm_renewal_want(commit.reign);
 	if (commit.ts != 0)
 		last_commit_ts = commit.ts;
 	return true;
@@ -382,6 +386,8 @@ on_transaction_event(XactEvent event, void *arg)
 			return;
 		case XACT_EVENT_COMMIT:
 			tm_node_after_commit(true, commit.flight == NULL || confirm_commit());
+			if (commit.need == TM_NEED_NOTHING)
+				tm_nextval_after_commit();
 			break;
 		case XACT_EVENT_PREPARE:
 			if (commit.flight != NULL)
@@ -441,6 +447,7 @@ tm_finish_end(void)
 	commit.record = XactLastRecEnd;
 	confirm(XactLastRecEnd, false);
 	land();
+	tm_renewal_await();
 }
 
 /*
@@ -499,11 +506,10 @@ tm_commits_in_flight(PG_FUNCTION_ARGS)
 	for (int i = 0; i < MaxBackends; i++)
 	{
 		volatile TmFlight *flight = &tm_flights[i];
+		bool		flying = pg_atomic_read_u64(&flight->floor) != 0;
 
-		if (pg_atomic_read_u64(&flight->floor) == 0)
-			continue;
 		pg_read_barrier();
-		count += flight->guarded;
+		count += flying ? flight->guarded : flight->awaits_renewal;
 	}
 	PG_RETURN_INT32(count);
 }

@@ -82,12 +82,18 @@ func backUp(ctx context.Context, env Env, wards []config.Server) error {
 
 func (k *keeper) standBy(ctx context.Context) {
 	for {
+		pause := k.role.Lease / RenewalsPerLease
+		var wanted bool
+		if k.commitsAwait {
+			wanted = k.awaitNeglectedCommit(ctx, pause)
+			pause = 0
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(k.role.Lease / RenewalsPerLease):
+		case <-time.After(pause):
 		}
-		if k.runningLow(ctx) {
+		if wanted || k.runningLow(ctx) {
 			k.renew(ctx)
 		}
 	}
@@ -96,6 +102,7 @@ func (k *keeper) standBy(ctx context.Context) {
 func (k *keeper) runningLow(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, k.role.Lease)
 	defer cancel()
+	k.commitsAwait = false
 	if k.connect(ctx) != nil {
 		return false
 	}
@@ -106,5 +113,6 @@ func (k *keeper) runningLow(ctx context.Context) bool {
 	asked := time.Now()
 	o, err := Observe(ctx, k.conn, k.env.Server.Name)
 	k.env.Memory.sawLease(k.role, asked, o.State)
+	k.commitsAwait = o.CommitsAwait
 	return err == nil && o.LeaseLeft < k.role.Lease*2/3
 }

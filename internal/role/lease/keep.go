@@ -27,6 +27,8 @@ type keeper struct {
 	conn     *pgx.Conn
 	lastNews string
 	sighted  sighting
+	// commitsAwait is Observation.CommitsAwait, as it was last seen.
+	commitsAwait bool
 }
 
 func newKeeper(env Env, role fleet.Role) *keeper {
@@ -39,6 +41,9 @@ func (k *keeper) keep(ctx context.Context) {
 		pause := k.role.Lease / RenewalsPerLease
 		if !k.renew(ctx) {
 			pause = retryAfter
+		} else if k.commitsAwait {
+			k.awaitCommit(ctx, pause)
+			pause = 0
 		}
 		select {
 		case <-ctx.Done():
@@ -107,6 +112,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		return refused, err
 	}
 	k.env.Memory.sawLease(k.role, began, o.State)
+	k.commitsAwait = o.CommitsAwait
 	// Without the time, the server's commits would carry timestamps from before its restart.
 	if !o.KnowsTime {
 		if err := k.env.Time.Tell(ctx, k.conn); err != nil {

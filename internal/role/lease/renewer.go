@@ -41,6 +41,8 @@ type Observation struct {
 	KnowsTime bool
 	// CutShort has the incarnations at whose end this disk was known to lack commits that were acknowledged in its present reign.
 	CutShort []string
+	// CommitsAwait is the setting tidemark.commit_awaits_renewal.
+	CommitsAwait bool
 }
 
 // renewer holds the rules for one server's lease. It does no I/O and reads no clock. One round is:
