@@ -47,6 +47,8 @@ type Role struct {
 	Reign Epoch `json:"reign"`
 	// Base is the sync point from which the reign started, or zero for the first.
 	Base Marker `json:"base"`
+	// FirstEpoch is the epoch in which "tidemark init" began the deployment. The sync points of earlier epochs are from before a removal.
+	FirstEpoch Epoch `json:"first_epoch,omitempty"`
 	// Fork is set if the reign started from the rows of an earlier sync point. See Origin.
 	Fork Fork `json:"fork,omitzero"`
 	// Course is that of the failover that began the reign.

@@ -245,3 +245,18 @@ func TestRemovalAsksBeforeItLeavesAStandbyUntold(t *testing.T) {
 	}
 	d.tidemark("remove", "--yes", "--accept-unarchived", "--without-standby")
 }
+
+// The ledger has the sync points from before the removal, but the primary has no fence until its first lease.
+func TestNoFailoverComesBetweenASecondInitAndItsFirstSyncPoint(t *testing.T) {
+	t.Parallel()
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1}), t: t}
+	ctx := t.Context()
+	d.awaitPoint()
+	d.tidemark("remove", "--yes")
+	must(t, d.Kill(ctx, "agent:all"))
+	d.tidemark("init")
+	must(t, d.Kill(ctx, "server:east"))
+	if _, err := d.Output(ctx, "failover", "--to", "west", "--accept-loss", "--dry-run"); err == nil || !strings.Contains(err.Error(), "no sync point has been published since") {
+		t.Fatalf("the failover gave %v", err)
+	}
+}

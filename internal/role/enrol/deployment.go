@@ -140,7 +140,7 @@ func firstRole(ctx context.Context, cfg *config.Config, s *store.Store, primary 
 	return fleet.Role{
 		Epoch: epoch, Reign: epoch, Phase: fleet.Open, Primary: primary, Standby: cfg.Clusters[1-i].Name,
 		Grid: fleet.Grid(cfg.Interval), Lease: cfg.Lease, Identity: fleet.NewIdentity(epoch, time.Now()),
-		Base: removed.Head, FirstNumber: removed.Role.FirstNumber, Retired: removed.Role.Retired,
+		FirstEpoch: epoch, Base: removed.Head, FirstNumber: removed.Role.FirstNumber, Retired: removed.Role.Retired,
 	}, checkNeverRan(ctx, cfg, removed)
 }
 

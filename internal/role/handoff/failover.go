@@ -110,6 +110,12 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 		return plan, err
 	}
 	role := plan.Role
+	// A server has no fence before its first lease. Only a sync point shows that each has had one.
+	if plan.Head.Number != 0 && plan.Head.Epoch < role.FirstEpoch && (wish.To != role.Primary || wish.namesPoint()) {
+		return plan, problem.New(problem.Refused, `cannot fail over: no sync point has been published since "tidemark init"`).
+			WithDetail("%s has only what it held before the removal, and %s may take writes without a lease. Nothing was changed.", role.Standby, role.Primary).
+			WithHint(`Bring %q back. If it is lost for good, "tidemark restore" gives the last sync point from before the removal.`, role.Primary)
+	}
 	plan.fences = p.askForFences(ctx, role, plan.Head)
 	began, err := p.Store.Standing(ctx, role.Reign-1)
 	if err != nil {
