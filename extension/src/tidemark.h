@@ -102,6 +102,9 @@ extern void tm_format_message_prefix(char prefix[TM_PREFIX_SIZE]);
 /* The microseconds until the mark after this one is due; negative if it is late. */
 extern int64 tm_until_next_mark(int64 resolved);
 
+/* Keeps marks below this transaction's commit until snapshots see it. */
+extern void tm_hold_marks_until_visible(void);
+
 /* Is this the last mark that the running server has logged? */
 extern bool tm_is_newest_mark(int64 resolved);
 

@@ -16,6 +16,58 @@ func TestASessionUsesNoCachedValueOfAnEarlierReign(t *testing.T) {
 	commitExpect(t, app, insert, "701", `SELECT nextval('q')`, "501")
 }
 
+// Under remote_apply a commit is on the replica, and can be shipped, long before it is visible. The agent reads sequences, and verify
+// reads the schema, with a snapshot that they take to cover all that the newest mark does.
+func TestMarksWaitUntilARestartOrASchemaChangeIsVisible(t *testing.T) {
+	s, admin, _ := commitPrimary(t)
+	s.Exec(`CREATE TABLE ids (id serial)`)
+	onReplica := commitReplica(t, s, admin).Connect("postgres")
+	writer := s.Connect("postgres")
+	pid := commitAsk(t, writer, `SELECT pg_backend_pid()`)
+	for _, c := range []struct {
+		statement       string
+		prepared, waits bool
+	}{
+		{`TRUNCATE ids RESTART IDENTITY`, false, true},
+		{`CREATE SEQUENCE fresh`, false, true},
+		{`INSERT INTO ids DEFAULT VALUES`, false, false},
+		{`TRUNCATE ids RESTART IDENTITY`, true, true},
+	} {
+		commitExpect(t, writer, `SET synchronous_commit = on`, "", `BEGIN; `+c.statement, "")
+		finish, ts := `COMMIT`, ""
+		if c.prepared {
+			commitExpect(t, writer, `PREPARE TRANSACTION 'tidemark:n0:a'`, "")
+			ts = commitAsk(t, admin, `SELECT tidemark.clock()`)
+			finish = `COMMIT PREPARED 'tidemark:n0:a@` + ts + `'`
+			// The flight of that statement holds marks back too, but only from its own beginning.
+			commitAwait(t, admin, `tidemark.clock() > `+ts+` + 100000`)
+		}
+		commitExpect(t, writer, `SET synchronous_commit = remote_apply`, "")
+		commitExpect(t, onReplica, `SELECT pg_wal_replay_pause()`, "")
+		commitAwait(t, onReplica, `pg_get_wal_replay_pause_state() = 'paused'`)
+		answer := commitStart(t, writer, finish)
+		commitAwait(t, admin, `EXISTS (SELECT FROM pg_stat_activity WHERE pid = `+pid+` AND wait_event = 'SyncRep')`)
+		if !c.prepared {
+			ts = commitAsk(t, admin, `SELECT tidemark.clock()`)
+		}
+		passed := `resolved >= ` + ts + ` FROM tidemark.state()`
+		if c.waits {
+			// The marker has had many turns by the time that the commit counts as slow.
+			commitAwait(t, admin, `tidemark.mark_stall() LIKE 'the commit of process `+pid+` %' OR `+passed)
+			if commitAsk(t, admin, `SELECT `+passed) != "f" {
+				t.Errorf("%+v: a mark has passed the commit before it is visible", c)
+			}
+		} else {
+			commitAwait(t, admin, passed)
+		}
+		commitExpect(t, onReplica, `SELECT pg_wal_replay_resume()`, "")
+		if got := <-answer; got != "" {
+			t.Fatalf("%+v: the commit gave %q", c, got)
+		}
+		commitAwait(t, admin, passed)
+	}
+}
+
 func TestARestartOrADropKeepsTheFormerPosition(t *testing.T) {
 	s, admin, _ := commitPrimary(t)
 	s.Exec(`SELECT pg_create_logical_replication_slot('tidemark', 'pgoutput')`)

@@ -100,6 +100,7 @@ typedef union TmFlight
 		TransactionId xid;
 		bool		guarded;	/* subject to the fence */
 		bool		awaits_renewal; /* can outlast the floor; see renewal.c */
+		bool		holds_marks;	/* until it lands, and not just until it is logged */
 		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
 		volatile int watched_pid;	/* it runs a statement that must not lock our tables */
 	};
@@ -321,7 +322,7 @@ extern void tm_prepared_load(void);
 extern void tm_prepared_note_statement(const TransactionStmt *statement);
 extern void tm_prepared_check_replica(const TransactionStmt *statement);
 extern void tm_prepared_record_identifier(void);
-extern void tm_prepared_before_prepare(int64 floor);
+extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
 extern void tm_prepared_note_reading(int64 reading);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);

@@ -46,6 +46,7 @@ typedef struct Participant
 	bool		prepared;		/* false until PREPARE has succeeded */
 	bool		claimed;		/* a backend is finishing it */
 	bool		recovered;		/* an earlier incarnation prepared it */
+	bool		holds_marks;	/* until it is visible, and not just logged */
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
@@ -269,7 +270,7 @@ tm_prepared_record_identifier(void)
 
 /* The caller's flight holds marks back until the entry does. */
 void
-tm_prepared_before_prepare(int64 floor)
+tm_prepared_before_prepare(int64 floor, bool holds_marks)
 {
 	TransactionId xid = GetTopTransactionId();
 	LOCKTAG		tag;
@@ -292,6 +293,7 @@ tm_prepared_before_prepare(int64 floor)
 	tag.locktag_type = LOCKTAG_USERLOCK;
 	(void) LockAcquire(&tag, ShareLock, false, false);
 	mine = add_participant(preparing_gid, xid, GetUserId(), floor, false);
+	mine->holds_marks = holds_marks;
 	unread = mine;
 	unread_xid = xid;
 }
@@ -543,7 +545,11 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 
-/* The highest timestamp, up to "limit", that is below every prepared transaction. */
+/*
+ * The highest timestamp, up to "limit", that is below every prepared transaction.
+ * Nothing says whether a recovered one has called tm_hold_marks_until_visible(),
+ * so it is taken to have.
+ */
 int64
 tm_prepared_floor(int64 limit)
 {
@@ -553,7 +559,7 @@ tm_prepared_floor(int64 limit)
 		Participant *entry = &participants->entries[i];
 
 		if (TransactionIdIsValid(entry->xid) && entry->floor < limit &&
-			!(entry->claimed && tm_is_logged(entry->xid)))
+			(!entry->claimed || entry->holds_marks || entry->recovered || !tm_is_logged(entry->xid)))
 			limit = entry->floor;
 	}
 	LWLockRelease(tm_shared->prepared_lock);

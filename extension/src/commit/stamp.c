@@ -62,7 +62,26 @@ static struct
 static bool durable_required;
 static TmNeed need_required;
 
+/* See tm_hold_marks_until_visible(). */
+static bool holds_marks;
+
 static int64 last_commit_ts;
+
+/*
+ * A mark may pass a commit that is in the WAL, although no snapshot sees that
+ * commit until its wait for the replica is over.  But the agent looks up
+ * sequences, and verify reads the schema, with a snapshot that they take to hold
+ * all that the newest mark does.  So a transaction that changes the schema or
+ * gives a sequence a new file calls this, and holds marks back until step 6.
+ */
+void
+tm_hold_marks_until_visible(void)
+{
+	holds_marks = true;
+	/* A concurrent statement logs its change after step 3, just before the commit record. */
+	if (commit.flight != NULL)
+		commit.flight->holds_marks = true;
+}
 
 /* Steps 1 to 3.  A "bounded" reading may be shown to someone. */
 static int64
@@ -76,6 +95,7 @@ take_off(TransactionId xid, TmNeed need, bool bounded)
 	commit.flight = flight;
 	commit.need = need;
 	flight->xid = xid;
+	flight->holds_marks = holds_marks;
 	flight->guarded = need != TM_NEED_NOTHING;
 	pg_write_barrier();
 	pg_atomic_write_u64(&flight->floor, tm_get(&tm_shared->last));
@@ -368,7 +388,7 @@ before_prepare(void)
 	/* This can wait for a lock and for the agent, which no commit in flight may do. */
 	tm_prepared_record_identifier();
 	commit.floor = take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true);
-	tm_prepared_before_prepare(commit.floor);
+	tm_prepared_before_prepare(commit.floor, holds_marks);
 	if (must_be_durable())
 		make_synchronous();
 }
@@ -412,6 +432,7 @@ on_transaction_event(XactEvent event, void *arg)
 	land();
 	tm_decision_forget();
 	tm_forget_writes();
+	holds_marks = false;
 	durable_required = false;
 	need_required = TM_NEED_NOTHING;
 }
@@ -462,7 +483,17 @@ tm_is_logged(TransactionId xid)
 	return TransactionIdIsNormal(xid) && TransactionIdGetStatus(xid, &ignored) == TRANSACTION_STATUS_COMMITTED;
 }
 
-/* The highest timestamp, up to "limit", that is below every commit not yet in the WAL. */
+static bool
+marks_may_pass(volatile TmFlight *flight)
+{
+	if (!tm_is_logged(flight->xid))
+		return false;
+	/* This is read second, because it can be set until the record is logged. */
+	pg_read_barrier();
+	return !flight->holds_marks;
+}
+
+/* The highest timestamp, up to "limit", that is below every commit which marks may not pass yet. */
 int64
 tm_flights_floor(int64 limit)
 {
@@ -475,7 +506,7 @@ tm_flights_floor(int64 limit)
 			continue;
 		/* The xid is this flight's or a later one's, and then this one has landed. */
 		pg_read_barrier();
-		if (!tm_is_logged(flight->xid))
+		if (!marks_may_pass(flight))
 			limit = floor;
 	}
 	return limit;
@@ -490,7 +521,7 @@ tm_flight_below(int64 limit)
 		volatile TmFlight *flight = &tm_flights[i];
 		int64		floor = (int64) pg_atomic_read_u64(&flight->floor);
 
-		if (floor != 0 && floor < limit && !tm_is_logged(flight->xid))
+		if (floor != 0 && floor < limit && !marks_may_pass(flight))
 			return GetPGProcByNumber(i);
 	}
 	return NULL;

@@ -176,7 +176,10 @@ before_commit(List *sequences)
 		bool		called;
 
 		if (tm_replaced_position(sequence->relid, &value, &called))
+		{
 			tm_keep_position(sequence->id, value, called);
+			tm_hold_marks_until_visible();
+		}
 	}
 	if (!XLogRecPtrIsInvalid(first_kept))
 	{

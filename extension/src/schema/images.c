@@ -59,6 +59,7 @@ typedef struct RowLogger
 void
 tm_log_message(StringInfo content)
 {
+	tm_hold_marks_until_visible();
 	(void) tm_write_message(content->data, content->len, true);
 }
 

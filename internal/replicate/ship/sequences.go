@@ -28,6 +28,7 @@ func (s *sampler) attach(ctx context.Context, cuts []*wire.Cut) error {
 	sample := cuts[0]
 	var statements pgx.Batch
 	covered := s.asOf
+	// No mark passes a commit that has made or restarted a sequence before it is visible, so the next statement sees all those.
 	statements.Queue(`SELECT resolved FROM tidemark.state() WHERE resolved IS NOT NULL`).Query(func(rows pgx.Rows) error {
 		_, err := pgx.ForEachRow(rows, []any{&s.asOf}, func() error { return nil })
 		return err
