@@ -441,3 +441,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N76: a rejoin rolled back a part whose home's commit was still waiting for its replica](N76-a-decision-that-is-logged-but-not-visible.md)
 - [N84: a restore into a target that had been emptied exited with 0 and restored nothing](N84-a-restore-into-an-emptied-target.md)
 - [N77: sync points held a commit's rows, but not the sequence that it had restarted](N77-a-mark-passed-an-invisible-restart.md)
+- [N78: a failover undid a restart's commit, but left the sequence restarted](N78-a-failover-kept-an-undone-restart.md)

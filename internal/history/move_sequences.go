@@ -23,12 +23,15 @@ type Move struct {
 	Gap int64
 	// Gaps is how many such gaps to skip.
 	Gaps int
+	// OnlyForward moves not even a sequence with CYCLE back. It is for a move that follows another, which has already put each
+	// sequence beyond the rows.
+	OnlyForward bool
 	// Short, unless it is nil, is told of each sequence that has too little left for the whole gap.
 	Short func(ShortGap)
 }
 
 // MoveSequences sets the node's sequences. Unless the move is exact it moves none back, except that a cycle has no back, and
-// goes on from its last sample. It takes many transactions, and can be interrupted and repeated.
+// goes on in its present round: see Range. It takes many transactions, and can be interrupted and repeated.
 func (c Contents) MoveSequences(ctx context.Context, conn *pgx.Conn, term Term, move Move) error {
 	rows, _ := conn.Query(ctx, `SELECT id FROM tidemark.tables WHERE kind = 'sequence' ORDER BY id`)
 	all, err := pgx.CollectRows(rows, pgx.RowTo[int64])
@@ -56,18 +59,26 @@ func (c Contents) MoveSequences(ctx context.Context, conn *pgx.Conn, term Term, 
 // goalArguments gives the arguments of a query that begins with sequenceGoals.
 func (c Contents) goalArguments(ids []int64, move Move) []any {
 	var seen []int64
-	var low, high, last positionColumns
+	var low, high, roundLow, roundHigh positionColumns
 	for _, id := range ids {
 		r, known := c.Sequences[change.TableID(id)]
 		if !known {
 			continue
 		}
 		seen = append(seen, id)
+		round := r.round()
+		if move.Exact {
+			round = Span{r.Last, r.Last}
+		}
 		low.add(r.Low)
 		high.add(r.High)
-		last.add(r.Last)
+		roundLow.add(round.Low)
+		roundHigh.add(round.High)
 	}
-	return []any{ids, move.Exact, move.Gap, move.Gaps, seen, low.values, low.called, high.values, high.called, last.values, last.called}
+	return []any{
+		ids, move.Exact, move.Gap, move.Gaps, seen, low.values, low.called, high.values, high.called,
+		roundLow.values, roundLow.called, roundHigh.values, roundHigh.called, move.OnlyForward,
+	}
 }
 
 type positionColumns struct {
@@ -89,17 +100,20 @@ const moveSequences = sequenceGoals + `, moved AS MATERIALIZED (
 	)
 	SELECT relid::regclass::text, gap::bigint, guessed FROM moved WHERE gap < $3`
 
-// sequenceGoals takes the ids of some sequences, a Move's three fields, and the ranges of those that have one. It says where each
+// sequenceGoals takes the ids of some sequences, a Move's fields, and the ranges of those that have one. It says where each
 // goes on from, and changes nothing. What a sequence has left ends at its own bound, or at the first of its columnLimits that it has not
 // passed yet.
 const sequenceGoals = `
 	WITH ` + functionDraws + `, known AS (
-		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax, $2 OR s.seqcycle AND seen.id IS NOT NULL AS may_go_back,
-		       coalesce(CASE WHEN $2 OR s.seqcycle THEN seen.last WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart) AS value,
-		       CASE WHEN $2 OR s.seqcycle THEN seen.last_called WHEN s.seqincrement > 0 THEN seen.high_called ELSE seen.low_called END AS called
+		SELECT t.relid, s.seqincrement::numeric AS step, s.seqmin, s.seqmax, $2 OR s.seqcycle AND seen.id IS NOT NULL AND NOT $14 AS may_go_back,
+		       coalesce(CASE WHEN $2 OR s.seqcycle THEN CASE WHEN s.seqincrement > 0 THEN seen.round_high ELSE seen.round_low END
+		                     WHEN s.seqincrement > 0 THEN seen.high ELSE seen.low END, s.seqstart) AS value,
+		       CASE WHEN $2 OR s.seqcycle THEN CASE WHEN s.seqincrement > 0 THEN seen.round_high_called ELSE seen.round_low_called END
+		            WHEN s.seqincrement > 0 THEN seen.high_called ELSE seen.low_called END AS called
 		FROM tidemark.tables t JOIN pg_sequence s ON s.seqrelid = t.relid
-		LEFT JOIN unnest($5::bigint[], $6::bigint[], $7::boolean[], $8::bigint[], $9::boolean[], $10::bigint[], $11::boolean[])
-		          AS seen (id, low, low_called, high, high_called, last, last_called) USING (id)
+		LEFT JOIN unnest($5::bigint[], $6::bigint[], $7::boolean[], $8::bigint[], $9::boolean[],
+		                 $10::bigint[], $11::boolean[], $12::bigint[], $13::boolean[])
+		          AS seen (id, low, low_called, high, high_called, round_low, round_low_called, round_high, round_high_called) USING (id)
 		WHERE t.id = ANY ($1::bigint[]) AND (seen.id IS NOT NULL OR $3::bigint > 0)
 	), bounded AS (
 		SELECT relid, step, may_go_back, used, $3 > 0 OR called OR used <> value AS called, coalesce(guessed, false) AS guessed,

@@ -50,6 +50,9 @@ func (s Span) with(p SequencePosition) Span {
 // A sample is taken some time after the batch that brings it, and a sequence can go back in between: by RESTART, by
 // setval, or round a cycle. So the newest sample alone could be below ids that the batch's rows hold. All samples together
 // would be safe, but would undo a RESTART for good. A sample is therefore forgotten once a later one lies in the past.
+//
+// A sequence with CYCLE cannot go on from the furthest sample, which may be from its previous round. It goes on from Last, or from
+// a former position if that is further: a restart or a setval leaves one, and going round does not.
 type Range struct {
 	Span // of the samples that are not forgotten
 	Last SequencePosition
@@ -57,6 +60,23 @@ type Range struct {
 	lastTaken fleet.Timestamp // when Last was sampled, or 0 if it is the copy's
 	recent    Span            // of the samples from the one that was taken at since
 	since     fleet.Timestamp // 0 if there is no sample but the copy's
+
+	former      Span            // of the former positions that are not forgotten
+	formerTaken fleet.Timestamp // by when the sequence had left them, or 0 if there is none
+}
+
+// aboutToLeave reports whether the last sample found the sequence still at a former position. Such a position is stored just
+// before the statement takes effect, so one sample can tell of it, and only the next show where the sequence went.
+func (r Range) aboutToLeave() bool {
+	return r.formerTaken != 0 && (r.Last == r.former.Low || r.Last == r.former.High)
+}
+
+// round gives the furthest positions that the sequence may have had at the batch in its present round, if it has a cycle.
+func (r Range) round() Span {
+	if r.formerTaken == 0 {
+		return Span{r.Last, r.Last}
+	}
+	return r.former.with(r.Last)
 }
 
 // at forgets what a sample at or below u has superseded.
@@ -67,6 +87,14 @@ func (r Range) at(u fleet.Timestamp) Range {
 	if r.since != 0 && r.since <= u {
 		r.Span = r.recent
 	}
+	if r.formerTaken != 0 && r.formerTaken <= u && r.lastTaken != 0 {
+		if r.aboutToLeave() {
+			r.former = Span{r.Last, r.Last}
+		} else {
+			r.former = Span{}
+			r.formerTaken = 0
+		}
+	}
 	return r
 }
 
@@ -74,6 +102,16 @@ func (r Range) at(u fleet.Timestamp) Range {
 // behind before that by a restart.
 func (r Range) see(last SequencePosition, former []SequencePosition, taken, u fleet.Timestamp) Range {
 	r = r.at(u)
+	if r.aboutToLeave() || r.formerTaken != 0 && r.lastTaken == 0 {
+		r.formerTaken = taken
+	}
+	for _, p := range former {
+		if r.formerTaken == 0 {
+			r.former = Span{p, p}
+		}
+		r.former = r.former.with(p)
+		r.formerTaken = taken
+	}
 	r.Last = last
 	r.lastTaken = taken
 	for _, p := range append(former, last) {
@@ -132,9 +170,27 @@ func (c Contents) NarrowSequences(u fleet.Timestamp) {
 	}
 }
 
+// ForkSequences is for the contents of batch u, when they become those of a fork's record. That record is later than samples
+// which saw an undone restart, and they must supersede nothing. So each range counts as the copy's does, until a new sample.
+func (c Contents) ForkSequences(u fleet.Timestamp) {
+	for id, r := range c.Sequences {
+		if _, defined := c.Definitions[id]; defined && r.lastTaken > u {
+			r = r.at(u)
+			r.recent = r.Span
+			r.lastTaken = 0
+			r.since = 0
+			c.Sequences[id] = r
+		}
+	}
+}
+
 // positions lists the range's positions in the order of a summary's fields.
 func (r *Range) positions() []*SequencePosition {
-	return []*SequencePosition{&r.Low, &r.High, &r.Last, &r.recent.Low, &r.recent.High}
+	positions := []*SequencePosition{&r.Low, &r.High, &r.Last, &r.recent.Low, &r.recent.High}
+	if r.formerTaken != 0 {
+		positions = append(positions, &r.former.Low, &r.former.High)
+	}
+	return positions
 }
 
 func (r Range) summary(id change.TableID) *wire.SequenceSummary {
@@ -143,6 +199,7 @@ func (r Range) summary(id change.TableID) *wire.SequenceSummary {
 		Id: int64(id), Low: r.Low.Value, High: high,
 		Last: high - r.Last.Value, RecentLow: high - r.recent.Low.Value, RecentHigh: high - r.recent.High.Value,
 		Since: int64(r.since), LastTaken: int64(r.lastTaken - r.since),
+		FormerLow: r.former.Low.Value, FormerHigh: r.former.High.Value, FormerTaken: int64(r.formerTaken),
 	}
 	for bit, p := range r.positions() {
 		if !p.Called {
@@ -153,8 +210,8 @@ func (r Range) summary(id change.TableID) *wire.SequenceSummary {
 }
 
 func rangeOf(s *wire.SequenceSummary) Range {
-	r := Range{since: fleet.Timestamp(s.Since), lastTaken: fleet.Timestamp(s.Since + s.LastTaken)}
-	values := []int64{s.Low, s.High, s.High - s.Last, s.High - s.RecentLow, s.High - s.RecentHigh}
+	r := Range{since: fleet.Timestamp(s.Since), lastTaken: fleet.Timestamp(s.Since + s.LastTaken), formerTaken: fleet.Timestamp(s.FormerTaken)}
+	values := []int64{s.Low, s.High, s.High - s.Last, s.High - s.RecentLow, s.High - s.RecentHigh, s.FormerLow, s.FormerHigh}
 	for bit, p := range r.positions() {
 		*p = SequencePosition{Value: values[bit], Called: s.Uncalled&(1<<bit) == 0}
 	}

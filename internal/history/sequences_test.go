@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -54,6 +55,46 @@ func TestASampleIsForgottenOnlyOnceALaterOneIsInThePast(t *testing.T) {
 	expect(790, -7, 900)
 	expect(800, 1, 900)
 	expect(810, 1, 1)
+}
+
+func TestAFormerPositionCountsInTheRoundUntilItsRestartIsInThePast(t *testing.T) {
+	c := NewContents()
+	expect := func(u fleet.Timestamp, high int64) {
+		t.Helper()
+		if got := stored(t, c).Sequences[1].at(u).round().High.Value; got != high {
+			t.Errorf("at %v the round has come to %d, not %d", u, got, high)
+		}
+	}
+	see(c, 990, 0, 0)
+	see(c, 20, 200, 100) // It has gone round.
+	expect(100, 20)
+	see(c, 1, 300, 110, 50)
+	expect(299, 50)
+	expect(300, 1)
+
+	// One sample tells of a former position while the sequence still stands there, and only the next shows the restart.
+	stands := &wire.SequencePosition{Value: 70, Called: true}
+	c.SeeSample(&wire.Cut{SampledAt: 410, Sequences: map[int64]*wire.SequencePosition{1: stands}, FormerPositions: []*wire.FormerPosition{{Id: 1, Position: stands}}}, 400)
+	see(c, 1, 510, 500)
+	expect(500, 70)
+	expect(510, 1)
+}
+
+func TestAForksRecordForgetsNoPositionFromBeforeAnUndoneRestart(t *testing.T) {
+	c := NewContents()
+	c.Definitions[1] = change.Definition{ID: 1}
+	expect := func(u fleet.Timestamp, high int64) {
+		t.Helper()
+		if r := rangeOf(c.Sequences[1].summary(1)).at(u); r.High.Value != high || r.round().High.Value != high {
+			t.Errorf("at %v the range is %+v, and does not end at %d", u, r, high)
+		}
+	}
+	see(c, 1, 200, 100, 500)
+	c.ForkSequences(100)
+	expect(300, 500)
+	see(c, 7, 410, 400)
+	expect(400, 500)
+	expect(410, 7)
 }
 
 func TestADroppedSequenceIsForgottenOnceItsLastSampleIsInThePast(t *testing.T) {

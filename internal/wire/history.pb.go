@@ -155,8 +155,12 @@ type SequenceSummary struct {
 	Since      int64 `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
 	// When the last sample was taken, as a distance from since.
 	LastTaken int64 `protobuf:"zigzag64,8,opt,name=last_taken,json=lastTaken,proto3" json:"last_taken,omitempty"`
-	// A bit for each position above whose value has not been given out, from the lowest bit up in the order of the fields.
-	Uncalled      uint32 `protobuf:"varint,9,opt,name=uncalled,proto3" json:"uncalled,omitempty"`
+	// A bit for each position, above and below, whose value has not been given out, from the lowest bit up in the order of the fields.
+	Uncalled uint32 `protobuf:"varint,9,opt,name=uncalled,proto3" json:"uncalled,omitempty"`
+	// The positions from which a statement has taken the sequence away, and when the last was told. All are 0 if there is none.
+	FormerLow     int64 `protobuf:"zigzag64,10,opt,name=former_low,json=formerLow,proto3" json:"former_low,omitempty"`
+	FormerHigh    int64 `protobuf:"zigzag64,11,opt,name=former_high,json=formerHigh,proto3" json:"former_high,omitempty"`
+	FormerTaken   int64 `protobuf:"varint,12,opt,name=former_taken,json=formerTaken,proto3" json:"former_taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +258,27 @@ func (x *SequenceSummary) GetUncalled() uint32 {
 	return 0
 }
 
+func (x *SequenceSummary) GetFormerLow() int64 {
+	if x != nil {
+		return x.FormerLow
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetFormerHigh() int64 {
+	if x != nil {
+		return x.FormerHigh
+	}
+	return 0
+}
+
+func (x *SequenceSummary) GetFormerTaken() int64 {
+	if x != nil {
+		return x.FormerTaken
+	}
+	return 0
+}
+
 var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
@@ -266,7 +291,7 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"\fTableSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xec\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xcf\x02\n" +
 	"\x0fSequenceSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x10R\x02id\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x12R\x03low\x12\x12\n" +
@@ -279,7 +304,13 @@ const file_internal_wire_history_proto_rawDesc = "" +
 	"\x05since\x18\a \x01(\x03R\x05since\x12\x1d\n" +
 	"\n" +
 	"last_taken\x18\b \x01(\x12R\tlastTaken\x12\x1a\n" +
-	"\buncalled\x18\t \x01(\rR\buncalledB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\buncalled\x18\t \x01(\rR\buncalled\x12\x1d\n" +
+	"\n" +
+	"former_low\x18\n" +
+	" \x01(\x12R\tformerLow\x12\x1f\n" +
+	"\vformer_high\x18\v \x01(\x12R\n" +
+	"formerHigh\x12!\n" +
+	"\fformer_taken\x18\f \x01(\x03R\vformerTakenB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_history_proto_rawDescOnce sync.Once

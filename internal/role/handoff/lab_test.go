@@ -166,6 +166,7 @@ func TestASequenceThatWentBackStaysBackAfterAHandoff(t *testing.T) {
 
 	// A failover adds a gap, of at most a sixteenth of what is left.
 	run("west", "SELECT setval('public.ring', 2)")
+	o.awaitPoint("west") // as above, since a failover that may have lost the setval goes on from before it
 	o.expect("east", 3, "failover --yes --accept-loss")
 	if id, ring := o.ask("east", 0, "SELECT nextval('public.ids')"), o.ask("east", 0, "SELECT nextval('public.ring')"); id <= -2000000000+5 || id >= 0 || ring != 9 {
 		t.Fatalf("after a failover the sequences gave %d and %d", id, ring)

@@ -66,6 +66,7 @@ func goBack(ctx context.Context, env lease.Env, conn *pgx.Conn, term history.Ter
 	} else if err != nil {
 		return err
 	}
+	state.ForkSequences(to.U)
 	state.Position = fleet.Position{U: role.Base.U}
 	return history.Start(ctx, conn, term, state)
 }

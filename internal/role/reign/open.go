@@ -204,7 +204,8 @@ func moveSequences(ctx context.Context, env lease.Env, conn *pgx.Conn, term hist
 		if err != nil {
 			return err
 		}
-		if err := abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1}); err != nil {
+		abandoned.NarrowSequences(role.Origin().U)
+		if err := abandoned.MoveSequences(ctx, conn, term, history.Move{Gap: gapSince(env, role, role.Fork.From), Gaps: 1, OnlyForward: true}); err != nil {
 			return err
 		}
 	}

@@ -2,12 +2,17 @@ package reign
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/role/lease"
+	"github.com/tidemark-db/tidemark/internal/wire"
 	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
@@ -83,6 +88,51 @@ func TestSequencesMoveBeyondWhatWasSeenAndNeverBack(t *testing.T) {
 		if next := n.ask(`SELECT nextval('s')`); next != c.want {
 			t.Errorf("%s: the next value is %d, not %d", name, next, c.want)
 		}
+		n.dropAll()
+	}
+}
+
+func TestACycleGoesBackOnlyWhereItHasGoneRound(t *testing.T) {
+	n := startSequenceNode(t)
+	const point, gap = 100, 10
+	for name, c := range map[string]struct {
+		options      string
+		before, last int64   // a sample before the promoted sync point, and one that came with it but was taken later
+		former       []int64 // what the latter tells of
+		abandoned    int64   // the last sample of the sync points that are given up, or 0
+		want         int64
+	}{
+		"gone round":                 {"", 9990, 5, nil, 0, 16},
+		"a lost restart":             {"", 400, 1, []int64{500}, 0, 511},
+		"a lost restart, descending": {"INCREMENT -1", 9000, 9999, []int64{8000}, 0, 7989},
+		"gone round, then restarted": {"", 9990, 1, []int64{500}, 0, 511},
+		"an abandoned restart":       {"", 400, 500, nil, 1, 511},
+		"abandoned values":           {"", 400, 500, nil, 700, 711},
+	} {
+		n.run("CREATE SEQUENCE s MINVALUE 1 MAXVALUE 9999 CYCLE " + c.options)
+		id := n.ask(`SELECT tidemark.track('s')`)
+		sample := func(value, taken int64, former ...int64) *wire.Cut {
+			cut := &wire.Cut{SampledAt: taken, Sequences: map[int64]*wire.SequencePosition{id: {Value: value, Called: true}}}
+			for _, value := range former {
+				cut.FormerPositions = append(cut.FormerPositions, &wire.FormerPosition{Id: id, Position: &wire.SequencePosition{Value: value, Called: true}})
+			}
+			return cut
+		}
+		contents := history.NewContents()
+		contents.SeeSample(sample(c.before, point-10), point-20)
+		contents.SeeSample(sample(c.last, point+10, c.former...), point)
+		role := fleet.Role{Diverged: true, Lease: gap * time.Microsecond, Base: fleet.Marker{U: point}}
+		if c.abandoned != 0 {
+			role.Fork.To = fleet.Marker{Number: 1, U: point}
+			abandoned := history.NewContents()
+			abandoned.SeeSample(sample(c.abandoned, point+50), point+40)
+			n.run(fmt.Sprintf(`INSERT INTO tidemark.forks VALUES (2, 0, 0, true, '\x%x')`, abandoned.FullSummary()))
+		}
+		pgtest.Must(t, moveSequences(t.Context(), lease.Env{Log: slog.New(slog.DiscardHandler)}, n.conn, n.term, role, contents))
+		if next := n.ask(`SELECT nextval('s')`); next != c.want {
+			t.Errorf("%s: the next value is %d, not %d", name, next, c.want)
+		}
+		n.run(`DELETE FROM tidemark.forks`)
 		n.dropAll()
 	}
 }
