@@ -61,10 +61,10 @@ func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
 	// A ceiling far ahead lets the commit reach its own wait for the replica.
 	p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
 	pgtest.Eventually(t, "the ceiling is ahead", func() bool { return p.lastValue(admin, `SELECT ceiling > clock + 300e6 FROM tidemark.state()`) == "t" })
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	setReplica("absent")
 	probe := p.home.Connect("intruder")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait) // before the connections are closed
+	setReplica("absent")
 	running.Go(func() {
 		for t.Context().Err() == nil && probe.PgConn().Exec(t.Context(), `DELETE FROM t WHERE false`).Close() == nil {
 		}
