@@ -60,6 +60,11 @@ follow.`,
 			if err != nil {
 				return err
 			}
+			gone, err := retiredSince(ctx, d, role, since)
+			if err != nil {
+				return err
+			}
+			unlisted = append(unlisted, gone...)
 			lines, err := o.saveLostWrites(args[0], func(w io.Writer) (int, error) {
 				lines, err := rejoin.WriteAbandoned(ctx, w, nodes, since, role.Base.U)
 				if err != nil {

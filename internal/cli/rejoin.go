@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -166,6 +167,20 @@ func (o *options) followRejoin(ctx context.Context, d *deployment, role fleet.Ro
 	if err != nil {
 		return err
 	}
+	if role.Diverged || lostIn != role.Reign {
+		gone, err := retiredSince(ctx, d, role, since)
+		if err != nil {
+			return err
+		}
+		result.Incomplete = append(result.Incomplete, gone...)
+	}
+	if lostIn != role.Reign {
+		short, err := rejoin.LackReport(ctx, nodes, since, lostIn)
+		if err != nil {
+			return err
+		}
+		result.Incomplete = append(result.Incomplete, short...)
+	}
 	dropped, err := droppedNodes(ctx, d, role, loser, since, lostIn)
 	if err != nil {
 		return err
@@ -234,6 +249,17 @@ func saveDropped(ctx context.Context, d *deployment, cluster fleet.ClusterName, 
 	return node, rejoin.SaveDropped(ctx, env, node, lostIn)
 }
 
+// retiredSince lists the former members that may have left in a reign or after it. Their reports have left with them.
+func retiredSince(ctx context.Context, d *deployment, role fleet.Role, since fleet.Epoch) (names []fleet.NodeName, err error) {
+	last, err := d.store.LastPoints(ctx, role)
+	for _, node := range slices.Sorted(maps.Keys(role.Keepers)) {
+		if m := last[node]; m.Number == 0 || m.Epoch >= since {
+			names = append(names, node)
+		}
+	}
+	return names, err
+}
+
 // droppedNodes lists the nodes of a cluster that were retired by the failovers which began some reigns.
 func droppedNodes(ctx context.Context, d *deployment, role fleet.Role, cluster fleet.ClusterName, since, through fleet.Epoch) (names []fleet.NodeName, err error) {
 	if through == role.Reign {
@@ -278,7 +304,25 @@ func lastLoss(ctx context.Context, d *deployment, role fleet.Role) (loser fleet.
 		}
 		return loser, handoffs[i].Epoch + 1, h.Epoch + 1, nil
 	}
-	return role.Standby, role.Reign, role.Reign, err
+	if err != nil || role.FirstNumber == 0 {
+		return role.Standby, role.Reign, role.Reign, err
+	}
+	// A rebuild loses the records of handoffs, but the nodes keep their reports.
+	loser, since, through = role.Standby, role.Reign, 0
+	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
+		nodes, err := admittedNodes(ctx, d, role, cluster)
+		if err != nil {
+			return "", 0, 0, err
+		}
+		first, last, err := rejoin.NewestReport(ctx, nodes)
+		if err != nil {
+			return "", 0, 0, err
+		}
+		if last > through {
+			loser, since, through = cluster, first, last
+		}
+	}
+	return loser, since, cmp.Or(through, role.Reign), nil
 }
 
 // awaitFollowing waits until every node follows, or has answered the consent given at revision asked by wanting more.
