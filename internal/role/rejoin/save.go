@@ -146,12 +146,20 @@ func slotSkips(ctx context.Context, q database.Querier, above fleet.Timestamp, r
 // saveAbandoned stores the published changes that the twin undid. It gives the timestamp above which the log must supply the
 // rest, and whether the twin had all of them.
 func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.Timestamp, complete bool, err error) {
-	led, err := lastLed(ctx, s.tx)
+	since, err := f.forksSince(ctx, s.tx)
 	if err != nil {
 		return 0, false, err
 	}
-	extent, err := reign.FetchAbandoned(ctx, f.Env, f.role, f.twin, led.reign+1, func(a reign.Abandoned) error { return s.addAbandoned(ctx, a) })
+	extent, err := reign.FetchAbandoned(ctx, f.Env, f.role, f.twin, since, func(a reign.Abandoned) error { return s.addAbandoned(ctx, a) })
 	return max(extent.Through, f.role.Fork.To.U), extent.Covers(f.role.Fork), err
+}
+
+// forksSince gives the first reign in which a fork of the twin can have undone commits that this node still holds. The twin keeps
+// the history of all its forks, also of those from before "tidemark remove". This node may have had its extension dropped since, and
+// then has no record of the reigns that it led. So only the role record shows that those forks were dealt with.
+func (f *follower) forksSince(ctx context.Context, q database.Querier) (fleet.Epoch, error) {
+	led, err := lastLed(ctx, q)
+	return max(led.reign, f.role.FirstEpoch) + 1, err
 }
 
 // addAbandoned files a step under its own batch. Its rows in the report have no transaction, since history has folded those.
