@@ -94,9 +94,18 @@ func Judge(sql string, err error) error {
 	return err
 }
 
+// A random statement can fall between the two halves of another session's concurrent detach. docs/reference/schema-changes.md lists
+// this refusal, which changes nothing.
+var metADetach = regexp.MustCompile(`^cannot replicate a change to an index, constraint or trigger of ".*" while it is being detached$`)
+
 func (g *Generator) recover(ctx context.Context, conn *pgx.Conn, sql string, err error) error {
-	if err = Judge(sql, err); errors.As(err, new(*Violation)) || conn.IsClosed() || !errors.As(err, new(*pgconn.PgError)) {
-		return err
+	var refusal *pgconn.PgError
+	judged := Judge(sql, err)
+	if conn.IsClosed() || !errors.As(err, &refusal) {
+		return judged
+	}
+	if errors.As(judged, new(*Violation)) && !metADetach.MatchString(refusal.Message) {
+		return judged
 	}
 	if conn.PgConn().TxStatus() == 'I' {
 		return nil
