@@ -18,5 +18,7 @@ CREATE TABLE tidemark.node (
     -- The last epoch that was drained to its end, and a timestamp at or above all of its commits.
     drained_epoch    bigint  NOT NULL DEFAULT 0,
     drained_at       bigint  NOT NULL DEFAULT 0,
+    -- The last reign of which a rejoin rolled back a prepared transaction without knowing what its home had decided.
+    guessed_in       bigint  NOT NULL DEFAULT 0,
     apply_term       bigint  NOT NULL DEFAULT 0
 );

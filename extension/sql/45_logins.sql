@@ -26,11 +26,14 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- The same for a former primary, which has no lease. The caller must have made sure that this server is the home's last leader.
--- The insert waits for a decision that is logged but not yet visible.
-CREATE FUNCTION tidemark.peer_settle(gid text) RETURNS void
+-- The insert waits for a decision that is logged but not yet visible. It gives the last reign of which this disk has all decisions, or 0.
+CREATE FUNCTION tidemark.peer_settle(gid text) RETURNS bigint
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
     SELECT tidemark.settle($1);
+    SELECT CASE WHEN side = 'primary' THEN n.reign
+                ELSE coalesce((SELECT r.reign - 1 FROM tidemark.reigns r WHERE r.reign = n.reign AND NOT r.incomplete), 0) END
+      FROM tidemark.node n;
 $$;
 
 CREATE FUNCTION tidemark.peer_announce(gid text, speakers text[]) RETURNS boolean

@@ -88,7 +88,7 @@ func (f *follower) save(ctx context.Context, base base, known progress) error {
 		switch {
 		case err != nil:
 			return next, err
-		case known.incomplete:
+		case known.incomplete && known.recopy != "": // else the disk is whole, and only a prepared transaction was in doubt
 			next = doubt(known.recopy)
 		case !twinHadAll && !logHasAll:
 			// A scan could not settle this, since it does not see a function, a privilege, or a row that came and went.

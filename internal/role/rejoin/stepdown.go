@@ -57,8 +57,9 @@ func (f *follower) stepDown(ctx context.Context) error {
 			FROM tidemark.tables t JOIN pg_class c ON c.oid = t.relid JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $3 AND relname = $4
 			ON CONFLICT (table_id, damaged) DO UPDATE SET reign = excluded.reign`, int64(f.role.Reign), int64(math.MaxInt64), table.Shard, table.Table)
 	}
-	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete, untouched) VALUES ($1, $2, $3, nullif($4, ''), $5, $6)`,
-		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete, o.Side == fleet.Primary && first.recopy == "")
+	statements.Queue(`INSERT INTO tidemark.reigns (reign, base_u, todo, recopy, incomplete, untouched)
+		SELECT $1, $2, $3, nullif($4, ''), $5 OR guessed_in = $7, $6 FROM tidemark.node`,
+		int64(f.role.Reign), int64(f.role.Base.U), first.stage, first.recopy, first.incomplete, o.Side == fleet.Primary && first.recopy == "", int64(o.Reign))
 	return f.conn.SendBatch(ctx, statements).Close()
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -30,14 +31,15 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 		return err
 	}
 	for _, p := range listed {
-		d, err := lookUp(ctx, cluster, admitted, p.GID)
+		d, known, err := lookUp(ctx, cluster, admitted, p.GID)
 		if err != nil && !discard {
 			return problem.New(problem.Unreachable, "could not learn the outcome of %q from its home: %w", p.GID, err).
 				WithHint(`Start that node, and its replica if it has one. If it is gone for good, run "tidemark rejoin --discard-unreported".`)
 		}
-		err = finish(ctx, local, d, log)
-		if discard && errors.Is(err, errOtherLogin) {
-			err = finish(ctx, local, decision{GID: p.GID}, log)
+		if d.Timestamp == nil {
+			err = rollBack(ctx, local, p.GID, known, log)
+		} else if err = finish(ctx, local, d, log); discard && errors.Is(err, errOtherLogin) {
+			err = rollBack(ctx, local, p.GID, 0, log)
 		}
 		if err != nil {
 			return err
@@ -46,33 +48,46 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 	return nil
 }
 
+// rollBack ends a transaction that its home has not committed, as far as the home knows, which is through some reign. If that is not
+// ours, its client may have been told of success. So the node first notes that its report of lost writes may lack something.
+func rollBack(ctx context.Context, local *pgx.Conn, gid string, known int64, log *slog.Logger) error {
+	noted, err := local.Exec(ctx, `UPDATE tidemark.node SET guessed_in = reign WHERE reign > $1`, known)
+	if err != nil {
+		return err
+	}
+	if noted.RowsAffected() > 0 {
+		log.Warn("rolling back a prepared transaction whose outcome is unknown; the report of lost writes will not list it", "gid", gid)
+	}
+	return finish(ctx, local, decision{GID: gid}, log)
+}
+
 // settleTimeout is how long a home may take to make its answer durable. One whose replica is down never does.
 const settleTimeout = 20 * time.Second
 
 // lookUp has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
-// believe one that the replica lacks. It gives a refusal beside an error.
-func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (decision, error) {
+// believe one that the replica lacks. It gives a refusal beside an error. known is the last reign of which the home has all decisions.
+func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (d decision, known int64, err error) {
 	refusal := decision{GID: gid}
 	name, ours := homeOf(gid)
 	node := cluster.Node(name)
 	if !ours || len(node.Servers) == 0 {
-		return refusal, nil
+		return refusal, math.MaxInt64, nil
 	}
 	conn, err := connectAdmitted(ctx, node, admitted)
 	if err != nil {
-		return refusal, err
+		return refusal, 0, err
 	}
 	defer database.Close(conn)
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
-	if _, err := conn.Exec(ctx, `SELECT tidemark.peer_settle($1)`, pgx.QueryExecModeExec, gid); err != nil {
-		return refusal, err
+	if err := conn.QueryRow(ctx, `SELECT tidemark.peer_settle($1)`, pgx.QueryExecModeExec, gid).Scan(&known); err != nil {
+		return refusal, 0, err
 	}
 	found, err := readDecisions(ctx, conn, []string{gid})
 	if err != nil || len(found) == 0 {
-		return refusal, err
+		return refusal, 0, err
 	}
-	return found[0], nil
+	return found[0], known, nil
 }
 
 // connectAdmitted finds the leader that etcd has on record, or else the newest that has been promoted since. A leader that was

@@ -90,3 +90,27 @@ func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
 	pgtest.Eventually(t, "the home's commit ends", func() bool { return !waiting(`usename = 'app'`) })
 	p.expectRowsOnBoth("1")
 }
+
+func TestAFormerPrimaryNotesARefusalThatItsHomeCannotVouchFor(t *testing.T) {
+	const stepDown = `SELECT tidemark.take_side('standby', 2);`
+	for name, c := range map[string]struct{ home, want string }{
+		"still the primary": {`SELECT tidemark.void_lease(false)`, "0"},
+		"rejoined":          {stepDown + `INSERT INTO tidemark.reigns (reign, base_u) VALUES (2, 1)`, "0"},
+		"an old disk":       {stepDown + `INSERT INTO tidemark.reigns (reign, base_u, incomplete) VALUES (2, 1, true)`, "1"},
+		"a new disk":        {stepDown, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPair(t)
+			p.prepare()
+			p.home.Exec(`SET tidemark.internal = on; ` + c.home)
+			conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+			pgtest.Must(t, err)
+			defer database.Close(conn)
+			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+			p.expectRowsOnBoth("0")
+			if got := p.lastValue(conn, `SELECT guessed_in FROM tidemark.node`); got != c.want {
+				t.Errorf("it has noted reign %s, want %s", got, c.want)
+			}
+		})
+	}
+}
