@@ -16,6 +16,10 @@ CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
     END
 $$;
 
+-- Drops the temporary objects that a crash has left without a session, since they could be in a replayed statement's way.
+CREATE FUNCTION tidemark.drop_orphaned_temporary_objects() RETURNS void
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_drop_orphaned_temporary_objects';
+
 -- The rest are called by the C code, as the superuser and with the search path fixed.
 --
 -- Those that run for each statement keep their plans, since planning cost more than the statement itself. A kept plan must
@@ -69,4 +73,4 @@ CREATE FUNCTION tidemark.create_table_sql(relid oid) RETURNS text LANGUAGE sql S
 $$;
 
 REVOKE ALL ON FUNCTION tidemark.apply_schema_change, tidemark.end_blockers, tidemark.tables_using, tidemark.tables_showing_names,
-    tidemark.create_table_sql FROM PUBLIC;
+    tidemark.create_table_sql, tidemark.drop_orphaned_temporary_objects FROM PUBLIC;

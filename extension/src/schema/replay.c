@@ -437,6 +437,17 @@ run_script(JsonbContainer *record)
 
 /* Gives the addresses of what it created. */
 static List *
+run_record(JsonbContainer *record)
+{
+	if (member(record, "extension") != NULL)
+		return run_script(record);
+	if (elements(record, "names") != NIL || member(record, "builds_index") != NULL)
+		return run_with_second_try(record);
+	return run_as_role(record, false);
+}
+
+/* Likewise, with the primary's choices of names and indexes. */
+static List *
 replay(JsonbContainer *record)
 {
 	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
@@ -445,12 +456,7 @@ replay(JsonbContainer *record)
 	error_context_stack = &context;
 	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
 	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
-	if (member(record, "extension") != NULL)
-		created = run_script(record);
-	else if (elements(record, "names") != NIL || member(record, "builds_index") != NULL)
-		created = run_with_second_try(record);
-	else
-		created = run_as_role(record, false);
+	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
 	tm_forget_index_order();
 	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
 	error_context_stack = context.previous;

@@ -23,6 +23,7 @@
  * replay.c		runs that JSON on the standby, as its original role
  * adapt.c		what a statement needs changed to run there
  * restoring.c	and in a restore
+ * temporary.c	ends the sessions whose temporary objects are in its way
  * alias.c		lets it call the database by the primary's name
  * pairing.c	in which order it meets equal partitioned indexes
  * tablespaces.c	where it puts relations there
@@ -218,6 +219,11 @@ extern void tm_forget_index_order(void);
 /* restoring.c */
 extern Node *tm_keep_passwords(Node *tree);
 extern List *tm_postpone_defaults(Node *tree);
+
+/* temporary.c */
+typedef List *(*TmReplayer) (JsonbContainer *record);
+
+extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);
 
 /* alias.c */
 extern void tm_begin_alias(const char *name, Node *tree);

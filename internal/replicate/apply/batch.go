@@ -235,6 +235,8 @@ func (b *batch) changeSchema(ctx context.Context, committed fleet.Timestamp, tex
 		return err
 	}
 	if !b.inTransaction {
+		// Few of them are in a statement's way, so a failure to drop them must not stop the batch.
+		_, _ = b.conn.Exec(ctx, `SELECT tidemark.drop_orphaned_temporary_objects()`)
 		if _, err := b.conn.Exec(ctx, b.beginSchemaChanges()); err != nil {
 			return err
 		}
