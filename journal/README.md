@@ -446,3 +446,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N78: a failover undid a restart's commit, but left the sequence restarted](N78-a-failover-kept-an-undone-restart.md)
 - [N90: after `remove` and `init`, a rejoin listed writes that an earlier fork had given up](N90-a-fork-from-before-the-removal.md)
 - [N80: a reader's temporary object on the standby stopped the sync points of the whole fleet](N80-a-temporary-object-in-a-migrations-way.md)
+- [N87: a new default or check passed on the primary and failed on the standby](N87-a-default-or-check-that-fails-only-in-replay.md)

@@ -159,3 +159,37 @@ func TestSchemaCopiedIndexThatNamesAClosedSchemaIsRefused(t *testing.T) {
 	w.exec(w.admin, `GRANT USAGE ON SCHEMA core TO app`)
 	w.replicates(`CREATE TABLE alike (LIKE t INCLUDING INDEXES)`)
 }
+
+func TestSchemaNewDefaultMayLookInItsOwnTable(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE accounts AS SELECT 1 AS id; CREATE TABLE heirs () INHERITS (accounts); INSERT INTO heirs VALUES (2);
+		CREATE FUNCTION house() RETURNS int STABLE LANGUAGE plpgsql AS
+			'DECLARE house int; BEGIN SELECT id INTO STRICT house FROM ONLY s.accounts WHERE id = 1; RETURN house; END'`)
+	w.replicates(`ALTER TABLE accounts ADD parent int DEFAULT house()`)
+	w.replicates(`ALTER TABLE accounts ADD owner int NOT NULL DEFAULT house() CHECK (owner > 0), ADD plain int DEFAULT 3`)
+}
+
+// The standby's sequences stand still, so there each of these checks would refuse the row.
+func TestSchemaNewChecksAreNotValidatedAgain(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE SEQUENCE numbers; CREATE DOMAIN number AS int; CREATE TABLE t (i int, n number); CREATE TABLE heirs () INHERITS (t);
+		CREATE FUNCTION issued() RETURNS bigint LANGUAGE sql AS 'SELECT last_value FROM s.numbers'`,
+		`SELECT setval('numbers', 9); INSERT INTO t VALUES (5, 5); INSERT INTO heirs VALUES (6, 6)`)
+	w.replicates(`ALTER TABLE t ADD CHECK (i <= issued()), ADD CONSTRAINT never CHECK (i > 0) NOT VALID`)
+	w.replicates(`ALTER TABLE t ADD j int CHECK (i <= issued() OR j IS NOT NULL)`)
+	w.replicates(`ALTER DOMAIN number ADD CHECK (VALUE <= issued())`)
+	w.replicates(`ALTER DOMAIN number ADD CONSTRAINT late CHECK (VALUE <= issued()) NOT VALID`)
+	const invalid = `SELECT string_agg(DISTINCT conname, ' ') FROM pg_constraint WHERE NOT convalidated`
+	w.expect(w.reader, invalid, "late never")
+	w.replicates(`ALTER DOMAIN number VALIDATE CONSTRAINT late`)
+	w.expect(w.reader, invalid, "never")
+}
+
+// A change of type validates the column's checks again, on both sides.
+func TestSchemaChangeKeepsItsStatementsTime(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE t (i int, opened timestamptz, CHECK (i > 0 AND opened <= statement_timestamp()))`)
+	w.exec(w.app, `BEGIN`)
+	w.exec(w.primary.Connect("app"), `INSERT INTO t VALUES (1, now())`)
+	w.replicates(`ALTER TABLE t ALTER i TYPE bigint`, `COMMIT`)
+}

@@ -188,11 +188,10 @@ tm_trust_foreign_keys(Node *tree)
 	}
 }
 
-/* Marks one table's check as valid.  Gives true if its children have that check too. */
+/* Marks the check of one table or domain as valid.  Gives true if that table's children have the check too. */
 static bool
-mark_check_valid(Oid relid, const char *name)
+mark_valid(Oid oid)
 {
-	Oid			oid = get_relation_constraint_oid(relid, name, true);
 	HeapTuple	tuple = OidIsValid(oid) ? SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(oid)) : NULL;
 	Form_pg_constraint check = tuple ? (Form_pg_constraint) GETSTRUCT(tuple) : NULL;
 	Relation	constraints;
@@ -203,9 +202,77 @@ mark_check_valid(Oid relid, const char *name)
 	check->convalidated = true;
 	CatalogTupleUpdate(constraints, &tuple->t_self, tuple);
 	table_close(constraints, RowExclusiveLock);
-	CacheInvalidateRelcacheByRelid(relid);
+	if (OidIsValid(check->conrelid))
+		CacheInvalidateRelcacheByRelid(check->conrelid);
 	CommandCounterIncrement();
 	return !check->connoinherit;
+}
+
+static bool
+mark_check_valid(Oid relid, const char *name)
+{
+	return mark_valid(get_relation_constraint_oid(relid, name, true));
+}
+
+/* Gives true if it is a check that would have been validated. */
+static bool
+skip_check(Node *node)
+{
+	Constraint *check = (Constraint *) node;
+
+	if (node == NULL || !IsA(node, Constraint) || check->contype != CONSTR_CHECK || check->skip_validation)
+		return false;
+	check->skip_validation = true;
+	return true;
+}
+
+/*
+ * The primary has validated a new check on the same rows.  Here they could fail
+ * it, if it reads the clock or a sequence.  So it is added without reading them.
+ * A table's check is then valid all the same, but for a domain's the caller must
+ * call tm_mark_new_checks_valid.  Gives NULL if nothing is left to run.
+ */
+Node *
+tm_trust_checks(Node *tree, bool *mark_afterwards)
+{
+	ListCell   *cell;
+	ListCell   *clause;
+
+	if (IsA(tree, AlterTableStmt))
+		foreach(cell, ((AlterTableStmt *) tree)->cmds)
+		{
+			AlterTableCmd *command = lfirst(cell);
+
+			if (command->subtype == AT_AddConstraint)
+				(void) skip_check(command->def);
+			else if (command->subtype == AT_AddColumn)
+				foreach(clause, ((ColumnDef *) command->def)->constraints)
+					(void) skip_check(lfirst(clause));
+		}
+	if (IsA(tree, AlterDomainStmt))
+	{
+		AlterDomainStmt *alter = (AlterDomainStmt *) tree;
+
+		if (alter->subtype == 'C')	/* ADD CONSTRAINT */
+			*mark_afterwards = skip_check(alter->def);
+		else if (alter->subtype == 'V') /* VALIDATE CONSTRAINT, which reads the rows even for a valid one */
+		{
+			(void) mark_valid(get_domain_constraint_oid(typenameTypeId(NULL, makeTypeNameFromNameList(alter->typeName)), alter->name, false));
+			return NULL;
+		}
+	}
+	return tree;
+}
+
+void
+tm_mark_new_checks_valid(List *created)
+{
+	ListCell   *cell;
+
+	CommandCounterIncrement();
+	foreach(cell, created)
+		if (((ObjectAddress *) lfirst(cell))->classId == ConstraintRelationId)
+			(void) mark_valid(((ObjectAddress *) lfirst(cell))->objectId);
 }
 
 /*

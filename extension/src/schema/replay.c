@@ -36,6 +36,12 @@ PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 /* Does the change that is being replayed come from the archive?  See restoring.c. */
 static bool restoring = false;
 
+/* Is it an operator's replacement, which the primary never ran? */
+static bool is_replacement;
+
+/* Were the rows of some table logged as deleted before it? */
+static bool empties_tables;
+
 /* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
 static int64 replayed_batch;
 static int32 replayed_step;
@@ -236,27 +242,31 @@ keep_secrets(Node *tree)
 
 /* Gives the addresses of what it created. */
 static List *
-run_adapted(JsonbContainer *record, Node *tree, const char *sql)
+run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try)
 {
 	List	   *created = NIL;
 	List	   *defaults = NIL;
+	bool		trusts_domain = false;
 	ListCell   *cell;
 
 	if (member(record, "from_query") != NULL)
 		tm_look_up_column_types(tree);
 	if (member(record, "from_index") != NULL)
 		tree = tm_look_up_index_names(tree, sql);
-	if (restoring)
-	{
+	if (restoring || second_try)
 		defaults = tm_postpone_defaults(tree);
+	if (restoring)
 		tree = tm_keep_passwords(tree);
-	}
 	else
 		keep_secrets(tree);
+	if (tree != NULL && !is_replacement)
+		tree = tm_trust_checks(tree, &trusts_domain);
 	if (tree == NULL)
 		return NIL;
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	if (trusts_domain)
+		tm_mark_new_checks_valid(created);
 	foreach(cell, defaults)
 		(void) run_tree(lfirst(cell), sql, NULL);
 	if (!restoring)
@@ -290,13 +300,14 @@ read_statement(JsonbContainer *record, const char *sql)
 	return tree;
 }
 
-/* Gives the addresses of what it created.  With "purge", it first drops dead rows. */
+/* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
 static List *
-run_as_role(JsonbContainer *record, bool purge)
+run_as_role(JsonbContainer *record, bool second_try)
 {
 	char	   *sql = string_of(member(record, member(record, "secret_sql") ? "secret_sql" : "sql"), "sql");
 	Oid			role = get_role_oid(string_of(member(record, "role"), "role"), false);
 	TimestampTz time = pg_strtoint64(string_of(member(record, "time"), "time")) - TM_EPOCH_OFFSET;
+	char	   *statement_time = optional_string(record, "statement_time");	/* an older record has none */
 	TimestampTz transaction_start = GetCurrentTransactionStartTimestamp();
 	TimestampTz statement_start = GetCurrentStatementStartTimestamp();
 	int			level = NewGUCNestLevel();
@@ -310,13 +321,13 @@ run_as_role(JsonbContainer *record, bool purge)
 	take_settings(record);
 	tree = read_statement(record, sql);
 
-	set_time(time, time);
+	set_time(time, statement_time != NULL ? pg_strtoint64(statement_time) - TM_EPOCH_OFFSET : time);
 	PG_TRY();
 	{
 		tm_begin_alias(primarys_database, tree);
-		if (purge)
+		if (second_try)
 			tm_purge_dead_rows(tree);
-		created = run_adapted(record, tree, sql);
+		created = run_adapted(record, tree, sql, second_try);
 	}
 	PG_FINALLY();
 	{
@@ -350,7 +361,11 @@ may_come_from_a_row(int code)
 	}
 }
 
-/* For a statement that builds an index.  See tm_purge_dead_rows. */
+/*
+ * For a statement that builds an index: see tm_purge_dead_rows.  And for one that
+ * adds a column to a table that has been emptied for it, where the column's
+ * default may look for a row: see tm_postpone_defaults.
+ */
 static List *
 run_with_second_try(JsonbContainer *record)
 {
@@ -435,13 +450,34 @@ run_script(JsonbContainer *record)
 	return created;
 }
 
+/* The parse tree, before the record's settings are in force.  NULL unless it is one statement. */
+static Node *
+peek_at_statement(JsonbContainer *record)
+{
+	char	   *standard_strings = optional_string(record, "standard_strings");
+	List	   *parsed;
+
+	if (standard_strings == NULL)
+		standard_strings = optional_string(container_of(member(record, "settings"), "settings"), "standard_conforming_strings");
+	parsed = tm_parse_with(string_of(member(record, "sql"), "sql"), standard_strings == NULL || strcmp(standard_strings, "on") == 0);
+	return list_length(parsed) == 1 ? linitial_node(RawStmt, parsed)->stmt : NULL;
+}
+
+static bool
+adds_column_to_emptied_table(JsonbContainer *record)
+{
+	Node	   *tree = empties_tables && !restoring ? peek_at_statement(record) : NULL;
+
+	return tree != NULL && tm_has_subcommand(tree, AT_AddColumn);
+}
+
 /* Gives the addresses of what it created. */
 static List *
 run_record(JsonbContainer *record)
 {
 	if (member(record, "extension") != NULL)
 		return run_script(record);
-	if (elements(record, "names") != NIL || member(record, "builds_index") != NULL)
+	if (elements(record, "names") != NIL || member(record, "builds_index") != NULL || adds_column_to_emptied_table(record))
 		return run_with_second_try(record);
 	return run_as_role(record, false);
 }
@@ -467,13 +503,9 @@ replay(JsonbContainer *record)
 static bool
 sets_privileges(JsonbContainer *record)
 {
-	char	   *standard_strings = optional_string(record, "standard_strings");
-	List	   *parsed;
+	Node	   *tree = peek_at_statement(record);
 
-	if (standard_strings == NULL)
-		standard_strings = optional_string(container_of(member(record, "settings"), "settings"), "standard_conforming_strings");
-	parsed = tm_parse_with(string_of(member(record, "sql"), "sql"), standard_strings == NULL || strcmp(standard_strings, "on") == 0);
-	return list_length(parsed) == 1 && IsA(linitial_node(RawStmt, parsed)->stmt, GrantStmt);
+	return tree != NULL && IsA(tree, GrantStmt);
 }
 
 /*
@@ -564,6 +596,8 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 
 	exclude_readers(&change->root);
 	replayed_batch = u;
+	is_replacement = member(&change->root, "replaces") != NULL;
+	empties_tables = elements(&change->root, "emptied") != NIL;
 	primarys_database = optional_string(&change->root, "database");
 	replayed_step = restoring ? 0 : PG_GETARG_INT32(2);
 

@@ -152,7 +152,8 @@ take_default(ColumnDef *column)
  * ADD COLUMN evaluates the default once, for the rows that the table has, even
  * if it has none.  A default that looks something up would fail on the empty
  * tables.  SET DEFAULT evaluates nothing.  So this takes the defaults out of the
- * statement, and gives the statements that set them afterwards.
+ * statement, and gives the statements that set them afterwards.  The standby does
+ * the same if the statement has failed there, since its table is empty there too.
  */
 List *
 tm_postpone_defaults(Node *tree)
