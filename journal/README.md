@@ -442,6 +442,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N81: a repeated `rejoin` gave a part of the report of lost writes as the whole](N81-a-repeated-report-was-a-part.md)
 - [N84: a restore into a target that had been emptied exited with 0 and restored nothing](N84-a-restore-into-an-emptied-target.md)
 - [N91: a rejoin rolled back a part whose home had lost its disk, and called that node's report whole](N91-a-home-with-an-empty-disk.md)
+- [N92: `repair` waits for a migration that waits for the repair](N92-a-repair-waits-for-a-prepared-migration.md)
 - [N77: sync points held a commit's rows, but not the sequence that it had restarted](N77-a-mark-passed-an-invisible-restart.md)
 - [N78: a failover undid a restart's commit, but left the sequence restarted](N78-a-failover-kept-an-undone-restart.md)
 - [N90: after `remove` and `init`, a rejoin listed writes that an earlier fork had given up](N90-a-fork-from-before-the-removal.md)
