@@ -448,3 +448,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N90: after `remove` and `init`, a rejoin listed writes that an earlier fork had given up](N90-a-fork-from-before-the-removal.md)
 - [N80: a reader's temporary object on the standby stopped the sync points of the whole fleet](N80-a-temporary-object-in-a-migrations-way.md)
 - [N87: a new default or check passed on the primary and failed on the standby](N87-a-default-or-check-that-fails-only-in-replay.md)
+- [N79: a read at a sync point answered for a name that meant another table then](N79-a-name-that-meant-another-table.md)
+- [N85: a prepared or waiting read at a sync point answered from a name's former owner](N85-a-read-from-the-former-owner-of-a-name.md)
+- [N86: a read at a sync point left out a partition that was being attached](N86-a-partition-that-was-attached-during-a-read.md)

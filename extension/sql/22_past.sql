@@ -8,12 +8,13 @@ CREATE FUNCTION tidemark.at(some_table anyelement, d bigint) RETURNS SETOF anyel
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at';
 
 -- The two halves that the planner puts in the place of at(). The cost puts other conditions first. With a key, they are
--- right only for the rows in which that column has that value.
+-- right only for the rows in which that column has that value. "family" is a digest of the partitions and children that
+-- the scan was planned for.
 CREATE FUNCTION tidemark.at_keeps(some_table anyelement, d bigint, site int, member oid, version tid,
-                                  key_column name DEFAULT NULL, key bigint DEFAULT NULL) RETURNS boolean
+                                  key_column name DEFAULT NULL, key bigint DEFAULT NULL, family bigint DEFAULT NULL) RETURNS boolean
     LANGUAGE c STABLE COST 20 AS 'MODULE_PATHNAME', 'tidemark_at_keeps';
 CREATE FUNCTION tidemark.at_restores(some_table anyelement, d bigint, site int,
-                                     key_column name DEFAULT NULL, key bigint DEFAULT NULL) RETURNS SETOF anyelement
+                                     key_column name DEFAULT NULL, key bigint DEFAULT NULL, family bigint DEFAULT NULL) RETURNS SETOF anyelement
     LANGUAGE c STABLE AS 'MODULE_PATHNAME', 'tidemark_at_restores';
 
 CREATE FUNCTION tidemark.images_at(id bigint, u bigint) RETURNS SETOF bytea

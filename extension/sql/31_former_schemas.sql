@@ -1,5 +1,6 @@
 
--- What a table's definition was before batch u changed it; NULL if that batch created it.
+-- What a table's definition was before batch u changed it; NULL if that batch created it. A negative table_id is
+-- the OID of a partitioned table, of which only the name is kept: see src/schema/vacated.c.
 CREATE TABLE tidemark.former_definitions (
     table_id   bigint,
     u          bigint,
@@ -26,6 +27,13 @@ BEGIN
     RETURN convert_to((change - 'secret_sql')::text, 'UTF8');
 END $$;
 
+CREATE FUNCTION tidemark.note_vacated_name(id bigint, batch bigint, schema text, name text) RETURNS text LANGUAGE sql AS $$
+    INSERT INTO tidemark.former_definitions VALUES ($1, $2, jsonb_build_object('kind', 'partitioned', 'schema', $3, 'name', $4))
+    ON CONFLICT DO NOTHING;
+    SELECT NULL::text
+$$;
+REVOKE ALL ON FUNCTION tidemark.note_vacated_name FROM PUBLIC;
+
 -- The names under which a query finds a table's rows: its own, and its parents'.
 CREATE FUNCTION tidemark.family_names(definition jsonb) RETURNS SETOF text LANGUAGE sql STRICT IMMUTABLE AS $$
     SELECT format('%I.%I', definition->>'schema', definition->>'name') UNION ALL SELECT jsonb_array_elements_text(definition->'parents')
@@ -48,9 +56,16 @@ BEGIN
         FOR taken IN SELECT tidemark.family_names(present) WHERE former IS NOT NULL EXCEPT SELECT tidemark.family_names(former) LOOP
             INSERT INTO tidemark.regroupings AS r
             SELECT to_regclass(taken), max(u) FROM tidemark.former_definitions
-            WHERE taken IN (SELECT tidemark.family_names(definition)) AND NOT EXISTS (
+            WHERE taken IN (SELECT tidemark.family_names(definition)) AND table_id <> -to_regclass(taken)::oid::bigint AND NOT EXISTS (
                 SELECT FROM tidemark.tables WHERE id = table_id AND to_regclass(taken) = ANY (relid::oid || parents))
             HAVING count(*) > 0
+            ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
+
+            -- A table that has come into a shard takes a name whose former owner may be on another node, as in a shard's move.
+            INSERT INTO tidemark.regroupings AS r
+            SELECT to_regclass(taken), batch FROM tidemark.shards s
+            WHERE s.name = (parse_ident(taken))[1] AND to_regclass(taken) IS NOT NULL AND NOT EXISTS (
+                SELECT FROM tidemark.family_names(former) was WHERE (parse_ident(was))[1] = s.name)
             ON CONFLICT (parent) DO UPDATE SET u = excluded.u WHERE r.u < excluded.u;
         END LOOP;
 

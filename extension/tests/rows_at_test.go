@@ -46,10 +46,10 @@ func TestRowsAtUsesIndexesInAnyQuery(t *testing.T) {
 	s.expect("01ab", `SELECT checksum FROM tidemark.sync_points WHERE d = 11`)
 	s.expect("false", `SELECT tidemark.at_keeps(NULL::accounts, 11, 1, 'accounts'::regclass, '(4294967295,1)')`)
 
-	// A prepared statement keeps the column types that it was parsed with.
+	// A prepared statement is parsed again when a column changes its type, and text has no "+".
 	s.run(`CREATE TABLE t (id int); SELECT tidemark.track('t'); INSERT INTO t VALUES (1);
 		PREPARE p AS SELECT id + 1 FROM tidemark.at(NULL::t, 21); EXECUTE p; ALTER TABLE t ALTER id TYPE text`)
-	s.refuses("42804", `EXECUTE p`)
+	s.refuses("42883", `EXECUTE p`)
 }
 
 // The upgrade of a library is played by changing a collation's rules and its recorded version.

@@ -5,7 +5,8 @@
  * at() gives the whole table.  planner.c replaces it with an ordinary scan of
  * the live table, filtered by at_keeps(), and at_restores() for the rest.  The
  * two share one Reading, so that they agree.  If the statement's snapshot is
- * too old, the first keeps nothing and the second gives the whole table.
+ * too old, or the scan was planned for other partitions, the first keeps nothing
+ * and the second gives the whole table.
  *
  * Anyone may call all three, and each checks privileges for itself.
  */
@@ -15,6 +16,7 @@
 #include "access/table.h"
 #include "catalog/objectaddress.h"
 #include "catalog/pg_inherits.h"
+#include "common/hashfn.h"
 #include "executor/executor.h"
 #include "funcapi.h"
 #include "lib/ilist.h"
@@ -26,6 +28,7 @@
 #include "utils/rls.h"
 #include "utils/snapmgr.h"
 
+#include "rows/naming.h"
 #include "rows/past.h"
 #include "rows/registry.h"
 #include "tidemark.h"
@@ -49,6 +52,7 @@ typedef struct Reading
 	int64		u;
 	List	   *members;
 	Member	   *last_member;
+	int64		family;			/* digest of the relation and its present descendants */
 	bool		snapshot_serves;
 	NameData	key_column;		/* empty, or the query wants it to equal "key" */
 	int64		key;
@@ -111,16 +115,31 @@ cannot_show(Reading *reading, const char *detail)
 			 errhint("Read at a later sync point, or use tidemark.rows_at() or \"tidemark restore\".")));
 }
 
+/* Tells one set of tables from another, whatever their order. */
+int64
+tm_family_digest(List *relids)
+{
+	uint64		digest = 0;
+	ListCell   *cell;
+
+	foreach(cell, relids)
+		digest += hash_bytes_uint32_extended(lfirst_oid(cell), 0);
+	return (int64) digest;
+}
+
 /* Locks the relation and its descendants, and gives those that existed at u. */
 static List *
 find_members(Reading *reading)
 {
 	List	   *relids = NIL;
+	List	   *family;
 	bool		any_newer = false;
 	ListCell   *cell;
 
 	table_close(table_open(reading->relid, AccessShareLock), NoLock);
-	foreach(cell, find_all_inheritors(reading->relid, AccessShareLock, NULL))
+	family = find_all_inheritors(reading->relid, AccessShareLock, NULL);
+	reading->family = tm_family_digest(family);
+	foreach(cell, family)
 	{
 		Oid			relid = lfirst_oid(cell);
 		TmIdentity *identity = tm_identity_of(relid);
@@ -141,6 +160,8 @@ find_members(Reading *reading)
 		cannot_show(reading, "Since then a partition or child has come or gone, a name has passed to another table or column, or a stored type has lost or renamed a field.");
 	if (relids == NIL && any_newer)
 		cannot_show(reading, "It did not exist then.");
+	if (relids == NIL)
+		cannot_show(reading, "It has no partitions, so nothing records whether it existed then, or under which name.");
 	return relids;
 }
 
@@ -158,7 +179,9 @@ open_reading(Oid relid, int64 d, MemoryContext parent)
 	reading->relid = relid;
 	reading->d = d;
 	reading->u = tm_batch_of_marker(d);
+	tm_await_catalogs(reading->u);
 	relids = find_members(reading);
+	tm_check_schema_name(relid);
 	tm_check_former_rights(relid, reading->u);
 	reading->snapshot_serves = tm_snapshot_serves(GetActiveSnapshot(), reading->u, relids);
 	foreach(cell, relids)
@@ -179,13 +202,13 @@ unlink_reading(void *reading)
 }
 
 /*
- * The reading for the arguments (table, d, site, ..., key_column, key).  A site
- * has one at a time.
+ * The reading for the arguments (table, d, site, ..., key_column, key, family).
+ * A site has one at a time.
  */
 static Reading *
 shared_reading(FunctionCallInfo fcinfo)
 {
-	int			key_at = PG_NARGS() - 2;
+	int			key_at = PG_NARGS() - 3;
 	Oid			relid = table_argument(fcinfo, key_at);
 	bool		keyed = !PG_ARGISNULL(key_at) && !PG_ARGISNULL(key_at + 1);
 	const char *key_column = keyed ? NameStr(*PG_GETARG_NAME(key_at)) : "";
@@ -205,6 +228,8 @@ shared_reading(FunctionCallInfo fcinfo)
 		break;
 	}
 	reading = open_reading(relid, PG_GETARG_INT64(1), fcinfo->flinfo->fn_mcxt);
+	if (!PG_ARGISNULL(key_at + 2) && PG_GETARG_INT64(key_at + 2) != reading->family)
+		reading->snapshot_serves = false;
 	reading->query = fcinfo->flinfo->fn_mcxt;
 	reading->site = PG_GETARG_INT32(2);
 	reading->user = GetUserId();
@@ -338,7 +363,7 @@ tidemark_at(PG_FUNCTION_ARGS)
 	return (Datum) 0;
 }
 
-/* at_restores(table, d, site, key_column, key) */
+/* at_restores(table, d, site, key_column, key, family) */
 Datum
 tidemark_at_restores(PG_FUNCTION_ARGS)
 {
@@ -394,7 +419,7 @@ is_added(Member *member, Relation rel, ItemPointer tid)
 	return true;
 }
 
-/* at_keeps(table, d, site, tableoid, ctid, key_column, key): was this live row there at d? */
+/* at_keeps(table, d, site, tableoid, ctid, key_column, key, family): was this live row there at d? */
 Datum
 tidemark_at_keeps(PG_FUNCTION_ARGS)
 {

@@ -11,10 +11,13 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "miscadmin.h"
 #include "storage/latch.h"
+#include "storage/lmgr.h"
 #include "utils/builtins.h"
 #include "utils/fmgroids.h"
+#include "utils/inval.h"
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 #include "utils/wait_event.h"
@@ -248,4 +251,28 @@ tm_fresh_snapshot(int64 u)
 		UnregisterSnapshot(snapshot);
 		await_arrival();
 	}
+}
+
+/*
+ * Waits until this session's catalogs show the schema changes of batch u.  Its
+ * marker can arrive before it has committed, and a commit is visible a moment
+ * before it tells other sessions to refresh their caches and frees its locks.
+ */
+void
+tm_await_catalogs(int64 u)
+{
+	HeapTuple	batch = first_from("batches", "batches_pkey", u, GetActiveSnapshot());
+	TransactionId applier;
+
+	if (batch == NULL || *(int64 *) GETSTRUCT(batch) != u)
+	{
+		Snapshot	snapshot = tm_fresh_snapshot(u);
+
+		batch = first_from("batches", "batches_pkey", u, snapshot);
+		UnregisterSnapshot(snapshot);
+	}
+	applier = HeapTupleHeaderGetXmin(batch->t_data);
+	if (TransactionIdIsNormal(applier) && !TransactionIdIsCurrentTransactionId(applier))
+		XactLockTableWait(applier, NULL, NULL, XLTW_None);
+	AcceptInvalidationMessages();
 }

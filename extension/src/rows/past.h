@@ -14,6 +14,10 @@ extern void tm_check_batch_readable(int64 u);
 extern void tm_check_quarantine(int64 table_id, int64 u);
 extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
 extern Snapshot tm_fresh_snapshot(int64 u);
+extern void tm_await_catalogs(int64 u);
+
+/* at.c */
+extern int64 tm_family_digest(List *relids);
 
 /*
  * past.c.  The net of a table's history above u: how many more times each

@@ -14,12 +14,17 @@
  *
  * If the query wants only rows with one value of an integer column, both
  * halves are told, and skip the history of all other rows.
+ *
+ * A lock on t does not keep a partition or child from joining it, so the scan
+ * may lack one that the sync point has.  Both halves are therefore told which
+ * tables belonged to t just before it was planned.  Those are locked, and stay.
  */
 #include "postgres.h"
 
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/transam.h"
+#include "catalog/pg_inherits.h"
 #include "catalog/pg_namespace.h"
 #include "catalog/pg_proc.h"
 #include "catalog/pg_type.h"
@@ -41,6 +46,8 @@
 
 #include "rows/collations.h"
 #include "rows/decoders.h"
+#include "rows/naming.h"
+#include "rows/past.h"
 #include "rows/placement.h"
 #include "rows/registry.h"
 #include "tidemark.h"
@@ -62,6 +69,14 @@ is_at(Oid function)
 	return is_ours;
 }
 
+bool
+tm_is_call_of_at(Node *node)
+{
+	FuncExpr   *call = (FuncExpr *) node;
+
+	return IsA(node, FuncExpr) && call->funcid >= FirstNormalObjectId && list_length(call->args) == 2 && is_at(call->funcid);
+}
+
 /* The call, if the entry is tidemark.at() and nothing else. */
 static FuncExpr *
 call_of_at(RangeTblEntry *entry)
@@ -71,7 +86,7 @@ call_of_at(RangeTblEntry *entry)
 	if (entry->rtekind != RTE_FUNCTION || entry->funcordinality || list_length(entry->functions) != 1)
 		return NULL;
 	call = (FuncExpr *) linitial_node(RangeTblFunction, entry->functions)->funcexpr;
-	if (!IsA(call, FuncExpr) || call->funcid < FirstNormalObjectId || list_length(call->args) != 2 || !is_at(call->funcid))
+	if (!tm_is_call_of_at((Node *) call))
 		return NULL;
 
 	/* D will be computed twice. */
@@ -81,7 +96,7 @@ call_of_at(RangeTblEntry *entry)
 	return call;
 }
 
-/* A prepared statement is not parsed again when a row type changes. */
+/* A stored query is not parsed again when a row type changes. */
 static bool
 columns_still_match(Query *query, int number, TupleDesc desc)
 {
@@ -159,6 +174,8 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 	ParseState *state = make_parsestate(NULL);
 	char	   *key_column = key_attnum == InvalidAttrNumber ? "NULL" :
 		quote_literal_cstr(NameStr(TupleDescAttr(RelationGetDescr(rel), key_attnum - 1)->attname));
+	int64		family = tm_family_digest(find_all_inheritors(RelationGetRelid(rel), AccessShareLock, NULL));
+	char	   *last_arguments = psprintf("%s::pg_catalog.name, NULL::bigint, '" INT64_FORMAT "'::bigint", key_column, family);
 	StringInfoData columns;
 
 	initStringInfo(&columns);
@@ -170,9 +187,9 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 						 column->attisdropped ? "NULL::integer" : quote_identifier(NameStr(column->attname)));
 	}
 	state->p_sourcetext =
-		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s::pg_catalog.name, NULL::bigint) "
-				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s::pg_catalog.name, NULL::bigint)",
-				 columns.data, table, table, site, key_column, columns.data, table, site, key_column);
+		psprintf("SELECT %s FROM %s WHERE tidemark.at_keeps(NULL::%s, 0::bigint, %d, tableoid, ctid, %s) "
+				 "UNION ALL SELECT %s FROM tidemark.at_restores(NULL::%s, 0::bigint, %d, %s)",
+				 columns.data, table, table, site, last_arguments, columns.data, table, site, last_arguments);
 	return transformTopLevelStmt(state, linitial(raw_parser(state->p_sourcetext, RAW_PARSE_DEFAULT)));
 }
 
@@ -180,11 +197,13 @@ parse_union(Relation rel, int site, AttrNumber key_attnum)
 static void
 pass_arguments(Query *arm, Node *call, Node *d, Node *key)
 {
+	List	   *arguments = castNode(FuncExpr, call)->args;
+
 	if (key != NULL)
-		llast(castNode(FuncExpr, call)->args) = copyObject(key);
+		lfirst(list_nth_cell(arguments, list_length(arguments) - 2)) = copyObject(key);
 	d = copyObject(d);
 	IncrementVarSublevelsUp(d, 2, 0);
-	lsecond(castNode(FuncExpr, call)->args) = d;
+	lsecond(arguments) = d;
 	arm->hasSubLinks = checkExprHasSubLink(d);
 }
 
@@ -265,5 +284,6 @@ tm_rows_init(void)
 	planner_hook = plan;
 	tm_decoders_init();
 	tm_fields_init();
+	tm_naming_init();
 	tm_publications_init();
 }

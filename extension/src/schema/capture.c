@@ -769,5 +769,6 @@ tm_schema_init(void)
 	tm_subscription_init();
 	tm_nested_init();
 	tm_elsewhere_init();
+	tm_vacated_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

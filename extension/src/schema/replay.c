@@ -604,7 +604,10 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
 	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};
 	if (!PG_ARGISNULL(1))
+	{
 		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
+		tm_watch_partitioned_names();
+	}
 
 	foreach(cell, elements(&change->root, "script_rows"))
 	{
@@ -633,6 +636,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	tm_hide_past_of_narrowed_types(u);
 	if (history != 0)
 	{
+		tm_store_vacated_names(u);
 		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);
 		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
 	}

@@ -293,6 +293,11 @@ extern void tm_protect_indexes_early(Oid relid);
 extern void tm_note_lost_field(Oid relid);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 
+/* vacated.c */
+extern void tm_vacated_init(void);
+extern void tm_watch_partitioned_names(void);
+extern void tm_store_vacated_names(int64 u);
+
 /* query.c */
 typedef struct TmArgument
 {

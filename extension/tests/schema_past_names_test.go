@@ -1,0 +1,158 @@
+package extension_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+// readDuring sends each query on a connection of its own while a migration is prepared on the standby, and commits that once they
+// all wait. The queries take its D for %d. An answer is the first value, or the SQLSTATE of a refusal.
+func (w *schemaTwins) readDuring(migration string, queries ...string) []string {
+	w.t.Helper()
+	var readers []*pgx.Conn
+	for _, query := range queries {
+		conn := w.standby.Connect(pgserver.Superuser)
+		w.exec(conn, fmt.Sprintf(query, w.u)) // With its caches filled, the parser waits for no lock.
+		readers = append(readers, conn)
+	}
+	w.exec(w.app, migration)
+	w.read()
+	pgtest.Must(w.t, w.prepare())
+	w.pending = nil
+	w.u++
+	w.exec(w.applier, fmt.Sprintf(`INSERT INTO tidemark.markers (number, epoch, u, d, time, nodes, checksum, previous)
+		VALUES (%d, 1, %[1]d, %[1]d, now(), 1, '', '')`, w.u))
+
+	var replies []*pgconn.MultiResultReader
+	for i, query := range queries {
+		conn := readers[i].PgConn()
+		sql := fmt.Sprintf(query, w.u)
+		replies = append(replies, conn.Exec(w.t.Context(), sql))
+		pgtest.Eventually(w.t, "the reader waits or has ended", func() bool {
+			return w.text(w.reader, fmt.Sprintf(`SELECT query = $$%s$$ AND (state = 'idle' OR wait_event_type IN ('Lock', 'Extension'))
+				FROM pg_stat_activity WHERE pid = %d`, sql, conn.PID())) == "true"
+		})
+	}
+	w.exec(w.applier, "COMMIT PREPARED 'batch'")
+
+	var answers []string
+	for _, reply := range replies {
+		results, err := reply.ReadAll()
+		if err != nil {
+			answers = append(answers, database.ServerError(err).Code)
+		} else {
+			answers = append(answers, string(results[len(results)-1].Rows[0][0]))
+		}
+	}
+	return answers
+}
+
+func TestSchemaPastHasAPartitionThatIsAttachedDuringTheRead(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE p (i int) PARTITION BY LIST (i); CREATE TABLE others PARTITION OF p DEFAULT; INSERT INTO p VALUES (1), (2), (3)`)
+	answers := w.readDuring(`CREATE TABLE p1 AS SELECT 1 AS i; DELETE FROM others WHERE i = 1; ALTER TABLE p ATTACH PARTITION p1 FOR VALUES IN (1)`,
+		`SELECT count(*) FROM tidemark.at(NULL::s.p, %d)`,
+		`SELECT count(*) FROM tidemark.at(NULL::s.p, %d) WITH ORDINALITY`)
+
+	// The second waits for the batch and not for a lock, so on a slow machine it may give up.
+	if answers[0] != "3" || (answers[1] != "3" && answers[1] != "55000") {
+		t.Fatalf("the table always had 3 rows, and the reads gave %v", answers)
+	}
+}
+
+func TestSchemaPastRefusesAReadWhoseNamesPassOnMeanwhile(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE a AS SELECT 'old' v; CREATE TABLE b AS SELECT 'new' v; CREATE TABLE c AS SELECT 'old' v, 'new' w;
+		CREATE SCHEMA live; CREATE TABLE live.t AS SELECT 'old' v; CREATE SCHEMA staged; CREATE TABLE staged.t AS SELECT 'new' v`)
+	queries := []string{
+		`SELECT v FROM tidemark.at(NULL::s.a, %d)`,
+		`SELECT v FROM tidemark.at(d => %d, some_table => CAST((NULL) AS "s" . /* , */ a)) WITH ORDINALITY`,
+		`SELECT v FROM tidemark.at(NULL::s.c, %d)`,
+		`SELECT (tidemark.at(NULL::s.c, %d)).v`,
+		`SELECT v FROM tidemark.at(NULL::live.t, %d)`,
+	}
+	answers := w.readDuring(`ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME v TO old; ALTER TABLE c RENAME w TO v;
+		ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staged RENAME TO live`, queries...)
+	for i, query := range queries {
+		if answers[i] != "new" && answers[i] != "55000" {
+			t.Errorf("%s gave %s", query, answers[i])
+		}
+		w.expect(w.reader, fmt.Sprintf(query, w.u), "new")
+	}
+}
+
+func TestSchemaPastFollowsNamesInAPreparedStatement(t *testing.T) {
+	w := startSchemaTwins(t)
+	d := w.replicates(`CREATE TABLE a AS SELECT 'old' v; CREATE TABLE b AS SELECT 'new' v; CREATE TABLE c AS SELECT 'old' v, 'new' w`,
+		// A view stays with its table, and both sides must store it as it was written.
+		`SELECT 1; CREATE VIEW first AS SELECT v FROM tidemark.at(NULL::a, 1)`)
+	expectAll := func(want string) {
+		t.Helper()
+		for _, query := range []string{
+			`SELECT v FROM tidemark.at(NULL::s.a, $1)`,
+			`SELECT v FROM tidemark.at(NULL::s.a, $1) WITH ORDINALITY`,
+			`WITH past AS (SELECT v FROM tidemark.at(NULL::s.c, $1)) TABLE past UNION TABLE past`,
+			`SELECT (SELECT (tidemark.at(NULL::s.c, $1)).v)`,
+		} {
+			var got string
+			pgtest.Must(t, w.reader.QueryRow(t.Context(), query, d).Scan(&got)) // the connection keeps it prepared
+			if got != want {
+				t.Errorf("%s gave %s, not %s", query, got, want)
+			}
+		}
+	}
+	expectAll("old")
+	w.exec(w.app, `ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME v TO old; ALTER TABLE c RENAME w TO v`)
+	d = w.ship()
+	expectAll("new")
+	w.expect(w.reader, `TABLE s.first`, "old")
+	w.expect(w.reader, `SELECT count(*) FROM pg_rewrite WHERE ev_class = 's.first'::regclass AND ev_action::text LIKE '%*AT*%'`, "0")
+}
+
+func TestSchemaPastOfANameThatAnEmptyPartitionedTableTook(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates(`CREATE TABLE t AS SELECT 1 AS i`)
+	w.replicates(`ALTER TABLE t RENAME TO old; CREATE TABLE t (i int) PARTITION BY LIST (i)`)
+	w.cannotShowAt("s.t", first, "55000")
+}
+
+func TestSchemaPastOfANameThatAnEmptyPartitionedTableHad(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.app, `CREATE SCHEMA o`)
+	for _, table := range []string{"s.renamed", "s.moved", "s.dropped", "o.t"} {
+		w.exec(w.app, fmt.Sprintf(`CREATE TABLE %s (i int) PARTITION BY LIST (i)`, table))
+	}
+	first := w.replicates(`CREATE TABLE a AS SELECT 1 AS i; CREATE TABLE b AS TABLE a; CREATE TABLE c AS TABLE a;
+		CREATE SCHEMA staged; CREATE TABLE staged.t AS TABLE a`)
+	w.replicates(`ALTER TABLE renamed RENAME TO away; DROP TABLE dropped; ALTER SCHEMA o RENAME TO old; ALTER TABLE moved SET SCHEMA old`)
+	last := w.replicates(`ALTER TABLE a RENAME TO renamed; ALTER TABLE b RENAME TO moved; ALTER TABLE c RENAME TO dropped; ALTER SCHEMA staged RENAME TO o`)
+	for _, table := range []string{"s.renamed", "s.moved", "s.dropped", "o.t"} {
+		w.cannotShowAt(table, first, "55000")
+		w.showsAt(table, last, "(1)")
+	}
+	w.expect(w.reader, fmt.Sprintf(`SELECT string_agg(name, ' ' ORDER BY name) FROM tidemark.tables_at(%d)`, first), "s.a s.b s.c staged.t")
+}
+
+func TestSchemaPastOfAShardFromBeforeItMovedHere(t *testing.T) {
+	w := startSchemaTwins(t)
+	staged := w.replicates(`CREATE SCHEMA incoming; CREATE TABLE incoming.t AS SELECT 1 AS i; CREATE TABLE single AS SELECT 1 AS i;
+		CREATE TABLE incoming.p (i int) PARTITION BY LIST (i); CREATE TABLE part PARTITION OF incoming.p DEFAULT; INSERT INTO part VALUES (1)`)
+	moved := w.replicates(`ALTER SCHEMA incoming RENAME TO shard_1; ALTER TABLE single SET SCHEMA shard_1`)
+	for _, table := range []string{"shard_1.t", "shard_1.p", "shard_1.single"} {
+		w.cannotShowAt(table, staged, "55000")
+		w.showsAt(table, moved, "(1)")
+	}
+
+	// A rename within the shard is followed, and so is the shard's departure.
+	w.replicates(`ALTER TABLE shard_1.t RENAME TO u`)
+	w.showsAt("shard_1.u", moved, "(1)")
+	w.replicates(`ALTER SCHEMA shard_1 RENAME TO gone`)
+	w.showsAt("gone.u", moved, "(1)")
+}
