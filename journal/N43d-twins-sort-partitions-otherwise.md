@@ -30,3 +30,6 @@ A read at a sync point prunes no partition of that table. A plain `SELECT` on th
 
 **What it cost.** The extension has one more table. Each delta for a partition looks up the keys above it, and each row below a key that sorts by a library is compared with its bounds. That was not measured.
 A note outlives its row until the next deep verification, so a handoff may ask for a consent that is no longer needed, and reads at a sync point scan that whole table meanwhile.
+
+**What an attack found.** An independent tester showed that the fix stopped the stream if the key was of the type `citext` and the table's owner could not execute its operators. A key with an added operator class is no longer tested,
+and so belongs to N43f. `TestRowsApplyCallsNoAddedOperatorOfAPartitionKey` fails without that.

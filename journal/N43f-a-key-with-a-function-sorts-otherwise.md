@@ -2,7 +2,7 @@
 
 2027-01-06. This bug is open. It is what remains of [N43d](N43d-twins-sort-partitions-otherwise.md), and was found by a review of that fix.
 
-**How it shows.** One of a table's partition keys calls a function that is not part of PostgreSQL, one sorts text, and only the primary gets a new version of that collation. After a failover that did not ask, the new primary misses rows
+**How it shows.** One of a table's partition keys calls a function or has an operator class that is not part of PostgreSQL, one sorts text, and only the primary gets a new version of that collation. After a failover that did not ask, the new primary misses rows
 by their key. The primary must be lost within about 10 s of its start with the new library, or before the next scan if the rules changed and the version did not. A read at a sync point by such a key can miss those rows too.
 
 **The cause.** Apply tests a row against its partition's bounds only if that runs none of the application's code. Such a function may need a setting that only the application's sessions have, or take long, and its error would stop

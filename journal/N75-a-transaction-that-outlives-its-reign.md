@@ -13,3 +13,5 @@ Enrolling, removing Tidemark and an aborted switchover change no reign, and stop
 **The test.** `TestATransactionDoesNotWriteInALaterReign`. Without the fix its five writes all succeeded. The tester's two scripts hold.
 
 **The cost.** One read of shared memory for each statement that writes, which was not measured. A transaction that was begun on the standby must be run again after its promotion, as one that had read there had to before.
+
+**What an attack found.** An independent tester showed that `setval`, which takes effect without a commit, still ran in a later reign. It is now refused too, and the test has that case.

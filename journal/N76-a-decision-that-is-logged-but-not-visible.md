@@ -12,3 +12,6 @@ The report of lost writes had the debit and not the credit. If the new primary w
 **The test.** `TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged`. Without the fix the home had its row and the participant none.
 
 **The cost.** One more commit on the home for each prepared part, and the functions `settle` and `peer_settle`. A rejoin waits for a home whose replica is down, and says so after 20 s.
+
+**What an attack found.** An independent tester showed that with `--discard-unreported` a part was now rolled back although its home showed the commit, if only the home's replica was down. With that flag a commit that the home shows is
+followed, and any other part makes its node [incomplete](N91-a-home-with-an-empty-disk.md). `TestADiscardStillFollowsACommitThatTheHomeShows` fails without that.

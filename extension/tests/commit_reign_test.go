@@ -21,6 +21,7 @@ func TestATransactionDoesNotWriteInALaterReign(t *testing.T) {
 		{`BEGIN; DELETE FROM t`, `SELECT tidemark.decide('tidemark:n0:b', 1)`, "25006"},
 		{`BEGIN`, `SELECT tidemark.decide('tidemark:n0:c', 1)`, "25006"},
 		{`BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t`, `INSERT INTO t VALUES (1)`, "25006"},
+		{`BEGIN; TABLE t`, `SELECT setval('q', 7)`, "25006"},
 		{`BEGIN; TABLE t`, `CREATE TEMP TABLE scratch AS TABLE t; COMMIT`, ""},
 		{`BEGIN; TABLE t`, `TABLE t; COMMIT`, ""},
 	} {
@@ -28,7 +29,7 @@ func TestATransactionDoesNotWriteInALaterReign(t *testing.T) {
 		awayAndBack()
 		commitExpect(t, app, c.after, c.want, `ROLLBACK`, "")
 	}
-	commitExpect(t, admin, `SELECT count(*) FROM t`, "0")
+	commitExpect(t, admin, `SELECT count(*) FROM t`, "0", `SELECT last_value FROM q`, "1")
 
 	// An aborted switchover begins an epoch, but no reign.
 	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1)`, "")

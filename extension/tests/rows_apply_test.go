@@ -56,6 +56,19 @@ func TestRowsApplyFindsDivergence(t *testing.T) {
 	s.expect("0", `SELECT count(*) FROM tidemark.history`)
 }
 
+// The primary routes a row without asking whether the table's owner may call the key's operators.
+func TestRowsApplyCallsNoAddedOperatorOfAPartitionKey(t *testing.T) {
+	t.Parallel()
+	s := rowsStart(t, "standby")
+	s.define(`
+		CREATE EXTENSION citext; REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC; CREATE ROLE keeper;
+		CREATE TABLE emails (email citext) PARTITION BY RANGE (email);
+		CREATE TABLE early PARTITION OF emails FOR VALUES FROM ('a') TO ('m');
+		ALTER TABLE emails OWNER TO keeper; ALTER TABLE early OWNER TO keeper`)
+	s.apply(1, "early", rowsInsert("Bob"))
+	s.expect("Bob", `SELECT email::text FROM early`)
+}
+
 // The primary chooses a row's partition. If its library sorts otherwise, the row is stored all the same, and the partition is noted.
 func TestRowsApplyNotesARowOutsideItsPartition(t *testing.T) {
 	t.Parallel()

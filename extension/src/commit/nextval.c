@@ -53,7 +53,10 @@ tm_nextval_note(bool sets)
 		return;
 	/* A lost nextval() only leaves a gap.  A setval() must not run at all, whichever sequence it names. */
 	if (sets)
+	{
 		tm_fence_check(TM_NEED_OPEN);
+		tm_check_reign();
+	}
 	if (!used)
 		used_in_reign = tm_get(&tm_shared->reign);
 	used = true;

@@ -59,6 +59,19 @@ calls_added_code(Node *node, void *arg)
 		expression_tree_walker(node, calls_added_code, arg);
 }
 
+/* A test of the bounds calls a class's operators, for which the table's owner may lack the right. */
+static bool
+has_added_operator_class(HeapTuple key)
+{
+	bool		isnull;
+	oidvector  *classes = (oidvector *) DatumGetPointer(SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partclass, &isnull));
+
+	for (int i = 0; i < classes->dim1; i++)
+		if (classes->values[i] >= FirstNormalObjectId)
+			return true;
+	return false;
+}
+
 /* A list or a hash of a plain column goes by the bytes alone, unless the collation is not deterministic. */
 static bool
 sorts_by_library(HeapTuple key, bool has_expressions)
@@ -97,7 +110,7 @@ tm_library_chooses_partition(Relation rel)
 		bool		isnull;
 		Datum		expressions;
 
-		if (key == NULL)
+		if (key == NULL || has_added_operator_class(key))
 			return false;
 		expressions = SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partexprs, &isnull);
 		if (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL))

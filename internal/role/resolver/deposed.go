@@ -65,7 +65,8 @@ func rollBack(ctx context.Context, local *pgx.Conn, gid string, known int64, log
 const settleTimeout = 20 * time.Second
 
 // lookUp has the home settle a transaction, since a plain read would miss a commit that still waits for the home's replica, and
-// believe one that the replica lacks. It gives a refusal beside an error. known is the last reign of which the home has all decisions.
+// believe one that the replica lacks. Beside an error it gives what the home shows, or else a refusal.
+// known is the last reign of which the home has all decisions.
 func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid string) (d decision, known int64, err error) {
 	refusal := decision{GID: gid}
 	name, ours := homeOf(gid)
@@ -78,16 +79,30 @@ func lookUp(ctx context.Context, cluster config.Cluster, admitted Admitted, gid 
 		return refusal, 0, err
 	}
 	defer database.Close(conn)
+	// The read comes first, because a question that times out takes the connection with it.
+	d, err = readDecision(ctx, conn, gid)
+	if err != nil {
+		return refusal, 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	if err := conn.QueryRow(ctx, `SELECT tidemark.peer_settle($1)`, pgx.QueryExecModeExec, gid).Scan(&known); err != nil {
-		return refusal, 0, err
+		return d, 0, err
 	}
+	settled, err := readDecision(ctx, conn, gid)
+	if err != nil {
+		return d, 0, err
+	}
+	return settled, known, nil
+}
+
+// readDecision gives a refusal if the home shows no decision.
+func readDecision(ctx context.Context, conn *pgx.Conn, gid string) (decision, error) {
 	found, err := readDecisions(ctx, conn, []string{gid})
 	if err != nil || len(found) == 0 {
-		return refusal, 0, err
+		return decision{GID: gid}, err
 	}
-	return found[0], known, nil
+	return found[0], nil
 }
 
 // connectAdmitted finds the leader that etcd has on record, or else the newest that has been promoted since. A leader that was

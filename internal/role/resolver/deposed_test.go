@@ -114,3 +114,18 @@ func TestAFormerPrimaryNotesARefusalThatItsHomeCannotVouchFor(t *testing.T) {
 		})
 	}
 }
+
+func TestADiscardStillFollowsACommitThatTheHomeShows(t *testing.T) {
+	p := startPair(t)
+	p.decide(p.prepare())
+	// The home can settle nothing, as if its replica were down.
+	p.home.Exec(`SET tidemark.internal = on; ALTER TABLE tidemark.decisions ADD CHECK (false) NOT VALID`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
+		t.Fatalf("without a discard, got %v", err)
+	}
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, true, slog.Default()))
+	p.expectRowsOnBoth("1")
+}
