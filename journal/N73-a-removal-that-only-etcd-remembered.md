@@ -16,7 +16,7 @@ A failover also asks the primary's servers, and is refused if one of them has ta
 removal, a release by hand, a restored dump or a disk from before the first lease without `tidemark.require_enrolment`, and a server that has not loaded the library.
 A rebuild refuses in the same way beside a server of the primary that is not enrolled.
 
-The failovers that are needed still go ahead. A server that does not answer holds nothing up. Nor does an empty one, or a node that is still being added.
+The failovers that are needed still go ahead. A server that does not answer holds nothing up. Nor does an empty one.
 A server that cannot be asked cannot be judged, so `tidemark.require_enrolment` remains the fence for one that has lost its enrolment.
 
 **The tests.** `TestNoStandbyIsPromotedBesideAReleasedPrimary`, `TestAServerIsUnfencedIfItTakesWritesToItsTablesWithoutALease` and

@@ -436,6 +436,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N73: after `remove` and a lost etcd, a failover made two writable sides](N73-a-removal-that-only-etcd-remembered.md)
 - [N73b: a standby that had missed the removal was promoted through a restored etcd](N73b-a-standby-that-missed-the-removal.md)
 - [N73c: after `remove` and `init`, a failover passed a primary that had no fence yet](N73c-a-failover-before-the-first-lease.md)
+- [N73d: a node that was being added went on taking writes after a failover](N73d-an-added-node-without-a-fence.md)
 - [N74: `remove` left its last sync points out of the archive](N74-a-removal-that-ended-the-archivers.md)
 - [N75: a transaction that outlived its reign was acknowledged in a later one](N75-a-transaction-that-outlives-its-reign.md)
 - [N76: a rejoin rolled back a part whose home's commit was still waiting for its replica](N76-a-decision-that-is-logged-but-not-visible.md)

@@ -1,5 +1,5 @@
 // Package enrol makes a PostgreSQL server part of a deployment. Every step is safe to repeat, and none stops writes on
-// a primary: its fence is armed only by its first lease.
+// a primary: its fence is armed only by its first lease. The exception is a node that is added later. See arm.
 package enrol
 
 import (

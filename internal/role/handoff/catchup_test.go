@@ -147,7 +147,7 @@ func TestTheWayBackReturnsANodeThatTheFailoverHadRetired(t *testing.T) {
 	o.failOverAndReturnWithTheAddedNode()
 }
 
-// A node that is added takes writes before its first lease, so etcd has no record of its disk.
+// etcd has no record of the disk of a node that has had no lease.
 func TestTheWayBackReturnsANodeThatNeverHadALease(t *testing.T) {
 	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
 	ctx := t.Context()
@@ -181,8 +181,32 @@ func TestTheWayBackDoesNotTrustAnOldDiskOfANodeThatNeverHadALease(t *testing.T) 
 	}
 }
 
-// addNodeThatGetsNoLease leaves that node's agent and every coordinator down.
+// A failover waits only for leases to run out, and cannot reach a region that is cut off.
+func TestANodeThatIsAddedTakesNoWritesBeforeItsFirstLease(t *testing.T) {
+	o := start(t, rig.Options{Nodes: 1, Shards: 1, Reserve: 1, Tune: shortLease})
+	o.addNodeWithoutItsAgent()
+	err := trial.Exec(t.Context(), o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late ()")
+	if err == nil || !strings.Contains(err.Error(), "fenced") {
+		t.Fatalf("a write gave %v", err)
+	}
+	pgtest.Must(t, o.Start(t.Context(), "agent:east-n1", "coordinator:all"))
+	o.awaitWrite("east", 1, "CREATE TABLE IF NOT EXISTS public.late ()")
+}
+
+// addNodeThatGetsNoLease gives a node that takes writes all the same, as one does on a disk from before init armed its fence.
 func (o operator) addNodeThatGetsNoLease() {
+	t := o.t
+	ctx := t.Context()
+	o.addNodeWithoutItsAgent()
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].AdminConninfo, "SET tidemark.internal = on", "UPDATE tidemark.node SET armed = false"))
+	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note"))
+	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
+		t.Fatalf("the node has had a lease in epoch %d", epoch)
+	}
+}
+
+// addNodeWithoutItsAgent leaves that node's agent and every coordinator down.
+func (o operator) addNodeWithoutItsAgent() {
 	t := o.t
 	ctx := t.Context()
 	o.awaitPoint("east")
@@ -204,10 +228,6 @@ func (o operator) addNodeThatGetsNoLease() {
 		_, err := o.Output(ctx, "init")
 		return err == nil
 	})
-	pgtest.Must(t, trial.Exec(ctx, o.Leaders("east")[1].Conninfo, "CREATE TABLE public.late AS SELECT 'on the new node' AS note"))
-	if epoch := o.ask("east", 1, "SELECT tidemark.current_epoch()"); epoch != 0 {
-		t.Fatalf("the node has had a lease in epoch %d", epoch)
-	}
 }
 
 func (o operator) failOverAndLoseWest() {

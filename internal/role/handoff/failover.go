@@ -116,7 +116,7 @@ func (p Planner) planFailover(ctx context.Context, wish Wish) (Plan, error) {
 			WithDetail("%s has only what it held before the removal, and %s may take writes without a lease. Nothing was changed.", role.Standby, role.Primary).
 			WithHint(`Bring %q back. If it is lost for good, "tidemark restore" gives the last sync point from before the removal.`, role.Primary)
 	}
-	plan.fences = p.askForFences(ctx, role, plan.Head)
+	plan.fences = p.askForFences(ctx, role)
 	began, err := p.Store.Standing(ctx, role.Reign-1)
 	if err != nil {
 		return plan, err

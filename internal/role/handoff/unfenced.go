@@ -3,7 +3,6 @@ package handoff
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/config"
@@ -16,13 +15,10 @@ import (
 // beyond checkTimeout, which passes while the leases are watched.
 
 // askForFences begins to ask the primary's servers. The channel then gives the refusal of a failover, or nil.
-func (p Planner) askForFences(ctx context.Context, role fleet.Role, head fleet.Marker) <-chan error {
+func (p Planner) askForFences(ctx context.Context, role fleet.Role) <-chan error {
 	var servers []config.Server
 	for _, node := range role.Nodes {
-		// A node that is being added has no fence until its first lease, and the failover may do without it.
-		if !slices.Contains(role.Uncovered(head, 0), node) {
-			servers = append(servers, p.Config.Cluster(role.Primary).Node(node).Servers...)
-		}
+		servers = append(servers, p.Config.Cluster(role.Primary).Node(node).Servers...)
 	}
 	verdict := make(chan error, 1)
 	go func() {
