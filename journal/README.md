@@ -437,10 +437,12 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N73b: a standby that had missed the removal was promoted through a restored etcd](N73b-a-standby-that-missed-the-removal.md)
 - [N73c: after `remove` and `init`, a failover passed a primary that had no fence yet](N73c-a-failover-before-the-first-lease.md)
 - [N73d: a node that was being added went on taking writes after a failover](N73d-an-added-node-without-a-fence.md)
+- [N73e: a failover cannot tell that a primary which it cannot reach has lost its fence](N73e-a-primary-without-its-fence-is-cut-off.md)
 - [N74: `remove` left its last sync points out of the archive](N74-a-removal-that-ended-the-archivers.md)
 - [N75: a transaction that outlived its reign was acknowledged in a later one](N75-a-transaction-that-outlives-its-reign.md)
 - [N76: a rejoin rolled back a part whose home's commit was still waiting for its replica](N76-a-decision-that-is-logged-but-not-visible.md)
 - [N81: a repeated `rejoin` gave a part of the report of lost writes as the whole](N81-a-repeated-report-was-a-part.md)
+- [N81b: after a rebuild, a repeated `rejoin` misses a failover whose whole report has left with its nodes](N81b-a-report-that-only-a-lost-node-held.md)
 - [N84: a restore into a target that had been emptied exited with 0 and restored nothing](N84-a-restore-into-an-emptied-target.md)
 - [N91: a rejoin rolled back a part whose home had lost its disk, and called that node's report whole](N91-a-home-with-an-empty-disk.md)
 - [N92: `repair` waits for a migration that waits for the repair](N92-a-repair-waits-for-a-prepared-migration.md)
