@@ -9,7 +9,8 @@ The other added `CHECK (opened <= statement_timestamp())` in a transaction that 
 It also validated each new check again, with its own clock and sequences, and with the transaction's start in place of the statement's.
 
 **The fix.** If such an `ADD COLUMN` fails, it is tried again without its default, which is set afterwards, as in a restore. A new check of a table or a domain, and `VALIDATE CONSTRAINT` for a domain,
-are taken on the primary's word, unless they are an operator's replacement. The record of a statement now carries `statement_time`, for the checks that a change of type validates again.
+are taken on the primary's word, unless they are an operator's replacement. So are the checks that a change of type makes anew, if they are not immutable.
+The record of a statement now carries `statement_time`, for whatever the standby still evaluates.
 
 **The tests.** `TestSchemaNewDefaultMayLookInItsOwnTable`, `TestSchemaNewChecksAreNotValidatedAgain` and `TestSchemaChangeKeepsItsStatementsTime`. Each fails without the fix.
 

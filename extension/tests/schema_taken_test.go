@@ -183,13 +183,18 @@ func TestSchemaNewChecksAreNotValidatedAgain(t *testing.T) {
 	w.expect(w.reader, invalid, "late never")
 	w.replicates(`ALTER DOMAIN number VALIDATE CONSTRAINT late`)
 	w.expect(w.reader, invalid, "never")
+	w.replicates(`ALTER TABLE t ALTER i TYPE bigint`)
+	w.expect(w.reader, invalid, "never")
+	w.replicates(`CREATE TABLE p (i int CHECK (i <= issued()), k int) PARTITION BY LIST (k); CREATE TABLE part PARTITION OF p DEFAULT; INSERT INTO p VALUES (5)`,
+		`ALTER TABLE p ALTER i TYPE bigint`)
+	w.replicates(`CREATE TABLE u (i int CONSTRAINT a CHECK (i < issued()), j int CONSTRAINT b CHECK (j < issued()))`,
+		`ALTER TABLE u ALTER i TYPE bigint, DROP CONSTRAINT a, DROP j, ADD CONSTRAINT a CHECK (i > 0) NOT VALID, ADD CONSTRAINT b CHECK (i > 1) NOT VALID`)
+	w.expect(w.reader, invalid, "a b never")
 }
 
-// A change of type validates the column's checks again, on both sides.
 func TestSchemaChangeKeepsItsStatementsTime(t *testing.T) {
 	w := startSchemaTwins(t)
-	w.replicates(`CREATE TABLE t (i int, opened timestamptz, CHECK (i > 0 AND opened <= statement_timestamp()))`)
-	w.exec(w.app, `BEGIN`)
-	w.exec(w.primary.Connect("app"), `INSERT INTO t VALUES (1, now())`)
-	w.replicates(`ALTER TABLE t ALTER i TYPE bigint`, `COMMIT`)
+	w.replicates(`CREATE TABLE t ()`, `BEGIN`, `ALTER TABLE t ADD opened timestamptz DEFAULT statement_timestamp()`, `COMMIT`)
+	const evaluated = `SELECT attmissingval FROM pg_attribute WHERE attrelid = 's.t'::regclass AND attname = 'opened'`
+	w.expect(w.reader, evaluated, w.text(w.admin, evaluated))
 }

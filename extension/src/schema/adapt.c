@@ -7,6 +7,7 @@
  */
 #include "postgres.h"
 
+#include "access/genam.h"
 #include "access/multixact.h"
 #include "access/table.h"
 #include "access/tableam.h"
@@ -25,12 +26,15 @@
 #include "foreign/foreign.h"
 #include "miscadmin.h"
 #include "nodes/makefuncs.h"
+#include "optimizer/optimizer.h"
 #include "parser/parse_type.h"
 #include "parser/parse_utilcmd.h"
 #include "parser/parser.h"
 #include "storage/bufmgr.h"
 #include "storage/lmgr.h"
 #include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/inval.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
@@ -301,6 +305,100 @@ trust_validated_checks(AlterTableStmt *alter, Oid relid)
 		for_each_from(child, family, 1)
 			(void) mark_check_valid(lfirst_oid(child), command->name);
 	}
+}
+
+/* A check that keeps its name while a statement makes it anew. */
+typedef struct SuspendedCheck
+{
+	Oid			relid;
+	char	   *name;
+} SuspendedCheck;
+
+static bool
+drops_check(AlterTableStmt *alter, Form_pg_constraint check, Node *expression)
+{
+	Bitmapset  *columns = NULL;
+	ListCell   *cell;
+
+	pull_varattnos(expression, 1, &columns);
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype == AT_DropConstraint && strcmp(command->name, NameStr(check->conname)) == 0)
+			return true;
+		if (command->subtype == AT_DropColumn &&
+			bms_is_member(get_attnum(check->conrelid, command->name) - FirstLowInvalidHeapAttributeNumber, columns))
+			return true;
+	}
+	return false;
+}
+
+static List *
+suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
+{
+	Relation	constraints = table_open(ConstraintRelationId, RowExclusiveLock);
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+
+	ScanKeyInit(&key, Anum_pg_constraint_conrelid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
+	scan = systable_beginscan(constraints, ConstraintRelidTypidNameIndexId, true, NULL, 1, &key);
+	while ((tuple = systable_getnext(scan)) != NULL)
+	{
+		HeapTuple	copy = heap_copytuple(tuple);
+		Form_pg_constraint check = (Form_pg_constraint) GETSTRUCT(copy);
+		SuspendedCheck *entry;
+		bool		isnull;
+		Node	   *expression;
+		Datum		stored = heap_getattr(copy, Anum_pg_constraint_conbin, RelationGetDescr(constraints), &isnull);
+
+		if (check->contype != CONSTRAINT_CHECK || !check->convalidated || isnull)
+			continue;
+		expression = stringToNode(TextDatumGetCString(stored));
+		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression))
+			continue;
+		entry = palloc(sizeof(SuspendedCheck));
+		*entry = (SuspendedCheck) {relid, NameStr(check->conname)};
+		suspended = lappend(suspended, entry);
+		check->convalidated = false;
+		CatalogTupleUpdate(constraints, &copy->t_self, copy);
+		CacheInvalidateRelcacheByRelid(relid);
+	}
+	systable_endscan(scan);
+	table_close(constraints, RowExclusiveLock);
+	CommandCounterIncrement();
+	return suspended;
+}
+
+/*
+ * A change of type makes the column's checks anew, and validates those that were
+ * valid.  So the ones that are not immutable are marked NOT VALID until
+ * tm_resume_checks.  One that the statement drops is left alone, since a new check
+ * that really is NOT VALID could take its name.
+ */
+List *
+tm_suspend_checks(Node *tree)
+{
+	Oid			relid = tm_has_subcommand(tree, AT_AlterColumnType) ? target_of(tree) : InvalidOid;
+	List	   *suspended = NIL;
+	ListCell   *cell;
+
+	if (!OidIsValid(relid))
+		return NIL;
+	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
+		suspended = suspend_checks_of((AlterTableStmt *) tree, lfirst_oid(cell), suspended);
+	return suspended;
+}
+
+void
+tm_resume_checks(List *suspended)
+{
+	ListCell   *cell;
+
+	CommandCounterIncrement();
+	foreach(cell, suspended)
+		(void) mark_check_valid(((SuspendedCheck *) lfirst(cell))->relid, ((SuspendedCheck *) lfirst(cell))->name);
 }
 
 static PartitionBoundSpec *

@@ -246,6 +246,7 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 {
 	List	   *created = NIL;
 	List	   *defaults = NIL;
+	List	   *suspended = NIL;
 	bool		trusts_domain = false;
 	ListCell   *cell;
 
@@ -260,11 +261,15 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	else
 		keep_secrets(tree);
 	if (tree != NULL && !is_replacement)
+	{
+		suspended = tm_suspend_checks(tree);
 		tree = tm_trust_checks(tree, &trusts_domain);
+	}
 	if (tree == NULL)
 		return NIL;
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	tm_resume_checks(suspended);
 	if (trusts_domain)
 		tm_mark_new_checks_valid(created);
 	foreach(cell, defaults)

@@ -279,6 +279,8 @@ extern List *tm_take_copied_indexes(TmStatement *statement);
 extern void tm_trust_foreign_keys(Node *tree);
 extern Node *tm_trust_checks(Node *tree, bool *mark_afterwards);
 extern void tm_mark_new_checks_valid(List *created);
+extern List *tm_suspend_checks(Node *tree);
+extern void tm_resume_checks(List *suspended);
 extern bool tm_family_has_rows(Oid relid);
 extern void tm_check_local_values(Oid relid, int column);
 extern void tm_clear_table(Oid relid);
