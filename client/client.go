@@ -47,7 +47,8 @@ type Config struct {
 	Connections int
 	// Warm is how many idle connections to keep to each server that is not its node's primary, up to Connections. They
 	// prepare the statements that Commit has run, so that a handoff does not end in a rush of cold connections. The
-	// default is none.
+	// default is none, because they count towards those servers' max_connections. Set it where many clients must move
+	// at once. journal/full-size.md has the runs that were made with and without it.
 	Warm int
 	// Patience is how long a call waits for a node to have a primary, and goes on retrying. The default is a minute.
 	Patience time.Duration

@@ -130,14 +130,15 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 	var at string
 	// Each consent below gains a handoff that would otherwise be refused; the time that this saves was not measured. Each is off
 	// because it gives up what its help names. Pass one only after a refusal has named it, and if waiting or mending costs more.
-	// For this one see journal/U1-a-point-that-is-not-yet-archived.md.
+	// For this one see journal/W3-handoffs-that-outrun-the-archive.md.
 	cmd.Flags().BoolVar(&wish.AcceptUnarchived, "accept-unarchived", false, "go ahead although some published sync points could then never be restored")
 	if kind == fleet.Failover {
 		cmd.Flags().Uint64Var(&wish.Point, "point", 0, "promote sync point `N`, and give up the later ones")
 		cmd.Flags().StringVar(&at, "at", "", "promote the newest sync point at or before this `TIME`, such as 2027-01-31T23:59:59Z")
 		cmd.MarkFlagsMutuallyExclusive("point", "at")
-		// See journal/handoff.md and journal/M6-a-late-yes.md.
+		// See journal/F5b-consent-to-no-loss.md and journal/M6-a-late-yes.md.
 		cmd.Flags().BoolVar(&wish.AcceptLoss, "accept-loss", false, "go ahead although more than what was in flight would be lost")
+		// See journal/X18c-a-claim-that-cannot-be-checked.md.
 		cmd.Flags().StringVar((*string)(&wish.Disbelieve), "disbelieve", "", "with --accept-loss: the `NODE` of the standby whose claim to know more than etcd is forged")
 		// See journal/H2-rejoin-trusted-a-short-log.md.
 		cmd.Flags().BoolVar(&wish.Discard, "discard-unreported", false, "restore a node from the archive even if it holds commits that no report can list")
@@ -151,7 +152,7 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		cmd.Flags().BoolVar(&wish.AcceptClosedNodes, "accept-closed-nodes", false, "go ahead although a prepared transaction of another database would keep a node closed")
 	} else {
 		cmd.Flags().DurationVar(&holdFor, "hold-migrations", 0, "how long schema changes may wait for the standby to catch up, or 0 (default: half the deadline)")
-		// See journal/N43-an-upgrade-under-the-standbys-indexes.md.
+		// It also accepts outdated indexes. See journal/N43-an-upgrade-under-the-standbys-indexes.md.
 		cmd.Flags().BoolVar(&acceptDifferences, "accept-schema-differences", false, "go ahead although verify has found that schemas or roles differ")
 	}
 	cmd.Args = cobra.NoArgs

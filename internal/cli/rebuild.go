@@ -57,7 +57,11 @@ gives your word that it happened. It also needs --believe if both clusters have 
 	}
 	var c consent
 	c.addFlags(cmd)
+	// This gains a rebuild while something is down; the time saved was not measured. It is off because both sides may take writes if
+	// the word is false. Pass it only for what is known to be down. See journal/N52-a-forced-failover-on-a-false-word.md.
 	without := cmd.Flags().StringSlice("without", nil, "the `NAME` of a cluster or a server that is down, and stays down until this has finished")
+	// This gains a rebuild from one server's records; there is no gain to measure. It is off because a stolen machine could forge
+	// them. Pass it if you know that those records are true. See journal/F22-parted-records-were-ranked-by-count.md.
 	believe := cmd.Flags().StringSlice("believe", nil, "the `NAME` of a server whose records are right, though no other node confirms them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		d, err := o.connect()

@@ -53,6 +53,9 @@ type Retention struct {
 }
 
 // Archive says where sync points are kept beyond live history. With no URL there is no archive.
+//
+// There is none by default, because only the operator can name a place for it. Give every real deployment one: "restore" and the
+// refill of a lost disk need it, which is no gain that could be measured. See journal/archive.md.
 type Archive struct {
 	URL       string        `yaml:"url,omitempty"`
 	Every     time.Duration `yaml:"every,omitempty"`      // between segments
