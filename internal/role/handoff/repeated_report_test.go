@@ -41,7 +41,7 @@ func TestARepeatedRejoinGivesTheWholeReportOrSaysWhatItLacks(t *testing.T) {
 	o.switchOver("east")
 	o.awaitPoint("east")
 	pgtest.Must(t, o.LoseEtcd(ctx))
-	o.must("rebuild --yes")
+	o.insist("rebuild --yes")
 	o.awaitPoint("east")
 	expect(2)
 
@@ -53,6 +53,6 @@ func TestARepeatedRejoinGivesTheWholeReportOrSaysWhatItLacks(t *testing.T) {
 	expect(1, "n1")
 
 	t.Log("a node has been retired")
-	o.must("retire --yes --node n1")
+	o.insist("retire --yes --node n1")
 	expect(1, "n1")
 }
