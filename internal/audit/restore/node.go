@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 )
 
@@ -235,25 +234,10 @@ func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
 	return nil
 }
 
-// dropOtherShards leaves no empty tables that could pass for the truth. They were needed only because a schema change may
-// name any of them.
-func (n *node) dropOtherShards(ctx context.Context, conn *pgx.Conn) error {
-	rows, _ := conn.Query(ctx, `SELECT name FROM tidemark.shards WHERE name <> $1`, n.shard)
-	others, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	for i := 0; err == nil && i < len(others); i++ {
-		err = seed.Drop(ctx, n.seedEnv(), conn, `DROP SCHEMA `+pgx.Identifier{others[i]}.Sanitize()+` CASCADE;
-			DELETE FROM tidemark.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relid)`)
-	}
-	if p := problem.From(err); p != nil && (p.Code == problem.Refused || p.Code == seed.LocalData) {
-		p.WithHint("With tidemark.internal on, save and drop what is named. Then run the restore again.")
-	}
-	return err
-}
-
 // chooseTables wants all, or else those of the shard and of the schemas that are no shards, which it may refer to.
 func (n *node) chooseTables(ctx context.Context) error {
 	n.wanted = map[change.TableID]bool{}
-	rows, _ := n.conn.Query(ctx, `SELECT nspname::text FROM pg_namespace`)
+	rows, _ := n.conn.Query(ctx, `SELECT nspname::text FROM pg_namespace EXCEPT SELECT name FROM tidemark.shards`)
 	present := map[string]bool{n.shard: true}
 	var name string
 	_, err := pgx.ForEachRow(rows, []any{&name}, func() error {
