@@ -454,3 +454,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N79: a read at a sync point answered for a name that meant another table then](N79-a-name-that-meant-another-table.md)
 - [N85: a prepared or waiting read at a sync point answered from a name's former owner](N85-a-read-from-the-former-owner-of-a-name.md)
 - [N86: a read at a sync point left out a partition that was being attached](N86-a-partition-that-was-attached-during-a-read.md)
+- [N82: a rebuild just after a leader move refused the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
+- [N82b: it still does if that server or its agent restarts first](N82b-a-new-leader-whose-agent-has-forgotten.md)
+- [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
