@@ -17,3 +17,5 @@ a session are dropped before a batch's first schema change.
 
 **The cost.** Such a reader loses its session at once. A statement that fails for another reason also ends the sessions with temporary objects on the tables that it had locked.
 A statement on a type that a temporary view shows may end every session whose temporary objects use a replicated type. Each replayed statement reads `pg_namespace` once more; that was not measured.
+
+**What an attack found.** An independent tester showed that a temporary table `OF` a composite type still stopped an `ALTER TYPE`. Its session is now ended too, and the test has that case.

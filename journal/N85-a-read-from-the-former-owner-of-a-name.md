@@ -11,3 +11,6 @@
 **The tests.** `TestSchemaPastFollowsNamesInAPreparedStatement` and `TestSchemaPastRefusesAReadWhoseNamesPassOnMeanwhile`. Both fail without the fix. One step of `TestRowsAtUsesIndexesInAnyQuery` expected the error of a stale statement after a column changed its type, and now expects that of a fresh one.
 
 **The cost.** A read that arrives during a swap must be run again. A prepared statement whose result changes its type gets PostgreSQL's "cached plan must not change result type". A call outside `FROM` keeps no names of columns, so it is refused if any column of its table has changed since its snapshot. After a schema is renamed, a read through a view can be refused once. Every statement's tree is walked once more, which was not measured.
+
+**What an attack found.** An independent tester showed that an assignment in PL/pgSQL was taken for `CREATE VIEW` if its variable's name began with `create`.
+That is mended, and `TestSchemaPastFollowsNamesInAnAssignmentThatBeginsLikeCreate` fails without it. [N85b](N85b-a-type-that-was-bound-outside-the-call.md) is what remains.

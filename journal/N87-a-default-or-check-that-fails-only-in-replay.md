@@ -15,3 +15,6 @@ The record of a statement now carries `statement_time`, for whatever the standby
 **The tests.** `TestSchemaNewDefaultMayLookInItsOwnTable`, `TestSchemaNewChecksAreNotValidatedAgain` and `TestSchemaChangeKeepsItsStatementsTime`. Each fails without the fix.
 
 **The cost.** The record has one more member, which an older standby ignores. The standby no longer reads a table for a new check.
+
+**What an attack found.** An independent tester showed that the fix stopped the stream if one statement changed a type and also joined a parent, or added to a parent a check that a child had. Such a statement now
+validates its checks on the standby, as before the fix. `TestSchemaChangeOfATypeMayAlsoMergeChecks` fails without that.

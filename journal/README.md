@@ -453,6 +453,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N87: a new default or check passed on the primary and failed on the standby](N87-a-default-or-check-that-fails-only-in-replay.md)
 - [N79: a read at a sync point answered for a name that meant another table then](N79-a-name-that-meant-another-table.md)
 - [N85: a prepared or waiting read at a sync point answered from a name's former owner](N85-a-read-from-the-former-owner-of-a-name.md)
+- [N85b: a read at a sync point keeps a name's former table if the type was bound outside the call](N85b-a-type-that-was-bound-outside-the-call.md)
 - [N86: a read at a sync point left out a partition that was being attached](N86-a-partition-that-was-attached-during-a-read.md)
 - [N82: a rebuild just after a leader move refused the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N82b: it still does if that server or its agent restarts first](N82b-a-new-leader-whose-agent-has-forgotten.md)

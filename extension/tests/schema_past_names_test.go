@@ -116,6 +116,16 @@ func TestSchemaPastFollowsNamesInAPreparedStatement(t *testing.T) {
 	w.expect(w.reader, `SELECT count(*) FROM pg_rewrite WHERE ev_class = 's.first'::regclass AND ev_action::text LIKE '%*AT*%'`, "0")
 }
 
+func TestSchemaPastFollowsNamesInAnAssignmentThatBeginsLikeCreate(t *testing.T) {
+	w := startSchemaTwins(t)
+	d := w.replicates(`CREATE TABLE a AS SELECT 'old' v; CREATE TABLE b AS SELECT 'new' v;
+		CREATE FUNCTION past(d bigint) RETURNS text LANGUAGE plpgsql AS $$ DECLARE created text;
+		BEGIN created := (SELECT v FROM tidemark.at(NULL::s.a, d)); RETURN created; END $$`)
+	w.expect(w.reader, fmt.Sprintf(`SELECT s.past(%d)`, d), "old")
+	w.exec(w.app, `ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a`)
+	w.expect(w.reader, fmt.Sprintf(`SELECT s.past(%d)`, w.ship()), "new")
+}
+
 func TestSchemaPastOfANameThatAnEmptyPartitionedTableTook(t *testing.T) {
 	w := startSchemaTwins(t)
 	first := w.replicates(`CREATE TABLE t AS SELECT 1 AS i`)

@@ -192,6 +192,15 @@ func TestSchemaNewChecksAreNotValidatedAgain(t *testing.T) {
 	w.expect(w.reader, invalid, "a b never")
 }
 
+func TestSchemaChangeOfATypeMayAlsoMergeChecks(t *testing.T) {
+	w := startSchemaTwins(t)
+	const columns = `(n int, at timestamptz, CONSTRAINT past CHECK (at <= now()))`
+	w.replicates(`CREATE TABLE events `+columns+`; ALTER TABLE events ALTER n TYPE bigint; CREATE TABLE logins `+columns,
+		`ALTER TABLE logins ALTER n TYPE bigint, INHERIT events`)
+	w.replicates(`CREATE TABLE parent (n int, at timestamptz); CREATE TABLE child `+columns+`; ALTER TABLE child INHERIT parent`,
+		`ALTER TABLE parent ALTER n TYPE bigint, ADD CONSTRAINT past CHECK (at <= now())`)
+}
+
 func TestSchemaChangeKeepsItsStatementsTime(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.replicates(`CREATE TABLE t ()`, `BEGIN`, `ALTER TABLE t ADD opened timestamptz DEFAULT statement_timestamp()`, `COMMIT`)

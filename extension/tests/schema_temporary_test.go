@@ -11,7 +11,7 @@ import (
 func TestSchemaChangeEndsReadersWhoseTemporaryObjectsAreInItsWay(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, "CREATE ROLE auditor LOGIN; CREATE ROLE heir")
-	w.replicates(`CREATE DOMAIN amount AS int; CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE other (i int); CREATE TABLE gone ();
+	w.replicates(`CREATE DOMAIN amount AS int; CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE other (i int); CREATE TABLE gone (); CREATE TYPE pair AS (a int);
 		CREATE TABLE owned (); CREATE TABLE t (i int, a amount, m mood); INSERT INTO t VALUES (1, 1, 'glad')`)
 	beside := w.standby.Connect("app")
 	w.exec(beside, "CREATE TEMP VIEW v AS TABLE other; CREATE TEMP TABLE x AS SELECT 1 AS i")
@@ -22,6 +22,7 @@ func TestSchemaChangeEndsReadersWhoseTemporaryObjectsAreInItsWay(t *testing.T) {
 		{"app", "CREATE TEMP TABLE x AS TABLE t; CREATE INDEX ON x (m)", "ALTER TABLE s.t DROP m; DROP TYPE s.mood"},
 		{"app", "CREATE TEMP TABLE x AS SELECT t FROM t", "ALTER TABLE s.t ADD z int DEFAULT 4"},
 		{"app", "CREATE TEMP VIEW v AS SELECT NULL::amount", "ALTER DOMAIN s.amount DROP NOT NULL; ALTER DOMAIN s.amount SET NOT NULL"},
+		{"app", "CREATE TEMP TABLE x OF pair", "ALTER TYPE s.pair ADD ATTRIBUTE b int"},
 		{"app", "CREATE TEMP VIEW v AS TABLE gone", "DROP TABLE s.gone"},
 		{"app", "CREATE TEMP TABLE x (LIKE t); ALTER TABLE x INHERIT t", "ALTER TABLE s.t ADD y int"},
 		{"auditor", "CREATE TEMP TABLE x ()", "ALTER TABLE s.owned OWNER TO auditor; REASSIGN OWNED BY auditor TO heir"},

@@ -19,6 +19,8 @@
  */
 #include "postgres.h"
 
+#include <ctype.h>
+
 #include "access/htup_details.h"
 #include "access/xact.h"
 #include "catalog/pg_attribute.h"
@@ -123,8 +125,13 @@ static bool
 defines_view(Analysis *analysis)
 {
 	List	   *first = tokens_from(analysis->text, Max(analysis->query->stmt_location, 0), 1);
+	const char *rest;
 
-	return analysis->query->commandType == CMD_SELECT && first != NIL && starts_with(linitial(first), "create");
+	if (analysis->query->commandType != CMD_SELECT || first == NIL || !starts_with(linitial(first), "create"))
+		return false;
+	/* An assignment in PL/pgSQL begins with its variable, whose name may go on. */
+	rest = (const char *) linitial(first) + strlen("create");
+	return !(isalnum((unsigned char) *rest) || *rest == '_' || *rest == '$' || IS_HIGHBIT_SET(*rest));
 }
 
 /* Locks the table that a call of at() reads.  InvalidOid for any other expression, and in a view. */

@@ -375,7 +375,8 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
  * A change of type makes the column's checks anew, and validates those that were
  * valid.  So the ones that are not immutable are marked NOT VALID until
  * tm_resume_checks.  One that the statement drops is left alone, since a new check
- * that really is NOT VALID could take its name.
+ * that really is NOT VALID could take its name.  All are if the statement may merge
+ * checks, which PostgreSQL refuses for one that is NOT VALID.
  */
 List *
 tm_suspend_checks(Node *tree)
@@ -384,7 +385,8 @@ tm_suspend_checks(Node *tree)
 	List	   *suspended = NIL;
 	ListCell   *cell;
 
-	if (!OidIsValid(relid))
+	if (!OidIsValid(relid) || tm_has_subcommand(tree, AT_AddInherit) ||
+		(has_subclass(relid) && (tm_has_subcommand(tree, AT_AddConstraint) || tm_has_subcommand(tree, AT_AddColumn))))
 		return NIL;
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		suspended = suspend_checks_of((AlterTableStmt *) tree, lfirst_oid(cell), suspended);

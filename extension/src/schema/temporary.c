@@ -77,9 +77,13 @@ note_contents(Holder *holder, Relation depend, Oid class, Oid object)
 		{
 			Form_pg_depend link = lfirst(cell);
 
-			if (link->refclassid == RelationRelationId && !isAnyTempNamespace(get_rel_namespace(link->refobjid)))
-				holder->used_relations = list_append_unique_oid(holder->used_relations, link->refobjid);
-			else if (link->refclassid == TypeRelationId && !holder->uses_type)
+			/* A statement locks a composite type by its relation. */
+			Oid			used = link->refclassid == TypeRelationId ? get_typ_typrelid(link->refobjid) :
+				link->refclassid == RelationRelationId ? link->refobjid : InvalidOid;
+
+			if (OidIsValid(used) && !isAnyTempNamespace(get_rel_namespace(used)))
+				holder->used_relations = list_append_unique_oid(holder->used_relations, used);
+			if (link->refclassid == TypeRelationId && !holder->uses_type)
 				holder->uses_type = tm_object_scope(TypeRelationId, link->refobjid) == TM_REPLICATED;
 		}
 		if (class == NamespaceRelationId)
