@@ -18,4 +18,5 @@ a session are dropped before a batch's first schema change.
 **The cost.** Such a reader loses its session at once. A statement that fails for another reason also ends the sessions with temporary objects on the tables that it had locked.
 A statement on a type that a temporary view shows may end every session whose temporary objects use a replicated type. Each replayed statement reads `pg_namespace` once more; that was not measured.
 
-**What an attack found.** An independent tester showed that a temporary table `OF` a composite type still stopped an `ALTER TYPE`. Its session is now ended too, and the test has that case.
+**What an attack found.** An independent tester showed that a temporary table `OF` a composite type still stopped an `ALTER TYPE`. So did a temporary view that casts to a row type or to an array of a domain.
+Their sessions are now ended too, and the test has such cases. If the locks do not show whose object it was, every session whose temporary objects use a replicated type is ended.

@@ -451,6 +451,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N90: after `remove` and `init`, a rejoin listed writes that an earlier fork had given up](N90-a-fork-from-before-the-removal.md)
 - [N80: a reader's temporary object on the standby stopped the sync points of the whole fleet](N80-a-temporary-object-in-a-migrations-way.md)
 - [N87: a new default or check passed on the primary and failed on the standby](N87-a-default-or-check-that-fails-only-in-replay.md)
+- [N87b: a check is still validated on the standby if its statement does other things too](N87b-a-validation-beside-another-subcommand.md)
 - [N79: a read at a sync point answered for a name that meant another table then](N79-a-name-that-meant-another-table.md)
 - [N85: a prepared or waiting read at a sync point answered from a name's former owner](N85-a-read-from-the-former-owner-of-a-name.md)
 - [N85b: a read at a sync point keeps a name's former table if the type was bound outside the call](N85b-a-type-that-was-bound-outside-the-call.md)
@@ -458,3 +459,4 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N82: a rebuild just after a leader move refused the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N82b: it still does if that server or its agent restarts first](N82b-a-new-leader-whose-agent-has-forgotten.md)
 - [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
+- [N83b: `restore --shard` drops what the shard's own types and views use of another shard](N83b-a-shards-own-type-uses-another-shard.md)

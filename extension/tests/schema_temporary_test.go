@@ -23,6 +23,7 @@ func TestSchemaChangeEndsReadersWhoseTemporaryObjectsAreInItsWay(t *testing.T) {
 		{"app", "CREATE TEMP TABLE x AS SELECT t FROM t", "ALTER TABLE s.t ADD z int DEFAULT 4"},
 		{"app", "CREATE TEMP VIEW v AS SELECT NULL::amount", "ALTER DOMAIN s.amount DROP NOT NULL; ALTER DOMAIN s.amount SET NOT NULL"},
 		{"app", "CREATE TEMP TABLE x OF pair", "ALTER TYPE s.pair ADD ATTRIBUTE b int"},
+		{"app", "CREATE TEMP VIEW v AS SELECT '{1}'::amount[]", "ALTER DOMAIN s.amount DROP NOT NULL; ALTER DOMAIN s.amount SET NOT NULL"},
 		{"app", "CREATE TEMP VIEW v AS TABLE gone", "DROP TABLE s.gone"},
 		{"app", "CREATE TEMP TABLE x (LIKE t); ALTER TABLE x INHERIT t", "ALTER TABLE s.t ADD y int"},
 		{"auditor", "CREATE TEMP TABLE x ()", "ALTER TABLE s.owned OWNER TO auditor; REASSIGN OWNED BY auditor TO heir"},

@@ -139,8 +139,11 @@ locks_any(List *relids, LOCKMODE at_least)
  * may be called after an error, and it must be called before the rollback.
  */
 static List *
-schemas_met(List *holders, bool failed)
+schemas_met(List *holders, const ErrorData *error)
 {
+	bool		failed = error != NULL;
+	bool		may_be_a_use = !failed || error->sqlerrcode == ERRCODE_FEATURE_NOT_SUPPORTED ||
+		error->sqlerrcode == ERRCODE_DEPENDENT_OBJECTS_STILL_EXIST;
 	List	   *met = NIL;
 	List	   *using_types = NIL;
 	ListCell   *cell;
@@ -155,8 +158,11 @@ schemas_met(List *holders, bool failed)
 			using_types = lappend_oid(using_types, holder->schema);
 	}
 
-	/* A search for the users of a type opens a view, and gives up its lock again.  Then it is not known whose that was. */
-	return met == NIL && !failed ? using_types : met;
+	/*
+	 * A search for the users of a type opens a view, and gives up its lock again, or fails before it has one.
+	 * Then it is not known whose that was.
+	 */
+	return met == NIL && may_be_a_use ? using_types : met;
 }
 
 static bool
@@ -239,7 +245,7 @@ try_beside(List *holders, TmReplayer run, JsonbContainer *record, List **created
 		ReleaseCurrentSubTransaction();
 	else
 	{
-		*met = schemas_met(holders, *error != NULL);
+		*met = schemas_met(holders, *error);
 		RollbackAndReleaseCurrentSubTransaction();
 		/* The rollback has undone all that set this, and has released those locks. */
 		MyXactFlags &= ~XACT_FLAGS_ACCESSEDTEMPNAMESPACE;
