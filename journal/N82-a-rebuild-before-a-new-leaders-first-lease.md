@@ -1,19 +1,13 @@
-# N82: a rebuild just after a leader move refused the intact leader as an old disk
+# N82: a rebuild just after a leader move refuses the intact leader as an old disk
 
-2027-01-06. Found by an independent tester of the operator's tools.
+2027-01-06. Found by an independent tester of the operator's tools. **This bug is open. A fix was built and undone.**
 
-**How it showed.** A primary's leader was killed and its replica promoted. While that waited 6 s for its first lease, etcd was lost. After `rebuild` the node stayed fenced with `old_disk` for good, though no disk was lost.
+**How it shows.** A primary's leader is killed and its replica promoted. While that waits 6 s for its first lease, etcd is lost. After `rebuild` the node stays fenced with `old_disk`, though no disk was lost. Only a failover ends that.
+The case is in `test/known-bugs`.
 
-**The cause.** A leader ships its log once it is admitted, but its disk's age (`vouched`) rises only under a lease. A rebuild requires an age of at least what the standby holds, so it refused the very disk that those sync points had come from.
+**The cause.** A leader ships its log once it is admitted, but its disk's age (`vouched`) rises only under a lease. A rebuild requires an age of at least what the standby holds, so it refuses the very disk that those sync points came from.
 
-**The fix.** The rebuild raises the age of that one disk to what the standby holds (`internal/role/rebuild/vouch.go`). The ceiling in etcd and the rules of admission are unchanged, so every other disk is judged as before. All of these must hold:
+**The attempt.** In 675224e2 the rebuild raised the age of a disk whose present life had shipped all that the standby held. The case then held. But an independent tester had that rebuild admit an old disk which lacked an acknowledged and secured
+commit, and which was refused before. A life that ships pushes the standby's watermark past its own start, so the fix's guard was true of any such life. A lost commit is worse than a fenced node, and the fix was undone.
 
-- The server's agent says that this very life of the server has continued the twin's stream that far. A life ships only if it was admitted, and if its log has the twin's last mark.
-- That life began before the newest sync point and before what the standby has received, unless the disk's age covers them already. Otherwise an old disk could pass by shipping to a twin that has an old disk too.
-- etcd, if it has any records, holds no ceiling against the disk.
-
-[N82b](N82b-a-new-leader-whose-agent-has-forgotten.md) is what remains.
-
-**The tests.** `TestARebuildVouchesOnlyForTheLifeThatShippedWhatTheStandbyHas` and `TestARebuildVouchesForNoTimeBeforeTheServersStart` check those conditions. The whole case must hit a window of 6 s, so it has no steady test. Its script failed before the fix, and held after it.
-
-**The cost.** Such a rebuild waits 6.3 s longer, so that the old leader's lease has ended. An agent's status has two more fields.
+**What is left to try.** The rebuild could ask that a sync point from that life has been published.

@@ -16,5 +16,5 @@ The record of a statement now carries `statement_time`, for whatever the standby
 
 **The cost.** The record has one more member, which an older standby ignores. The standby no longer reads a table for a new check.
 
-**What an attack found.** An independent tester showed that the fix stopped the stream if one statement changed a type and also joined a parent, or added to a parent a check that a child had. Such a statement now
-validates its checks on the standby, as before the fix. `TestSchemaChangeOfATypeMayAlsoMergeChecks` fails without that.
+**What an attack found.** An independent tester showed that the fix stopped the stream if one statement changed a type and also joined a parent, or added to a parent a check that a child had. A change of type beside `INHERIT`, or beside any new column or constraint of a table that has children, now
+validates its checks on the standby, as before the fix. That is a part of [N87b](N87b-a-validation-beside-another-subcommand.md). `TestSchemaChangeOfATypeMayAlsoMergeChecks` fails without that.

@@ -446,6 +446,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N84: a restore into a target that had been emptied exited with 0 and restored nothing](N84-a-restore-into-an-emptied-target.md)
 - [N91: a rejoin rolled back a part whose home had lost its disk, and called that node's report whole](N91-a-home-with-an-empty-disk.md)
 - [N92: `repair` waits for a migration that waits for the repair](N92-a-repair-waits-for-a-prepared-migration.md)
+- [N93: a restored etcd gives a lease to an old disk that lacks a published commit](N93-a-restored-etcd-and-an-old-disk.md)
 - [N77: sync points held a commit's rows, but not the sequence that it had restarted](N77-a-mark-passed-an-invisible-restart.md)
 - [N78: a failover undid a restart's commit, but left the sequence restarted](N78-a-failover-kept-an-undone-restart.md)
 - [N90: after `remove` and `init`, a rejoin listed writes that an earlier fork had given up](N90-a-fork-from-before-the-removal.md)
@@ -456,7 +457,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N85: a prepared or waiting read at a sync point answered from a name's former owner](N85-a-read-from-the-former-owner-of-a-name.md)
 - [N85b: a read at a sync point keeps a name's former table if the type was bound outside the call](N85b-a-type-that-was-bound-outside-the-call.md)
 - [N86: a read at a sync point left out a partition that was being attached](N86-a-partition-that-was-attached-during-a-read.md)
-- [N82: a rebuild just after a leader move refused the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
-- [N82b: it still does if that server or its agent restarts first](N82b-a-new-leader-whose-agent-has-forgotten.md)
+- [N82: a rebuild just after a leader move refuses the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
 - [N83b: `restore --shard` drops what the shard's own types and views use of another shard](N83b-a-shards-own-type-uses-another-shard.md)

@@ -953,9 +953,6 @@ type Shipping struct {
 	Shipped      int64                  `protobuf:"varint,2,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	DecodedBytes int64                  `protobuf:"varint,3,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
 	SentBytes    int64                  `protobuf:"varint,4,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	// The newest cut that was made for the twin, and the incarnation of the server from whose log it was made.
-	LastCut     int64  `protobuf:"varint,5,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
-	LastCutLife string `protobuf:"bytes,6,opt,name=last_cut_life,json=lastCutLife,proto3" json:"last_cut_life,omitempty"`
 	// What ended the last stream, if that was the server or the agent itself, and no stream has come further since.
 	Failure       *Failure `protobuf:"bytes,40,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1018,20 +1015,6 @@ func (x *Shipping) GetSentBytes() int64 {
 		return x.SentBytes
 	}
 	return 0
-}
-
-func (x *Shipping) GetLastCut() int64 {
-	if x != nil {
-		return x.LastCut
-	}
-	return 0
-}
-
-func (x *Shipping) GetLastCutLife() string {
-	if x != nil {
-		return x.LastCutLife
-	}
-	return ""
 }
 
 func (x *Shipping) GetFailure() *Failure {
@@ -1431,15 +1414,13 @@ const file_internal_wire_status_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\tR\x06shards\x12\x14\n" +
 	"\x05table\x18\x04 \x01(\tR\x05table\x12\x10\n" +
-	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xf5\x01\n" +
+	"\x03pid\x18\x05 \x01(\x05R\x03pid\"\xb6\x01\n" +
 	"\bShipping\x12\x1c\n" +
 	"\tconnected\x18\x01 \x01(\bR\tconnected\x12\x18\n" +
 	"\ashipped\x18\x02 \x01(\x03R\ashipped\x12#\n" +
 	"\rdecoded_bytes\x18\x03 \x01(\x03R\fdecodedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x12\x19\n" +
-	"\blast_cut\x18\x05 \x01(\x03R\alastCut\x12\"\n" +
-	"\rlast_cut_life\x18\x06 \x01(\tR\vlastCutLife\x12.\n" +
+	"sent_bytes\x18\x04 \x01(\x03R\tsentBytes\x12.\n" +
 	"\afailure\x18( \x01(\v2\x14.tidemark.v1.FailureR\afailure\"\xb2\x05\n" +
 	"\bApplying\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12.\n" +

@@ -14,8 +14,6 @@ import (
 // Shipping describes the primary's side of the stream.
 func Shipping(p ship.Progress) *wire.Shipping {
 	s := &wire.Shipping{Connected: p.Connected, Shipped: int64(p.Shipped), DecodedBytes: p.DecodedBytes, SentBytes: p.SentBytes}
-	s.LastCut = int64(p.LastCut.U)
-	s.LastCutLife = p.LastCut.Incarnation
 	// Any other end of a stream is the twin's doing, or the link's.
 	code := database.ServerError(p.Err).Code
 	if code != "" && !strings.HasPrefix(code, operatorIntervention) || problem.From(p.Err) != nil && !problem.Has(p.Err, problem.Unreachable) {

@@ -37,7 +37,6 @@ type Service struct {
 	hangs atomic.Int32
 	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
 	life  atomic.Pointer[string]       // the incarnation that was last admitted; nil until then
-	cut   atomic.Pointer[LifeCut]      // the newest; nil until there is one
 
 	mu      sync.Mutex
 	duty    context.Context // nil unless serving
@@ -50,19 +49,12 @@ type Service struct {
 
 type counters struct{ streams, shipped, decodedBytes, sentBytes atomic.Int64 }
 
-// LifeCut says that one life of the server was admitted, had the twin's last mark in its log, and has continued the stream through U.
-type LifeCut struct {
-	Incarnation string
-	U           fleet.Timestamp
-}
-
 // Progress is how far shipping has come.
 type Progress struct {
 	Connected               bool
 	Shipped                 fleet.Timestamp // the newest cut
 	DecodedBytes, SentBytes int64
 	Err                     error // what ended the last stream, unless a later one has come further
-	LastCut                 LifeCut
 }
 
 // NewService gives the service for one server.
@@ -80,15 +72,16 @@ func (s *Service) NoteHead(head fleet.Marker) { s.head.Store(&head) }
 // how far this one's log reaches, and a duty takes a moment to notice a restart.
 func (s *Service) NoteLife(incarnation string) { s.life.Store(&incarnation) }
 
-func (s *Service) requireAdmittedLife(ctx context.Context, q database.Querier) (life string, err error) {
+func (s *Service) requireAdmittedLife(ctx context.Context, q database.Querier) error {
+	var life string
 	if err := q.QueryRow(ctx, `SELECT tidemark.incarnation()::text`).Scan(&life); err != nil {
-		return "", err
+		return err
 	}
 	if admitted := s.life.Load(); admitted != nil && *admitted != life {
-		return "", problem.New(problem.Unreachable, "could not stream from %q: it has restarted, and has not been admitted again", s.server.Name).
+		return problem.New(problem.Unreachable, "could not stream from %q: it has restarted, and has not been admitted again", s.server.Name).
 			WithHint("This passes by itself. If not, look at that agent's log.")
 	}
-	return life, nil
+	return nil
 }
 
 // Progress is safe to call at any time.
@@ -99,11 +92,7 @@ func (s *Service) Progress() Progress {
 	if c.shipped.Load() > s.lastErrAt {
 		s.lastErr = nil
 	}
-	var last LifeCut
-	if cut := s.cut.Load(); cut != nil {
-		last = *cut
-	}
-	return Progress{c.streams.Load() > 0, fleet.Timestamp(c.shipped.Load()), c.decodedBytes.Load(), c.sentBytes.Load(), s.lastErr, last}
+	return Progress{c.streams.Load() > 0, fleet.Timestamp(c.shipped.Load()), c.decodedBytes.Load(), c.sentBytes.Load(), s.lastErr}
 }
 
 // Serve accepts the twin until ctx ends. The server must be the admitted leader of a primary node in role's reign.
@@ -200,8 +189,7 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 	}
 	defer log.Close()
 	// conn is the older connection, so if it is alive, the log is of the same life.
-	life, err := s.requireAdmittedLife(ctx, conn)
-	if err != nil {
+	if err := s.requireAdmittedLife(ctx, conn); err != nil {
 		return err
 	}
 	releasable := release{skipped: skipped}
@@ -248,7 +236,6 @@ func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream
 			last := p.cuts[len(p.cuts)-1].GetPosition().Value()
 			releasable.noteSent(last)
 			cutThrough = last.U
-			s.cut.Store(&LifeCut{life, last.U})
 		}
 		if err := out.send(p); err != nil {
 			return err

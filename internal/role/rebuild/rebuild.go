@@ -136,9 +136,6 @@ func (b Rebuilder) Run(ctx context.Context, shown Plan) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if err := b.vouchForNewLeaders(ctx, after, role); err != nil {
-		return Result{}, err
-	}
 	etcd := b.Store
 	parted := after.quorum && b.mayHaveParted(ctx, before)
 	if parted {

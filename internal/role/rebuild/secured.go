@@ -28,9 +28,6 @@ type securing struct {
 	// overheard is the newest sync point that the process has seen in etcd. One agent's word for it shows that etcd has gone back, and
 	// puts nothing into the ledger. See witnessedAfter for that of two.
 	overheard fleet.Marker
-	// cut is the newest that an agent of the primary has made for its twin, and cutLife the incarnation whose log it came from.
-	cut     fleet.Timestamp
-	cutLife string
 }
 
 func securingOf(status *wire.ProcessStatus) securing {
@@ -42,8 +39,6 @@ func securingOf(status *wire.ProcessStatus) securing {
 		started:   time.Now().Add(-time.Duration(status.GetUptimeMs()) * time.Millisecond),
 		spooled:   fleet.Timestamp(status.GetApplying().GetSpooled()),
 		overheard: status.GetOverheardPoint().Value(),
-		cut:       fleet.Timestamp(status.GetShipping().GetLastCut()),
-		cutLife:   status.GetShipping().GetLastCutLife(),
 	}
 }
 
