@@ -48,7 +48,8 @@ type Config struct {
 	// Warm is how many idle connections to keep to each server that is not its node's primary, up to Connections. They
 	// prepare the statements that Commit has run, so that a handoff does not end in a rush of cold connections. The
 	// default is none, because they count towards those servers' max_connections. Set it where many clients must move
-	// at once. journal/full-size.md has the runs that were made with and without it.
+	// at once. In a small trial the longest wait through a switchover fell from 1.2-1.7 s to 0.9-1.1 s, but at full size
+	// it did not close the gap. See journal/full-size.md.
 	Warm int
 	// Patience is how long a call waits for a node to have a primary, and goes on retrying. The default is a minute.
 	Patience time.Duration
