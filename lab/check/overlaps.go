@@ -203,6 +203,12 @@ func unhealedFailover(ctx context.Context, r *Run) error {
 	if err := r.Mend(ctx); err != nil {
 		return err
 	}
+	// Before a reign's first sync point, a failover rightly asks for a consent that this fault does not give. Mostly there is one already.
+	bounded, cancel := context.WithTimeout(ctx, trial.Patience)
+	defer cancel()
+	if _, err := r.Points.Await(bounded, r.Reign().Finished); err != nil {
+		return fmt.Errorf("no sync point came after the last handoff: %w", err)
+	}
 	r.Fault("unhealed-failover", "from "+r.Primary())
 	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
 		return err
