@@ -203,17 +203,20 @@ func unhealedFailover(ctx context.Context, r *Run) error {
 	if err := r.Mend(ctx); err != nil {
 		return err
 	}
-	// Before a reign's first sync point, a failover rightly asks for a consent that this fault does not give. Mostly there is one already.
-	bounded, cancel := context.WithTimeout(ctx, trial.Patience)
-	defer cancel()
-	if _, err := r.Points.Await(bounded, r.Reign().Finished); err != nil {
-		return fmt.Errorf("no sync point came after the last handoff: %w", err)
-	}
 	r.Fault("unhealed-failover", "from "+r.Primary())
 	if err := r.Lab.Kill(ctx, r.Primary()); err != nil {
 		return err
 	}
-	failover, err := r.Handoff(ctx, "failover")
+	// If the standby does not follow yet, the only way is back to it, which rightly needs consent. No other failover is given that.
+	var flags []string
+	if r.Points.Newest().Number <= r.Reign().Point {
+		var plan struct{ Course string }
+		err := r.Tidemark(ctx, r.Standby(), &plan, "failover", "--dry-run", "--to", r.Standby())
+		if err == nil && plan.Course == "back" {
+			flags = []string{"--accept-loss"}
+		}
+	}
+	failover, err := r.Handoff(ctx, "failover", flags...)
 	if err != nil {
 		return err
 	}
