@@ -1,5 +1,5 @@
 
--- The clock: see src/commit/clock.c.
+-- The clock: see src/node/clock.c.
 
 CREATE FUNCTION tidemark.clock() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_clock';

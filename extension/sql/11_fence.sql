@@ -1,5 +1,5 @@
 
--- Enrolment, leases and seals: see src/commit/node.c and lease.c.
+-- Enrolment, leases and seals: see src/node/node.c and lease.c.
 
 CREATE VIEW tidemark.shards AS
     SELECT s.nspname::text AS name

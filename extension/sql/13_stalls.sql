@@ -1,5 +1,5 @@
 
--- Failures of the workers: see src/commit/stall.c.
+-- Failures of the workers: see src/node/stall.c.
 
 CREATE FUNCTION tidemark.write_stall() RETURNS text
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_write_stall';

@@ -1,5 +1,5 @@
 
--- The upper half of 64-bit transaction ids: see src/commit/xid_epoch.c. It has nothing to do with the role record's epoch.
+-- The upper half of 64-bit transaction ids: see src/node/xid_epoch.c. It has nothing to do with the role record's epoch.
 
 CREATE FUNCTION tidemark.next_xid() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_next_xid';

@@ -33,7 +33,7 @@ CREATE TABLE tidemark.former_positions (
 CREATE INDEX former_positions_lsn_idx ON tidemark.former_positions (lsn);
 CREATE INDEX former_positions_clock_idx ON tidemark.former_positions (clock);
 
--- On the primary the planner puts these in the place of pg_catalog.setval, whose privileges they check: see src/rows/setval.c.
+-- On the primary the planner puts these in the place of pg_catalog.setval, whose privileges they check: see src/tables/setval.c.
 CREATE FUNCTION tidemark.setval(regclass, bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_setval';
 CREATE FUNCTION tidemark.setval(regclass, bigint, boolean) RETURNS bigint

@@ -8,7 +8,7 @@ CREATE TABLE tidemark.slot_gap (
 );
 INSERT INTO tidemark.slot_gap (through) VALUES (0);
 
--- See src/rows/continuity.c.
+-- See src/decode/continuity.c.
 CREATE FUNCTION tidemark.keep_slot_snapshot(lsn pg_lsn, content bytea) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_snapshot';
 REVOKE ALL ON FUNCTION tidemark.keep_slot_snapshot FROM PUBLIC;
@@ -46,7 +46,7 @@ CREATE FUNCTION tidemark.keep_slot_segment(name text, content bytea) RETURNS voi
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_keep_slot_segment';
 REVOKE ALL ON FUNCTION tidemark.keep_slot_segment FROM PUBLIC;
 
--- See src/rows/wake.c.
+-- See src/decode/wake.c.
 CREATE FUNCTION tidemark.wake_backend(pid int) RETURNS boolean
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tidemark_wake_backend';
 REVOKE ALL ON FUNCTION tidemark.wake_backend FROM PUBLIC;

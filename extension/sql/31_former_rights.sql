@@ -1,5 +1,5 @@
 
--- Who could read a table at a sync point: see src/schema/rights.c.
+-- Who could read a table at a sync point: see src/past/rights.c.
 
 -- A table's rights before batch u changed them. For a schema, relid is its OID, and readers are those who could use it.
 CREATE TABLE tidemark.former_readers (

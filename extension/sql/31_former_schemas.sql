@@ -1,6 +1,6 @@
 
 -- What a table's definition was before batch u changed it; NULL if that batch created it. A negative table_id is
--- the OID of a partitioned table, of which only the name is kept: see src/schema/vacated.c.
+-- the OID of a partitioned table, of which only the name is kept: see src/replay/vacated.c.
 CREATE TABLE tidemark.former_definitions (
     table_id   bigint,
     u          bigint,

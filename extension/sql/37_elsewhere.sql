@@ -1,5 +1,5 @@
 
--- Changes to roles that were made from another database, and are not in the log yet. See src/schema/elsewhere.c.
+-- Changes to roles that were made from another database, and are not in the log yet. See src/capture/elsewhere.c.
 CREATE VIEW tidemark.role_change_notes AS
     SELECT objoid AS number, convert_to(label, 'UTF8') AS note
     FROM pg_shseclabel WHERE classoid = 'pg_extension'::regclass AND provider = 'tidemark';

@@ -58,11 +58,11 @@ ALTER TABLE tidemark.clock_ceiling ENABLE ALWAYS TRIGGER vouch;
 
 -- The lives of a primary's server that have written to this disk, each with the last mark that the log held at its end.
 -- The newest is not here but in the ceiling's row, where "marked" is the last mark before the position "marked_by".
--- See src/commit/lives.c.
+-- See src/workers/lives.c.
 CREATE TABLE tidemark.lives (
     incarnation bigint PRIMARY KEY,
     last_mark   bigint NOT NULL,
-    -- When the life ended, this disk lacked commits that it or a later one had acknowledged: see src/commit/acknowledged.c.
+    -- When the life ended, this disk lacked commits that it or a later one had acknowledged: see src/node/acknowledged.c.
     cut_short   boolean NOT NULL,
     reign       bigint -- in which that was found. A later reign has begun with a failover or a copy, which settles the loss.
 );

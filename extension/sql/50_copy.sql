@@ -36,7 +36,7 @@ CREATE TABLE tidemark.copy_steps (
     key_choices text    NOT NULL -- or empty
 );
 
--- The tables that a copy or a restore has made, and that may have no identity yet: see src/copy/made.c.
+-- The tables that a copy or a restore has made, and that may have no identity yet: see src/tables/made.c.
 CREATE TABLE tidemark.copy_tables (relid oid NOT NULL);
 CREATE INDEX copy_tables_relid_idx ON tidemark.copy_tables (relid);
 

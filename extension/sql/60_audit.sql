@@ -31,7 +31,7 @@ CREATE TABLE tidemark.quarantine (
     PRIMARY KEY (table_id, damaged)
 );
 
--- Partitions in which apply has stored a row that this server would look for elsewhere: see src/rows/placement.c. The C code knows
+-- Partitions in which apply has stored a row that this server would look for elsewhere: see src/apply/placement.c. The C code knows
 -- the order of the columns, and that there is no index.
 CREATE TABLE tidemark.misplaced (table_id bigint NOT NULL, noted_by xid8 NOT NULL);
 

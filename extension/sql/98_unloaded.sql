@@ -1,5 +1,5 @@
 
--- A server that has started without the library captures no schema change, and the stream would stop at one: see src/rows/unloaded.c.
+-- A server that has started without the library captures no schema change, and the stream would stop at one: see src/decode/unloaded.c.
 -- An event trigger needs no library, so this one refuses them. It comes late, since it fires for the rest of this script.
 CREATE FUNCTION tidemark.require_library() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -9,6 +9,10 @@
 #include "utils/guc.h"
 
 #include "gate/gate.h"
+#include "decode/decoders.h"
+#include "image/image.h"
+#include "past/naming.h"
+#include "tables/registry.h"
 #include "tidemark.h"
 
 PG_MODULE_MAGIC;
@@ -28,7 +32,11 @@ _PG_init(void)
 	tm_xid_epoch_init();
 
 	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */
-	tm_rows_init();
+	tm_planner_init();
+	tm_decoders_init();
+	tm_fields_init();
+	tm_naming_init();
+	tm_publications_init();
 	tm_geography_init();
 	tm_setval_init();
 	tm_source_init();

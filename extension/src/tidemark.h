@@ -41,7 +41,7 @@
 #define TM_MESSAGE_MARK		'M'
 #define TM_MESSAGE_SCHEMA	'S'
 #define TM_MESSAGE_DELTA	'D'
-#define TM_MESSAGE_HOLD		'H'		/* these three are explained in schema/held.c */
+#define TM_MESSAGE_HOLD		'H'		/* these three are explained in capture/held.c */
 #define TM_MESSAGE_OMIT		'O'
 #define TM_MESSAGE_RELEASE	'R'
 
@@ -49,7 +49,7 @@
 extern bool tm_internal;
 
 extern void tm_commit_init(void);
-extern void tm_rows_init(void);
+extern void tm_planner_init(void);
 extern void tm_geography_init(void);
 extern void tm_former_positions_init(void);
 extern void tm_builds_init(void);

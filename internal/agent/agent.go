@@ -13,24 +13,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
-	"github.com/tidemark-db/tidemark/internal/replicate/ship"
-	"github.com/tidemark-db/tidemark/internal/role/gossip"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/primary/gossip"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
+	"github.com/tidemark-db/tidemark/internal/primary/ship"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
-	"github.com/tidemark-db/tidemark/internal/role/resolver"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // Agent looks after one server.
@@ -42,7 +42,7 @@ type Agent struct {
 	log       *slog.Logger
 
 	feed      *ship.Service
-	seeds     *seed.Service
+	seeds     *initcopy.Service
 	audits    *verify.Service
 	archiver  *archiver.Archiver
 	status    *probe.Service
@@ -71,7 +71,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	lastError := &probe.LastError{}
 	log = lastError.Watch(log)
 	a := &Agent{lastError: lastError, config: cfg, server: server, store: s, transport: t, log: log, feed: ship.NewService(cfg, server, t.Keyring())}
-	a.seeds = seed.NewService(cfg, server, a.feed.Admit)
+	a.seeds = initcopy.NewService(cfg, server, a.feed.Admit)
 	a.audits = verify.NewService(verify.Env{Server: server, Store: s, Transport: t, Log: log, Admit: a.feed.Admit})
 	a.archiver = archiver.New(cfg, server, s, log)
 	a.archiver.Keys = t.Keyring()
@@ -101,7 +101,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.audits.Register(server)
 	a.clocks.Register(server)
 	truetime.Register(server)
-	reign.NewService(a.config, a.server).Register(server)
+	promote.NewService(a.config, a.server).Register(server)
 	pages := http.NewServeMux()
 	primaryPage := &health{server: a.server}
 	pages.Handle("/primary", primaryPage)

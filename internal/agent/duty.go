@@ -12,20 +12,20 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
-	"github.com/tidemark-db/tidemark/internal/audit/restore"
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/restore"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
+	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
-	"github.com/tidemark-db/tidemark/internal/replicate/ship"
 	"github.com/tidemark-db/tidemark/internal/role/enrol"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
-	"github.com/tidemark-db/tidemark/internal/role/resolver"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
@@ -141,7 +141,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			return err
 		}
 		if d.store.ConnectedSince(d.beforeReign) {
-			if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+			if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 				return err
 			}
 		}
@@ -155,7 +155,7 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 			defer stop()
 		}
 		refill := func(ctx context.Context) error {
-			if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+			if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 				return err
 			}
 			if err := d.preserveHistory(ctx); err != nil && !d.role.AcceptUnarchived {
@@ -166,12 +166,12 @@ func (d duty) takeSide(ctx context.Context, conn *pgx.Conn, side fleet.Side) err
 		if err := rejoin.Retract(ctx, d.leaseEnv(), conn, d.role, refill); err != nil {
 			return err
 		}
-		return reign.Open(ctx, d.leaseEnv(), conn, d.role, reign.Archive{Refill: refill, Preserve: d.archiver.Preserve})
+		return promote.Open(ctx, d.leaseEnv(), conn, d.role, promote.Archive{Refill: refill, Preserve: d.archiver.Preserve})
 	}
 	if err := rejoin.Follow(ctx, d.leaseEnv(), conn, d.role, d.standing.set, d.preserveHistory); err != nil || d.role.Publishes() {
 		return err
 	}
-	return reign.Settle(ctx, d.leaseEnv(), conn, d.role)
+	return promote.Settle(ctx, d.leaseEnv(), conn, d.role)
 }
 
 // preserveHistory keeps for the archive all the history of a node that is about to be filled anew. It fails only for lack of room,
@@ -226,13 +226,13 @@ func (d duty) enrolForRefill(ctx context.Context, conn *pgx.Conn, notEnrolled er
 		return cmp.Or(err, notEnrolled)
 	}
 	// A rebuild takes a server that is enrolled, and has had no lease, for one that has never taken writes.
-	if err := reign.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
+	if err := promote.RequireUnrestored(ctx, d.leaseEnv(), d.role); err != nil {
 		return err
 	}
 	if _, _, err := restore.Reach(ctx, d.config, d.server.Node, d.role.Origin()); err != nil {
-		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
+		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", d.server.Name, d.role.Origin().Number).
 			WithDetail("It is not enrolled.").WithHint("It stays fenced.")
-		return reign.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, reign.Unfillable(lacking, err))
+		return promote.Explain(ctx, d.leaseEnv(), d.role.Epoch, store.Opened, promote.Unfillable(lacking, err))
 	}
 	before := d.role
 	before.Primary, before.Standby, before.Reign = d.role.Standby, d.role.Primary, d.role.Reign-1
@@ -271,9 +271,9 @@ func (d duty) startPrimary(ctx context.Context, group *errgroup.Group) {
 	}
 	gossip := func(ctx context.Context) error { return d.clocks.Run(ctx, d.role.Nodes) }
 	group.Go(func() error { return supervise.Retry(ctx, d.log, "clock gossip", gossip) })
-	d.finish(ctx, group, "the handoff", reign.Acknowledge)
-	d.finish(ctx, group, "logging changes to roles", reign.LogRoleChanges)
-	d.finish(ctx, group, "refreshing materialized views", reign.RefreshViews)
+	d.finish(ctx, group, "the handoff", promote.Acknowledge)
+	d.finish(ctx, group, "logging changes to roles", promote.LogRoleChanges)
+	d.finish(ctx, group, "refreshing materialized views", promote.RefreshViews)
 }
 
 // resolve finishes the node's abandoned prepared transactions, until ctx ends.

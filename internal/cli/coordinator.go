@@ -14,9 +14,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/operate/metrics"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -36,7 +36,7 @@ func exitCode(code problem.Code) int {
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3
-	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, rejoin.Unreported, seed.LocalData:
+	case problem.Refused, problem.Superseded, database.StaleEtcd, aborted, rejoin.Unreported, initcopy.LocalData:
 		return 4
 	case problem.Forbidden:
 		return 5

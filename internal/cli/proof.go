@@ -16,7 +16,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/audit/proof"
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/fleet"

@@ -10,10 +10,10 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/role/rebuild"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // rebuildResult is the JSON of rebuild.

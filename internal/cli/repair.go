@@ -11,8 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 )
 
@@ -158,9 +158,9 @@ The command returns once the node's agent has the order. "tidemark status" shows
 					return problem.New(problem.Superseded, "could not order the copy: a handoff has begun meanwhile").
 						WithDetail("Nothing was changed.").WithHint(`Look at "tidemark status", and run this again.`)
 				}
-				request := seed.Request
+				request := initcopy.Request
 				if acceptUnarchived {
-					request = seed.RequestAcceptingUnarchived
+					request = initcopy.RequestAcceptingUnarchived
 				}
 				if err := request(ctx, conn, role.Reign); err != nil {
 					return err

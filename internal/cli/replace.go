@@ -17,8 +17,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
 )
 
 // replacing is one run of "tidemark replace".
@@ -118,7 +118,7 @@ func (r *replacing) replace(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	deadline := time.Now().Add(r.timeout)
-	return reign.Await(ctx, func() (bool, error) {
+	return promote.Await(ctx, func() (bool, error) {
 		failed, err := history.FailedChanges(ctx, conn)
 		if err != nil {
 			return false, err

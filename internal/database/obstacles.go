@@ -17,7 +17,7 @@ type Obstacle struct {
 }
 
 // localSQL begins a query that can use "local", the objects that the standby lacks, and "scripted", those that an extension's script
-// makes. It follows extension/src/schema/scope.c: an object that is in no schema lies where the one does that it is a part of.
+// makes. It follows extension/src/ddl/scope.c: an object that is in no schema lies where the one does that it is a part of.
 const localSQL = `
 WITH RECURSIVE local_schema AS (
     SELECT oid FROM pg_namespace WHERE nspname = ANY ($1::text[] || '{information_schema}') OR nspname ~ '^pg_temp_'

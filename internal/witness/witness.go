@@ -30,9 +30,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/identity"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

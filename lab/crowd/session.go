@@ -20,7 +20,7 @@ const (
 	batchTime = 3 * time.Millisecond
 )
 
-// session is internal/replicate/session with timers in place of the twin and the applier.
+// session is internal/standby/session with timers in place of the twin and the applier.
 func (a *standIn) session(ctx context.Context, role fleet.Role) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)

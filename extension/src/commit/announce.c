@@ -12,7 +12,7 @@
  *
  * For any other, PREPARE first waits while this server's agent carries the names
  * of the roles that may speak for the part to tidemark.announcements on the home
- * (internal/role/resolver/announce.go).  It holds back no mark meanwhile.
+ * (internal/primary/resolver/announce.go).  It holds back no mark meanwhile.
  *
  * Writes must go on without an agent, so the wait is short, and the part is then
  * prepared unannounced.  An announcement is not durable either.  If the home
@@ -29,7 +29,7 @@
 #include "utils/builtins.h"
 #include "utils/wait_event.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 #define LOGIN_MARKER ":login="
 

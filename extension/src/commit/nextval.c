@@ -19,7 +19,7 @@
 #include "storage/lock.h"
 #include "utils/lsyscache.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 static ExecutorRun_hook_type next_executor_run;
 

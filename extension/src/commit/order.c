@@ -10,7 +10,7 @@
  * the locks are released, so a hot row keeps its rate.
  *
  * By default a reply is held only while the agents see that some node's clock
- * lags, and for as long as they say (internal/role/gossip).  If our own agent falls
+ * lags, and for as long as they say (internal/primary/gossip).  If our own agent falls
  * silent while wall clocks differ, the others no longer hear of our clock, and
  * fall back from it by 1% of the time that passes, until they have reached their
  * own wall clocks.  So the delay grows by as much.
@@ -22,7 +22,7 @@
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 /* The wait cannot be cancelled, because the transaction has committed. */
 #define MAX_DELAY_MS 1000

@@ -42,7 +42,7 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 static ExecutorCheckPerms_hook_type next_check_permissions;
 static set_rel_pathlist_hook_type next_set_pathlist;

@@ -36,7 +36,7 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 #define FLOOR_LOCK_CLASS 21581
 

@@ -17,13 +17,19 @@
  */
 #include "postgres.h"
 
+#include <time.h>
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+
 #include "catalog/pg_type.h"
 #include "libpq/libpq.h"
 #include "tcop/tcopprot.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 #define RECEIPT_FORMAT	1
 #define RECEIPT_CODE	"TM000"
@@ -119,4 +125,16 @@ tm_receipt_init(void)
 							"The form of a commit's parameters and of its receipt.",
 							NULL, &receipt_format, RECEIPT_FORMAT, RECEIPT_FORMAT, RECEIPT_FORMAT,
 							PGC_INTERNAL, GUC_REPORT | GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
+}
+
+PG_FUNCTION_INFO_V1(tm_clock);
+Datum
+tm_clock(PG_FUNCTION_ARGS)
+{
+	int64		reading;
+
+	tm_node_require();
+	reading = tm_clock_visible();
+	tm_prepared_note_reading(reading);
+	PG_RETURN_INT64(reading);
 }

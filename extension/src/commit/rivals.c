@@ -20,7 +20,7 @@
 #include "storage/shmem.h"
 #include "utils/builtins.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 /* One more makes us forget the oldest. */
 #define MAX_RIVALS 1024

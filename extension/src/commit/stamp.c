@@ -36,7 +36,7 @@
 #include "storage/ipc.h"
 #include "storage/proc.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 
 /* This backend's commit, from step 1 to step 6. */
 static struct
@@ -158,17 +158,6 @@ must_be_durable(void)
 	if (commit.need == TM_NEED_NOTHING)
 		return tm_internal && synchronous_commit >= SYNCHRONOUS_COMMIT_REMOTE_FLUSH;
 	return tm_mode() != TM_UNENROLLED;
-}
-
-/* Has the reign of a commit ended, other than by the removal of Tidemark from its primary? */
-bool
-tm_reign_was_lost(int64 reign)
-{
-	pg_read_barrier();
-	if (reign == 0 || reign == tm_get(&tm_shared->reign))
-		return false;
-	pg_read_barrier();
-	return reign != tm_get(&tm_shared->released_reign);
 }
 
 /* This can wait, and an error would tell the client that it has not committed. */
@@ -469,62 +458,6 @@ tm_finish_end(void)
 	confirm(XactLastRecEnd, false);
 	land();
 	tm_renewal_await();
-}
-
-/*
- * Is this transaction's commit record in the WAL?  Its flight lasts until the
- * replica answers, but a mark logged now would follow the record anyway.
- */
-bool
-tm_is_logged(TransactionId xid)
-{
-	XLogRecPtr	ignored;
-
-	return TransactionIdIsNormal(xid) && TransactionIdGetStatus(xid, &ignored) == TRANSACTION_STATUS_COMMITTED;
-}
-
-static bool
-marks_may_pass(volatile TmFlight *flight)
-{
-	if (!tm_is_logged(flight->xid))
-		return false;
-	/* This is read second, because it can be set until the record is logged. */
-	pg_read_barrier();
-	return !flight->holds_marks;
-}
-
-/* The highest timestamp, up to "limit", that is below every commit which marks may not pass yet. */
-int64
-tm_flights_floor(int64 limit)
-{
-	for (int i = 0; i < MaxBackends; i++)
-	{
-		volatile TmFlight *flight = &tm_flights[i];
-		int64		floor = (int64) pg_atomic_read_u64(&flight->floor);
-
-		if (floor == 0 || floor >= limit)
-			continue;
-		/* The xid is this flight's or a later one's, and then this one has landed. */
-		pg_read_barrier();
-		if (!marks_may_pass(flight))
-			limit = floor;
-	}
-	return limit;
-}
-
-/* Some backend whose commit keeps marks below "limit", or NULL. */
-PGPROC *
-tm_flight_below(int64 limit)
-{
-	for (int i = 0; i < MaxBackends; i++)
-	{
-		volatile TmFlight *flight = &tm_flights[i];
-		int64		floor = (int64) pg_atomic_read_u64(&flight->floor);
-
-		if (floor != 0 && floor < limit && !marks_may_pass(flight))
-			return GetPGProcByNumber(i);
-	}
-	return NULL;
 }
 
 PG_FUNCTION_INFO_V1(tm_commits_in_flight);

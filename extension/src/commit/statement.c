@@ -31,7 +31,7 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "commit/commit.h"
+#include "node/node.h"
 #include "gate/gate.h"
 
 #define READ_ONLY_SETTING "default_transaction_read_only"

@@ -36,8 +36,8 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "rows/fit.h"
-#include "schema/schema.h"
+#include "apply/fit.h"
+#include "ddl/ddl.h"
 #include "tidemark.h"
 
 PG_FUNCTION_INFO_V1(tidemark_clear_table);

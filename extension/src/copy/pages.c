@@ -14,7 +14,7 @@
 #include "utils/snapmgr.h"
 
 #include "gate/gate.h"
-#include "rows/scan.h"
+#include "image/scan.h"
 
 PG_FUNCTION_INFO_V1(tidemark_misplaced_rows);
 PG_FUNCTION_INFO_V1(tidemark_page_images);
@@ -28,37 +28,6 @@ next_image(void *arg, StringInfo image)
 		return false;
 	tm_put_image(image, scan->layout, tm_row_of(scan->slot));
 	return true;
-}
-
-TmScan *
-tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count)
-{
-	TmScan	   *scan;
-	TableScanDesc desc;
-	int64		length;
-
-	if (first < 0 || count < 0)
-		ereport(ERROR,
-				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
-				 errmsg("a range of pages cannot be negative")));
-	if (rel->rd_tableam != GetHeapamTableAmRoutine())
-		ereport(ERROR,
-				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-				 errmsg("\"%s\" is not a heap", RelationGetRelationName(rel))));
-
-	scan = tm_scan_begin(rel, snapshot);
-	desc = scan->desc;
-
-	/* A synchronized scan would start wherever another one has got to. */
-	table_rescan_set_params(desc, NULL, true, false, true);
-
-	/* Vacuum may have cut off empty pages, and a scan wraps round at the end. */
-	length = ((HeapScanDesc) desc)->rs_nblocks;
-	if (first >= length)
-		heap_setscanlimits(desc, 0, 0);
-	else
-		heap_setscanlimits(desc, first, Min(count, length - first));
-	return scan;
 }
 
 static void

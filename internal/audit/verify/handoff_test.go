@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
-	"github.com/tidemark-db/tidemark/internal/replicate/decode"
+	"github.com/tidemark-db/tidemark/internal/primary/decode"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/trial"

@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/primary/decode"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/decode"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

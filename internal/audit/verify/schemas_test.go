@@ -33,7 +33,7 @@ func (s site) expectObjects(want ...string) {
 
 func TestVerifyComparesSchemasAndRoles(t *testing.T) {
 	t.Parallel()
-	reprinted, err := os.ReadFile("../../replicate/seed/testdata/reprinted.sql")
+	reprinted, err := os.ReadFile("../../initcopy/testdata/reprinted.sql")
 	pgtest.Must(t, err)
 	s := site{T: t, Lab: labtest.Start(t, rig.Options{Nodes: 1, Tune: withoutScans, Populate: func(ctx context.Context, lab *rig.Lab) error {
 		return trial.Exec(ctx, lab.Leaders("east")[0].AdminConninfo, string(reprinted), `

@@ -19,10 +19,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/release"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

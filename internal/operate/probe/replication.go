@@ -5,9 +5,9 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/audit/verify"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/primary/ship"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
-	"github.com/tidemark-db/tidemark/internal/replicate/ship"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

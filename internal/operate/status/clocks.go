@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // ThisMachine is the subject of a warning about the clock of whoever asked.

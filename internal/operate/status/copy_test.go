@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 )
 
 func TestACopyThatIsRetriedShowsItsLastFailure(t *testing.T) {
@@ -16,7 +16,7 @@ func TestACopyThatIsRetriedShowsItsLastFailure(t *testing.T) {
 	for _, stage := range []string{"snapshot", "schema", "rows", "indexes"} {
 		s := dense(stall)
 		s.Agents["west-n7"].Status.Applying = probe.Applying(session.Progress{
-			Stage: session.Copying, Copy: seed.Progress{Stage: stage}, Err: failure, CopyErr: failure,
+			Stage: session.Copying, Copy: initcopy.Progress{Stage: stage}, Err: failure, CopyErr: failure,
 		})
 		var screen bytes.Buffer
 		Diagnose(s).Print(&screen, false)

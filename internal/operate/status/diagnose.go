@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -288,7 +288,7 @@ func (d *diagnosis) conclude() (Verdict, string) {
 		return Uninitialised, `run "tidemark init"`
 	case d.halfRemoved():
 		return Fenced, `the deployment is half removed; run "tidemark remove" again`
-	case first.Code == string(reign.NotAtBase) || first.Code == string(rejoin.Unreported) && first.Stage == StageMark:
+	case first.Code == string(promote.NotAtBase) || first.Code == string(rejoin.Unreported) && first.Stage == StageMark:
 		return Stuck, fmt.Sprintf("%s of %s cannot open, and takes no writes", d.culprits(), d.Role.Primary)
 	case first.Code == codePrimaryUnknown:
 		return Unknown, fmt.Sprintf("this etcd cannot tell whether %s takes writes", d.Role.Primary)

@@ -10,11 +10,11 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/operate/probe"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -128,7 +128,7 @@ func (p pair) broken() (Holdup, bool) {
 		return h, true
 	}
 	// After a copy has failed, the primary puts off the next snapshot, and most of the time is spent waiting for it.
-	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(seed.DumpFailed) {
+	if f := a.GetFailure(); a.GetCopy().GetStage() == "snapshot" && f.GetCode() == string(initcopy.DumpFailed) {
 		return p.failed(p.standby, StageCopy, f), true
 	}
 	if h, waits := p.copyWaits(a.GetCopy()); waits {

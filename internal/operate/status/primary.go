@@ -10,10 +10,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -234,7 +234,7 @@ func (d *diagnosis) warnOfLostNodes() {
 // would otherwise follow a failover, would be wrong then.
 func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 	for _, p := range d.pairs {
-		if f := p.primary.Status.GetDutyFailure(); f.GetCode() == string(reign.NotAtBase) && d.Role.Phase == fleet.Open {
+		if f := p.primary.Status.GetDutyFailure(); f.GetCode() == string(promote.NotAtBase) && d.Role.Phase == fleet.Open {
 			h := p.failed(p.primary, StageMark, f)
 			h.Hint = "Give it back its disk, a replica that holds the point, or the archive. Or else: " + handoff.WaysOut(d.Role)
 			holdups = append(holdups, h)
@@ -243,7 +243,7 @@ func (d *diagnosis) stuckNodes() (holdups []Holdup) {
 		} else if d.Role.Phase == fleet.Open && d.Role.Epoch != d.Role.Reign && slices.Contains(d.Unopened, p.name) &&
 			p.primary.database().GetFailure().GetCode() == string(database.NotEnrolled) {
 			// The archive is no help, since the rebuilt etcd cannot tell that the node never took writes.
-			holdups = append(holdups, p.holdup(p.primary, StageMark, string(reign.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",
+			holdups = append(holdups, p.holdup(p.primary, StageMark, string(promote.NotAtBase), "it has not opened since the failover, and its disk is not enrolled",
 				"Give it back its disk, or a replica that holds the point. Or else: "+handoff.WaysOut(d.Role)))
 		}
 	}

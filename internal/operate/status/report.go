@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 )
 
 // Verdict is the one word with which a report opens.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
 )
 
 // unsharedAfter is how far a leader's spool may be ahead of its replicas' before that is worth a warning.

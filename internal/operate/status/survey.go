@@ -19,9 +19,9 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/transport"

@@ -10,9 +10,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // maxClockError is how far a server's wall clock may be off when it is enrolled as a primary.

@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -209,7 +209,7 @@ func startOver(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server c
 		if _, err := tx.Exec(ctx, `SELECT tidemark.take_side('standby', $1)`, int64(role.Reign)); err != nil {
 			return err
 		}
-		return seed.Request(ctx, tx, role.Reign)
+		return initcopy.Request(ctx, tx, role.Reign)
 	})
 }
 

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
 )
 
 // standbyTimeout bounds the question to the standby's leaders.

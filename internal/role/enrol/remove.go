@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -224,7 +224,7 @@ const preparedPatience = 15 * time.Second
 func awaitPrepared(ctx context.Context, conn *pgx.Conn) error {
 	var gids []string
 	deadline := time.Now().Add(preparedPatience)
-	return reign.Await(ctx, func() (bool, error) {
+	return promote.Await(ctx, func() (bool, error) {
 		err := conn.QueryRow(ctx, `
 			SELECT ARRAY(SELECT gid FROM pg_prepared_xacts
 			             WHERE database = current_database() AND gid LIKE 'tidemark:%' AND ($1::text[] IS NULL OR gid = ANY ($1)))`, gids).Scan(&gids)

@@ -10,14 +10,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
-	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -186,7 +186,7 @@ func (r Retirement) seal(ctx context.Context, role fleet.Role) (fleet.Timestamp,
 	if err := r.checkNoShards(ctx, conn); err != nil {
 		return 0, err
 	}
-	clock, err := reign.Drain(ctx, conn, role.Epoch)
+	clock, err := promote.Drain(ctx, conn, role.Epoch)
 	if err != nil {
 		return 0, err
 	}
@@ -209,7 +209,7 @@ func (r Retirement) superseded(why string) error {
 }
 
 func (r Retirement) awaitPoint(ctx context.Context, u fleet.Timestamp) (head fleet.Marker, err error) {
-	err = reign.Await(ctx, func() (bool, error) {
+	err = promote.Await(ctx, func() (bool, error) {
 		head, err = r.Store.Head(ctx)
 		return head.U >= u, err
 	})
@@ -241,7 +241,7 @@ func (r Retirement) awaitArchive(ctx context.Context, keeper fleet.ClusterName, 
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
 	var lacking error
-	if err := reign.Await(ctx, func() (bool, error) {
+	if err := promote.Await(ctx, func() (bool, error) {
 		catalog, err := kept.Catalog(ctx, r.Node)
 		if err != nil {
 			return false, err

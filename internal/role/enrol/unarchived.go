@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
-	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"

@@ -3,7 +3,7 @@ package enrol
 import (
 	"testing"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )
 

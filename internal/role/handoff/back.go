@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
 
 // This file plans a failover to an old primary that has not followed its successor. Either the successor could not open every
@@ -170,7 +170,7 @@ func (s *scout) whyNotBack(ctx context.Context, n *scouted, role fleet.Role, inR
 		return "the last failover returned from there", nil
 	}
 	server := n.node.Servers[0] // only its cluster and node are used
-	intact, why, err := reign.Intact(ctx, s.Store, server, n.conn, role)
+	intact, why, err := promote.Intact(ctx, s.Store, server, n.conn, role)
 	switch {
 	case err != nil || intact || why != "":
 		return why, err

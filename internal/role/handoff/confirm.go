@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
 )
 
 // A plan describes the deployment at one moment, and an operator consents to that plan and to no other. Two things keep a command

@@ -11,8 +11,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -50,7 +50,7 @@ func (p Planner) Gaps(ctx context.Context, plan Plan) Gaps {
 	if plan.Target.Number != 0 {
 		from = plan.Target
 	}
-	whole := reign.SequenceGap(max(time.Since(from.TrueU()), plan.Role.Lease))
+	whole := promote.SequenceGap(max(time.Since(from.TrueU()), plan.Role.Lease))
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(parallelChecks)
@@ -109,7 +109,7 @@ func (g Gaps) RequireConsent(wish Wish) error {
 	}
 	return problem.New(problem.Refused, "cannot fail over without --accept-short-gaps: some sequences could give out values that lost transactions have had").
 		WithDetail("Only functions name them, and nothing shows how large their values may be. So they would skip only this many: %s. Nothing was changed.", nameGaps(guessed)).
-		WithHint("%s Then pass --accept-short-gaps.", reign.ChooseGaps)
+		WithHint("%s Then pass --accept-short-gaps.", promote.ChooseGaps)
 }
 
 // Describe names the short gaps, and what could not be examined.

@@ -10,14 +10,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/checksum"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
 
 const (
@@ -271,7 +271,7 @@ func (s *scout) byTables(ctx context.Context, n *scouted, m fleet.Marker) Way {
 	}
 	own := false
 	if err == nil && s.standby {
-		own, err = reign.HoldsOwnCommits(ctx, n.conn)
+		own, err = promote.HoldsOwnCommits(ctx, n.conn)
 	}
 	if own {
 		return Way{Node: w.Node, Source: Nowhere, Why: "it holds commits of its own, and has not rejoined", own: true}

@@ -5,12 +5,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archiver"
+	"github.com/tidemark-db/tidemark/internal/archive/archiver"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -48,7 +48,7 @@ func (p Planner) replacingObstacle(ctx context.Context, q database.Querier, lead
 	const unreadable = "Its books could not be read: "
 	alone := config.Cluster{Nodes: []config.Node{{Name: leader.Node, Servers: []config.Server{leader}}}}
 	status := p.askAgents(ctx, alone)[leader.Name]
-	salvaging, err := seed.Salvaging(ctx, q)
+	salvaging, err := initcopy.Salvaging(ctx, q)
 	if err != nil {
 		return unreadable + err.Error()
 	}
@@ -68,7 +68,7 @@ func endedByCopy(start historyStart, salvaging bool, status *wire.ProcessStatus,
 	// A sync point may come to cover the present copy at any moment, so it counts as covered.
 	covered := Plan{Role: role, Head: fleet.Marker{U: math.MaxInt64}}
 	switch {
-	case salvaging || status.GetApplying().GetCopy().GetStage() == seed.StageSalvage:
+	case salvaging || status.GetApplying().GetCopy().GetStage() == initcopy.StageSalvage:
 		return "It is salvaging the sync points that it had not archived, and is copied by itself afterwards"
 	case start.owesBase(archiveChore(status), covered, time.Now()):
 		return "The archive has no base snapshot of its present copy"

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 )
 
 // The archive has no passwords, so a node that is filled from it has only those that its server held before. The plan says which
@@ -26,11 +26,11 @@ func (s *scout) findLackingSecrets(ctx context.Context, ways Ways, point fleet.M
 		}
 		asking.Go(func() {
 			if w.Source == FromArchive {
-				current, err := seed.HasCurrentSecrets(ctx, n.conn, point.U)
+				current, err := initcopy.HasCurrentSecrets(ctx, n.conn, point.U)
 				w.LacksPasswords = err != nil || !current
 			}
 			// An earlier refill, or the salvage after a lost disk, may have left it without them.
-			if roles, _ := seed.Passwordless(ctx, n.conn); len(roles) > 0 {
+			if roles, _ := initcopy.Passwordless(ctx, n.conn); len(roles) > 0 {
 				w.LacksPasswords = true
 			}
 		})

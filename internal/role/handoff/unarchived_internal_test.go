@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -68,7 +68,7 @@ func TestWhenASilentNodeOwesABaseSnapshot(t *testing.T) {
 }
 
 func TestWhatANewCopyWouldEnd(t *testing.T) {
-	restoring := &wire.ProcessStatus{Applying: &wire.Applying{Copy: &wire.Copy{Stage: seed.StageSalvage}}}
+	restoring := &wire.ProcessStatus{Applying: &wire.Applying{Copy: &wire.Copy{Stage: initcopy.StageSalvage}}}
 	listed := &wire.ProcessStatus{Chores: []*wire.Chore{{Name: wire.ChoreArchive, Point: 9}}}
 	for _, c := range []struct {
 		name      string

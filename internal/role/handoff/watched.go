@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/truetime"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/truetime"
 )
 
 // UnwatchedHint is the way forward from a primary that has been silent since a long outage of etcd.

@@ -12,11 +12,11 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 )
 
 // describeStep gives the changes in one step of a fork's abandoned history. definitions follows the schema changes.
-func describeStep(a reign.Abandoned, definitions map[change.TableID]change.Definition) (changes []Change, err error) {
+func describeStep(a promote.Abandoned, definitions map[change.TableID]change.Definition) (changes []Change, err error) {
 	if a.Table == 0 {
 		lost, err := describeSchemaChange(a.Delta, definitions)
 		return []Change{lost}, err
@@ -54,7 +54,7 @@ func writeAbandoned(ctx context.Context, out *bufio.Writer, node config.Node, si
 		return 0, err
 	}
 	defer database.Close(conn)
-	before, err := reign.ContentsBeforeFork(ctx, conn, since)
+	before, err := promote.ContentsBeforeFork(ctx, conn, since)
 	if err != nil {
 		return 0, err
 	}
@@ -63,7 +63,7 @@ func writeAbandoned(ctx context.Context, out *bufio.Writer, node config.Node, si
 		maps.Copy(before.Definitions, contents.Definitions)
 	}
 	var open fleet.Timestamp
-	err = reign.EachAbandoned(ctx, conn, since, func(a reign.Abandoned) error {
+	err = promote.EachAbandoned(ctx, conn, since, func(a promote.Abandoned) error {
 		changes, err := describeStep(a, before.Definitions)
 		for _, c := range changes {
 			if a.U == open {
@@ -114,6 +114,6 @@ func listsAll(ctx context.Context, node config.Node, role fleet.Role, since flee
 	if err != nil || !whole || !role.Forked() {
 		return whole, err
 	}
-	extent, err := reign.ExtentOf(ctx, conn, since)
+	extent, err := promote.ExtentOf(ctx, conn, since)
 	return extent.Covers(role.Fork), err
 }

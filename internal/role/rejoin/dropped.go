@@ -11,9 +11,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
-	"github.com/tidemark-db/tidemark/internal/role/resolver"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -33,7 +33,7 @@ func SaveDropped(ctx context.Context, env lease.Env, node config.Node, lostIn fl
 	admitted := func(ctx context.Context, home fleet.NodeName) (store.Leader, error) {
 		return env.Store.Leader(ctx, server.Cluster, home)
 	}
-	if err := reign.Await(ctx, func() (drained bool, err error) {
+	if err := promote.Await(ctx, func() (drained bool, err error) {
 		if err := resolver.FinishDeposed(ctx, conn, env.Config.Cluster(server.Cluster), admitted, false, env.Log); err != nil {
 			return false, err
 		}

@@ -31,10 +31,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/seed"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -98,7 +98,7 @@ func Follow(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role,
 		return err
 	}
 	for {
-		err := reign.Explain(ctx, env, role.Reign, store.Following, f.run(ctx))
+		err := promote.Explain(ctx, env, role.Reign, store.Following, f.run(ctx))
 		if !problem.Has(err, Unreported) {
 			return err
 		}
@@ -207,7 +207,7 @@ func (f *follower) run(ctx context.Context) error {
 	}
 	state, err := f.fetchBase(ctx)
 	start := base{State: state.State, resume: state.TwinResume}
-	if err == reign.ErrResumed {
+	if err == promote.ErrResumed {
 		// The twin's log goes on as before the handoff, so this node's own books say where to read it from. A node that was
 		// refilled from the archive has no position in that log.
 		start, err = ownBase(ctx, f.conn, f.role.Origin().U)
@@ -274,7 +274,7 @@ func (f *follower) recopy(ctx context.Context) (err error) {
 			return err
 		}
 		defer database.StartEndingBlockers(ctx, f.Server, f.Config.Agent.ReaderPatience, f.Log)()
-		err = seed.Reset(ctx, f.conn, f.term)
+		err = initcopy.Reset(ctx, f.conn, f.term)
 	} else if err = f.refill(ctx); err == nil {
 		f.term, err = history.TakeTerm(ctx, f.conn) // the refill took one of its own
 	}
@@ -322,7 +322,7 @@ func (f *follower) unreported(why string) error {
 }
 
 // fetchBase asks the twin's leader, and gives up when that changes.
-func (f *follower) fetchBase(ctx context.Context) (reign.Base, error) {
+func (f *follower) fetchBase(ctx context.Context) (promote.Base, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	leaders := f.Store.WatchLeader(ctx, f.role.Primary, f.Server.Node)
@@ -330,7 +330,7 @@ func (f *follower) fetchBase(ctx context.Context) (reign.Base, error) {
 	for leader.Term == 0 {
 		select {
 		case <-ctx.Done():
-			return reign.Base{}, context.Cause(ctx)
+			return promote.Base{}, context.Cause(ctx)
 		case leader = <-leaders:
 		}
 	}
@@ -343,8 +343,8 @@ func (f *follower) fetchBase(ctx context.Context) (reign.Base, error) {
 	}()
 	twin, err := f.Config.Server(leader.Server)
 	if err != nil {
-		return reign.Base{}, err
+		return promote.Base{}, err
 	}
 	f.twin = twin
-	return reign.FetchBase(ctx, f.Env, f.role, twin)
+	return promote.FetchBase(ctx, f.Env, f.role, twin)
 }

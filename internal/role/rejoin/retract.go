@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -30,7 +30,7 @@ func Retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 			WithHint(`Save what you need with pg_dump, then run "tidemark failover --to %s --point %d --accept-loss --discard-unreported".`,
 				role.Primary, role.Origin().Number)
 	}
-	return reign.Explain(ctx, env, role.Epoch, store.Opened, err)
+	return promote.Explain(ctx, env, role.Epoch, store.Opened, err)
 }
 
 func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role, refill func(context.Context) error) error {
@@ -77,7 +77,7 @@ func retract(ctx context.Context, env lease.Env, conn *pgx.Conn, role fleet.Role
 // abandonRejoin refills an old primary that is promoted before it has finished becoming the standby. Its twin is gone, so there is
 // nothing to prove a rewind against.
 func (f *follower) abandonRejoin(ctx context.Context, o lease.Observation) error {
-	own, err := reign.HoldsOwnCommits(ctx, f.conn)
+	own, err := promote.HoldsOwnCommits(ctx, f.conn)
 	if err != nil {
 		return err
 	}
@@ -106,9 +106,9 @@ func (f *follower) abandonRejoin(ctx context.Context, o lease.Observation) error
 		return err
 	}
 	if err := f.refill(ctx); err != nil {
-		lacking := problem.New(reign.NotAtBase, "cannot open server %q: it does not hold sync point %d", f.Server.Name, f.role.Origin().Number).
+		lacking := problem.New(promote.NotAtBase, "cannot open server %q: it does not hold sync point %d", f.Server.Name, f.role.Origin().Number).
 			WithDetail("It was to be copied again.")
-		return reign.Unfillable(lacking, err)
+		return promote.Unfillable(lacking, err)
 	}
 	_, err = f.conn.Exec(ctx, `UPDATE tidemark.reigns SET todo = NULL WHERE `+doomed)
 	return err

@@ -15,8 +15,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
-	"github.com/tidemark-db/tidemark/internal/replicate/apply"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
 )
 
 const (
@@ -150,7 +150,7 @@ func (f *follower) saveAbandoned(ctx context.Context, s *saver) (through fleet.T
 	if err != nil {
 		return 0, false, err
 	}
-	extent, err := reign.FetchAbandoned(ctx, f.Env, f.role, f.twin, since, func(a reign.Abandoned) error { return s.addAbandoned(ctx, a) })
+	extent, err := promote.FetchAbandoned(ctx, f.Env, f.role, f.twin, since, func(a promote.Abandoned) error { return s.addAbandoned(ctx, a) })
 	return max(extent.Through, f.role.Fork.To.U), extent.Covers(f.role.Fork), err
 }
 
@@ -163,7 +163,7 @@ func (f *follower) forksSince(ctx context.Context, q database.Querier) (fleet.Ep
 }
 
 // addAbandoned files a step under its own batch. Its rows in the report have no transaction, since history has folded those.
-func (s *saver) addAbandoned(ctx context.Context, a reign.Abandoned) error {
+func (s *saver) addAbandoned(ctx context.Context, a promote.Abandoned) error {
 	if a.Rest != nil {
 		return s.addLong(ctx, a.U, int64(a.Step), a.Table, change.Commit{Timestamp: a.U}, change.Flow{Head: a.Delta, Rest: a.Rest}.Reader())
 	}

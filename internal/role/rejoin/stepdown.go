@@ -11,10 +11,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/lease"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/role/lease"
-	"github.com/tidemark-db/tidemark/internal/role/reign"
-	"github.com/tidemark-db/tidemark/internal/role/resolver"
+	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
@@ -73,7 +73,7 @@ func (f *follower) firstStageOfStandby(ctx context.Context, o lease.Observation)
 		return doubt(older), nil
 	}
 	// It had stepped down to undo its own commits, and another handoff came before it had finished.
-	own, err := reign.HoldsOwnCommits(ctx, f.conn)
+	own, err := promote.HoldsOwnCommits(ctx, f.conn)
 	if err != nil {
 		return progress{}, err
 	}
@@ -145,7 +145,7 @@ func (f *follower) silence(ctx context.Context, o lease.Observation) (progress, 
 	admitted := func(ctx context.Context, node fleet.NodeName) (store.Leader, error) {
 		return f.Store.Leader(ctx, f.Server.Cluster, node)
 	}
-	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, reign.Await(ctx, func() (drained bool, err error) {
+	return progress{stage: stageSave, recopy: older, incomplete: older != ""}, promote.Await(ctx, func() (drained bool, err error) {
 		// All of them lie above the base, so the rewind takes back those that are committed here. But their clients may have
 		// been told of success, so the report must have them.
 		if err := resolver.FinishDeposed(ctx, f.conn, f.Config.Cluster(f.Server.Cluster), admitted, f.consent.Discard, f.Log); err != nil {

@@ -21,8 +21,8 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/replicate/session"
-	"github.com/tidemark-db/tidemark/internal/replicate/spool"
+	"github.com/tidemark-db/tidemark/internal/standby/session"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/supervise"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )

@@ -3,7 +3,7 @@ package ledger
 import (
 	"context"
 
-	"github.com/tidemark-db/tidemark/internal/audit/archive"
+	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 )

@@ -1,0 +1,223 @@
+/*
+ * access.c
+ *		How apply gets at a table's rows: by which index, and in what order.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/sysattr.h"
+#include "access/table.h"
+#include "catalog/pg_am.h"
+#include "catalog/pg_type.h"
+#include "optimizer/optimizer.h"
+#include "utils/array.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/rel.h"
+#include "utils/syscache.h"
+
+#include "gate/gate.h"
+#include "apply/access.h"
+
+/* Fewer pairs than this seldom share a page. */
+#define MIN_PAIRS_TO_SORT 32
+
+/* An index that is not unique ranks below these, by its number of columns. */
+#define RANK_NULLABLE	(INDEX_MAX_KEYS + 1)
+#define RANK_NOT_NULL	(INDEX_MAX_KEYS + 2)
+#define RANK_PRIMARY	(INDEX_MAX_KEYS + 3)
+
+#define ST_SORT sort_pairs
+#define ST_ELEMENT_TYPE TmPair
+#define ST_COMPARE(a, b) (((a)->place > (b)->place) - ((a)->place < (b)->place))
+#define ST_SCOPE static
+#define ST_DEFINE
+#include "lib/sort_template.h"
+
+static int
+position_of(TmLayout *layout, AttrNumber attnum)
+{
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].index == attnum - 1)
+			return i;
+	return -1;
+}
+
+/* How good an index is at finding old rows.  0 if it cannot. */
+static int
+rank_index(TmLayout *layout, Relation index)
+{
+	Form_pg_index form = index->rd_index;
+	bool		nullable = false;
+
+	if (!form->indisvalid || index->rd_rel->relam != BTREE_AM_OID ||
+		!heap_attisnull(index->rd_indextuple, Anum_pg_index_indpred, NULL))
+		return 0;
+	for (int i = 0; i < form->indnkeyatts; i++)
+	{
+		int			position = position_of(layout, form->indkey.values[i]);
+
+		if (position < 0)
+			return 0;
+		nullable |= !layout->columns[position].not_null;
+	}
+	if (!form->indisunique)
+		return form->indnkeyatts;
+	return form->indisprimary ? RANK_PRIMARY : nullable ? RANK_NULLABLE : RANK_NOT_NULL;
+}
+
+static void
+choose_index(TmAccess *access, TmLayout *layout, Relation index)
+{
+	MemoryContext caller = MemoryContextSwitchTo(GetMemoryChunkContext(layout));
+
+	access->index = RelationGetRelid(index);
+	access->nkeys = index->rd_index->indnkeyatts;
+	access->key_columns = palloc(sizeof(int) * access->nkeys);
+	access->keys = palloc(sizeof(ScanKeyData) * access->nkeys);
+	for (int i = 0; i < access->nkeys; i++)
+	{
+		Oid			type = index->rd_opcintype[i];
+		Oid			equals = get_opfamily_member(index->rd_opfamily[i], type, type, BTEqualStrategyNumber);
+
+		access->key_columns[i] = position_of(layout, index->rd_index->indkey.values[i]);
+		Assert(access->key_columns[i] >= 0);	/* rank_index has checked */
+		ScanKeyEntryInitialize(&access->keys[i], 0, i + 1, BTEqualStrategyNumber, InvalidOid,
+							   index->rd_indcollation[i], get_opcode(equals), (Datum) 0);
+	}
+	MemoryContextSwitchTo(caller);
+}
+
+/* As the catalog has it.  The relation cache's copy is simplified, which calls functions, and those may need rows that come later. */
+static Node *
+stored_tree(Relation index, AttrNumber column)
+{
+	bool		isnull;
+	Datum		stored = SysCacheGetAttr(INDEXRELID, index->rd_indextuple, column, &isnull);
+
+	return isnull ? NULL : stringToNode(TextDatumGetCString(stored));
+}
+
+static void
+guard_columns(TmAccess *access, TmLayout *layout, Relation index)
+{
+	Bitmapset  *used = NULL;
+
+	for (int i = 0; i < index->rd_index->indnkeyatts; i++)
+		if (index->rd_index->indkey.values[i] != 0)
+			used = bms_add_member(used, index->rd_index->indkey.values[i] - FirstLowInvalidHeapAttributeNumber);
+	pull_varattnos(stored_tree(index, Anum_pg_index_indexprs), 1, &used);
+	pull_varattnos(stored_tree(index, Anum_pg_index_indpred), 1, &used);
+	for (int i = 0; i < layout->ncolumns; i++)
+		access->guarded[i] |= bms_is_member(layout->columns[i].index + 1 - FirstLowInvalidHeapAttributeNumber, used) ||
+			bms_is_member(InvalidAttrNumber - FirstLowInvalidHeapAttributeNumber, used);
+}
+
+static TmAccess *
+plan_access(Relation rel, TmLayout *layout)
+{
+	TmAccess   *access = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(TmAccess));
+	int			best = 0;
+	ListCell   *cell;
+
+	Assert(tm_in_gate());
+	access->guarded = MemoryContextAllocZero(GetMemoryChunkContext(layout), sizeof(bool) * layout->ncolumns);
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), RowExclusiveLock);
+		int			rank = rank_index(layout, index);
+
+		if (rank > best)
+		{
+			choose_index(access, layout, index);
+			best = rank;
+			access->unique = rank >= RANK_NULLABLE;
+			access->exact = rank >= RANK_NOT_NULL && index->rd_index->indimmediate;
+		}
+		if (index->rd_index->indisunique || index->rd_index->indisexclusion)
+			guard_columns(access, layout, index);
+		index_close(index, RowExclusiveLock);	/* a batch must not hoard locks */
+	}
+	return access;
+}
+
+/* Loading an index's expressions calls any function in them whose arguments are constant. */
+TmAccess *
+tm_access(Relation rel, TmLayout *layout)
+{
+	if (layout->access == NULL)
+	{
+		int			gate = tm_enter_code_of(rel);
+
+		layout->access = plan_access(rel, layout);
+		tm_gate_leave(gate);
+	}
+	return layout->access;
+}
+
+/* The ids of the guarded columns, or NULL if an old image might match several rows. */
+PG_FUNCTION_INFO_V1(tidemark_guarded_columns);
+Datum
+tidemark_guarded_columns(PG_FUNCTION_ARGS)
+{
+	Relation	rel = tm_open_table(PG_GETARG_INT64(0), RowExclusiveLock);
+	TmLayout   *layout = tm_require_layout(rel);
+	TmAccess   *access = tm_access(rel, layout);
+	ArrayBuildState *ids = initArrayResult(INT4OID, CurrentMemoryContext, false);
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (access->guarded[i])
+			accumArrayResult(ids, Int32GetDatum(layout->columns[i].id), false, INT4OID, CurrentMemoryContext);
+	fcinfo->isnull = !access->exact;
+	table_close(rel, NoLock);
+	return makeArrayResult(ids, CurrentMemoryContext);
+}
+
+/* Orders whole numbers by value, and other text by its first bytes. */
+static uint64
+place_of(TmBytes image, int32 key_id)
+{
+	TmImageReader reader = {.rest = image};
+	int64		integer;
+	uint64		place = 0;
+
+	while (reader.id < key_id && tm_next_column(&reader))
+		;
+	if (tm_parse_integer(reader.text, &integer))
+		return integer;
+	for (int i = 0; i < sizeof(place); i++)
+		place = place << 8 | (i < reader.text.length ? (uint8) reader.text.data[i] : 0);
+	return place;
+}
+
+/*
+ * Most of the cost of a row is waiting for its index and heap pages to reach
+ * the processor, and neighbours share those.  Any order would be right.
+ */
+TmPair *
+tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count)
+{
+	Size		capacity = MIN_PAIRS_TO_SORT;
+	TmPair	   *pairs = palloc(sizeof(TmPair) * capacity);
+	TmBytes		old;
+	TmBytes		new;
+
+	Assert(layout->access != NULL);
+	for (*count = 0; tm_next_pair(&delta, &old, &new); (*count)++)
+	{
+		if (*count == capacity)
+			pairs = repalloc_huge(pairs, sizeof(TmPair) * (capacity *= 2));
+		pairs[*count] = inverse ? (TmPair) {new, old} : (TmPair) {old, new};
+	}
+	if (*count >= MIN_PAIRS_TO_SORT && OidIsValid(layout->access->index))
+	{
+		int32		key_id = layout->columns[layout->access->key_columns[0]].id;
+
+		for (TmPair *pair = pairs; pair < pairs + *count; pair++)
+			pair->place = place_of(pair->old.data ? pair->old : pair->new, key_id);
+		sort_pairs(pairs, *count);
+	}
+	return pairs;
+}

@@ -1,0 +1,131 @@
+/*
+ * files.c
+ *		Replacing all of a table's rows, by giving it new files.
+ *
+ * Deleting rows one by one leaves them in the heap and in each index until
+ * the batch commits, where they slow every insert and index build after them.
+ * A rollback brings the old files back.  A snapshot from before the commit
+ * finds no rows, as after any rewrite, so this is only for tables that a
+ * schema change has altered.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/table.h"
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "pgstat.h"
+#include "storage/bufmgr.h"
+#include "storage/lmgr.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+
+#include "gate/gate.h"
+#include "apply/files.h"
+#include "apply/fit.h"
+#include "image/multiset.h"
+#include "image/scan.h"
+#include "tidemark.h"
+
+/* A rebuild would bring an invalid index to life, or fail for the reason that it did. */
+static bool
+has_invalid_index(Relation rel)
+{
+	bool		any = false;
+	ListCell   *cell;
+
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), AccessShareLock);
+
+		any |= !index->rd_index->indisvalid;
+		index_close(index, AccessShareLock);
+	}
+	return any;
+}
+
+/* Are the table's rows exactly the delta's old ones? */
+static bool
+holds_old_rows(Relation rel, TmBytes delta)
+{
+	MemoryContext memory = AllocSetContextCreate(CurrentMemoryContext, "tidemark old rows", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext per_row = AllocSetContextCreate(memory, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller = MemoryContextSwitchTo(memory);
+	tm_multiset_hash *unseen = tm_multiset_create(memory, 1024, NULL);
+	TmScan	   *scan = tm_scan_begin(rel, GetActiveSnapshot());
+	StringInfoData encoded;
+	TmBytes		old;
+	TmBytes		new;
+	bool		holds = true;
+
+	initStringInfo(&encoded);
+	while (tm_next_pair(&delta, &old, &new))
+		if (old.data != NULL)
+			tm_multiset_add(unseen, old, 1);
+
+	MemoryContextSwitchTo(per_row);
+	while (holds && tm_scan_next(scan))
+	{
+		resetStringInfo(&encoded);
+		tm_put_image(&encoded, scan->layout, tm_row_of(scan->slot));
+		old = (TmBytes) {encoded.data, encoded.len};
+		holds = tm_multiset_lookup(unseen, old) != NULL;
+		tm_multiset_add(unseen, old, -1);
+		MemoryContextReset(per_row);
+	}
+	holds &= unseen->members == 0;
+	tm_scan_end(scan);
+	MemoryContextSwitchTo(caller);
+	MemoryContextDelete(memory);
+	return holds;
+}
+
+/* As in any delta, neither a deferrable constraint nor a unique index that calls an application's function is checked. */
+void
+tm_build_indexes(Relation rel)
+{
+	int			gate = tm_enter_code_of(rel);
+	List	   *lenient;
+	ListCell   *cell;
+
+	CommandCounterIncrement();
+	lenient = tm_layout(rel) ? list_copy(tm_indexes_with_code(rel, tm_layout(rel))) : NIL;
+	foreach(cell, RelationGetIndexList(rel))
+	{
+		Relation	index = index_open(lfirst_oid(cell), AccessExclusiveLock);
+		bool		unchecked = !index->rd_index->indimmediate || list_member_oid(lenient, lfirst_oid(cell));
+
+		index_close(index, NoLock);
+		tm_rebuild_index(lfirst_oid(cell), unchecked, rel->rd_rel->relpersistence);
+		CommandCounterIncrement();
+	}
+	tm_gate_leave(gate);
+}
+
+static void
+renew_files(Relation rel)
+{
+	Assert(CheckRelationLockedByMe(rel, AccessExclusiveLock, false));
+	RelationSetNewRelfilenumber(rel, rel->rd_rel->relpersistence);
+	if (OidIsValid(rel->rd_rel->reltoastrelid))
+	{
+		Relation	toast = table_open(rel->rd_rel->reltoastrelid, AccessExclusiveLock);
+
+		renew_files(toast);
+		table_close(toast, NoLock);
+	}
+	tm_build_indexes(rel);
+}
+
+bool
+tm_discard_old_rows(Relation rel, TmBytes delta)
+{
+	if (has_invalid_index(rel) || !holds_old_rows(rel, delta))
+		return false;
+	if (RelationGetNumberOfBlocks(rel) > 0)
+	{
+		renew_files(rel);
+		pgstat_count_truncate(rel);
+	}
+	return true;
+}

@@ -1,0 +1,183 @@
+/*
+ * placement.c
+ *		Notes the applied rows that this server would look for in another partition.
+ *
+ * Apply stores a row in the partition that the primary chose.  If the key sorts
+ * text, and the twins' C libraries or ICU differ, this server's queries can miss
+ * that row.  A failover cannot ask the primary for its library, and has no time
+ * for a scan.  So apply tests each new row of such a partition against its bounds.
+ *
+ * A row that fails is stored all the same, or one table would stop the sync
+ * points of the whole fleet.  A note in tidemark.misplaced is committed with it,
+ * and no handoff promotes a node that has one without an operator's consent.
+ * A read at a sync point prunes no partition of such a table.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/heapam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "access/tableam.h"
+#include "access/transam.h"
+#include "access/xact.h"
+#include "catalog/partition.h"
+#include "catalog/pg_collation.h"
+#include "catalog/pg_partitioned_table.h"
+#include "nodes/nodeFuncs.h"
+#include "utils/builtins.h"
+#include "utils/inval.h"
+#include "utils/lsyscache.h"
+#include "utils/rel.h"
+#include "utils/snapmgr.h"
+#include "utils/syscache.h"
+#include "utils/xid8.h"
+
+#include "apply/placement.h"
+#include "tables/registry.h"
+#include "tidemark.h"
+
+/* The columns of tidemark.misplaced, from 0. */
+enum
+{
+	MISPLACED_TABLE_ID, MISPLACED_NOTED_BY, MISPLACED_NATTS
+};
+
+static bool
+is_added_function(Oid function, void *arg)
+{
+	return function >= FirstNormalObjectId;
+}
+
+/* Could an expression run anything that is not part of PostgreSQL? */
+static bool
+calls_added_code(Node *node, void *arg)
+{
+	if (node == NULL)
+		return false;
+	return IsA(node, CoerceToDomain) || check_functions_in_node(node, is_added_function, arg) ||
+		expression_tree_walker(node, calls_added_code, arg);
+}
+
+/* A test of the bounds calls a class's operators, for which the table's owner may lack the right. */
+static bool
+has_added_operator_class(HeapTuple key)
+{
+	bool		isnull;
+	oidvector  *classes = (oidvector *) DatumGetPointer(SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partclass, &isnull));
+
+	for (int i = 0; i < classes->dim1; i++)
+		if (classes->values[i] >= FirstNormalObjectId)
+			return true;
+	return false;
+}
+
+/* A list or a hash of a plain column goes by the bytes alone, unless the collation is not deterministic. */
+static bool
+sorts_by_library(HeapTuple key, bool has_expressions)
+{
+	bool		isnull;
+	oidvector  *collations = (oidvector *) DatumGetPointer(SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partcollation, &isnull));
+	bool		is_range = ((Form_pg_partitioned_table) GETSTRUCT(key))->partstrat == PARTITION_STRATEGY_RANGE;
+
+	for (int i = 0; i < collations->dim1; i++)
+	{
+		Oid			collation = collations->values[i];
+
+		if (OidIsValid(collation) && collation != C_COLLATION_OID &&
+			(is_range || has_expressions || !get_collation_isdeterministic(collation)))
+			return true;
+	}
+	return false;
+}
+
+/*
+ * Does a key above this table sort by a library, and can its bounds be tested?
+ * They cannot if any of those keys calls an application's function.  It may
+ * need what only the application's sessions have, and its error would stop apply.
+ */
+bool
+tm_library_chooses_partition(Relation rel)
+{
+	bool		found = false;
+	ListCell   *cell;
+
+	if (!rel->rd_rel->relispartition)
+		return false;
+	foreach(cell, get_partition_ancestors(RelationGetRelid(rel)))
+	{
+		HeapTuple	key = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(lfirst_oid(cell)));
+		bool		isnull;
+		Datum		expressions;
+
+		if (key == NULL || has_added_operator_class(key))
+			return false;
+		expressions = SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partexprs, &isnull);
+		if (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL))
+			return false;
+		found = found || sorts_by_library(key, !isnull);
+	}
+	return found;
+}
+
+/*
+ * A verification that finds the table right deletes the notes that it saw at its
+ * start, so every transaction makes a new one.  That replaces the table's earlier
+ * notes, except those that another lane is deleting: apply never waits here.
+ */
+void
+tm_note_misplaced(int64 table_id, Oid relid)
+{
+	Relation	notes = table_open(tm_own_relid("misplaced"), RowExclusiveLock);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	TableScanDesc scan = table_beginscan(notes, snapshot, 0, NULL);
+	Datum		values[] = {Int64GetDatum(table_id), FullTransactionIdGetDatum(GetTopFullTransactionId())};
+	bool		nulls[MISPLACED_NATTS] = {0};
+	bool		known = false;
+	HeapTuple	tuple;
+	ListCell   *cell;
+
+	while ((tuple = heap_getnext(scan, ForwardScanDirection)) != NULL)
+	{
+		TM_FailureData failure;
+		bool		isnull;
+
+		if (DatumGetInt64(heap_getattr(tuple, MISPLACED_TABLE_ID + 1, RelationGetDescr(notes), &isnull)) == table_id)
+			known |= table_tuple_delete(notes, &tuple->t_self, GetCurrentCommandId(true), snapshot, InvalidSnapshot,
+										false, &failure, false) == TM_Ok;
+	}
+	table_endscan(scan);
+	UnregisterSnapshot(snapshot);
+	simple_heap_insert(notes, heap_form_tuple(RelationGetDescr(notes), values, nulls));
+	table_close(notes, NoLock);
+
+	/* Stored plans may still prune. */
+	if (!known)
+		foreach(cell, lappend_oid(get_partition_ancestors(relid), relid))
+			CacheInvalidateRelcacheByRelid(lfirst_oid(cell));
+}
+
+/* Is there a note of this table, or of a partition below it? */
+bool
+tm_holds_misplaced(Oid relid)
+{
+	Relation	notes;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+	bool		found = false;
+
+	if (get_rel_relkind(relid) != RELKIND_PARTITIONED_TABLE && !get_rel_relispartition(relid))
+		return false;
+	notes = table_open(tm_own_relid("misplaced"), AccessShareLock);
+	scan = systable_beginscan(notes, InvalidOid, false, NULL, 0, NULL);
+	while (!found && HeapTupleIsValid(tuple = systable_getnext(scan)))
+	{
+		bool		isnull;
+		Oid			noted = tm_table_relid(DatumGetInt64(heap_getattr(tuple, MISPLACED_TABLE_ID + 1, RelationGetDescr(notes), &isnull)));
+
+		found = OidIsValid(noted) && (noted == relid || list_member_oid(get_partition_ancestors(noted), relid));
+	}
+	systable_endscan(scan);
+	table_close(notes, AccessShareLock);
+	return found;
+}

@@ -1,0 +1,56 @@
+/*
+ * builds.c
+ *		Keeps other schema changes from committing while a concurrent build ends.
+ *
+ * The standby runs CREATE INDEX CONCURRENTLY where its last transaction commits.
+ * A change that commits after the build has checked its names and rights, and
+ * before the build does, could take those away.  The build cannot take the lock
+ * for schema changes, whose holder may be waiting for the build's table.
+ *
+ * So there is a second lock.  A build holds it from that check on.  Any other
+ * schema change takes it, shared, only when it has nothing left to do but commit.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "catalog/pg_extension.h"
+#include "storage/lmgr.h"
+
+#include "ddl/ddl.h"
+#include "tidemark.h"
+
+static bool logged_a_change;
+
+static void
+lock_commits(LOCKMODE mode)
+{
+	LockDatabaseObject(ExtensionRelationId, InvalidOid, 2, mode);
+}
+
+/* Waits for the schema changes that are committing, and keeps others from it until this transaction ends. */
+void
+tm_exclude_schema_commits(void)
+{
+	lock_commits(ExclusiveLock);
+}
+
+void
+tm_note_logged_change(void)
+{
+	logged_a_change = true;
+}
+
+static void
+transaction_event(XactEvent event, void *arg)
+{
+	if (event != XACT_EVENT_PRE_COMMIT && event != XACT_EVENT_PRE_PREPARE)
+		logged_a_change = false;
+	else if (logged_a_change)
+		lock_commits(ShareLock);
+}
+
+void
+tm_builds_init(void)
+{
+	RegisterXactCallback(transaction_event, NULL);
+}

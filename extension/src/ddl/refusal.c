@@ -1,0 +1,93 @@
+/*
+ * refusal.c
+ *		The error for what the standby could not repeat.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "catalog/index.h"
+#include "catalog/pg_authid.h"
+#include "catalog/pg_constraint.h"
+#include "catalog/pg_namespace.h"
+#include "catalog/pg_user_mapping.h"
+#include "commands/dbcommands.h"
+#include "commands/tablespace.h"
+#include "nodes/nodeFuncs.h"
+#include "parser/parser.h"
+#include "storage/lmgr.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/guc_tables.h"
+#include "utils/json.h"
+#include "utils/memutils.h"
+#include "utils/ruleutils.h"
+#include "utils/snapmgr.h"
+#include "image/image.h"
+
+#include "catalog/catalog.h"
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_attrdef.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_depend.h"
+#include "catalog/pg_extension.h"
+#include "catalog/pg_inherits.h"
+#include "catalog/pg_operator.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_type.h"
+#include "commands/extension.h"
+#include "commands/trigger.h"
+#include "foreign/foreign.h"
+#include "miscadmin.h"
+#include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
+#include "utils/formatting.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/syscache.h"
+#include "tables/tables.h"
+#include "ddl/ddl.h"
+#include "admit/admit.h"
+#include "tidemark.h"
+
+void
+tm_refuse(const char *what, const char *detail, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+			 errmsg("cannot replicate %s", what),
+			 errdetail_internal("%s", detail),
+			 errhint("%s", hint)));
+}
+
+/* PostgreSQL forbids a key from a logged table to an unlogged one, but overlooks it where either is a partition. */
+void
+tm_check_foreign_key(Oid referring, Oid referred)
+{
+	ListCell   *from;
+	ListCell   *to;
+
+	foreach(to, get_rel_relkind(referred) == RELKIND_RELATION ? list_make1_oid(referred) : find_all_inheritors(referred, NoLock, NULL))
+	{
+		if (get_rel_relkind(lfirst_oid(to)) != RELKIND_RELATION || get_rel_persistence(lfirst_oid(to)) != RELPERSISTENCE_UNLOGGED)
+			continue;
+		foreach(from, get_rel_relkind(referring) == RELKIND_RELATION ? list_make1_oid(referring) : find_all_inheritors(referring, NoLock, NULL))
+			if (tm_in_scope(lfirst_oid(from)))
+				tm_refuse(psprintf("a foreign key from \"%s\" to the unlogged table \"%s\"", get_rel_name(lfirst_oid(from)), get_rel_name(lfirst_oid(to))),
+						  "That table is empty on the standby, so the key would not hold there.",
+						  "Make both tables logged, or both unlogged.");
+	}
+}
+
+/* A change travels in UTF-8. */
+const char *
+tm_require_utf8(const char *json)
+{
+	const char *utf8 = tm_exact_utf8(json);
+
+	if (utf8 == NULL)
+		tm_refuse("a schema change with text that UTF-8 cannot carry",
+				  "It has bytes that are no character, or a character for which the database's encoding has another code too.",
+				  "Send it with client_encoding set to UTF8.");
+	return utf8;
+}

@@ -1,0 +1,90 @@
+/*
+ * decoders.c
+ *		Decides what each reader of the log is shown of Tidemark.
+ *
+ * Our plugin gets our messages and nobody else's.  Other plugins get none of
+ * ours (see node/message.c), and see our commits as they would without the
+ * extension.  Both are done by editing this process's copy of a record, just
+ * before PostgreSQL decodes it.  The table of resource managers is the only place
+ * where that is possible: no callback of a plugin comes early enough.
+ */
+#include "postgres.h"
+
+#include "access/xact.h"
+#include "access/xlog_internal.h"
+#include "miscadmin.h"
+#include "replication/decode.h"
+#include "replication/message.h"
+#include "replication/origin.h"
+
+#include "decode/decoders.h"
+#include "decode/savepoints.h"
+#include "decode/unloaded.h"
+#include "tidemark.h"
+
+static void (*next_decode_message) (LogicalDecodingContext *, XLogRecordBuffer *);
+static void (*next_decode_transaction) (LogicalDecodingContext *, XLogRecordBuffer *);
+
+static bool
+is_own_message(const xl_logical_message *message)
+{
+	char		prefix[TM_PREFIX_SIZE];
+
+	if (OidIsValid(message->dbId))
+		return false;
+	tm_format_message_prefix(prefix);
+	return strcmp(message->message, prefix) == 0;
+}
+
+static void
+decode_message(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
+{
+	if (tm_is_our_decoder(ctx))
+	{
+		xl_logical_message *message = (xl_logical_message *) XLogRecGetData(record->record);
+
+		Assert(XLogRecGetDataLen(record->record) >= SizeOfLogicalMessage);
+		message->dbId = is_own_message(message) ? MyDatabaseId : InvalidOid;
+	}
+	next_decode_message(ctx, record);
+}
+
+static void
+prepare_commit(LogicalDecodingContext *ctx, XLogReaderState *record)
+{
+	uint8		operation = XLogRecGetInfo(record) & XLOG_XACT_OPMASK;
+	xl_xact_parsed_commit commit;
+	TransactionId xid;
+
+	if (operation != XLOG_XACT_COMMIT && operation != XLOG_XACT_COMMIT_PREPARED)
+		return;
+	ParseCommitRecord(XLogRecGetInfo(record), (xl_xact_commit *) XLogRecGetData(record), &commit);
+	xid = operation == XLOG_XACT_COMMIT ? XLogRecGetXid(record) : commit.twophase_xid;
+	tm_check_commit_record(ctx, xid, &commit);
+	tm_forget_replaced_catalog_rows(ctx->reorder, xid);
+}
+
+/*
+ * A commit carries its timestamp as if it had come from another server, with
+ * the origin DoNotReplicateId.  pgoutput asserts that it never sees that one,
+ * and a consumer that asks only for local changes would be sent nothing at all.
+ */
+static void
+decode_transaction(LogicalDecodingContext *ctx, XLogRecordBuffer *record)
+{
+	if (tm_is_our_decoder(ctx))
+		prepare_commit(ctx, record->record);
+	else if (XLogRecGetOrigin(record->record) == DoNotReplicateId)
+		record->record->record->record_origin = InvalidRepOriginId;
+	next_decode_transaction(ctx, record);
+}
+
+void
+tm_decoders_init(void)
+{
+	next_decode_message = RmgrTable[RM_LOGICALMSG_ID].rm_decode;
+	RmgrTable[RM_LOGICALMSG_ID].rm_decode = decode_message;
+	next_decode_transaction = RmgrTable[RM_XACT_ID].rm_decode;
+	RmgrTable[RM_XACT_ID].rm_decode = decode_transaction;
+	tm_unloaded_init();
+}

@@ -1,0 +1,153 @@
+/*
+ * image.h
+ *		Row images and deltas, for the files of rows/.
+ *
+ * Whoever encodes or decodes must have the fixed settings in force, and
+ * should do so in a short-lived memory context.
+ */
+#ifndef TIDEMARK_IMAGE_H
+#define TIDEMARK_IMAGE_H
+
+#include "executor/tuptable.h"
+#include "fmgr.h"
+#include "lib/stringinfo.h"
+#include "storage/lockdefs.h"
+
+#include "tables/tables.h"
+
+/* Deltas that hold a whole table are cut at this size. */
+#define TM_DELTA_TARGET (1024 * 1024)
+
+/* In a database that is not in UTF-8, this byte starts a text that could not be converted.  UTF-8 never has it. */
+#define TM_UNCONVERTED '\xff'
+
+/* Bytes that someone else owns.  An absent image has no data. */
+typedef struct TmBytes
+{
+	const char *data;
+	int			length;
+} TmBytes;
+
+/* Kinds of values that their types' input functions cannot be given, as bits.  See extremes.c. */
+typedef int TmExtremes;
+#define TM_EXTREME_TIME	0x01
+#define TM_EXTREME_BOX	0x02
+#define TM_EXTREME_NAN	0x04
+
+typedef struct TmColumn
+{
+	int32		id;
+	int			index;			/* attnum - 1 */
+	Oid			type;			/* with domains stripped */
+	int32		typmod;
+	int16		typlen;
+	bool		byval;
+	bool		not_null;
+	bool		lists_parts;	/* see parts.c */
+	bool		doubtful;		/* some values may not read back from their text */
+	TmExtremes	extremes;		/* those that it may hold */
+	double		growth;			/* its text is at most so many times as long as it is, uncompressed */
+	Oid			checked_in;		/* its table, if reading a value runs a domain's check */
+	Oid			ioparam;
+	FmgrInfo	input;
+	FmgrInfo	output;
+} TmColumn;
+
+/* How a table's rows map to images.  Valid until the transaction ends. */
+typedef struct TmLayout
+{
+	int64		id;
+	int			ncolumns;
+	TmColumn   *columns;		/* in order of id */
+	List	   *strays;			/* indexes of live columns that have no id */
+	bool		needs_settings; /* does any column's text depend on them? */
+	double		most_growth;	/* of the columns whose text can have any length */
+	struct TmCode *code;		/* filled in by code.c when first needed */
+	struct TmAccess *access;	/* filled in by access.c when first needed */
+} TmLayout;
+
+/* A row by attnum - 1. */
+typedef struct TmRow
+{
+	Datum	   *values;
+	bool	   *nulls;
+} TmRow;
+
+/* Walks the columns of an image. */
+typedef struct TmImageReader
+{
+	TmBytes		rest;
+	int32		id;				/* of the current column */
+	TmBytes		text;
+} TmImageReader;
+
+static inline bool
+tm_bytes_equal(TmBytes a, TmBytes b)
+{
+	return a.length == b.length && memcmp(a.data, b.data, a.length) == 0;
+}
+
+static inline TmBytes
+tm_bytes_of(bytea *value)
+{
+	return (TmBytes) {VARDATA_ANY(value), VARSIZE_ANY_EXHDR(value)};
+}
+
+static inline TmRow
+tm_row_of(TupleTableSlot *slot)
+{
+	slot_getallattrs(slot);
+	return (TmRow) {slot->tts_values, slot->tts_isnull};
+}
+
+/* layout.c */
+extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
+extern TmLayout *tm_require_layout(Relation rel);
+extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
+
+/* code.c */
+extern bool tm_indexes_run_code(Relation rel, TmLayout *layout);
+extern List *tm_indexes_with_code(Relation rel, TmLayout *layout);
+extern List *tm_types_within(Oid type);
+
+/* encode.c */
+extern void tm_fix_session_settings(void);
+extern bool tm_type_needs_settings(Oid type);
+extern void tm_put_uvarint(StringInfo out, uint32 value);
+extern void tm_put_optional(StringInfo out, TmBytes image);
+extern void tm_put_image(StringInfo out, TmLayout *layout, TmRow row);
+extern void tm_put_logged_pair(StringInfo out, TmLayout *layout,
+							   const TmRow *old, const TmRow *new);
+extern uint64 tm_image_size(TmLayout *layout, TmRow row);
+extern bool tm_value_reads_back(TmColumn *column, Datum value);
+extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
+
+/* decode.c */
+extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
+extern bool tm_next_column(TmImageReader *reader);
+extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
+extern char *tm_server_string(TmBytes text);
+extern bool tm_parse_integer(TmBytes text, int64 *result);
+extern Datum tm_parse_value(TmColumn *column, TmBytes text);
+extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
+
+/* hidden.c */
+#define TM_EMPTY_LIST "[1:0]={}"
+extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
+extern Datum tm_parse_nan(Oid type, const char *text);
+extern bool tm_spells_out_in_place(Oid type);
+extern Datum tm_empty_list(Oid element);
+extern bool tm_is_seg(Oid type);
+
+/* parts.c */
+extern bool tm_has_parts(Oid type);
+extern char *tm_list_parts(Oid type, Datum value, char *text);
+extern char *tm_take_parts(char **text);
+extern Datum tm_restore_parts(Oid type, Datum value, char *list);
+
+/* extremes.c */
+extern TmExtremes tm_extremes_of(Oid type);
+extern bool tm_mentions_extreme(TmExtremes kinds, const char *string);
+extern Datum tm_parse_with_extremes(Oid type, int32 typmod, char *string);
+
+#endif							/* TIDEMARK_IMAGE_H */

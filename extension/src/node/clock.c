@@ -1,0 +1,414 @@
+/*
+ * clock.c
+ *		The node's hybrid clock, in microseconds since 1970.
+ *
+ * A reading is the highest of three things: the believed time, the last reading,
+ * and the last value that the clock was raised to, running on at 99% of the
+ * monotonic clock.  Without the third, a node that a fast peer had raised
+ * would stand still until its own wall clock caught up, and pin the watermark
+ * meanwhile.  At 100% a lead would never decay, and nodes that raise each
+ * other would drift away from real time together.
+ *
+ * All such running values have the same slope, so the highest is described by
+ * one number, "run_on": its value at monotonic time zero.
+ *
+ * The clock never goes back, so a wall clock that was ahead for one moment would
+ * leave it ahead for a hundred times as long.  The wall clock is therefore
+ * believed only while it is close to the time that most of the deployment's
+ * machines agree on.  An agent hands us that time, and we carry it forward on
+ * the monotonic clock.  A primary that has started and has not been told yet
+ * believes no time at all, and runs on from its ceiling.
+ *
+ * On a primary no reading leaves the server until a durable, replicated
+ * ceiling is at or above it.  The next incarnation starts from that ceiling.
+ */
+#include "postgres.h"
+
+#include <time.h>
+
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+
+#include "node/node.h"
+
+/* How long a client may wait for the clock to reach a timestamp it may not jump to. */
+#define MAX_CATCH_UP_US	2000000
+
+/* How far the wall clock may be from the agreed time, and still be believed. */
+#define WALL_TOLERANCE_US	250000
+
+/* The least room that a ceiling leaves above the last reading. */
+#define MIN_CEILING_ROOM_US	100000
+
+/* The year 9999.  Sums of timestamps and leads cannot overflow below it. */
+#define MAX_TIMESTAMP	INT64CONST(253402300800000000)
+
+/* Counts time in which the machine was suspended too, where the system can. */
+int64
+tm_monotonic(void)
+{
+	struct timespec now;
+
+#ifdef CLOCK_BOOTTIME
+	clock_gettime(CLOCK_BOOTTIME, &now);
+#else
+	clock_gettime(CLOCK_MONOTONIC, &now);
+#endif
+	return (int64) now.tv_sec * USECS_PER_SEC + now.tv_nsec / 1000;
+}
+
+static int64
+wall_clock(void)
+{
+	return GetCurrentTimestamp() + TM_EPOCH_OFFSET;
+}
+
+static int64
+slow_monotonic(void)
+{
+	int64		now = tm_monotonic();
+
+	return now - now / 100;
+}
+
+static bool
+is_known_not_primary(void)
+{
+	if (!tm_node_is_loaded())
+		return false;
+	pg_read_barrier();			/* the mode is published first */
+	return !tm_mode_is_primary(tm_mode());
+}
+
+/* The time of day as far as it can be trusted, or 0. */
+static int64
+believed_time(void)
+{
+	int64		offset = tm_get(&tm_shared->agreed_offset);
+	int64		wall = wall_clock();
+	int64		agreed;
+
+	/* No reading of a standby is kept: see forget_unchecked_readings. */
+	if (offset == 0)
+		return is_known_not_primary() ? wall : 0;
+	agreed = tm_monotonic() + offset;
+	return wall >= agreed - WALL_TOLERANCE_US && wall <= agreed + WALL_TOLERANCE_US ? wall : agreed;
+}
+
+/* Where the clock would be if it had given no readings. */
+static int64
+running_time(void)
+{
+	int64		believed = believed_time();
+	int64		running = tm_get(&tm_shared->run_on) + slow_monotonic();
+
+	return Max(believed, running);
+}
+
+/* What the clock shows.  It promises nothing about later readings. */
+int64
+tm_clock_peek(void)
+{
+	int64		running = running_time();
+	int64		last = tm_get(&tm_shared->last);
+
+	return Max(running, last);
+}
+
+/* A reading above every earlier one, and a full barrier.  It may be above the ceiling. */
+int64
+tm_clock_next(void)
+{
+	int64		now = tm_clock_peek();
+	uint64		last = pg_atomic_read_u64(&tm_shared->last);
+	int64		next;
+
+	do
+		next = Max(now, (int64) last + 1);
+	while (!pg_atomic_compare_exchange_u64(&tm_shared->last, &last, next));
+	return next;
+}
+
+void
+tm_clock_raise(int64 ts)
+{
+	tm_raise(&tm_shared->last, ts);
+	tm_raise(&tm_shared->run_on, ts - slow_monotonic());
+}
+
+/*
+ * Starts an incarnation above all that the last one showed.  That one was about
+ * a lead below its ceiling, and the clock stands still until it has run on that
+ * far.  If it ran on from the ceiling, each quick restart would add a lead.
+ */
+void
+tm_clock_start(int64 ceiling)
+{
+	tm_raise(&tm_shared->last, ceiling);
+	tm_raise(&tm_shared->run_on, ceiling - TM_CEILING_LEAD_US - slow_monotonic());
+}
+
+/* Makes the clock run on from here if the believed time falls back. */
+void
+tm_clock_keep_pace(void)
+{
+	if (tm_get(&tm_shared->agreed_offset) != 0)
+		tm_raise(&tm_shared->run_on, believed_time() - slow_monotonic());
+}
+
+static bool
+is_covered(int64 ts)
+{
+	return ts <= tm_get(&tm_shared->ceiling) || !tm_mode_is_primary(tm_mode());
+}
+
+/*
+ * Waits until a reading may leave the server, and says whether it had to wait.
+ * With a negative timeout, it fails once the keeper has stalled.
+ */
+bool
+tm_await_ceiling(int64 ts, int timeout_ms)
+{
+	int64		deadline;
+
+	if (is_covered(ts))
+		return false;
+	deadline = tm_monotonic() + (int64) timeout_ms * 1000;
+	while (!is_covered(ts) && (timeout_ms < 0 || tm_monotonic() < deadline))
+	{
+		tm_stall_watch();
+		if (tm_is_stalled())
+		{
+			if (timeout_ms < 0)
+				tm_stall_refuse();
+			break;
+		}
+		tm_wake(tm_shared->keeper);
+		ConditionVariableTimedSleep(&tm_shared->progress, 100, PG_WAIT_EXTENSION);
+	}
+	ConditionVariableCancelSleep();
+	return true;
+}
+
+/*
+ * A reading that needs no wait.  Commits are below the ceiling too, so it is at
+ * or above all of them, once the ceiling has passed "unbounded_until".
+ *
+ * It may equal the reading before.  Anyone may ask for one, and more than a
+ * million times a second, so a tick for each would make the clock run fast.
+ */
+int64
+tm_clock_shown(void)
+{
+	int64		now = tm_clock_peek();
+
+	tm_raise(&tm_shared->last, now);
+	pg_memory_barrier();
+	return is_covered(now) ? now : Min(now, tm_get(&tm_shared->ceiling));
+}
+
+/* A reading at or above every commit that is visible. */
+int64
+tm_clock_visible(void)
+{
+	tm_await_ceiling(tm_get(&tm_shared->unbounded_until), -1);
+	return tm_clock_shown();
+}
+
+int64
+tm_clock_tick(void)
+{
+	int64		now;
+
+	tm_node_require();
+	now = tm_clock_next();
+	tm_await_ceiling(now, -1);
+	return now;
+}
+
+static int64
+furthest_jump(void)
+{
+	return believed_time() + (int64) tm_max_clock_skew_ms * 1000;
+}
+
+static void
+refuse_timestamp(int64 ts)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+			 errmsg("timestamp " INT64_FORMAT " is too far ahead of this node's clock", ts),
+			 errdetail("The clock shows " INT64_FORMAT ".", tm_clock_peek()),
+			 errhint("Pass only timestamps that a node gave you. If this is one, check the nodes' wall clocks, or raise tidemark.max_clock_skew.")));
+}
+
+/*
+ * Raises the clock to a timestamp from a client.  The bound is on the believed
+ * time, not on our clock, so that many small jumps cannot add up to a large one.
+ */
+static void
+observe(int64 ts, bool unbounded)
+{
+	while (ts > tm_clock_peek())
+	{
+		int64		allowed = furthest_jump();
+		int64		now = tm_clock_peek();
+		int64		excess = ts - Max(allowed, now);
+
+		if (ts > MAX_TIMESTAMP || (excess > MAX_CATCH_UP_US && !unbounded))
+			refuse_timestamp(ts);
+		if (excess <= 0 || unbounded)
+		{
+			tm_clock_raise(ts);
+			break;
+		}
+		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
+						 Min(excess / 1000 + 1, 10), PG_WAIT_EXTENSION);
+		ResetLatch(MyLatch);
+		CHECK_FOR_INTERRUPTS();
+	}
+	tm_raise(&tm_shared->last, ts);
+	tm_await_ceiling(ts, -1);
+}
+
+/* A resolver must be able to finish a transaction at whatever timestamp its home decided. */
+void
+tm_clock_observe(int64 ts)
+{
+	observe(ts, tm_internal);
+}
+
+PG_FUNCTION_INFO_V1(tm_observe);
+Datum
+tm_observe(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	observe(PG_GETARG_INT64(0), false);
+	PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(tm_advance_clock);
+Datum
+tm_advance_clock(PG_FUNCTION_ARGS)
+{
+	int64		ts = PG_GETARG_INT64(0);
+
+	tm_node_require();
+	if (ts > MAX_TIMESTAMP)
+		refuse_timestamp(ts);
+	tm_clock_raise(Max(ts, 0));
+	PG_RETURN_INT64(tm_clock_tick());
+}
+
+/* Follows another node's clock, but no further than a client could push ours. */
+PG_FUNCTION_INFO_V1(tm_follow_clock);
+Datum
+tm_follow_clock(PG_FUNCTION_ARGS)
+{
+	int64		allowed;
+
+	tm_node_require();
+	allowed = furthest_jump();
+	tm_clock_raise(Max(Min(PG_GETARG_INT64(0), allowed), 0));
+	PG_RETURN_INT64(tm_clock_tick());
+}
+
+/*
+ * Until it is told the time, a server that is not a primary shows its wall
+ * clock, which may be wrong.  It has promised nothing by that, so the readings
+ * are dropped, all but what it showed while it was a primary.
+ */
+static void
+forget_unchecked_readings(void)
+{
+	int64		promised = Max(tm_shared->boot_ceiling, tm_get(&tm_shared->ceiling));
+
+	Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
+	Assert(is_known_not_primary());
+	pg_atomic_write_u64(&tm_shared->last, promised);
+	pg_atomic_write_u64(&tm_shared->run_on, 0);
+	tm_clock_start(promised);
+}
+
+PG_FUNCTION_INFO_V1(tm_next_ceiling);
+Datum
+tm_next_ceiling(PG_FUNCTION_ARGS)
+{
+	int64		running;
+	int64		last;
+
+	tm_node_require();
+
+	/*
+	 * The server is being made a primary, and nobody has told it the time.
+	 * "tidemark init" has checked its wall clock, so that is the time.
+	 */
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	if (is_known_not_primary() && tm_get(&tm_shared->agreed_offset) == 0)
+	{
+		pg_atomic_exchange_u64(&tm_shared->agreed_offset, wall_clock() - tm_monotonic());
+		if (tm_mode() == TM_UNENROLLED)
+			forget_unchecked_readings();
+	}
+	LWLockRelease(tm_shared->lock);
+
+	running = running_time();
+	last = tm_get(&tm_shared->last);
+	PG_RETURN_INT64(Max(running + TM_CEILING_LEAD_US, last + MIN_CEILING_ROOM_US));
+}
+
+PG_FUNCTION_INFO_V1(tm_monotonic_clock);
+Datum
+tm_monotonic_clock(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(tm_monotonic());
+}
+
+/*
+ * Takes the agreed time at a reading of the monotonic clock.  A replica takes it
+ * too.
+ */
+PG_FUNCTION_INFO_V1(tm_set_time);
+Datum
+tm_set_time(PG_FUNCTION_ARGS)
+{
+	int64		monotonic = PG_GETARG_INT64(0);
+	int64		agreed = PG_GETARG_INT64(1);
+	bool		first;
+
+	if (monotonic < 0 || monotonic > tm_monotonic() || agreed <= monotonic || agreed > MAX_TIMESTAMP)
+		ereport(ERROR,
+				(errcode(ERRCODE_DATETIME_VALUE_OUT_OF_RANGE),
+				 errmsg("the time or the reading of the monotonic clock is out of range"),
+				 errhint("Pass a value that tidemark.monotonic() has given, and the time of that moment in microseconds.")));
+
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	first = tm_get(&tm_shared->agreed_offset) == 0;
+	pg_atomic_exchange_u64(&tm_shared->agreed_offset, agreed - monotonic);
+	if (first && is_known_not_primary())
+		forget_unchecked_readings();
+	LWLockRelease(tm_shared->lock);
+	if (first)
+		tm_wake(tm_shared->keeper);
+	PG_RETURN_VOID();
+}
+
+PG_FUNCTION_INFO_V1(tm_believed_time);
+Datum
+tm_believed_time(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(believed_time());
+}
+
+PG_FUNCTION_INFO_V1(tm_agreed_time);
+Datum
+tm_agreed_time(PG_FUNCTION_ARGS)
+{
+	int64		offset = tm_get(&tm_shared->agreed_offset);
+
+	if (offset == 0)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(tm_monotonic() + offset);
+}

@@ -1,0 +1,113 @@
+/*
+ * durable.c
+ *		What the node can no longer lose, and what to tell a client otherwise.
+ *
+ * PostgreSQL's own wait for the synchronous replica is not proof.  A client can
+ * cancel it, and then gets a success with a warning.
+ */
+#include "postgres.h"
+
+#include <sys/socket.h>
+
+#include "access/xlog.h"
+#include "libpq/libpq-be.h"
+#include "miscadmin.h"
+#include "replication/syncrep.h"
+#include "replication/walsender.h"
+#include "replication/walsender_private.h"
+#include "tcop/tcopprot.h"
+
+#include "node/node.h"
+
+static emit_log_hook_type next_emit_log;
+
+/* Asks shared memory, as the commit's own wait does: our settings may be stale. */
+bool
+tm_has_replica(void)
+{
+	if (max_wal_senders == 0)
+		return false;
+#ifdef SYNC_STANDBY_DEFINED
+	{
+		bits8		status = ((volatile WalSndCtlData *) WalSndCtl)->sync_standbys_status;
+
+		if (status & SYNC_STANDBY_INIT)
+			return (status & SYNC_STANDBY_DEFINED) != 0;
+		return SyncRepStandbyNames != NULL && SyncRepStandbyNames[0] != '\0';
+	}
+#else
+	return ((volatile WalSndCtlData *) WalSndCtl)->sync_standbys_defined;
+#endif
+}
+
+/* How far the synchronous replica has flushed.  With none, there is no limit. */
+XLogRecPtr
+tm_replicated_lsn(void)
+{
+	XLogRecPtr	lsn;
+
+	if (!tm_has_replica())
+		return PG_UINT64_MAX;
+	LWLockAcquire(SyncRepLock, LW_SHARED);
+	lsn = WalSndCtl->lsn[SYNC_REP_WAIT_FLUSH];
+	LWLockRelease(SyncRepLock);
+	return lsn;
+}
+
+bool
+tm_is_durable(XLogRecPtr lsn)
+{
+	return !RecoveryInProgress() && lsn <= GetFlushRecPtr(NULL) && lsn <= tm_replicated_lsn();
+}
+
+/*
+ * Ends the session without a reply, which is the only way to say "outcome
+ * unknown".  The commit has happened, so an error would be a lie, and a panic
+ * too.  Asking the backend to die is not enough, because it sends the success
+ * before it looks.
+ */
+void
+tm_cut_off_client(const char *why)
+{
+	if (MyProcPort != NULL)
+	{
+		shutdown(MyProcPort->sock, SHUT_RDWR);
+		whereToSendOutput = DestNone;
+	}
+	ProcDiePending = true;
+	InterruptPending = true;
+	SetLatch(MyLatch);
+	ereport(LOG_SERVER_ONLY,
+			(errmsg("closing the connection instead of acknowledging a commit"),
+			 errdetail_internal("%s", why)));
+}
+
+/*
+ * A server that steps down ends the sessions that have written, because their
+ * locks would hold up the applier, and nothing less can abort a transaction that
+ * is idle.  PostgreSQL would say that an administrator did it, and a client that
+ * was about to commit would have to take the outcome for unknown.  But a session
+ * that still has an xid has not committed, so it is told what any write is told.
+ */
+static void
+explain_termination(ErrorData *error)
+{
+	if (error->elevel == FATAL && error->sqlerrcode == ERRCODE_ADMIN_SHUTDOWN && MyProcPort != NULL && !tm_internal &&
+		TransactionIdIsValid(GetTopTransactionIdIfAny()) &&
+		pg_atomic_read_u32(&tm_shared->database) == MyDatabaseId && tm_fence_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+	{
+		error->sqlerrcode = ERRCODE_READ_ONLY_SQL_TRANSACTION;
+		error->message = pstrdup("cannot write: this server is fenced");
+		error->detail = pstrdup("The open transaction is rolled back, and its connection is closed.");
+		error->hint = pstrdup("Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is.");
+	}
+	if (next_emit_log)
+		next_emit_log(error);
+}
+
+void
+tm_durable_init(void)
+{
+	next_emit_log = emit_log_hook;
+	emit_log_hook = explain_termination;
+}

@@ -1,0 +1,343 @@
+/*
+ * lease.c
+ *		May this server write now?
+ *
+ * A lease is renewed in three steps:
+ *
+ *	1. begin_lease() notes the monotonic time and gives out a token.
+ *	2. The agent checks the role record in etcd.
+ *	3. grant_lease() redeems the token.  The lease runs from the noted time.
+ *
+ * So however long step 3 is delayed, the lease ends within its duration of a
+ * moment at which the epoch was still current.  Leases and tokens live only in
+ * shared memory, so a restart or a promotion voids them.
+ *
+ * A hypervisor can stop the monotonic clock while it pauses a machine, and then
+ * only the wall clock shows the pause, once it has been set right.  So a lease
+ * is in doubt if it has ended by the wall clock alone.  The server cannot tell
+ * that from a wall clock that was set wrong, which must cost no write.  Writers
+ * therefore wait: a server that is still the primary gets a renewal, and any
+ * other reaches the end of its lease.  The wall clock never prolongs a lease.
+ */
+#include "postgres.h"
+
+#include "access/xlog.h"
+#include "fmgr.h"
+#include "miscadmin.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
+
+#include "node/node.h"
+
+/* How often a writer looks whether the lease is still in doubt. */
+#define DOUBT_POLL_US	20000
+
+/* Redeemed by this transaction.  It starts at commit, when its epoch is durable. */
+static struct
+{
+	int64		epoch;
+	int64		serial;
+	int64		until;
+	TimestampTz wall_until;
+	int64		grid;
+}			redeemed;
+
+/* Never waits, and so allows a lease that is in doubt.  No write may rest on it. */
+TmVerdict
+tm_fence_verdict(TmNeed need, int stated_epoch)
+{
+	TmMode		mode;
+	int64		epoch;
+	int64		sealed_epoch;
+
+	if (need == TM_NEED_NOTHING)
+		return TM_ALLOWED;
+	if (!tm_node_is_loaded())
+		return TM_STALLED;
+	pg_read_barrier();
+	mode = tm_mode();
+	if (mode == TM_STANDBY)
+		return TM_ON_STANDBY;
+
+	/*
+	 * Without the setting, a server is free until its first lease, so that
+	 * installing and enrolling stop no writes.  But a restored dump, an empty
+	 * disk and a disk from before the first lease all look just like that.
+	 */
+	if (unlikely(mode != TM_ARMED) && pg_atomic_read_u32(&tm_shared->enrolment_required))
+		return mode == TM_UNENROLLED ? TM_NOT_ENROLLED : TM_NO_LEASE;
+
+	pg_read_barrier();
+	epoch = tm_get(&tm_shared->epoch);
+	sealed_epoch = tm_get(&tm_shared->sealed_epoch);
+	if (need == TM_NEED_OPEN && sealed_epoch != 0 && sealed_epoch >= epoch)
+		return TM_SEALED;
+	/* Before the lease, which the same cause may have cost. */
+	if (need == TM_NEED_OPEN && tm_is_stalled())
+		return TM_STALLED;
+	if (mode == TM_ARMED && tm_monotonic() >= tm_get(&tm_shared->lease_until))
+	{
+		/* The server may have been released since we read the mode. */
+		pg_read_barrier();
+		if (tm_mode() != TM_UNENROLLED)
+			return TM_NO_LEASE;
+	}
+	if (stated_epoch != 0 && stated_epoch != epoch)
+		return TM_WRONG_EPOCH;
+	return TM_ALLOWED;
+}
+
+bool
+tm_lease_is_in_doubt(void)
+{
+	if (tm_mode() != TM_ARMED)
+		return false;
+	pg_read_barrier();			/* the first lease is published before the mode */
+	return GetCurrentTimestamp() >= tm_get(&tm_shared->lease_wall_until);
+}
+
+/*
+ * The verdict for a write.  It waits while the lease is in doubt, which is at
+ * most for the rest of the lease, unless another step puts the next one in doubt
+ * too.  A caller that has committed already must hold interrupts.  If its backend
+ * is told to end, it gets TM_NO_LEASE at once.
+ */
+TmVerdict
+tm_fence_await_verdict(TmNeed need, int stated_epoch)
+{
+	for (;;)
+	{
+		TmVerdict	verdict = tm_fence_verdict(need, stated_epoch);
+
+		if (verdict != TM_ALLOWED || need == TM_NEED_NOTHING || likely(!tm_lease_is_in_doubt()))
+			return verdict;
+		CHECK_FOR_INTERRUPTS();
+		if (ProcDiePending)
+			return TM_NO_LEASE;
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(DOUBT_POLL_US);
+		pgstat_report_wait_end();
+	}
+}
+
+static void
+refuse(const char *detail, const char *hint)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+			 errmsg("cannot write: this server is fenced"),
+			 errdetail_internal("%s", detail),
+			 errhint("%s", hint)));
+}
+
+void
+tm_fence_check(TmNeed need)
+{
+	const char *find_primary = "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is.";
+
+	/* A clone cannot know that it is one.  But it is never given a lease. */
+	const char *if_clone = "If this server is a clone, as from pg_basebackup, \"tidemark release-clone\" lifts its fence.";
+
+	switch (tm_fence_await_verdict(need, tm_stated_epoch))
+	{
+		case TM_ALLOWED:
+			break;
+		case TM_NOT_ENROLLED:
+			refuse("It has lost its enrolment, or never had one, and tidemark.require_enrolment is on.",
+				   "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is, and what this server needs. "
+				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\".");
+			break;
+		case TM_ON_STANDBY:
+			refuse("It belongs to the standby cluster.", psprintf("%s %s", find_primary, if_clone));
+			break;
+		case TM_NO_LEASE:
+			if (tm_get(&tm_shared->lease_until) == 0)
+				refuse("It holds no lease.", psprintf("%s %s", find_primary, if_clone));
+			refuse("It holds no lease.", find_primary);
+			break;
+		case TM_SEALED:
+			refuse(psprintf("Epoch " INT64_FORMAT " is sealed for a handoff.", tm_get(&tm_shared->sealed_epoch)),
+				   find_primary);
+			break;
+		case TM_STALLED:
+			tm_stall_refuse();
+			break;
+		case TM_WRONG_EPOCH:
+			refuse(psprintf("The session states epoch %d, but the server is in epoch " INT64_FORMAT ".",
+							tm_stated_epoch, tm_get(&tm_shared->epoch)),
+				   "Nothing was written. Check what the handoff changed, then set tidemark.epoch to the current epoch.");
+			break;
+	}
+}
+
+/* The caller holds the lock. */
+static void
+void_tokens(void)
+{
+	Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
+	memset(tm_shared->tokens, 0, sizeof(tm_shared->tokens));
+}
+
+/* The caller holds the lock. */
+void
+tm_lease_void(void)
+{
+	void_tokens();
+	pg_atomic_exchange_u64(&tm_shared->lease_until, 0);
+}
+
+/* Starts or drops the redeemed lease.  To start it, the caller holds the lock. */
+void
+tm_lease_after_commit(bool granted)
+{
+	if (granted && redeemed.until != 0 && redeemed.epoch == tm_get(&tm_shared->epoch))
+	{
+		Assert(LWLockHeldByMeInMode(tm_shared->lock, LW_EXCLUSIVE));
+
+		/*
+		 * Grants from two agents can overtake each other.  The wall clock may
+		 * have gone back, so its end is that of the later lease, not the highest.
+		 */
+		if (redeemed.until > tm_get(&tm_shared->lease_until))
+			pg_atomic_exchange_u64(&tm_shared->lease_wall_until, redeemed.wall_until);
+		tm_raise(&tm_shared->lease_until, redeemed.until);
+		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
+		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
+	}
+	redeemed.until = 0;
+}
+
+/* The epoch in which this server takes writes, or -1. */
+int64
+tm_open_epoch(void)
+{
+	return tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED ? tm_get(&tm_shared->epoch) : -1;
+}
+
+/* Clients find the primary by this, so it waits for a lease that is in doubt, as a write does. */
+PG_FUNCTION_INFO_V1(tm_current_epoch);
+Datum
+tm_current_epoch(PG_FUNCTION_ARGS)
+{
+	if (RecoveryInProgress())
+		PG_RETURN_NULL();
+	tm_node_require();
+	if (tm_fence_await_verdict(TM_NEED_OPEN, 0) != TM_ALLOWED)
+		PG_RETURN_NULL();
+	PG_RETURN_INT64(tm_get(&tm_shared->epoch));
+}
+
+/* What the wall clock leaves of the last lease, even if that has been voided. */
+PG_FUNCTION_INFO_V1(tm_lease_wall_ms);
+Datum
+tm_lease_wall_ms(PG_FUNCTION_ARGS)
+{
+	int64		until = tm_get(&tm_shared->lease_wall_until);
+	int64		left = until - GetCurrentTimestamp();
+
+	PG_RETURN_INT64(until != 0 && left > 0 ? (left + 999) / 1000 : 0);
+}
+
+PG_FUNCTION_INFO_V1(tm_begin_lease);
+Datum
+tm_begin_lease(PG_FUNCTION_ARGS)
+{
+	TmToken		token;
+
+	tm_node_require();
+	token.value = tm_random_id();
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	token.serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
+	token.noted_at = tm_monotonic();
+	token.wall_noted_at = GetCurrentTimestamp();
+	tm_shared->tokens[tm_shared->next_token] = token;
+	tm_shared->next_token = (tm_shared->next_token + 1) % TM_MAX_TOKENS;
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_INT64(token.value);
+}
+
+PG_FUNCTION_INFO_V1(tm_redeem_token);
+Datum
+tm_redeem_token(PG_FUNCTION_ARGS)
+{
+	int64		value = PG_GETARG_INT64(0);
+	int64		duration_ms = PG_GETARG_INT64(2);
+	int64		grid = PG_GETARG_INT64(3);
+	bool		found = false;
+
+	tm_node_require();
+	if (duration_ms <= 0 || duration_ms > INT_MAX || grid < 1000 || grid > INT_MAX)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("the lease's duration or interval is out of range"),
+				 errhint("Give a duration in milliseconds, and an interval of at least 1000 microseconds.")));
+	tm_node_touch();
+
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	for (int i = 0; i < TM_MAX_TOKENS && value != 0 && !found; i++)
+	{
+		TmToken    *token = &tm_shared->tokens[i];
+
+		if (token->value != value)
+			continue;
+		token->value = 0;
+		redeemed.epoch = PG_GETARG_INT64(1);
+		redeemed.serial = token->serial;
+		redeemed.until = token->noted_at + duration_ms * 1000;
+		redeemed.wall_until = TimestampTzPlusMilliseconds(token->wall_noted_at, duration_ms);
+		redeemed.grid = grid;
+		found = true;
+	}
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_BOOL(found);
+}
+
+/* Ends the lease at once.  With "arm", a primary that never had one stops too. */
+PG_FUNCTION_INFO_V1(tm_void_lease);
+Datum
+tm_void_lease(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	tm_node_touch();
+	redeemed.until = 0;
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	tm_lease_void();
+	if (PG_GETARG_BOOL(0) && tm_mode() == TM_UNARMED)
+		pg_atomic_exchange_u32(&tm_shared->mode, TM_ARMED);
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_VOID();
+}
+
+/* Refuses new writes in this epoch at once.  The caller makes that durable. */
+PG_FUNCTION_INFO_V1(tm_seal);
+Datum
+tm_seal(PG_FUNCTION_ARGS)
+{
+	int64		epoch = PG_GETARG_INT64(0);
+
+	tm_node_require();
+	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
+	if (epoch > tm_get(&tm_shared->sealed_epoch))
+	{
+		pg_atomic_exchange_u64(&tm_shared->sealed_epoch, epoch);
+		void_tokens();
+	}
+	LWLockRelease(tm_shared->lock);
+	PG_RETURN_VOID();
+}
+
+/* Unlike state(), this never waits for the keeper, so the keeper may call it. */
+PG_FUNCTION_INFO_V1(tm_incarnation);
+Datum
+tm_incarnation(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(tm_shared->incarnation);
+}
+
+/* What the fence goes by.  It follows the setting a moment after a reload. */
+PG_FUNCTION_INFO_V1(tm_enrolment_required);
+Datum
+tm_enrolment_required(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_BOOL(RecoveryInProgress() ? tm_require_enrolment : pg_atomic_read_u32(&tm_shared->enrolment_required) != 0);
+}

@@ -1,0 +1,387 @@
+/*
+ * node.h
+ *		What the files of the commit path share.
+ *
+ * shared.c		shared memory, settings, start-up
+ * clock.c		the hybrid clock and its durable ceiling
+ * node.c		the copy of tidemark.node in shared memory
+ * lease.c		leases and seals: may this server write now?
+ * statement.c	the fence at the start of a statement
+ * nextval.c	the fence after a statement that used a sequence
+ * stamp.c		the timestamp, and the fence before and after a commit
+ * durable.c	has the synchronous replica got it?
+ * renewal.c	holds a reply until the lease has been renewed, if so set
+ * order.c		the delay that orders commits across nodes
+ * prepared.c	the participants of a cross-node transaction
+ * announce.c	tells its home who may decide it
+ * decision.c	its home
+ * rivals.c		the decisions that it has refused
+ * receipt.c	a commit's parameters, and the answer to them
+ * message.c	our own entries in the WAL
+ * logins.c		connections for the roles of Tidemark's other machines
+ * marker.c		the worker that logs resolved marks
+ * lives.c		how far the log of the last incarnation reaches
+ * acknowledged.c	how far it should reach, as the machine's memory has it
+ * keeper.c		the worker that loads the node and renews the ceiling
+ * stall.c		what a commit is told when a worker has failed
+ * lock_waits.c	bounds the waits for our tables, and for abandoned transactions
+ * smart_shutdown.c	ends our own sessions when the server waits only for them
+ * own_tables.c	keeps applications and publications away from our tables
+ */
+#ifndef TIDEMARK_NODE_H
+#define TIDEMARK_NODE_H
+
+#include "access/xact.h"
+#include "nodes/params.h"
+#include "nodes/plannodes.h"
+#include "port/atomics.h"
+#include "storage/condition_variable.h"
+#include "storage/latch.h"
+#include "storage/lwlock.h"
+#include "storage/proc.h"
+
+#include "tidemark.h"
+
+#define TM_DEFAULT_GRID_US	20000
+#define TM_CEILING_LEAD_US	1000000
+/* Leases that can be in the making at once.  One more voids the oldest token. */
+#define TM_MAX_TOKENS		32
+#define TM_MAX_OWN_RELATIONS 256
+#define TM_NAME_SIZE		128
+#define TM_ERROR_SIZE		256
+
+typedef enum TmMode
+{
+	TM_UNENROLLED,
+	TM_UNARMED,					/* a primary that has never had a lease */
+	TM_ARMED,					/* a primary that needs one */
+	TM_STANDBY
+} TmMode;
+
+/* What we use of the row in tidemark.node. */
+typedef struct TmNode
+{
+	TmMode		mode;
+	int64		reign;
+	int64		epoch;
+	int64		sealed_epoch;
+	char		name[TM_NAME_SIZE];
+} TmNode;
+
+typedef struct TmToken
+{
+	int64		value;			/* 0 if void */
+	int64		serial;			/* tokens are numbered in the order in which they are given */
+	int64		noted_at;		/* on the monotonic clock */
+	TimestampTz wall_noted_at;
+} TmToken;
+
+typedef enum TmWorkerKind
+{
+	TM_KEEPER,
+	TM_MARKER,
+	TM_WORKER_KINDS
+} TmWorkerKind;
+
+/* How one of our workers is.  Only that worker writes it. */
+typedef struct TmWorker
+{
+	PGPROC	   *volatile proc;	/* NULL unless it runs */
+	pg_atomic_uint64 succeeded_at;	/* on the monotonic clock */
+	char		error[TM_ERROR_SIZE];	/* the last since then, or empty */
+} TmWorker;
+
+/* A backend's commit in flight.  Only that backend writes it, but for released_pid. */
+typedef union TmFlight
+{
+	struct
+	{
+		pg_atomic_uint64 floor; /* its timestamp is above this; 0 if idle */
+		TransactionId xid;
+		bool		guarded;	/* subject to the fence */
+		bool		awaits_renewal; /* can outlast the floor; see renewal.c */
+		bool		holds_marks;	/* until it lands, and not just until it is logged */
+		volatile int released_pid;	/* the marker has cancelled its wait for a lock */
+		volatile int watched_pid;	/* it runs a statement that must not lock our tables */
+	};
+	char		pad[PG_CACHE_LINE_SIZE];
+} TmFlight;
+
+/*
+ * A commit reads only the atomics, and writes only "last" and its own flight.
+ * "lock" guards the plain fields, and serialises the writers of the fence.
+ */
+typedef struct TmShared
+{
+	union
+	{
+		pg_atomic_uint64 last;	/* the highest reading so far */
+		char		pad[PG_CACHE_LINE_SIZE];
+	};
+	pg_atomic_uint64 run_on;	/* see clock.c */
+	pg_atomic_uint64 agreed_offset; /* the agreed time less the monotonic
+									 * clock; 0 until it is known */
+	pg_atomic_uint64 ceiling;	/* known to be durable; 0 at first */
+	pg_atomic_uint64 unbounded_until;	/* the clock when the ceiling began to
+										 * bind */
+	pg_atomic_uint64 uneven_until;	/* see order.c */
+	pg_atomic_uint32 uneven_delay_ms;
+	pg_atomic_uint64 wall_spread;
+	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
+	pg_atomic_uint64 grid;
+	pg_atomic_uint64 resolved;	/* the last mark of this incarnation */
+	pg_atomic_uint64 marking;	/* the same, but set before it is logged */
+
+	pg_atomic_uint32 mode;
+	pg_atomic_uint32 enrolment_required;	/* the setting, as the keeper has it */
+	pg_atomic_uint64 reign;
+	pg_atomic_uint64 released_reign;	/* un-enrolled while it held a lease */
+	pg_atomic_uint64 epoch;
+	pg_atomic_uint64 sealed_epoch;
+	pg_atomic_uint64 lease_wall_until;	/* a TimestampTz; see lease.c */
+	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
+	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
+	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
+
+	/* Serial numbers of tokens; see renewal.c. */
+	pg_atomic_uint64 last_token;
+	pg_atomic_uint64 wanted_token;	/* the highest that a commit has waited for */
+	pg_atomic_uint64 redeemed_token;	/* the highest that has given a lease */
+	ConditionVariable renewal_wanted;
+	ConditionVariable renewed;
+
+	/* These three change only if the database is dropped and made again. */
+	pg_atomic_uint32 database;	/* InvalidOid until the node is loaded */
+	int64		incarnation;
+	int64		boot_ceiling;
+
+	LWLock	   *lock;
+	LWLock	   *prepared_lock;
+	ConditionVariable progress; /* the node or the ceiling has changed */
+	Latch	   *keeper;
+	Latch	   *marker;
+	volatile bool marker_left;	/* and has not been started again */
+	char		name[TM_NAME_SIZE];
+	TmToken		tokens[TM_MAX_TOKENS];
+	int			next_token;
+	Oid			own_relations[TM_MAX_OWN_RELATIONS];	/* see lock_waits.c */
+	TmWorker	workers[TM_WORKER_KINDS];
+} TmShared;
+
+static inline int64
+tm_get(pg_atomic_uint64 *value)
+{
+	return (int64) pg_atomic_read_u64(value);
+}
+
+/* Raises a value to at least "to". */
+static inline void
+tm_raise(pg_atomic_uint64 *value, int64 to)
+{
+	uint64		seen = pg_atomic_read_u64(value);
+
+	while ((int64) seen < to && !pg_atomic_compare_exchange_u64(value, &seen, to))
+		;
+}
+
+static inline bool
+tm_mode_is_primary(TmMode mode)
+{
+	return mode == TM_UNARMED || mode == TM_ARMED;
+}
+
+/* shared.c */
+extern TmShared *tm_shared;
+extern TmFlight *tm_flights;
+extern char *tm_database;
+extern int	tm_stated_epoch;
+extern bool tm_require_enrolment;
+extern int	tm_max_clock_skew_ms;
+extern int64 tm_random_id(void);
+extern void tm_wake(Latch *worker);
+extern void tm_worker_start(TmWorkerKind kind);
+
+static inline TmMode
+tm_mode(void)
+{
+	return (TmMode) pg_atomic_read_u32(&tm_shared->mode);
+}
+
+static inline bool
+tm_node_is_loaded(void)
+{
+	return pg_atomic_read_u32(&tm_shared->database) != InvalidOid;
+}
+
+/* clock.c */
+extern int64 tm_monotonic(void);
+extern int64 tm_clock_peek(void);
+extern int64 tm_clock_next(void);
+extern int64 tm_clock_shown(void);
+extern int64 tm_clock_visible(void);
+extern void tm_clock_raise(int64 ts);
+extern void tm_clock_start(int64 ceiling);
+extern void tm_clock_keep_pace(void);
+extern void tm_clock_observe(int64 ts);
+extern bool tm_await_ceiling(int64 ts, int timeout_ms);
+
+/* node.c */
+extern bool tm_node_here(void);
+extern void tm_node_require(void);
+extern bool tm_node_is_named(const char *name, int length);
+extern Oid	tm_own_table(const char *name);
+extern void tm_node_forget_replaced(void);
+extern void tm_node_load(void (*load_prepared) (void));
+extern void tm_node_touch(void);
+extern bool tm_node_before_commit(void);
+extern void tm_node_after_commit(bool committed, bool durable);
+
+/* lease.c */
+typedef enum TmNeed
+{
+	TM_NEED_NOTHING,
+	TM_NEED_LEASE,				/* to finish what was begun; passes a seal */
+	TM_NEED_OPEN				/* to write something new */
+} TmNeed;
+
+typedef enum TmVerdict
+{
+	TM_ALLOWED,
+	TM_NOT_ENROLLED,
+	TM_ON_STANDBY,
+	TM_NO_LEASE,
+	TM_SEALED,
+	TM_STALLED,
+	TM_WRONG_EPOCH
+} TmVerdict;
+
+extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
+extern bool tm_lease_is_in_doubt(void);
+extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
+extern void tm_fence_check(TmNeed need);
+extern int64 tm_open_epoch(void);
+extern void tm_lease_void(void);
+extern void tm_lease_after_commit(bool granted);
+
+/* renewal.c */
+extern void tm_renewal_init(void);
+extern void tm_renewal_want(int64 reign);
+extern void tm_renewal_await(void);
+
+/* statement.c */
+typedef struct TmWrites
+{
+	bool		fenced;			/* something that the fence must cover */
+	bool		local;			/* temporary tables or maintenance */
+	bool		own;			/* something, with tidemark.internal on */
+	bool		possible;		/* it ran code that could have chosen to write */
+} TmWrites;
+
+extern void tm_statement_init(void);
+extern TmWrites tm_writes(void);
+extern void tm_forget_writes(void);
+extern void tm_check_reign(void);
+
+/* nextval.c */
+extern void tm_nextval_init(void);
+extern void tm_nextval_begin_statement(void);
+extern void tm_nextval_note(bool sets);
+extern void tm_nextval_check(void);
+extern void tm_nextval_after_commit(void);
+extern void tm_nextval_forget(void);
+
+/* stamp.c */
+extern void tm_stamp_init(void);
+extern void tm_forget_last_commit(void);
+extern bool tm_reign_was_lost(int64 reign);
+extern void tm_finish_begin(bool commit, int64 ts);
+extern void tm_finish_end(void);
+extern int64 tm_flights_floor(int64 limit);
+extern PGPROC *tm_flight_below(int64 limit);
+extern bool tm_is_logged(TransactionId xid);
+
+/* durable.c */
+extern void tm_durable_init(void);
+extern bool tm_has_replica(void);
+extern XLogRecPtr tm_replicated_lsn(void);
+extern void tm_cut_off_client(const char *why);
+
+/* acknowledged.c */
+extern void tm_acknowledged_attach(void);
+extern void tm_acknowledge(XLogRecPtr through, int64 reign);
+
+/* order.c */
+extern void tm_order_init(void);
+extern void tm_order_begin(int64 ts);
+
+/* prepared.c */
+extern Size tm_prepared_size(void);
+extern void tm_prepared_attach(void *memory, bool found);
+extern int	tm_gid_home_length(const char *gid);
+extern void tm_prepared_load(void);
+extern void tm_prepared_note_statement(const TransactionStmt *statement);
+extern void tm_prepared_check_replica(const TransactionStmt *statement);
+extern void tm_prepared_record_identifier(void);
+extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
+extern void tm_prepared_note_reading(int64 reading);
+extern void tm_prepared_after_transaction(bool prepared);
+extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
+extern void tm_prepared_end_finish(void);
+extern int64 tm_prepared_floor(int64 limit);
+extern bool tm_prepared_before(int64 monotonic);
+
+#define TM_GID_PREFIX "tidemark:"
+
+/* announce.c */
+extern Size tm_announce_size(void);
+extern void tm_announce_attach(void);
+extern const char *tm_gid_login(const char *gid);
+extern void tm_announce(const char *gid);
+extern void tm_announce_withdraw(void);
+
+/* decision.c */
+extern void tm_decision_init(void);
+extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch);
+extern bool tm_decision_pending(void);
+extern void tm_decision_write(int64 ts);
+extern void tm_decision_forget(void);
+
+/* rivals.c */
+extern Size tm_rivals_size(void);
+extern void tm_rivals_attach(void);
+extern void tm_rivals_note(const char *gid, int64 after);
+
+/* logins.c */
+extern void tm_logins_init(void);
+
+/* receipt.c */
+extern void tm_receipt_init(void);
+extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
+extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
+
+/* stall.c */
+extern int	tm_stall_timeout_ms;
+extern void tm_stall_init(void);
+extern void tm_worker_announce(TmWorkerKind kind);
+extern void tm_worker_succeeded(void);
+extern void tm_stall_watch(void);
+extern bool tm_is_stalled(void);
+pg_noreturn extern void tm_stall_refuse(void);
+
+/* lock_waits.c */
+extern void tm_lock_waits_init(void);
+extern void tm_release_waiters(void);
+
+/* own_tables.c */
+extern void tm_own_tables_init(void);
+extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
+extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
+
+extern PGDLLEXPORT void tm_marker_main(Datum arg);
+
+/* smart_shutdown.c */
+extern void tm_smart_shutdown_init(void);
+extern void tm_let_smart_shutdown_end(void);
+extern PGDLLEXPORT void tm_keeper_main(Datum arg);
+
+#endif							/* TIDEMARK_NODE_H */

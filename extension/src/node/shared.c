@@ -1,0 +1,98 @@
+/*
+ * shared.c
+ *		Shared memory, settings and workers of the commit path.
+ */
+#include "postgres.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+#include "libpq/libpq-be.h"
+#include "storage/latch.h"
+#include "utils/pidfile.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
+#include "decode/shutdown.h"
+#include "tidemark.h"
+
+#include "miscadmin.h"
+#include "postmaster/bgworker_internals.h"
+#include "postmaster/interrupt.h"
+#include "storage/ipc.h"
+#include "storage/shmem.h"
+#include "tcop/tcopprot.h"
+#include "utils/guc.h"
+
+#include "node/node.h"
+
+TmShared   *tm_shared;
+TmFlight   *tm_flights;
+
+char	   *tm_database;
+int			tm_stated_epoch;
+bool		tm_require_enrolment;
+int			tm_max_clock_skew_ms = 1000;
+
+
+/* A positive number that nobody can guess. */
+int64
+tm_random_id(void)
+{
+	uint64		bits;
+
+	if (!pg_strong_random(&bits, sizeof(bits)))
+		elog(ERROR, "could not generate a random number");
+	return (int64) (bits >> 1 | 1);
+}
+
+void
+tm_wake(Latch *worker)
+{
+	if (worker != NULL)
+		SetLatch(worker);
+}
+
+/* Connects a worker, with settings that the database's owner cannot change under it. */
+void
+tm_worker_start(TmWorkerKind kind)
+{
+	static const char *const settings[][2] = {
+		{"tidemark.internal", "on"},
+		{"search_path", "pg_catalog, pg_temp"},
+		{"synchronous_commit", "on"},
+		{"default_transaction_read_only", "off"},
+		{"default_transaction_isolation", "read committed"},
+		{"lock_timeout", "0"},
+#if PG_VERSION_NUM >= 170000
+		{"transaction_timeout", "0"},
+#endif
+		{"pgaudit.log", "none"},
+		{"role", "none"},
+		{"jit", "off"},
+		{"max_parallel_workers_per_gather", "0"},
+	};
+
+	tm_worker_announce(kind);
+	pqsignal(SIGHUP, SignalHandlerForConfigReload);
+	pqsignal(SIGTERM, die);
+	BackgroundWorkerUnblockSignals();
+	BackgroundWorkerInitializeConnection(tm_database, NULL, BGWORKER_BYPASS_ALLOWCONN);
+	for (int i = 0; i < lengthof(settings); i++)
+		SetConfigOption(settings[i][0], settings[i][1], PGC_SUSET, PGC_S_OVERRIDE);
+}
+
+/* The flag that tells a WAL sender so is private, but the lock file says it too. */
+bool
+tm_server_is_stopping(void)
+{
+	char		text[4 * MAXPGPATH];
+	int			file = open("postmaster.pid", O_RDONLY);
+	ssize_t		length;
+
+	if (file < 0)
+		return false;
+	length = read(file, text, sizeof(text) - 1);
+	close(file);
+	text[Max(length, 0)] = '\0';
+	return strstr(text, "\n" PM_STATUS_STOPPING) != NULL;
+}

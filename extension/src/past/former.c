@@ -1,0 +1,136 @@
+/*
+ * former.c
+ *		A table's rows at a sync point, whatever has become of the table.
+ *
+ * at() must fit the past into a present row type.  This needs none: it gives
+ * each image as JSON, under the column names of that time.
+ */
+#include "postgres.h"
+
+#include "access/relation.h"
+#include "catalog/pg_type.h"
+#include "funcapi.h"
+#include "utils/builtins.h"
+#include "utils/json.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+
+#include "apply/history.h"
+#include "past/past.h"
+#include "tidemark.h"
+
+PG_FUNCTION_INFO_V1(tidemark_batch_at);
+PG_FUNCTION_INFO_V1(tidemark_former_rows);
+
+Datum
+tidemark_batch_at(PG_FUNCTION_ARGS)
+{
+	int64		u = tm_batch_of_marker(PG_GETARG_INT64(0));
+
+	UnregisterSnapshot(tm_fresh_snapshot(u));
+	PG_RETURN_INT64(u);
+}
+
+static void
+count_pairs(const char *data, int length, void *net)
+{
+	TmBytes		delta = {data, length};
+	TmBytes		old;
+	TmBytes		new;
+
+	while (tm_next_pair(&delta, &old, &new))
+	{
+		if (old.data != NULL)
+			tm_multiset_add(net, old, -1);
+		if (new.data != NULL)
+			tm_multiset_add(net, new, +1);
+	}
+}
+
+/* Both the image and the ids are in rising order of id. */
+static Datum
+image_as_json(TmBytes image, Datum *ids, Datum *names, int count)
+{
+	TmImageReader reader = {.rest = image};
+	bool		more = tm_next_column(&reader);
+	StringInfoData json;
+
+	initStringInfo(&json);
+	appendStringInfoChar(&json, '{');
+	for (int i = 0; i < count; i++)
+	{
+		escape_json(&json, TextDatumGetCString(names[i]));
+		appendStringInfoChar(&json, ':');
+		if (more && reader.id == DatumGetInt32(ids[i]))
+		{
+			escape_json(&json, tm_server_string(reader.text));
+			more = tm_next_column(&reader);
+		}
+		else
+			appendStringInfoString(&json, "null");
+		if (i + 1 < count)
+			appendStringInfoChar(&json, ',');
+	}
+	appendStringInfoChar(&json, '}');
+	if (more)
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_DIVERGED),
+				 errmsg("a past row has column %d, which its table did not have then", reader.id)));
+	return DirectFunctionCall1(jsonb_in, CStringGetDatum(json.data));
+}
+
+/* former_rows(id, u, column_ids, column_names) */
+Datum
+tidemark_former_rows(PG_FUNCTION_ARGS)
+{
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	Oid			relid = tm_table_relid(PG_GETARG_INT64(0));
+	Relation	rel = OidIsValid(relid) ? try_relation_open(relid, AccessShareLock) : NULL;
+	Snapshot	snapshot = tm_fresh_snapshot(PG_GETARG_INT64(1));
+	TmScan	   *live = rel ? tm_scan_begin(rel, snapshot) : NULL;
+	tm_multiset_hash *net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
+	MemoryContext per_row = AllocSetContextCreate(CurrentMemoryContext, "tidemark row", ALLOCSET_DEFAULT_SIZES);
+	MemoryContext caller;
+	TmPastScan *past;
+	Datum	   *ids;
+	Datum	   *names;
+	int			nids;
+	int			nnames;
+	int			level = tm_fix_settings();
+
+	tm_check_quarantine(PG_GETARG_INT64(0), PG_GETARG_INT64(1));
+	deconstruct_array(PG_GETARG_ARRAYTYPE_P(2), INT4OID, sizeof(int32), true, TYPALIGN_INT, &ids, NULL, &nids);
+	deconstruct_array(PG_GETARG_ARRAYTYPE_P(3), TEXTOID, -1, false, TYPALIGN_INT, &names, NULL, &nnames);
+	InitMaterializedSRF(fcinfo, MAT_SRF_USE_EXPECTED_DESC);
+	tm_read_history(PG_GETARG_INT64(0), PG_GETARG_INT64(1), snapshot, count_pairs, net);
+	past = tm_past_begin(live, net);
+
+	caller = MemoryContextSwitchTo(per_row);
+	while (tm_past_next(past))
+	{
+		TmBytes		image = past->image;
+		StringInfoData encoded;
+		Datum		row;
+		bool		isnull = false;
+
+		if (past->slot != NULL)
+		{
+			initStringInfo(&encoded);
+			tm_put_image(&encoded, live->layout, tm_row_of(past->slot));
+			image = (TmBytes) {encoded.data, encoded.len};
+		}
+		row = image_as_json(image, ids, names, Min(nids, nnames));
+		tuplestore_putvalues(result->setResult, result->setDesc, &row, &isnull);
+		MemoryContextReset(per_row);
+	}
+	MemoryContextSwitchTo(caller);
+
+	if (rel != NULL)
+	{
+		tm_scan_end(live);
+		relation_close(rel, NoLock);
+	}
+	tm_restore_settings(level);
+	UnregisterSnapshot(snapshot);
+	return (Datum) 0;
+}

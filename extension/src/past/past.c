@@ -1,0 +1,217 @@
+/*
+ * past.c
+ *		A table as it was at an earlier batch.
+ *
+ * As multisets of images: then = now - added since + removed since.  Memory
+ * goes with the rows that differ between then and now, not with the table.
+ */
+#include "postgres.h"
+
+#include "miscadmin.h"
+#include "utils/builtins.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/snapmgr.h"
+
+#include "apply/history.h"
+#include "past/past.h"
+#include "tables/registry.h"
+#include "tidemark.h"
+
+PG_FUNCTION_INFO_V1(tidemark_images_at);
+
+typedef struct Tally
+{
+	TmLayout   *layout;
+	tm_multiset_hash *net;
+	TmBytes    *texts;
+	StringInfoData trimmed;
+	int32		key_id;			/* of the column that must be "key", or 0 */
+	TmBytes		key;
+} Tally;
+
+/*
+ * Only text that is plainly an integer is compared.  The column may have had
+ * another type, and what that wrote is for the caller to accept or refuse.
+ */
+static bool
+has_other_key(Tally *tally, TmBytes image)
+{
+	TmImageReader reader = {.rest = image};
+	int			first;
+
+	while (reader.id < tally->key_id && tm_next_column(&reader))
+		;
+	if (reader.id != tally->key_id || reader.text.length == 0)
+		return false;
+	first = reader.text.data[0] == '-';
+	if (first == reader.text.length || reader.text.data[first] == '0')
+		return false;
+	for (int i = first; i < reader.text.length; i++)
+		if (reader.text.data[i] < '0' || reader.text.data[i] > '9')
+			return false;
+	return !tm_bytes_equal(reader.text, tally->key);
+}
+
+/* Counts an image, less any columns that have been dropped since. */
+static void
+count_image(Tally *tally, TmBytes image, int count)
+{
+	if (tally->key_id != 0 && has_other_key(tally, image))
+		return;
+	if (!tm_split_image(tally->layout, image, tally->texts))
+	{
+		resetStringInfo(&tally->trimmed);
+		for (int i = 0; i < tally->layout->ncolumns; i++)
+		{
+			if (tally->texts[i].data == NULL)
+				continue;
+			tm_put_uvarint(&tally->trimmed, tally->layout->columns[i].id);
+			tm_put_uvarint(&tally->trimmed, tally->texts[i].length);
+			appendBinaryStringInfo(&tally->trimmed, tally->texts[i].data, tally->texts[i].length);
+		}
+		image = (TmBytes) {tally->trimmed.data, tally->trimmed.len};
+	}
+	tm_multiset_add(tally->net, image, count);
+}
+
+static void
+count_delta(const char *data, int length, void *tally)
+{
+	TmBytes		delta = {data, length};
+	TmBytes		old;
+	TmBytes		new;
+
+	while (tm_next_pair(&delta, &old, &new))
+	{
+		if (old.data != NULL)
+			count_image(tally, old, -1);
+		if (new.data != NULL)
+			count_image(tally, new, +1);
+	}
+}
+
+tm_multiset_hash *
+tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot)
+{
+	return tm_net_of_key(layout, u, snapshot, InvalidAttrNumber, 0);
+}
+
+tm_multiset_hash *
+tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key)
+{
+	char		digits[MAXINT8LEN + 1];
+	Tally		tally = {.layout = layout,.key = {digits, pg_lltoa(key, digits)}};
+
+	for (int i = 0; i < layout->ncolumns; i++)
+		if (layout->columns[i].index == attnum - 1)
+			tally.key_id = layout->columns[i].id;
+	tally.net = tm_multiset_create(CurrentMemoryContext, 256, NULL);
+	tally.texts = palloc(sizeof(TmBytes) * layout->ncolumns);
+	initStringInfo(&tally.trimmed);
+	tm_read_history(layout->id, u, snapshot, count_delta, &tally);
+	return tally.net;
+}
+
+/* With a live scan, this uses up the positive counts in net. */
+TmPastScan *
+tm_past_begin(TmScan *live, tm_multiset_hash *net)
+{
+	TmPastScan *past = palloc0(sizeof(TmPastScan));
+
+	past->live = live;
+	past->live_done = live == NULL;
+	past->net = net;
+	initStringInfo(&past->scratch);
+	tm_multiset_start_iterate(net, &past->iterator);
+	return past;
+}
+
+static bool
+was_added(TmPastScan *past)
+{
+	TmCounted  *entry;
+
+	if (past->net->members == 0)
+		return false;
+	resetStringInfo(&past->scratch);
+	tm_put_image(&past->scratch, past->live->layout, tm_row_of(past->live->slot));
+	entry = tm_multiset_lookup(past->net, (TmBytes) {past->scratch.data, past->scratch.len});
+	if (entry == NULL || entry->count <= 0)
+		return false;
+	entry->count--;
+	return true;
+}
+
+/* Resets the current memory context for each row that it passes over. */
+bool
+tm_past_next(TmPastScan *past)
+{
+	while (!past->live_done && !(past->live_done = !tm_scan_next(past->live)))
+	{
+		past->slot = past->live->slot;
+		if (!was_added(past))
+			return true;
+		MemoryContextReset(CurrentMemoryContext);
+	}
+
+	CHECK_FOR_INTERRUPTS();
+	while (past->repeats <= 0)
+	{
+		if ((past->removed = tm_multiset_iterate(past->net, &past->iterator)) == NULL)
+			return false;
+		past->repeats = -past->removed->count;
+		if (past->repeats < 0 && past->live != NULL)
+		{
+			Relation	rel = past->live->desc->rs_rd;
+
+			ereport(ERROR,
+					(errcode(ERRCODE_TM_DIVERGED),
+					 errmsg("table \"%s\" lacks a row that its history added", RelationGetRelationName(rel)),
+					 errhint("Run \"tidemark verify --deep\"."),
+					 errtable(rel)));
+		}
+	}
+	Assert(past->repeats > 0 && past->live_done);
+	past->repeats--;
+	past->slot = NULL;
+	past->image = past->removed->image;
+	return true;
+}
+
+static bool
+next_past_image(void *arg, StringInfo image)
+{
+	TmPastScan *past = arg;
+
+	if (!tm_past_next(past))
+		return false;
+	if (past->slot != NULL)
+		tm_put_image(image, past->live->layout, tm_row_of(past->slot));
+	else
+		appendBinaryStringInfo(image, past->image.data, past->image.length);
+	return true;
+}
+
+static void
+open_past(FunctionCallInfo fcinfo, TmImageStream *stream)
+{
+	int64		u = PG_GETARG_INT64(1);
+	Oid			relid = RelationGetRelid(stream->rel);
+	Snapshot	snapshot = tm_snapshot_serves(GetActiveSnapshot(), u, list_make1_oid(relid)) ?
+		RegisterSnapshot(GetActiveSnapshot()) : tm_fresh_snapshot(u);
+
+	if (tm_identity_of(relid)->since > u)
+		ereport(ERROR,
+				(errcode(ERRCODE_UNDEFINED_TABLE),
+				 errmsg("table \"%s\" did not exist at U = " INT64_FORMAT, get_rel_name(relid), u)));
+	stream->scan = tm_scan_begin(stream->rel, snapshot);
+	stream->next = next_past_image;
+	stream->arg = tm_past_begin(stream->scan, tm_net_since(stream->scan->layout, u, snapshot));
+}
+
+Datum
+tidemark_images_at(PG_FUNCTION_ARGS)
+{
+	return tm_return_deltas(fcinfo, open_past);
+}

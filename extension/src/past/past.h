@@ -1,0 +1,50 @@
+/*
+ * past.h
+ *		Reading the past, for the files of rows/.
+ */
+#ifndef TIDEMARK_PAST_H
+#define TIDEMARK_PAST_H
+
+#include "image/multiset.h"
+#include "image/scan.h"
+
+/* moment.c.  Each raises an error if the past cannot be shown. */
+extern int64 tm_batch_of_marker(int64 d);
+extern void tm_check_batch_readable(int64 u);
+extern void tm_check_quarantine(int64 table_id, int64 u);
+extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
+extern Snapshot tm_fresh_snapshot(int64 u);
+extern void tm_await_catalogs(int64 u);
+
+/* at.c */
+extern int64 tm_family_digest(List *relids);
+
+/*
+ * past.c.  The net of a table's history above u: how many more times each
+ * image is in the table now than it was then.
+ */
+extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
+
+/* The same, but it may leave out images that have another integer in a column. */
+extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
+
+/* Yields the live rows that were there at u, then those removed since. */
+typedef struct TmPastScan
+{
+	TmScan	   *live;			/* NULL to yield only the removed rows */
+	tm_multiset_hash *net;
+	bool		live_done;
+	tm_multiset_iterator iterator;
+	TmCounted  *removed;
+	int64		repeats;
+	StringInfoData scratch;
+
+	/* The current row: in the slot if it is live, and else as an image. */
+	TupleTableSlot *slot;
+	TmBytes		image;
+} TmPastScan;
+
+extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
+extern bool tm_past_next(TmPastScan *past);
+
+#endif							/* TIDEMARK_PAST_H */

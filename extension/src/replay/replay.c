@@ -1,0 +1,650 @@
+/*
+ * replay.c
+ *		Runs a logged schema change on the standby.
+ *
+ * Each statement runs inside the gate, as the role that ran it on the primary.
+ */
+#include "postgres.h"
+
+#include "access/parallel.h"
+#include "access/xact.h"
+#include "catalog/dependency.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_type.h"
+#include "mb/pg_wchar.h"
+#include "miscadmin.h"
+#include "parser/parser.h"
+#include "storage/lmgr.h"
+#include "tcop/tcopprot.h"
+#include "tcop/utility.h"
+#include "utils/acl.h"
+#include "utils/builtins.h"
+#include "utils/guc.h"
+#include "utils/lsyscache.h"
+#include "utils/memutils.h"
+#include "utils/resowner.h"
+#include "utils/snapmgr.h"
+
+#include "gate/gate.h"
+#include "tables/tables.h"
+#include "ddl/ddl.h"
+#include "tidemark.h"
+
+PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
+
+/* Does the change that is being replayed come from the archive?  See restoring.c. */
+static bool restoring = false;
+
+/* Is it an operator's replacement, which the primary never ran? */
+static bool is_replacement;
+
+/* Were the rows of some table logged as deleted before it? */
+static bool empties_tables;
+
+/* The batch of the change that is being replayed, or 0 in a restore, which keeps no history. */
+static int64 replayed_batch;
+static int32 replayed_step;
+
+/* What the primary calls the database, or NULL if the change that is being replayed does not say. */
+static const char *primarys_database;
+
+pg_noreturn static void
+malformed(const char *name)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+			 errmsg("schema change has no valid \"%s\"", name)));
+}
+
+static char *
+string_of(JsonbValue *value, const char *name)
+{
+	if (value == NULL || value->type != jbvString)
+		malformed(name);
+	return pnstrdup(value->val.string.val, value->val.string.len);
+}
+
+static JsonbValue *
+member(JsonbContainer *object, const char *name)
+{
+	if (!JsonContainerIsObject(object))
+		malformed(name);
+	return getKeyJsonValueFromContainer(object, name, strlen(name), NULL);
+}
+
+static char *
+optional_string(JsonbContainer *object, const char *name)
+{
+	return member(object, name) ? string_of(member(object, name), name) : NULL;
+}
+
+static JsonbContainer *
+container_of(JsonbValue *value, const char *name)
+{
+	if (value == NULL || value->type != jbvBinary)
+		malformed(name);
+	return value->val.binary.data;
+}
+
+/* The values of an array that may be absent. */
+static List *
+elements(JsonbContainer *object, const char *name)
+{
+	JsonbContainer *array = member(object, name) ? container_of(member(object, name), name) : NULL;
+	List	   *values = NIL;
+
+	if (array != NULL && !JsonContainerIsArray(array))
+		malformed(name);
+	for (int i = 0; array != NULL && i < JsonContainerSize(array); i++)
+		values = lappend(values, getIthJsonbValueFromContainer(array, i));
+	return values;
+}
+
+static void
+set_locally(const char *name, const char *value, GucContext context)
+{
+	const char *present = GetConfigOption(name, true, false);
+
+	/* Some are costly to set: the time zone abbreviations are read from a file. */
+	if (present != NULL && strcmp(present, value) == 0)
+		return;
+
+	/*
+	 * A locale or an lz4 that is not installed here matters to few statements.  Neither does
+	 * a text search configuration that has gone since the session chose it, nor a
+	 * custom setting that a library of this server's objects to.
+	 */
+	(void) set_config_option(name, value, context, PGC_S_SESSION, GUC_ACTION_SAVE, true,
+							 strncmp(name, "lc_", 3) == 0 || strcmp(name, "default_text_search_config") == 0 ||
+							 strcmp(name, "default_toast_compression") == 0 || strchr(name, '.') != NULL ? WARNING : ERROR, false);
+}
+
+static void
+take_session_user(JsonbContainer *record)
+{
+	char	   *session_user = optional_string(record, "session_user");
+
+	set_locally("session_authorization", session_user ? session_user : string_of(member(record, "role"), "role"), PGC_SUSET);
+}
+
+static void
+take_settings(JsonbContainer *record)
+{
+	JsonbIterator *settings = JsonbIteratorInit(container_of(member(record, "settings"), "settings"));
+	JsonbIteratorToken token;
+	JsonbValue	value;
+	char	   *name = NULL;
+
+	while ((token = JsonbIteratorNext(&settings, &value, true)) != WJB_DONE)
+	{
+		if (token == WJB_KEY)
+			name = string_of(&value, "settings");
+		else if (token == WJB_VALUE && strcmp(name, "default_tablespace") == 0)
+			set_locally(name, tm_default_tablespace(string_of(&value, name)), PGC_USERSET);
+		else if (token == WJB_VALUE)
+			set_locally(name, string_of(&value, name), PGC_USERSET);
+	}
+	/* A body may name what is local to the primary, and was checked there. */
+	set_locally("check_function_bodies", "off", PGC_USERSET);
+}
+
+/* So that 'now' in a default, or now() in a check, is what it was on the primary. */
+static void
+set_time(TimestampTz transaction, TimestampTz statement)
+{
+	int			worker = ParallelWorkerNumber;
+
+	ParallelWorkerNumber = 0;	/* the setter is meant for parallel workers */
+	SetParallelStartTimestamps(transaction, statement);
+	ParallelWorkerNumber = worker;
+}
+
+/* The batch of the change that is being replayed, or 0 in a restore. */
+int64
+tm_replayed_batch(void)
+{
+	return replayed_batch;
+}
+
+/* Gives the addresses of what it created. */
+static List *
+run_tree(Node *tree, const char *sql, const char *dropped_constraints)
+{
+	RawStmt    *raw = makeNode(RawStmt);
+	TmStatement *statement = palloc0(sizeof(TmStatement));
+	PlannedStmt *plan;
+	ListCell   *cell;
+
+	raw->stmt = tree;
+	if (!tm_is_schema_change(tree) || IsA(tree, TruncateStmt))
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot replay %s as a schema change", CreateCommandName(tree))));
+	if (tm_partition_command(tree) != NULL && tm_partition_command(tree)->bound == NULL)
+		tm_query("SELECT tidemark.prepare_detach($1)::text", false, 1,
+				 &(TmArgument) {OIDOID, ObjectIdGetDatum(RangeVarGetRelid(tm_partition_command(tree)->name, NoLock, true))});
+	PushActiveSnapshot(GetTransactionSnapshot());
+	plan = linitial(pg_plan_queries(pg_analyze_and_rewrite_fixedparams(raw, sql, NULL, 0, NULL), sql, 0, NULL));
+	tm_run_replayed(statement, plan, sql);
+	foreach(cell, tm_take_copied_indexes(statement))
+		performDeletion(&(ObjectAddress) {RelationRelationId, lfirst_oid(cell), 0}, DROP_RESTRICT, PERFORM_DELETION_INTERNAL);
+	PopActiveSnapshot();
+
+	/* Of two equal indexes, a foreign key may rest on one here and on the other there. */
+	if (dropped_constraints != NULL && pg_strtoint32(dropped_constraints) != statement->dropped_constraints)
+		ereport(ERROR,
+				(errcode(ERRCODE_TM_DIVERGED),
+				 errmsg("a drop reaches %d constraints here, and %s on the primary",
+						statement->dropped_constraints, dropped_constraints)));
+	return statement->created;
+}
+
+/* A user mapping is named after its role and its foreign server. */
+static bool
+renames_role_or_server(Node *tree)
+{
+	return IsA(tree, RenameStmt) &&
+		(((RenameStmt *) tree)->renameType == OBJECT_ROLE || ((RenameStmt *) tree)->renameType == OBJECT_FOREIGN_SERVER);
+}
+
+/* Calls a function on tidemark.former_options, if the statement may drop or rename a user mapping or a foreign server. */
+static void
+track_options(Node *tree, const char *sql)
+{
+	TmArgument	args[] = {{INT8OID, Int64GetDatum(replayed_batch)}, {INT4OID, Int32GetDatum(replayed_step)}};
+
+	if (IsA(tree, DropStmt) || IsA(tree, DropOwnedStmt) || IsA(tree, DropUserMappingStmt) || renames_role_or_server(tree))
+		tm_query(sql, false, lengthof(args), args);
+}
+
+/* The archive has no secrets.  So those that a drop takes away are kept here, for a refill that goes back to before it. */
+static void
+keep_secrets(Node *tree)
+{
+	ListCell   *cell;
+
+	track_options(tree, "SELECT tidemark.keep_former_options($1, $2)::text");
+	if (!IsA(tree, DropRoleStmt))
+		return;
+	foreach(cell, ((DropRoleStmt *) tree)->roles)
+	{
+		char	   *name = lfirst_node(RoleSpec, cell)->rolename;
+		TmArgument	args[] = {
+			{INT8OID, Int64GetDatum(replayed_batch)},
+			{INT4OID, Int32GetDatum(replayed_step)},
+			{TEXTOID, CStringGetTextDatum(name != NULL ? name : "")},
+		};
+
+		tm_query("SELECT tidemark.keep_dropped_password($1, $2, $3)::text", false, lengthof(args), args);
+	}
+}
+
+/* Gives the addresses of what it created. */
+static List *
+run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try)
+{
+	List	   *created = NIL;
+	List	   *defaults = NIL;
+	List	   *suspended = NIL;
+	bool		trusts_domain = false;
+	ListCell   *cell;
+
+	if (member(record, "from_query") != NULL)
+		tm_look_up_column_types(tree);
+	if (member(record, "from_index") != NULL)
+		tree = tm_look_up_index_names(tree, sql);
+	if (restoring || second_try)
+		defaults = tm_postpone_defaults(tree);
+	if (restoring)
+		tree = tm_keep_passwords(tree);
+	else
+		keep_secrets(tree);
+	if (tree != NULL && !is_replacement)
+	{
+		suspended = tm_suspend_checks(tree);
+		tree = tm_trust_checks(tree, &trusts_domain);
+	}
+	if (tree == NULL)
+		return NIL;
+	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
+		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
+	tm_resume_checks(suspended);
+	if (trusts_domain)
+		tm_mark_new_checks_valid(created);
+	foreach(cell, defaults)
+		(void) run_tree(lfirst(cell), sql, NULL);
+	if (!restoring)
+		track_options(tree, "SELECT tidemark.forget_present_options($1, $2)::text");
+	return created;
+}
+
+/* Gives the tree that the primary ran.  The record's settings must be in force. */
+static Node *
+read_statement(JsonbContainer *record, const char *sql)
+{
+	char	   *standard_strings = optional_string(record, "standard_strings");
+	List	   *parsed = tm_parse_with(sql, standard_strings ? strcmp(standard_strings, "on") == 0 : standard_conforming_strings);
+	JsonbValue *values = member(record, "from_current");
+	Node	   *tree;
+	ListCell   *cell;
+
+	if (list_length(parsed) != 1)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot replay %d statements as one", list_length(parsed))));
+	tree = linitial_node(RawStmt, parsed)->stmt;
+
+	/* An operator's replacement comes without values. */
+	foreach(cell, values != NULL ? tm_clauses_from_current(tree) : NIL)
+	{
+		VariableSetStmt *clause = lfirst(cell);
+
+		tm_give_value(clause, string_of(member(container_of(values, "from_current"), clause->name), "from_current"));
+	}
+	return tree;
+}
+
+/* Gives the addresses of what it created.  On a second try it first drops dead rows, and postpones new columns' defaults. */
+static List *
+run_as_role(JsonbContainer *record, bool second_try)
+{
+	char	   *sql = string_of(member(record, member(record, "secret_sql") ? "secret_sql" : "sql"), "sql");
+	Oid			role = get_role_oid(string_of(member(record, "role"), "role"), false);
+	TimestampTz time = pg_strtoint64(string_of(member(record, "time"), "time")) - TM_EPOCH_OFFSET;
+	char	   *statement_time = optional_string(record, "statement_time");	/* an older record has none */
+	TimestampTz transaction_start = GetCurrentTransactionStartTimestamp();
+	TimestampTz statement_start = GetCurrentStatementStartTimestamp();
+	int			level = NewGUCNestLevel();
+	List	   *volatile created = NIL;
+	Node	   *tree;
+	int			gate;
+
+	take_session_user(record);
+	gate = tm_gate_enter(role);
+	tm_gate_take_settings(tm_settings_of_role(role, InvalidOid));
+	take_settings(record);
+	tree = read_statement(record, sql);
+
+	set_time(time, statement_time != NULL ? pg_strtoint64(statement_time) - TM_EPOCH_OFFSET : time);
+	PG_TRY();
+	{
+		tm_begin_alias(primarys_database, tree);
+		if (second_try)
+			tm_purge_dead_rows(tree);
+		created = run_adapted(record, tree, sql, second_try);
+	}
+	PG_FINALLY();
+	{
+		tm_end_alias();
+		set_time(transaction_start, statement_start);
+	}
+	PG_END_TRY();
+	tm_gate_leave(gate);
+	AtEOXact_GUC(false, level);
+	if (IsA(tree, CreateRoleStmt))
+		tm_note_replicated_role(((CreateRoleStmt *) tree)->role);
+
+	return created;
+}
+
+/* Could a row that is already deleted have caused this error?  An index's function may raise any that it likes. */
+static bool
+may_come_from_a_row(int code)
+{
+	switch (ERRCODE_TO_CATEGORY(code))
+	{
+		case ERRCODE_SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION:
+		case ERRCODE_INSUFFICIENT_RESOURCES:
+		case ERRCODE_OPERATOR_INTERVENTION:
+		case ERRCODE_SYSTEM_ERROR:
+		case ERRCODE_TRANSACTION_ROLLBACK:
+		case ERRCODE_TO_CATEGORY(ERRCODE_TM_DIVERGED):
+			return false;
+		default:
+			return true;
+	}
+}
+
+/*
+ * For a statement that builds an index: see tm_purge_dead_rows.  And for one that
+ * adds a column to a table that has been emptied for it, where the column's
+ * default may look for a row: see tm_postpone_defaults.
+ */
+static List *
+run_with_second_try(JsonbContainer *record)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	ResourceOwner owner = CurrentResourceOwner;
+	List	   *volatile created = NIL;
+	volatile bool failed = false;
+
+	BeginInternalSubTransaction(NULL);
+	MemoryContextSwitchTo(memory);
+	PG_TRY();
+	{
+		created = run_as_role(record, false);
+		ReleaseCurrentSubTransaction();
+	}
+	PG_CATCH();
+	{
+		ErrorData  *error;
+
+		MemoryContextSwitchTo(memory);
+		error = CopyErrorData();
+		FlushErrorState();
+		RollbackAndReleaseCurrentSubTransaction();
+		CurrentResourceOwner = owner;
+		if (!may_come_from_a_row(error->sqlerrcode))
+			ReThrowError(error);
+		failed = true;
+	}
+	PG_END_TRY();
+	MemoryContextSwitchTo(memory);
+	CurrentResourceOwner = owner;
+	return failed ? run_as_role(record, true) : created;
+}
+
+static void
+name_statement(void *sql)
+{
+	errcontext("replaying the primary's statement: %s", (char *) sql);
+}
+
+static void
+adopt_order(JsonbContainer *record, const char *name, const char *sql)
+{
+	if (elements(record, name) != NIL)
+		tm_query(sql, false, 1, &(TmArgument) {JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, name)))});
+}
+
+static void
+adopt_choices(JsonbContainer *record, List *created, const char *sql)
+{
+	if (elements(record, "names") != NIL)
+	{
+		TmArgument	args[] = {
+			tm_address_array(created, true),
+			tm_address_array(created, false),
+			{JSONBOID, PointerGetDatum(JsonbValueToJsonb(member(record, "names")))},
+		};
+
+		tm_query(sql, false, lengthof(args), args);
+	}
+}
+
+/* For a statement that runs an extension's script.  See scripts.c. */
+static List *
+run_script(JsonbContainer *record)
+{
+	char	   *own_path;
+	List	   *volatile created = NIL;
+
+	if (member(record, "former_version") != NULL)
+		tm_adopt_extension_version(optional_string(record, "extension"), optional_string(record, "former_version"));
+	own_path = tm_swap_default_search_path(string_of(member(record, "default_search_path"), "default_search_path"));
+	PG_TRY();
+	{
+		created = run_as_role(record, false);
+	}
+	PG_FINALLY();
+	{
+		tm_swap_default_search_path(own_path);
+	}
+	PG_END_TRY();
+	return created;
+}
+
+/* The parse tree, before the record's settings are in force.  NULL unless it is one statement. */
+static Node *
+peek_at_statement(JsonbContainer *record)
+{
+	char	   *standard_strings = optional_string(record, "standard_strings");
+	List	   *parsed;
+
+	if (standard_strings == NULL)
+		standard_strings = optional_string(container_of(member(record, "settings"), "settings"), "standard_conforming_strings");
+	parsed = tm_parse_with(string_of(member(record, "sql"), "sql"), standard_strings == NULL || strcmp(standard_strings, "on") == 0);
+	return list_length(parsed) == 1 ? linitial_node(RawStmt, parsed)->stmt : NULL;
+}
+
+static bool
+adds_column_to_emptied_table(JsonbContainer *record)
+{
+	Node	   *tree = empties_tables && !restoring ? peek_at_statement(record) : NULL;
+
+	return tree != NULL && tm_has_subcommand(tree, AT_AddColumn);
+}
+
+/* Gives the addresses of what it created. */
+static List *
+run_record(JsonbContainer *record)
+{
+	if (member(record, "extension") != NULL)
+		return run_script(record);
+	if (elements(record, "names") != NIL || member(record, "builds_index") != NULL || adds_column_to_emptied_table(record))
+		return run_with_second_try(record);
+	return run_as_role(record, false);
+}
+
+/* Likewise, with the primary's choices of names and indexes. */
+static List *
+replay(JsonbContainer *record)
+{
+	ErrorContextCallback context = {error_context_stack, name_statement, string_of(member(record, "sql"), "sql")};
+	List	   *created;
+
+	error_context_stack = &context;
+	adopt_order(record, "index_order", "SELECT tidemark.adopt_index_order($1)::text");
+	adopt_order(record, "rebuild_order", "SELECT tidemark.adopt_rebuild_order($1)::text");
+	created = restoring ? run_record(record) : tm_replay_past_temporary_objects(run_record, record);
+	tm_forget_index_order();
+	adopt_choices(record, created, "SELECT tidemark.adopt_names($1, $2, $3)::text");
+	error_context_stack = context.previous;
+	return created;
+}
+
+/* Is the statement a GRANT or a REVOKE on objects? */
+static bool
+sets_privileges(JsonbContainer *record)
+{
+	Node	   *tree = peek_at_statement(record);
+
+	return tree != NULL && IsA(tree, GrantStmt);
+}
+
+/*
+ * Replays one statement of a change.  A role of the primary's own may have fewer
+ * rights here, so it is lent the rest for that long.  An error undoes the loan.
+ */
+static List *
+replay_with_loan(Jsonb *change, JsonbContainer *record)
+{
+	Datum		take_back = 0;
+	List	   *created;
+
+	if (member(&change->root, "local_roles") != NULL)
+	{
+		TmArgument	args[] = {
+			{JSONBOID, PointerGetDatum(change)},
+			{TEXTOID, CStringGetTextDatum(string_of(member(record, "role"), "role"))},
+			{TEXTOID, CStringGetTextDatum(string_of(member(record, "sql"), "sql"))},
+			{BOOLOID, BoolGetDatum(sets_privileges(record))},
+		};
+
+		take_back = tm_query("SELECT tidemark.lend_rights($1->'local_roles', $2, $3, $4)", false, lengthof(args), args);
+	}
+	created = replay(record);
+	if (take_back != 0)
+		tm_query("SELECT tidemark.take_back_rights($1)::text", false, 1, &(TmArgument) {TEXTOID, take_back});
+	return created;
+}
+
+/*
+ * A new table must be empty, whatever the statement put in it: its rows follow.
+ * In a restore, where u is 0, they follow only after the last statement.  So
+ * there what an extension's script wrote stays until then, for the statements
+ * that need it, and the restore removes it with tidemark.clear_table.
+ */
+static void
+bind_definition(JsonbValue *value, int64 u)
+{
+	int64		id = pg_strtoint64(string_of(member(container_of(value, "defined"), "id"), "id"));
+	bool		is_new = !OidIsValid(tm_table_relid(id));
+	Oid			relid = tm_bind(JsonbValueToJsonb(value), u);
+
+	if (is_new && u != 0 && get_rel_relkind(relid) == RELKIND_RELATION)
+		tm_clear_table(relid);
+}
+
+/*
+ * A statement on a type, such as renaming a label, changes how stored values
+ * read without locking their tables.  Catalogs ignore a reader's snapshot, so
+ * a read of the past would show the new label from the middle of its scan on.
+ */
+static void
+exclude_readers(JsonbContainer *change)
+{
+	ListCell   *cell;
+
+	foreach(cell, elements(change, "emptied"))
+	{
+		Oid			relid = tm_table_relid(pg_strtoint64(string_of(lfirst(cell), "emptied")));
+
+		if (OidIsValid(relid))
+			LockRelationOid(relid, AccessExclusiveLock);
+	}
+}
+
+Datum
+tidemark_apply_schema_change(PG_FUNCTION_ARGS)
+{
+	int64		u = PG_ARGISNULL(1) ? 0 : PG_GETARG_INT64(1);
+	int			level = NewGUCNestLevel();
+	bytea	   *bytes;
+	char	   *json;
+	Jsonb	   *change;
+	TmArgument	args[2];
+	Datum		history = 0;
+	List	   *created;
+	ListCell   *cell;
+
+	if (PG_ARGISNULL(0) || PG_ARGISNULL(3) || (!PG_ARGISNULL(1) && PG_ARGISNULL(2)))
+		ereport(ERROR, (errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED), errmsg("only u may be NULL")));
+	tm_hold_term(PG_GETARG_INT64(0));
+	restoring = PG_ARGISNULL(1);
+	if (restoring)
+		tm_list_made_tables();
+	bytes = PG_GETARG_BYTEA_PP(3);
+	json = pnstrdup(VARDATA_ANY(bytes), VARSIZE_ANY_EXHDR(bytes));
+	change = DatumGetJsonbP(DirectFunctionCall1(jsonb_in, CStringGetDatum(pg_any_to_server(json, strlen(json), PG_UTF8))));
+
+	exclude_readers(&change->root);
+	replayed_batch = u;
+	is_replacement = member(&change->root, "replaces") != NULL;
+	empties_tables = elements(&change->root, "emptied") != NIL;
+	primarys_database = optional_string(&change->root, "database");
+	replayed_step = restoring ? 0 : PG_GETARG_INT32(2);
+
+	args[0] = (TmArgument) {INT8OID, Int64GetDatum(u)};
+	args[1] = (TmArgument) {JSONBOID, PointerGetDatum(change)};
+	if (!PG_ARGISNULL(1))
+	{
+		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
+		tm_watch_partitioned_names();
+	}
+
+	foreach(cell, elements(&change->root, "script_rows"))
+	{
+		JsonbContainer *rows = container_of(lfirst(cell), "script_rows");
+
+		tm_load_script_rows(pg_strtoint64(string_of(member(rows, "id"), "id")), string_of(member(rows, "delta"), "delta"));
+	}
+
+	/* Before the statements, because an extension's script may write only to tables without an identity. */
+	foreach(cell, elements(&change->root, "dropped"))
+		tm_forget(pg_strtoint64(string_of(lfirst(cell), "dropped")), u);
+
+	/* What event triggers did on the primary is in the log. */
+	set_locally("session_replication_role", "replica", PGC_SUSET);
+	if (member(&change->root, "local_roles") != NULL)
+		tm_query("SELECT tidemark.supply_local_roles($2->'local_roles', $2->>'role', $1 = 0)::text", false, lengthof(args), args);
+	created = member(&change->root, "skipped") == NULL ? replay_with_loan(change, &change->root) : NIL;
+	foreach(cell, elements(&change->root, "then"))
+		replay_with_loan(change, container_of(lfirst(cell), "then"));
+	if (elements(&change->root, "then") != NIL)
+		adopt_choices(&change->root, created, "SELECT tidemark.adopt_key_indexes($1, $2, $3)::text");
+	AtEOXact_GUC(false, level);
+
+	foreach(cell, elements(&change->root, "defined"))
+		bind_definition(lfirst(cell), u);
+	tm_hide_past_of_narrowed_types(u);
+	if (history != 0)
+	{
+		tm_store_vacated_names(u);
+		tm_query("SELECT tidemark.after_schema_change($1, $2)", false, lengthof(args), args);
+		tm_store_history(u, PG_GETARG_INT32(2), TM_SCHEMA_CHANGE_ID, DatumGetByteaP(history));
+	}
+	CommandCounterIncrement();
+	PG_RETURN_VOID();
+}

@@ -1,0 +1,198 @@
+/*
+ * restoring.c
+ *		What a statement needs changed to run in a restore.
+ *
+ * A restore replays the statements that history has kept, and loads the rows
+ * only after the last of them.  So a statement finds every table empty, and
+ * carries no password.
+ */
+#include "postgres.h"
+
+#include "catalog/namespace.h"
+#include "catalog/pg_inherits.h"
+#include "nodes/makefuncs.h"
+#include "parser/parse_type.h"
+#include "utils/lsyscache.h"
+
+#include "ddl/ddl.h"
+
+/* History has PASSWORD NULL in place of every password, which would erase the one that the role has here. */
+static List *
+without_password(List *options)
+{
+	ListCell   *cell;
+
+	foreach(cell, options)
+		if (strcmp(lfirst_node(DefElem, cell)->defname, "password") == 0)
+			options = foreach_delete_current(options, cell);
+	return options;
+}
+
+/* The statement without its password, or NULL if nothing is left of it. */
+Node *
+tm_keep_passwords(Node *tree)
+{
+	if (IsA(tree, CreateRoleStmt))
+		((CreateRoleStmt *) tree)->options = without_password(((CreateRoleStmt *) tree)->options);
+	if (IsA(tree, AlterRoleStmt))
+	{
+		AlterRoleStmt *alter = (AlterRoleStmt *) tree;
+
+		/* A role that may change its own password may not run an empty ALTER ROLE. */
+		alter->options = without_password(alter->options);
+		if (alter->options == NIL)
+			return NULL;
+	}
+	return tree;
+}
+
+/* Has the statement a DROP COLUMN, or a SET DEFAULT, for this column? */
+static bool
+has_command(AlterTableStmt *alter, AlterTableType type, const char *column)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype == type && strcmp(command->name, column) == 0 && (type != AT_ColumnDefault || command->def != NULL))
+			return true;
+	}
+	return false;
+}
+
+/*
+ * The tables that will get the column from this statement.  A child that has one
+ * of that name already keeps its own default.  If none has, the statement's own
+ * name stands for all of them.
+ */
+static List *
+receivers(AlterTableStmt *alter, Oid relid, const char *column)
+{
+	List	   *family = find_all_inheritors(relid, AccessExclusiveLock, NULL);
+	List	   *names = NIL;
+	bool		replaced = has_command(alter, AT_DropColumn, column);
+	ListCell   *cell;
+
+	/* Either it is passed over, or it is not known which children will lose theirs first. */
+	if (get_attnum(relid, column) != InvalidAttrNumber)
+		return replaced && list_length(family) == 1 ? list_make1(copyObject(alter->relation)) : NIL;
+	foreach(cell, family)
+	{
+		Oid			member = lfirst_oid(cell);
+		RangeVar   *name = makeRangeVar(get_namespace_name(get_rel_namespace(member)), get_rel_name(member), -1);
+
+		name->inh = false;
+		if (get_attnum(member, column) == InvalidAttrNumber)
+			names = lappend(names, name);
+	}
+	return list_length(names) == list_length(family) ? list_make1(copyObject(alter->relation)) : names;
+}
+
+/* Does an earlier command add a column of this name, so that this one is passed over? */
+static bool
+is_added_twice(AlterTableStmt *alter, ColumnDef *column)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype == AT_AddColumn && strcmp(((ColumnDef *) command->def)->colname, column->colname) == 0)
+			return command->def != (Node *) column;
+	}
+	return false;
+}
+
+/*
+ * Gives the new column DEFAULT NULL, and returns the command that puts its real
+ * default in place.  That is DROP DEFAULT if the default is its domain's.
+ * Returns NULL, and changes nothing, if it has none.
+ */
+static AlterTableCmd *
+take_default(ColumnDef *column)
+{
+	AlterTableCmd *later = makeNode(AlterTableCmd);
+	A_Const    *null = makeNode(A_Const);
+	Constraint *clause = NULL;
+	ListCell   *cell;
+
+	foreach(cell, column->constraints)
+	{
+		Constraint *constraint = lfirst(cell);
+
+		if (constraint->contype == CONSTR_GENERATED || constraint->contype == CONSTR_IDENTITY)
+			return NULL;
+		if (constraint->contype == CONSTR_DEFAULT)
+			clause = constraint;
+	}
+	if (clause == NULL)
+	{
+		Oid			type = LookupTypeNameOid(NULL, column->typeName, true);
+
+		if (tm_is_serial(column->typeName) || !OidIsValid(type) || get_typdefault(type) == NULL)
+			return NULL;
+		clause = makeNode(Constraint);
+		clause->contype = CONSTR_DEFAULT;
+		clause->location = -1;
+		column->constraints = lappend(column->constraints, clause);
+	}
+	later->subtype = AT_ColumnDefault;
+	later->name = column->colname;
+	later->def = clause->raw_expr;
+	null->isnull = true;
+	null->location = -1;
+	clause->raw_expr = (Node *) null;
+	return later;
+}
+
+/*
+ * ADD COLUMN evaluates the default once, for the rows that the table has, even
+ * if it has none.  A default that looks something up would fail on the empty
+ * tables.  SET DEFAULT evaluates nothing.  So this takes the defaults out of the
+ * statement, and gives the statements that set them afterwards.  The standby does
+ * the same if the statement has failed there, since its table is empty there too.
+ */
+List *
+tm_postpone_defaults(Node *tree)
+{
+	AlterTableStmt *alter = (AlterTableStmt *) tree;
+	List	   *statements = NIL;
+	Oid			relid;
+	ListCell   *cell;
+
+	if (!IsA(tree, AlterTableStmt) || alter->objtype != OBJECT_TABLE || !tm_has_subcommand(tree, AT_AddColumn))
+		return NIL;
+	/* An extension's script may have filled it. */
+	relid = RangeVarGetRelid(alter->relation, NoLock, true);
+	if (!OidIsValid(relid) || tm_family_has_rows(relid))
+		return NIL;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		ColumnDef  *column = (ColumnDef *) command->def;
+		AlterTableCmd *later;
+		List	   *tables;
+		ListCell   *table;
+
+		if (command->subtype != AT_AddColumn || is_added_twice(alter, column))
+			continue;
+		tables = receivers(alter, relid, column->colname);
+		later = tables != NIL ? take_default(column) : NULL;
+		if (later == NULL || has_command(alter, AT_ColumnDefault, column->colname))
+			continue;
+		foreach(table, tables)
+		{
+			AlterTableStmt *second = makeNode(AlterTableStmt);
+
+			second->relation = lfirst(table);
+			second->objtype = OBJECT_TABLE;
+			second->cmds = list_make1(copyObject(later));
+			statements = lappend(statements, second);
+		}
+	}
+	return statements;
+}

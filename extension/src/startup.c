@@ -1,0 +1,203 @@
+/*
+ * startup.c
+ *		Settings, shared memory and workers.
+ */
+#include "postgres.h"
+
+#include "miscadmin.h"
+#include "postmaster/bgworker_internals.h"
+#include "postmaster/interrupt.h"
+#include "storage/ipc.h"
+#include "storage/shmem.h"
+#include "tcop/tcopprot.h"
+#include "utils/guc.h"
+#include "node/node.h"
+
+static shmem_request_hook_type next_shmem_request;
+
+static shmem_startup_hook_type next_shmem_startup;
+
+static Size
+flights_size(void)
+{
+	return mul_size(MaxBackends, sizeof(TmFlight));
+}
+
+static void
+request_memory(void)
+{
+	if (next_shmem_request)
+		next_shmem_request();
+	RequestAddinShmemSpace(CACHELINEALIGN(sizeof(TmShared)) + flights_size() +
+						   CACHELINEALIGN(tm_prepared_size()) + CACHELINEALIGN(tm_announce_size()) +
+						   CACHELINEALIGN(tm_rivals_size()));
+	RequestNamedLWLockTranche("tidemark", 2);
+}
+
+static void
+init_shared(TmShared *s)
+{
+	LWLockPadded *locks = GetNamedLWLockTranche("tidemark");
+
+	memset(s, 0, sizeof(*s));
+	pg_atomic_init_u64(&s->last, 1);
+	pg_atomic_init_u64(&s->run_on, 0);
+	pg_atomic_init_u64(&s->agreed_offset, 0);
+	pg_atomic_init_u64(&s->ceiling, 0);
+	pg_atomic_init_u64(&s->unbounded_until, 0);
+	pg_atomic_init_u64(&s->uneven_until, 0);
+	pg_atomic_init_u32(&s->uneven_delay_ms, 0);
+	pg_atomic_init_u64(&s->wall_spread, 0);
+	pg_atomic_init_u64(&s->steered_at, 0);
+	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
+	pg_atomic_init_u64(&s->resolved, 0);
+	pg_atomic_init_u64(&s->marking, 0);
+	pg_atomic_init_u32(&s->mode, TM_UNENROLLED);
+	pg_atomic_init_u32(&s->enrolment_required, tm_require_enrolment);
+	pg_atomic_init_u64(&s->reign, 0);
+	pg_atomic_init_u64(&s->released_reign, 0);
+	pg_atomic_init_u64(&s->epoch, 0);
+	pg_atomic_init_u64(&s->sealed_epoch, 0);
+	pg_atomic_init_u64(&s->lease_wall_until, 0);
+	pg_atomic_init_u64(&s->lease_until, 0);
+	pg_atomic_init_u64(&s->keeper_missed_at, 0);
+	pg_atomic_init_u64(&s->logins_closed_until, 0);
+	pg_atomic_init_u64(&s->last_token, 0);
+	pg_atomic_init_u64(&s->wanted_token, 0);
+	pg_atomic_init_u64(&s->redeemed_token, 0);
+	for (int i = 0; i < TM_WORKER_KINDS; i++)
+		pg_atomic_init_u64(&s->workers[i].succeeded_at, 0);
+	pg_atomic_init_u32(&s->database, InvalidOid);
+	s->incarnation = tm_random_id();
+	s->lock = &locks[0].lock;
+	s->prepared_lock = &locks[1].lock;
+	ConditionVariableInit(&s->progress);
+	ConditionVariableInit(&s->renewal_wanted);
+	ConditionVariableInit(&s->renewed);
+}
+
+static void
+attach_memory(void)
+{
+	bool		found;
+	void	   *prepared;
+
+	if (next_shmem_startup)
+		next_shmem_startup();
+
+	LWLockAcquire(AddinShmemInitLock, LW_EXCLUSIVE);
+	tm_shared = ShmemInitStruct("tidemark", sizeof(TmShared), &found);
+	tm_flights = ShmemInitStruct("tidemark flights", flights_size(), &found);
+	prepared = ShmemInitStruct("tidemark prepared", tm_prepared_size(), &found);
+	tm_prepared_attach(prepared, found);
+	tm_announce_attach();
+	tm_rivals_attach();
+	if (!found)
+	{
+		init_shared(tm_shared);
+		tm_acknowledged_attach();
+		for (int i = 0; i < MaxBackends; i++)
+		{
+			pg_atomic_init_u64(&tm_flights[i].floor, 0);
+			tm_flights[i].awaits_renewal = false;
+		}
+	}
+	LWLockRelease(AddinShmemInitLock);
+}
+
+/*
+ * PostgreSQL only logs a worker for which it has no slot, and starts without
+ * it.  Nothing could then commit until the next restart, so we add the slots.
+ */
+static void
+make_room_for_workers(void)
+{
+	int			needed = TM_WORKER_KINDS;
+	tm_worker_iter iter;
+
+	tm_foreach_worker(iter)
+		needed++;
+	if (needed <= max_worker_processes)
+		return;
+	ereport(WARNING,
+			(errmsg("raising max_worker_processes from %d to %d, to make room for Tidemark's workers", max_worker_processes, needed),
+			 errhint("Set it to at least that on this server and its replicas.")));
+	SetConfigOption("max_worker_processes", psprintf("%d", needed), PGC_POSTMASTER, PGC_S_OVERRIDE);
+}
+
+/* Workers start when recovery ends, so a promotion starts them as a restart does. */
+static void
+register_worker(const char *name, const char *function)
+{
+	BackgroundWorker worker = {
+		.bgw_flags = BGWORKER_SHMEM_ACCESS | BGWORKER_BACKEND_DATABASE_CONNECTION,
+		.bgw_start_time = BgWorkerStart_RecoveryFinished,
+		.bgw_restart_time = 1,
+		.bgw_library_name = "tidemark",
+	};
+
+	strlcpy(worker.bgw_name, name, BGW_MAXLEN);
+	strlcpy(worker.bgw_type, name, BGW_MAXLEN);
+	strlcpy(worker.bgw_function_name, function, BGW_MAXLEN);
+	RegisterBackgroundWorker(&worker);
+}
+
+void
+tm_commit_init(void)
+{
+	DefineCustomStringVariable("tidemark.database",
+							   "The database that is replicated.",
+							   NULL, &tm_database, "postgres",
+							   PGC_POSTMASTER, 0, NULL, NULL, NULL);
+
+	/*
+	 * On, this keeps a server fenced that has lost its enrolment with its disk or its database; it was not measured.
+	 * It is off because loading the library would otherwise stop all writes until "tidemark init" had finished. Turn
+	 * it on everywhere as soon as that has. See journal/lost-enrolment.md.
+	 */
+	DefineCustomBoolVariable("tidemark.require_enrolment",
+							 "Refuses writes unless this server is enrolled and holds a lease.",
+							 "Set it outside the data directory, so that it outlives a restore or an empty disk.",
+							 &tm_require_enrolment, false,
+							 PGC_SIGHUP, 0, NULL, NULL, NULL);
+
+	/*
+	 * A session that states the new epoch is refused by an old primary whatever the clocks say; it was not measured.
+	 * None is stated by default, because only the application knows which epoch it has seen. Set it in applications
+	 * that can learn the epoch. See journal/N58-a-machine-whose-clocks-were-frozen.md.
+	 */
+	DefineCustomIntVariable("tidemark.epoch",
+							"The epoch that this session's writes carry.",
+							"They are refused unless it is current. 0 states none.",
+							&tm_stated_epoch, 0, 0, INT_MAX,
+							PGC_USERSET, 0, NULL, NULL, NULL);
+	DefineCustomIntVariable("tidemark.max_clock_skew",
+							"How far beyond the agreed time a client or another node may push the node's clock.",
+							NULL, &tm_max_clock_skew_ms, 1000, 0, INT_MAX,
+							PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
+
+	next_shmem_request = shmem_request_hook;
+	shmem_request_hook = request_memory;
+	next_shmem_startup = shmem_startup_hook;
+	shmem_startup_hook = attach_memory;
+
+	tm_statement_init();
+	tm_nextval_init();
+	tm_stamp_init();
+	tm_durable_init();
+	tm_order_init();
+	tm_renewal_init();
+	tm_decision_init();
+	tm_receipt_init();
+	tm_logins_init();
+	tm_stall_init();
+	tm_own_tables_init();
+	tm_lock_waits_init();
+	tm_smart_shutdown_init();
+	make_room_for_workers();
+	/* pg_upgrade drops and restores the database, and needs it to itself. */
+	if (IsBinaryUpgrade)
+		return;
+	register_worker("tidemark keeper", "tm_keeper_main");
+	register_worker("tidemark marker", "tm_marker_main");
+}

@@ -1,0 +1,89 @@
+/*
+ * historic.c
+ *		Finds a row of tidemark.tables for the decoder, without an index.
+ *
+ * The decoder sees the catalogs as they were.  PostgreSQL knows to read a catalog
+ * table from its present file all the same, but not the index of a user's catalog
+ * table.  After a REINDEX or a VACUUM FULL that index's old file is gone, and a
+ * decoder that is behind could never get past it.
+ *
+ * So the decoder reads the table itself.  To spare it a scan for each relation,
+ * a scan notes where it saw every row.  A note is only a guess, and is checked.
+ */
+#include "postgres.h"
+
+#include "access/genam.h"
+#include "access/heapam.h"
+#include "access/htup_details.h"
+#include "storage/bufmgr.h"
+#include "utils/hsearch.h"
+#include "utils/snapmgr.h"
+
+#include "tables/registry.h"
+
+typedef struct Guess
+{
+	Oid			relid;
+	ItemPointerData tid;
+} Guess;
+
+static HTAB *guesses;
+
+static Oid
+relid_in(HeapTuple row, Relation tables, AttrNumber column)
+{
+	bool		isnull;
+
+	return DatumGetObjectId(heap_getattr(row, column, RelationGetDescr(tables), &isnull));
+}
+
+static HeapTuple
+fetch_guessed(Relation tables, AttrNumber column, Oid relid)
+{
+	Guess	   *guess = guesses ? hash_search(guesses, &relid, HASH_FIND, NULL) : NULL;
+	HeapTuple	found = NULL;
+	HeapTupleData row;
+	Buffer		buffer;
+
+	if (guess == NULL || ItemPointerGetBlockNumber(&guess->tid) >= RelationGetNumberOfBlocks(tables))
+		return NULL;
+	row.t_self = guess->tid;
+	if (!heap_fetch(tables, GetCatalogSnapshot(RelationGetRelid(tables)), &row, &buffer, false))
+		return NULL;
+	if (relid_in(&row, tables, column) == relid)
+		found = heap_copytuple(&row);
+	ReleaseBuffer(buffer);
+	return found;
+}
+
+/* A copy of the row that has this OID in a unique column, or NULL. */
+HeapTuple
+tm_historic_row(Relation tables, AttrNumber column, Oid relid)
+{
+	HASHCTL		by_relid = {.keysize = sizeof(Oid),.entrysize = sizeof(Guess)};
+	HeapTuple	found = fetch_guessed(tables, column, relid);
+	SysScanDesc scan;
+	HeapTuple	row;
+
+	Assert(HistoricSnapshotActive());
+	if (found != NULL)
+		return found;
+
+	hash_destroy(guesses);
+	guesses = NULL;				/* in case the next line fails */
+	guesses = hash_create("tidemark places of identities", 256, &by_relid, HASH_ELEM | HASH_BLOBS);
+	scan = systable_beginscan(tables, InvalidOid, false, NULL, 0, NULL);
+	while ((row = systable_getnext(scan)) != NULL)
+	{
+		Oid			described = relid_in(row, tables, column);
+
+		((Guess *) hash_search(guesses, &described, HASH_ENTER, NULL))->tid = row->t_self;
+		if (described == relid)
+		{
+			Assert(found == NULL);
+			found = heap_copytuple(row);
+		}
+	}
+	systable_endscan(scan);
+	return found;
+}

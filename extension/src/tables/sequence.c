@@ -1,0 +1,278 @@
+/*
+ * sequence.c
+ *		Sequence positions, read without locking the sequences.
+ *
+ * Every sync point needs them, so a transaction that renames or drops a
+ * sequence and stays open must not hold them up.  Without a lock the file can
+ * vanish at any moment, and the buffer manager must not be asked to load it.
+ * So a page comes from shared buffers if it is there, and otherwise straight
+ * from the file, which is then up to date.
+ */
+#include "postgres.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "access/genam.h"
+#include "access/heapam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "catalog/pg_class.h"
+#include "commands/sequence.h"
+#include "funcapi.h"
+#include "miscadmin.h"
+#include "storage/buf_internals.h"
+#include "storage/fd.h"
+#include "utils/fmgroids.h"
+#include "utils/hsearch.h"
+#include "utils/snapmgr.h"
+
+#include "tables/registry.h"
+
+PG_FUNCTION_INFO_V1(tidemark_sequence_values);
+
+/* What this backend remembers of a sequence.  It may be asked fifty times a second about thousands. */
+typedef struct Sighting
+{
+	int64		id;				/* the key */
+	ItemPointerData class_row;	/* where its row in pg_class was: only a hint */
+	bool		told;
+	int64		told_value;
+	bool		told_called;
+} Sighting;
+
+static HTAB *sightings;
+
+static RelFileLocator
+file_of(Form_pg_class class)
+{
+	return (RelFileLocator) {OidIsValid(class->reltablespace) ? class->reltablespace : MyDatabaseTableSpace,
+		MyDatabaseId, class->relfilenode};
+}
+
+/* The file that the sequence has in a snapshot, or false if it does not exist there. */
+static bool
+locate_in(Snapshot snapshot, Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
+{
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+	bool		found = false;
+
+	ScanKeyInit(&key, Anum_pg_class_oid, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(relid));
+	scan = systable_beginscan(classes, ClassOidIndexId, true, snapshot, 1, &key);
+	if ((tuple = systable_getnext(scan)) != NULL)
+	{
+		*file = file_of((Form_pg_class) GETSTRUCT(tuple));
+		*class_row = tuple->t_self;
+		found = ((Form_pg_class) GETSTRUCT(tuple))->relkind == RELKIND_SEQUENCE;
+	}
+	systable_endscan(scan);
+	return found;
+}
+
+/*
+ * The file that the sequence has now, or false if it was dropped.  The catalog
+ * cache would not do: a commit is visible a moment before its invalidations arrive.
+ */
+static bool
+locate(Relation classes, Oid relid, RelFileLocator *file, ItemPointer class_row)
+{
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	bool		found = locate_in(snapshot, classes, relid, file, class_row);
+
+	UnregisterSnapshot(snapshot);
+	return found;
+}
+
+/* The same without the index, if the snapshot still sees the sequence's row where it was. */
+static bool
+locate_by_hint(Relation classes, BlockNumber pages, Snapshot snapshot, Oid relid, RelFileLocator *file, ItemPointer class_row)
+{
+	HeapTupleData tuple = {.t_self = *class_row};
+	Buffer		buffer;
+	Form_pg_class class;
+	bool		found;
+
+	if (!ItemPointerIsValid(class_row) || ItemPointerGetBlockNumber(class_row) >= pages ||
+		!heap_fetch(classes, snapshot, &tuple, &buffer, false))
+		return false;
+	class = (Form_pg_class) GETSTRUCT(&tuple);
+	found = class->oid == relid && class->relkind == RELKIND_SEQUENCE;
+	*file = file_of(class);
+	ReleaseBuffer(buffer);
+	return found;
+}
+
+static FormData_pg_sequence_data
+position_on(Page page)
+{
+	HeapTupleHeader tuple = (HeapTupleHeader) PageGetItem(page, PageGetItemId(page, FirstOffsetNumber));
+
+	return *(Form_pg_sequence_data) ((char *) tuple + tuple->t_hoff);
+}
+
+static bool
+read_from_buffers(RelFileLocator file, FormData_pg_sequence_data *position)
+{
+	BufferTag	tag;
+	uint32		hash;
+	Buffer		buffer;
+
+	InitBufferTag(&tag, &file, MAIN_FORKNUM, 0);
+	hash = BufTableHashCode(&tag);
+	LWLockAcquire(BufMappingPartitionLock(hash), LW_SHARED);
+	buffer = BufTableLookup(&tag, hash) + 1;
+	LWLockRelease(BufMappingPartitionLock(hash));
+	if (buffer == InvalidBuffer || !ReadRecentBuffer(file, MAIN_FORKNUM, 0, buffer))
+		return false;
+	LockBuffer(buffer, BUFFER_LOCK_SHARE);
+	*position = position_on(BufferGetPage(buffer));
+	UnlockReleaseBuffer(buffer);
+	return true;
+}
+
+static bool
+read_from_file(RelFileLocator file, FormData_pg_sequence_data *position)
+{
+	int			fd = OpenTransientFile(tm_relation_path(file), O_RDONLY | PG_BINARY);
+	PGAlignedBlock page;
+	bool		whole;
+
+	if (fd < 0)
+		return false;
+	whole = read(fd, page.data, BLCKSZ) == BLCKSZ && PageGetMaxOffsetNumber(page.data) == 1;
+	CloseTransientFile(fd);
+	if (whole)
+		*position = position_on(page.data);
+	return whole;
+}
+
+/* False if the sequence was dropped. */
+static bool
+read_position(Relation classes, Oid relid, FormData_pg_sequence_data *position, ItemPointer class_row)
+{
+	RelFileLocator file;
+	Oid			unreadable = InvalidOid;
+
+	while (locate(classes, relid, &file, class_row))
+	{
+		if (read_from_buffers(file, position) || read_from_file(file, position))
+			return true;
+		if (file.relNumber == unreadable)
+			ereport(ERROR,
+					(errcode(ERRCODE_IO_ERROR),
+					 errmsg("could not read the sequence in file \"%s\"", tm_relation_path(file))));
+		unreadable = file.relNumber;
+	}
+	return false;
+}
+
+/*
+ * If this transaction has dropped the sequence, or has given it a new file as a
+ * restart does, this gives the position in the file that others still see.  That
+ * position cannot move any more, because we hold a lock that stops nextval().
+ */
+bool
+tm_replaced_position(Oid relid, int64 *value, bool *called)
+{
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	Snapshot	latest = RegisterSnapshot(GetLatestSnapshot());
+	SnapshotData without_our_changes = *latest;
+	FormData_pg_sequence_data position;
+	RelFileLocator former;
+	RelFileLocator present;
+	ItemPointerData class_row;
+	bool		replaced;
+
+	without_our_changes.curcid = FirstCommandId;
+	replaced = locate_in(&without_our_changes, classes, relid, &former, &class_row) &&
+		(!locate_in(latest, classes, relid, &present, &class_row) || present.relNumber != former.relNumber);
+	UnregisterSnapshot(latest);
+	table_close(classes, AccessShareLock);
+
+	/* A sequence whose file is damaged must still be possible to drop. */
+	if (!replaced || !(read_from_buffers(former, &position) || read_from_file(former, &position)))
+		return false;
+	*value = position.last_value;
+	*called = position.is_called;
+	return true;
+}
+
+/* The position of a sequence now, or false if it was dropped. */
+bool
+tm_present_position(Oid relid, int64 *value, bool *called)
+{
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	FormData_pg_sequence_data position = {0};
+	ItemPointerData class_row;
+	bool		found = read_position(classes, relid, &position, &class_row);
+
+	table_close(classes, AccessShareLock);
+	*value = position.last_value;
+	*called = position.is_called;
+	return found;
+}
+
+static Sighting *
+sighting_of(int64 id)
+{
+	bool		known;
+	Sighting   *sighting;
+
+	if (sightings == NULL)
+		sightings = hash_create("tidemark sequences", 256, &(HASHCTL) {.keysize = sizeof(int64),.entrysize = sizeof(Sighting)},
+								HASH_ELEM | HASH_BLOBS);
+	sighting = hash_search(sightings, &id, HASH_ENTER, &known);
+	if (!known)
+		*sighting = (Sighting) {.id = id};
+	return sighting;
+}
+
+/* With "only_news", it leaves out the positions that such a call in this session has already given. */
+Datum
+tidemark_sequence_values(PG_FUNCTION_ARGS)
+{
+	bool		only_news = PG_GETARG_BOOL(0);
+	ReturnSetInfo *result = (ReturnSetInfo *) fcinfo->resultinfo;
+	Relation	classes = table_open(RelationRelationId, AccessShareLock);
+	BlockNumber pages = RelationGetNumberOfBlocks(classes);
+	List	   *sequences = tm_identities(true);
+	Snapshot	snapshot = RegisterSnapshot(GetLatestSnapshot());
+	ListCell   *cell;
+
+	/* Those of dropped sequences must not pile up. */
+	if (sightings != NULL && hash_get_num_entries(sightings) > 2 * list_length(sequences) + 256)
+	{
+		hash_destroy(sightings);
+		sightings = NULL;
+	}
+	InitMaterializedSRF(fcinfo, 0);
+	foreach(cell, sequences)
+	{
+		TmIdentity *sequence = lfirst(cell);
+		Sighting   *sighting = sighting_of(sequence->id);
+		FormData_pg_sequence_data position;
+		RelFileLocator file;
+		Datum		values[3];
+		bool		nulls[3] = {0};
+
+		if (!(locate_by_hint(classes, pages, snapshot, sequence->relid, &file, &sighting->class_row) &&
+			  read_from_buffers(file, &position)) &&
+			!read_position(classes, sequence->relid, &position, &sighting->class_row))
+			continue;
+		if (only_news && sighting->told &&
+			sighting->told_value == position.last_value && sighting->told_called == position.is_called)
+			continue;
+		values[0] = Int64GetDatum(sequence->id);
+		values[1] = Int64GetDatum(position.last_value);
+		values[2] = BoolGetDatum(position.is_called);
+		tuplestore_putvalues(result->setResult, result->setDesc, values, nulls);
+		sighting->told = only_news;
+		sighting->told_value = position.last_value;
+		sighting->told_called = position.is_called;
+	}
+	UnregisterSnapshot(snapshot);
+	table_close(classes, AccessShareLock);
+	return (Datum) 0;
+}

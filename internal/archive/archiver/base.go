@@ -1,0 +1,284 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/time/rate"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// barrenRounds is how many rounds in a row may finish no table before the snapshot is given up.
+const barrenRounds = 4
+
+// baseTaker is one attempt at a base snapshot.
+//
+// It does not work out the tables as they were at the sync point. It stores them as they are now, with the inverse of the
+// history since, and a restore adds the two up. That holds across any schema change, needs no memory, and divides by
+// pages. The sum must give the checksum that was published, so a base that is stored is known to be right.
+type baseTaker struct {
+	*Archiver
+	archive  *archive.Archive
+	scratch  string
+	conn     *pgx.Conn
+	limiter  *rate.Limiter
+	base     archive.Base
+	manifest *wire.BaseManifest
+	contents history.Contents
+	// waitsForTwin says that the twin may yet write segments which this snapshot can use.
+	waitsForTwin bool
+}
+
+// takeBase stores a base snapshot at the first stop from earliest on whose schema is known.
+func (s *shift) takeBase(ctx context.Context, earliest archive.Point, waitsForTwin bool) (err error) {
+	perSecond := s.config.Archive.RateMiB << 20
+	t := &baseTaker{Archiver: s.Archiver, archive: s.archive, scratch: s.scratch, limiter: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
+	t.waitsForTwin = waitsForTwin
+	if t.conn, err = database.Connect(ctx, s.server, "archive base"); err != nil {
+		return err
+	}
+	defer database.Close(t.conn)
+	started := time.Now()
+	if err := t.describe(ctx, earliest.U); err != nil {
+		return fmt.Errorf("could not start a base snapshot: %w", err)
+	}
+	if err := t.storeRows(ctx); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		_ = t.archive.DiscardParts(ctx, t.base) // else they expire
+		return err
+	}
+	if err := t.storeManifest(ctx); err != nil {
+		return err
+	}
+	// At once, since the archive may stop answering before it is listed again, and a handoff waits for this.
+	s.update(func(p *Progress) {
+		p.unlistedBase = t.base.At.Number
+		if t.base.At.Number > p.Through.Number {
+			p.Through = t.base.At
+		}
+	})
+	inBooks := noteBased(ctx, t.conn, t.base.At.U)
+	inEtcd := s.ledger.NoteBase(ctx, s.server.Cluster, s.server.Node, store.BaseNote{Reign: s.role.Reign, Stored: t.base.At.U})
+	if err := errors.Join(inBooks, inEtcd); err != nil {
+		s.log.Warn("could not note a base snapshot, so a failover may ask for it while the archive is away", "error", err)
+	}
+	s.log.Info("stored a base snapshot", "point", t.base.At.Number, "parts", len(t.manifest.Parts), "took", time.Since(started).Round(time.Millisecond))
+	return nil
+}
+
+// describe chooses the sync point, and fills in all of the manifest but its parts.
+func (t *baseTaker) describe(ctx context.Context, earliest fleet.Timestamp) error {
+	errUnknown := errors.New("the schema at the sync point is not known")
+	err := readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		schema, err := initcopy.CopiedSchema(ctx, tx)
+		if err != nil {
+			return err
+		} else if schema == nil {
+			return errUnknown
+		}
+		if err := t.settleOn(ctx, tx, earliest, schema); err != nil {
+			return err
+		}
+		t.manifest.SchemaChanges, err = schemaChanges(ctx, tx, 0, t.base.At.U)
+		return err
+	})
+	if err != errUnknown {
+		return err
+	}
+
+	// A dump shows the present, so it serves for any sync point since the last schema change. A schema change must not wait
+	// for it, so the dump is checked afterwards.
+	const lastChange = `
+		SELECT greatest($1, (SELECT max(u) FROM tidemark.history WHERE u > $1 AND table_id = 0), (SELECT max(u) FROM tidemark.batches WHERE opens))`
+	var before, after fleet.Timestamp
+	if err := t.conn.QueryRow(ctx, lastChange, int64(earliest)).Scan(&before); err != nil {
+		return err
+	}
+	if before != earliest {
+		if described, err := t.describeFork(ctx, earliest); err != nil || described {
+			return err
+		}
+	}
+	schema, err := initcopy.Describe(ctx, t.server)
+	if err != nil {
+		return err
+	}
+	return readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		if err := tx.QueryRow(ctx, lastChange, int64(before)).Scan(&after); err != nil {
+			return err
+		} else if after != before {
+			return problem.New(problem.Superseded, "the schema changed while it was dumped").WithHint("It is tried again by itself.")
+		}
+		if err := t.settleOn(ctx, tx, before, schema); err != nil {
+			return err
+		}
+		for _, id := range slices.Sorted(maps.Keys(t.contents.Definitions)) {
+			schema.Definitions = append(schema.Definitions, t.contents.Definitions[id].JSON)
+		}
+		return nil
+	})
+}
+
+// describeFork is describe for the record of a fork at u, after which the schema has changed, so that no dump shows it any more. The
+// record has the schema of the sync point to which it goes back, and the archive has that. The result is false if there is no such
+// record, if the node's history no longer leads from it, or if the archive cannot restore that sync point.
+func (t *baseTaker) describeFork(ctx context.Context, u fleet.Timestamp) (bool, error) {
+	record, err := history.MarkerAt(ctx, t.conn, u)
+	if err != nil || record.U != u || record.BackTo == 0 {
+		return false, err
+	}
+	first, err := FirstUnbroken(ctx, t.conn)
+	if err != nil || first != archive.PointOf(record) {
+		return false, err
+	}
+	catalog, err := t.archive.Catalog(ctx, t.server.Node)
+	if err != nil {
+		return false, err
+	}
+	route, err := catalog.RouteTo(record.BackTo)
+	if _, based := catalog.BaseFor(record.BackTo); err != nil && based && t.waitsForTwin {
+		return false, problem.New(problem.Superseded, "the twin has yet to archive sync point %d", record.BackTo).WithHint("It is tried again by itself.")
+	}
+	var origin *archive.Itinerary
+	if err == nil {
+		origin, err = t.archive.Follow(ctx, route)
+	}
+	if problem.Has(err, archive.Unavailable) || ctx.Err() != nil {
+		return false, cmp.Or(err, context.Cause(ctx))
+	} else if err != nil || origin.Marker.Checksum != record.Checksum {
+		t.log.Error("the archive lacks the schema of a fork, so the sync points before the last migration since then can never be restored", "error", err)
+		return false, nil
+	}
+	return true, readHistory(ctx, t.conn, func(tx pgx.Tx) error {
+		if err := t.settleOn(ctx, tx, u, origin.Manifest.Schema); err != nil {
+			return err
+		}
+		if t.base.At != first {
+			return problem.New(problem.Superseded, "the node's history no longer leads from sync point %d", first.Number).WithHint("It is tried again by itself.")
+		}
+		for _, statement := range origin.SchemaChanges {
+			t.manifest.SchemaChanges = append(t.manifest.SchemaChanges, &wire.ArchivedChange{Delta: statement})
+		}
+		return nil
+	})
+}
+
+func (t *baseTaker) settleOn(ctx context.Context, tx pgx.Tx, earliest fleet.Timestamp, schema *wire.CopySchema) error {
+	point, err := firstStop(ctx, tx, earliest)
+	if err != nil {
+		return err
+	} else if point.Number == 0 {
+		return problem.New(problem.Superseded, "the node has no sync point since its schema last changed").WithHint("It is tried again by itself.")
+	}
+	markers, err := history.Markers(ctx, tx, point.Number, 1)
+	if err != nil {
+		return err
+	}
+	if t.contents, err = history.ContentsAt(ctx, tx, point.U); err != nil {
+		return err
+	}
+	if schema.Roles, err = withoutPasswords(schema.Roles); err != nil {
+		return err
+	}
+	initcopy.RemoveMappingSecrets(schema.Steps)
+	t.base = archive.Base{Node: t.server.Node, At: point, Attempt: rand.Uint64()}
+	m := &wire.BaseManifest{Marker: wire.NewMarker(markers[0]), Batch: archive.NewBatch(point.U, t.contents), Schema: schema}
+	t.manifest = m
+	batch, _, err := history.Newest(ctx, tx, point.U)
+	if err != nil {
+		return err
+	}
+	m.Batch.Resume = uint64(batch.Resume)
+	return tx.QueryRow(ctx, `SELECT shard_pattern, excluded_schemas, `+database.LocaleSQL+` FROM tidemark.node`).
+		Scan(&m.ShardPattern, &m.ExcludedSchemas, &m.Locale)
+}
+
+// withoutPasswords keeps the verifiers from the archive, which auditors read.
+func withoutPasswords(text []byte) ([]byte, error) {
+	var all map[string]json.RawMessage
+	var roles []map[string]json.RawMessage
+	err := json.Unmarshal(text, &all)
+	if err == nil {
+		err = json.Unmarshal(all["roles"], &roles)
+	}
+	for _, role := range roles {
+		delete(role, "rolpassword")
+	}
+	if err == nil {
+		all["roles"], err = json.Marshal(roles)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(all)
+}
+
+// storeRows reads the tables in rounds. One that a schema change disturbs is left for the next round's snapshot.
+func (t *baseTaker) storeRows(ctx context.Context) error {
+	// One that was empty needs nothing, whatever has happened to it since.
+	pending := slices.Sorted(maps.Keys(t.contents.Tables))
+	for number, barren := 0, 0; len(pending) > 0; number++ {
+		r := &round{baseTaker: t, number: number}
+		left, err := r.run(ctx, pending)
+		if err != nil {
+			return err
+		}
+		if barren++; len(left) < len(pending) {
+			barren = 0
+		} else if barren == barrenRounds {
+			return t.unreadable(left[0], r.failure)
+		}
+		pending = left
+	}
+	return nil
+}
+
+func (t *baseTaker) unreadable(table change.TableID, cause error) error {
+	d := t.contents.Definitions[table]
+	if cause != nil {
+		return fmt.Errorf("could not read %v for a base snapshot: %w", d, cause)
+	}
+	return problem.New(problem.Diverged, "could not take a base snapshot: the rows and history of %v do not give its checksum at sync point %d", d, t.base.At.Number).
+		WithHint(`Run "tidemark verify --deep".`)
+}
+
+func (t *baseTaker) storeManifest(ctx context.Context) error {
+	// An attempt that was held up for longer than the retention has had its parts swept away.
+	stored, err := t.archive.PartSizes(ctx, t.base)
+	if err != nil {
+		return err
+	}
+	for _, part := range t.manifest.Parts {
+		if stored[part.Name] != part.Size {
+			return problem.New(problem.Superseded, "could not finish a base snapshot: its part %s has gone", part.Name).
+				WithHint("It is tried again by itself. retention.archive must be longer than a snapshot takes.")
+		}
+	}
+	w, err := t.archive.Create(t.base.Key(), t.scratch)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if err := w.Block(t.manifest); err != nil {
+		return err
+	}
+	return w.Store(ctx)
+}

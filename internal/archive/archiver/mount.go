@@ -1,0 +1,81 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// requireSameArchive tells the archive from the empty folder that a lost mount leaves behind. What was written there would count
+// as archived, and be pruned. A node's first agent to use an archive puts a signpost in it. That there is one at this address is
+// noted twice: in etcd, for an agent that is new to the node, and on each agent's disk, for when etcd is away or has been rebuilt.
+func (s *shift) requireSameArchive(ctx context.Context) error {
+	note := filepath.Join(s.config.StateDir, string(s.server.Name), "archive-address")
+	address := s.address()
+	noted, err := os.ReadFile(note)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if string(noted) != address {
+		if err := s.beginToUse(ctx, address); err != nil {
+			return err
+		}
+		return os.WriteFile(note, []byte(address), 0o600)
+	}
+	return s.requireSignpost(ctx)
+}
+
+func (s *shift) address() string { return s.config.Archive.URL + " " + s.config.Deployment }
+
+// beginToUse is for an agent that has never used the address. It places the node's signpost, unless the archive must be elsewhere.
+func (s *shift) beginToUse(ctx context.Context, address string) error {
+	// Before the archive is read, since a signpost is placed before it is noted.
+	users, err := s.ledger.ArchiveUsers(ctx, s.server.Cluster, address)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(users, s.server.Node) || len(users) > 0 && s.isEmptyFolder(ctx) {
+		if err := s.requireSignpost(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.archive.PlaceSignpost(ctx, s.server.Node); err != nil {
+		return err
+	}
+	return s.ledger.NoteArchive(ctx, s.server.Cluster, s.server.Node, address)
+}
+
+// isEmptyFolder is false for a folder that this agent may not list, since a lost mount leaves no such thing.
+func (s *shift) isEmptyFolder(ctx context.Context) bool {
+	if !strings.HasPrefix(s.config.Archive.URL, "file:") {
+		return false
+	}
+	nodes, err := s.archive.Nodes(ctx)
+	return len(nodes) == 0 && !errors.Is(err, fs.ErrPermission)
+}
+
+func (s *shift) requireSignpost(ctx context.Context) error {
+	found, err := s.archive.HasSignpost(ctx, s.server.Node)
+	if err != nil || found {
+		return err
+	}
+	return problem.New(archive.Unavailable, "could not find the archive: its file %s/nodes/%s/%s has gone", s.config.Deployment, s.server.Node, archive.Signpost).
+		WithHint("Mount the archive again. If it has been emptied on purpose, create the empty file %s/%s in it.", s.config.Deployment, archive.Signpost)
+}
+
+// renewNote writes the note in etcd again, since a rebuild does not restore it. It fails quietly, to be tried at the next listing.
+func (s *shift) renewNote(ctx context.Context) {
+	if s.notedUnder.Load() == s.role.Identity.ID {
+		return
+	}
+	if s.ledger.NoteArchive(ctx, s.server.Cluster, s.server.Node, s.address()) == nil {
+		s.notedUnder.Store(s.role.Identity.ID)
+	}
+}

@@ -1,0 +1,97 @@
+package bucket_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/archive/bucket"
+	"github.com/tidemark-db/tidemark/lab/objectstore"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestAFolderAndAStoreBehaveAlike(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "someone")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "something")
+	for name, url := range map[string]string{"folder": "file://" + t.TempDir(), "s3": objectstore.Start(t).URL} {
+		t.Run(name, func(t *testing.T) {
+			ctx := t.Context()
+			b, err := bucket.Open(url)
+			pgtest.Must(t, err)
+			put := func(key string, content []byte) {
+				pgtest.Must(t, b.Put(ctx, key, bytes.NewReader(content), int64(len(content))))
+			}
+			expect := func(key string, want []byte) {
+				t.Helper()
+				r, err := b.Get(ctx, key)
+				pgtest.Must(t, err)
+				defer r.Close()
+				if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, want) {
+					t.Errorf("%s has %d bytes and not the %d that were put first, with error %v", key, len(got), len(want), err)
+				}
+			}
+			large := bytes.Repeat([]byte("more than one part"), 1<<20)
+			put("d/large", large)
+			put("d/empty", nil)
+			put("d/once", []byte("first"))
+			put("d/once", []byte("second"))
+			put("d/sub/deep/x", []byte("x"))
+			put("dd/other", []byte("x"))
+			expect("d/large", large)
+			expect("d/empty", nil)
+			expect("d/once", []byte("first"))
+
+			entries, err := b.List(ctx, "d")
+			if want := []bucket.Entry{{Name: "empty"}, {Name: "large", Size: int64(len(large))}, {Name: "once", Size: 5}, {Name: "sub"}}; err != nil || !slices.Equal(entries, want) {
+				t.Errorf("it lists %v, with error %v", entries, err)
+			}
+			if entries, err := b.List(ctx, "nowhere"); err != nil || len(entries) > 0 {
+				t.Errorf("an empty folder lists %v, with error %v", entries, err)
+			}
+			pgtest.Must(t, errors.Join(b.Delete(ctx, "d/once"), b.Delete(ctx, "d/once")))
+			if _, err := b.Get(ctx, "d/once"); !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("a deleted object gives %v", err)
+			}
+		})
+	}
+}
+
+func TestAListingHasEveryPage(t *testing.T) {
+	t.Parallel()
+	b, err := bucket.Open(objectstore.Start(t).URL)
+	pgtest.Must(t, err)
+	for i := range 1100 {
+		pgtest.Must(t, b.Put(t.Context(), fmt.Sprintf("d/%04d", i), strings.NewReader("x"), 1))
+	}
+	if entries, err := b.List(t.Context(), "d"); err != nil || len(entries) != 1100 {
+		t.Errorf("it lists %d, with error %v", len(entries), err)
+	}
+}
+
+func TestAMissingMountIsAnErrorAndNotAnEmptyArchive(t *testing.T) {
+	t.Parallel()
+	root := filepath.Join(t.TempDir(), "mount")
+	b, err := bucket.Open("file://" + root)
+	pgtest.Must(t, err)
+	_, listErr := b.List(t.Context(), "d")
+	putErr := b.Put(t.Context(), "d/x", strings.NewReader("x"), 1)
+	if _, statErr := os.Stat(root); listErr == nil || putErr == nil || statErr == nil {
+		t.Errorf("listing gave %v, writing %v, and looking for the folder %v", listErr, putErr, statErr)
+	}
+}
+
+func TestBadURLsAreRefusedAndNotRepeated(t *testing.T) {
+	t.Parallel()
+	for _, url := range []string{"/no/scheme", "file://host/path", "gs://b", "s3://", "s3://key:secret@b", "s3://b?endpoint=host", "s3://b?password=secret"} {
+		if _, err := bucket.Open(url); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s gave %v", url, err)
+		}
+	}
+}

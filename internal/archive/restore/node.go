@@ -1,0 +1,285 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+)
+
+// The stages, as tidemark.restore stores them.
+const (
+	StageSchema = "schema"
+	StageRows   = "rows"
+	StageCheck  = "check"
+	StageDone   = "done"
+)
+
+// A table with fewer rows than lateIndexRows keeps its indexes while it is loaded, which is cheaper than new files.
+const lateIndexRows = 2000
+
+// callsFunctions is a condition on pg_index. Nothing depends on the functions and operators that PostgreSQL comes with.
+const callsFunctions = `EXISTS (
+	SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass))`
+
+// Progress says how far one node has come. Done and Total count statements, bytes of the archive, or pages.
+type Progress struct {
+	Node        fleet.NodeName
+	Stage       string
+	Done, Total int64
+}
+
+// plan is what must stay the same for a restore to be resumed.
+type plan struct {
+	Route     archive.Route `json:"route"`
+	Salt      uint64        `json:"salt,string"`
+	SieveRows int           `json:"sieve_rows"`
+	LoadBytes int           `json:"load_bytes"`
+	// Lanes share the largest tables. Each of the TableLanes has some of the others to itself. With none, all are shared.
+	Lanes      int `json:"lanes"`
+	TableLanes int `json:"table_lanes"`
+}
+
+// record is the row of tidemark.restore.
+type record struct {
+	point         uint64
+	marker        []byte
+	node          fleet.NodeName
+	shard         string
+	plan          plan
+	stage         string // empty if there is no row
+	schemaChanges int
+}
+
+func readRecord(ctx context.Context, q database.Querier) (r record, err error) {
+	err = q.QueryRow(ctx, `SELECT point, marker, node, shard, plan, stage, schema_changes FROM tidemark.restore`).
+		Scan(&r.point, &r.marker, &r.node, &r.shard, &r.plan, &r.stage, &r.schemaChanges)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return record{}, nil
+	}
+	return r, err
+}
+
+// node is the restore of one node.
+type node struct {
+	*archive.Itinerary
+	record
+	archive *archive.Archive
+	server  config.Server
+	log     *slog.Logger
+	conn    *pgx.Conn // took the term
+	workers []*pgx.Conn
+	term    history.Term
+	jobs    int
+	ahead   int    // loads that may wait for a connection
+	scratch string // the folder for long rows, if they must not be held whole
+	wanted  map[change.TableID]bool
+	result  Result
+	// rehearsal is set if conn is inside its transaction, and is the only worker.
+	rehearsal *initcopy.Rehearsal
+
+	mu       sync.Mutex
+	progress Progress
+	watcher  func(Progress)
+}
+
+// continues reports whether the record is of the very restore that is asked for.
+func (n *node) continues(r record, shard string) bool {
+	return fleet.DigestFrom(r.marker) == n.Marker.Hash() && r.node == n.Base.Node && r.shard == shard
+}
+
+// queueRecord starts a restore.
+func (n *node) queueRecord(statements *pgx.Batch, shard string, memory int64) {
+	hash := n.Marker.Hash()
+	statements.Queue(`DELETE FROM tidemark.restore`)
+	statements.Queue(`DELETE FROM tidemark.restore_loads`)
+	statements.Queue(`INSERT INTO tidemark.restore (point, marker, node, shard, plan, stage) VALUES ($1, $2, $3, $4, $5, $6)`,
+		int64(n.Point), hash[:], n.Base.Node, shard, plan{n.Route, rand.Uint64(), sieveRows(memory), loadBytes, lanesFor(n.jobs), tableLanesFor(n.jobs)}, StageSchema)
+}
+
+func sieveRows(memory int64) int { return int(max(memory/goneBytes, 1)) }
+
+// run takes a node whose term we hold, and whose workers are connected, from wherever it is to a good check.
+func (n *node) run(ctx context.Context) (sums checksum.Sums, err error) {
+	defer n.closeWorkers()
+	if n.record, err = readRecord(ctx, n.conn); err != nil {
+		return nil, err
+	}
+	if !n.plan.Route.Equal(n.Route) { // the archive has gained a base or a segment since the first attempt
+		if n.Itinerary, err = n.archive.Follow(ctx, n.plan.Route); err != nil {
+			return nil, err
+		}
+	}
+	if err := n.raiseXids(ctx); err != nil {
+		return nil, err
+	}
+	// Only the restore of one shard needs the schema to know which tables it wants.
+	if n.shard != "" {
+		if err := n.prepareTables(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := n.chooseTables(ctx); err != nil {
+		return nil, err
+	}
+	scanner := startScanner(n.jobs)
+	defer scanner.stop()
+	if n.stage == StageSchema || n.stage == StageRows {
+		if err := n.loadRows(ctx, scanner); err != nil {
+			return nil, err
+		}
+		n.Contents.NarrowSequences(n.Marker.U)
+		if err := n.Contents.MoveSequences(ctx, n.conn, n.term, history.Move{}); err != nil {
+			return nil, err
+		}
+		if err := n.moveTo(ctx, n.term.Statements(), StageCheck); err != nil {
+			return nil, err
+		}
+	}
+	n.enter(StageCheck)
+	if err := n.rejected(initcopy.Complete(ctx, n.seedEnv(), n.workers)); err != nil {
+		return nil, err
+	}
+	n.enter(StageCheck) // which counts pages from here on
+	return n.check(ctx, scanner)
+}
+
+// prepareTables sees the first stage through, unless it is over.
+func (n *node) prepareTables(ctx context.Context) error {
+	if n.stage != StageSchema {
+		return nil
+	}
+	n.enter(StageSchema)
+	if err := n.createSchema(ctx); err != nil {
+		return err
+	}
+	return n.switchIndexesOff(ctx)
+}
+
+func (n *node) moveTo(ctx context.Context, statements *pgx.Batch, stage string) error {
+	statements.Queue(`UPDATE tidemark.restore SET stage = $1`, stage)
+	n.stage = stage
+	return n.conn.SendBatch(ctx, statements).Close()
+}
+
+func (n *node) seedEnv() initcopy.Env {
+	return initcopy.Env{
+		Server: n.server, Conn: n.conn, Term: n.term, Log: slog.New(slog.DiscardHandler),
+		Progress: func(copied initcopy.Progress) {
+			n.report(func(p *Progress) { p.Done, p.Total = copied.Done, copied.Total })
+		},
+	}
+}
+
+// createSchema leaves the indexes until the rows are in. A schema change may name them, however, and so may the statements
+// of another shard, so with either it creates them at once. It does so too if rows could conflict in one, since only a rebuild can allow that.
+func (n *node) createSchema(ctx context.Context) error {
+	if err := initcopy.Install(ctx, n.seedEnv(), n.workers, n.Manifest.Schema); err != nil {
+		return err
+	}
+	if !n.needsWholeSchema() {
+		return nil
+	}
+	if err := initcopy.Complete(ctx, n.seedEnv(), n.workers); err != nil {
+		return err
+	}
+	conn, err := database.ConnectUnsynced(ctx, n.server, "restore")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	// Replay would set this for each statement, and every change of it discards the session's plans.
+	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
+		return err
+	}
+	for i := n.schemaChanges; i < len(n.SchemaChanges); i++ {
+		if err := n.replay(ctx, conn, i); err != nil {
+			return err
+		}
+		n.report(func(p *Progress) { p.Done, p.Total = int64(i+1), int64(len(n.SchemaChanges)) })
+	}
+	if n.shard == "" {
+		return nil
+	}
+	return n.dropOtherShards(ctx, conn)
+}
+
+// needsWholeSchema reports whether the indexes must be created before the rows. See createSchema.
+func (n *node) needsWholeSchema() bool {
+	return len(n.SchemaChanges) > 0 || n.shard != "" || initcopy.RowsMayConflict(n.Manifest.Schema)
+}
+
+// replay runs one of the itinerary's schema changes, and notes that it has.
+func (n *node) replay(ctx context.Context, q database.Querier, i int) error {
+	statements := &pgx.Batch{}
+	statements.Queue(`SELECT tidemark.restore_schema_change($1, $2)`, int64(n.term), n.SchemaChanges[i])
+	statements.Queue(`UPDATE tidemark.restore SET schema_changes = $1`, i+1)
+	if err := q.SendBatch(ctx, statements).Close(); err != nil {
+		s, _ := change.ParseSchemaChange(n.SchemaChanges[i])
+		return fmt.Errorf("could not replay %q: %w", s.SQL, err)
+	}
+	return nil
+}
+
+// chooseTables wants all, or else those of the shard and of the schemas that are no shards, which it may refer to.
+func (n *node) chooseTables(ctx context.Context) error {
+	n.wanted = map[change.TableID]bool{}
+	rows, _ := n.conn.Query(ctx, `SELECT nspname::text FROM pg_namespace EXCEPT SELECT name FROM tidemark.shards`)
+	present := map[string]bool{n.shard: true}
+	var name string
+	_, err := pgx.ForEachRow(rows, []any{&name}, func() error {
+		present[name] = true
+		return nil
+	})
+	for id, d := range n.Contents.Definitions {
+		if d.IsTable() && (n.shard == "" || present[d.Schema]) {
+			n.wanted[id] = true
+		}
+	}
+	return err
+}
+
+// switchIndexesOff leaves any that exist as an interrupted CREATE INDEX CONCURRENTLY would. That keeps their definitions and all
+// that depends on them, whatever the schema changes have made of those. One that calls a function other than PostgreSQL's own
+// is switched off however small its table is, because the function may read another table.
+//
+// It also empties the tables that extensions' scripts have filled.
+func (n *node) switchIndexesOff(ctx context.Context) error {
+	var large []int64
+	for id, table := range n.Contents.Tables {
+		if table.Rows >= lateIndexRows {
+			large = append(large, int64(id))
+		}
+	}
+	statements := n.term.Statements()
+	statements.Queue(`
+		UPDATE pg_index SET indisvalid = false, indisready = false
+		FROM tidemark.tables WHERE relid = indrelid AND (id = ANY ($1) OR `+callsFunctions+`)`, large)
+	statements.Queue(`SELECT tidemark.clear_table(relid) FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END`)
+	return n.moveTo(ctx, statements, StageRows)
+}
+
+func (n *node) enter(stage string) {
+	n.report(func(p *Progress) { *p = Progress{Node: n.Base.Node, Stage: stage} })
+}
+
+func (n *node) report(update func(*Progress)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if update(&n.progress); n.watcher != nil && n.progress.Stage != "" {
+		n.watcher(n.progress)
+	}
+}

@@ -1,0 +1,128 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/problem"
+)
+
+// outOfMemory is also what PostgreSQL says when its table of locks is full.
+const outOfMemory = "53200"
+
+// Rehearse restores an itinerary on a standby's server, rows and indexes included, checks the result, and takes all of it back.
+// The server's tables may be given up on its word, so a rehearsal that cannot be completed is an error like any other.
+//
+// It is one transaction. The old tables keep their files until that ends, and it holds a lock on every object, old and new.
+func Rehearse(ctx context.Context, cfg *config.Config, a *archive.Archive, it *archive.Itinerary, server config.Server, term history.Term) error {
+	n := &node{Itinerary: it, archive: a, server: server, term: term, log: slog.New(slog.DiscardHandler), jobs: 1, scratch: scratchOf(cfg, server)}
+	n.plan = plan{Route: it.Route, Salt: rand.Uint64(), SieveRows: sieveRows(refillMemory(cfg)), LoadBytes: loadBytes, Lanes: 1}
+	weight, err := weigh(ctx, a, it, n.scratch)
+	if err != nil {
+		return err
+	}
+	r, err := initcopy.BeginRehearsal(ctx, n.seedEnv(), it.Manifest.Schema)
+	if err != nil {
+		return err
+	}
+	defer r.Close(ctx)
+	n.rehearsal = r
+	n.conn = r.Conn
+	n.workers = []*pgx.Conn{r.Conn}
+	err = n.rehearseWithinRoom(ctx, weight)
+	if database.ServerError(err).Code == outOfMemory {
+		return fmt.Errorf("the rehearsal needs more locks or memory than the server has; raise max_locks_per_transaction, and restart it: %w", err)
+	}
+	return err
+}
+
+// rehearse takes the stages of run in the same order, on one connection.
+func (n *node) rehearse(ctx context.Context) error {
+	if err := n.rehearsal.Install(ctx); err != nil {
+		return err
+	}
+	if n.needsWholeSchema() {
+		if err := n.rehearsal.Complete(ctx); err != nil {
+			return err
+		}
+	}
+	for i := range n.SchemaChanges {
+		if err := n.replay(ctx, n.conn, i); err != nil {
+			return err
+		}
+	}
+	if err := n.switchIndexesOff(ctx); err != nil {
+		return err
+	}
+	if err := n.chooseTables(ctx); err != nil {
+		return err
+	}
+	first, err := n.extensionTables(ctx)
+	if err != nil {
+		return err
+	}
+	firstCounts, counts := n.countRows(first)
+	for _, tables := range []map[change.TableID]int64{firstCounts, counts} {
+		if err := n.sift(ctx, tables, nil, func(l load) error {
+			if l.long != nil {
+				return n.storeLong(ctx, n.conn, l)
+			}
+			_, err := n.conn.Exec(ctx, `SELECT tidemark.load_unchecked($1, NULL, 0, $2, $3)`, int64(n.term), l.tables, l.deltas)
+			return err
+		}); err != nil {
+			return n.rejected(err)
+		}
+	}
+	// A foreign key that is yet to be created may rest on an index that is switched off.
+	off, err := n.indexesOff(ctx)
+	if err != nil {
+		return err
+	}
+	if err := work(ctx, n, off, n.reindex); err != nil {
+		return err
+	}
+	if err := n.rehearsal.Complete(ctx); err != nil {
+		return n.rejected(err)
+	}
+	scanner := startScanner(n.jobs)
+	defer scanner.stop()
+	_, err = n.check(ctx, scanner)
+	return err
+}
+
+// rehearseRefill is Rehearse, unless the node has no rows to lose or an operator has given them up.
+func (n *node) rehearseRefill(ctx context.Context, cfg *config.Config) error {
+	var needless, waived bool
+	if err := n.conn.QueryRow(ctx, `
+		SELECT NOT EXISTS (SELECT FROM tidemark.tables) OR EXISTS (SELECT FROM tidemark.copy WHERE stage IN ('schema', 'rows')),
+		       EXISTS (SELECT FROM tidemark.waived_rehearsals WHERE point = $1)`, int64(n.Point)).Scan(&needless, &waived); err != nil || needless {
+		return err
+	}
+	if waived {
+		n.log.Warn("an operator has waived the rehearsal, so the node gives up its tables first", "point", n.Point)
+		return nil
+	}
+	n.log.Info("rehearsing the refill", "point", n.Point)
+	err := Rehearse(ctx, cfg, n.archive, n.Itinerary, n.server, n.term)
+	if err == nil || problem.Has(err, initcopy.LocalData) {
+		return err
+	}
+	var detail string
+	if p := problem.From(err); p != nil {
+		detail = p.Detail + " "
+	}
+	return problem.New(problem.Refused, "%w", err).
+		WithDetail(`%sThat was a rehearsal, so the node has kept its tables. To give them up without one, although the refill may then leave it empty, `+
+			`run there: SET tidemark.internal = on; INSERT INTO tidemark.waived_rehearsals VALUES (%d)`, detail, n.Point).
+		WithHint("Mend the cause, and the agent goes on by itself.")
+}

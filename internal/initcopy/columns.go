@@ -1,0 +1,167 @@
+package initcopy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const storageNames = `WHEN 'p' THEN 'PLAIN' WHEN 'm' THEN 'MAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'x' THEN 'EXTENDED'`
+
+// reorderedChildren finds each inheritance child whose columns are not in the order that INHERITS gives, which happens
+// when its parent gains a column. For each it writes an empty table, a mould, with the child's columns in their real order.
+// An inherited column must have the same storage and generation in the mould as in the parent.
+const reorderedChildren = `
+	WITH child_column AS (
+		SELECT c.oid, nspname || '.' || relname AS step, format('%I.tidemark_mould', nspname) AS mould, a.attname, a.attnum,
+		       format('%I %s', a.attname, format_type(a.atttypid, a.atttypmod))
+		           || coalesce(' COLLATE ' || nullif(a.attcollation, 0)::regcollation, '')
+		           || coalesce(' GENERATED ALWAYS AS (' || p.generation || ') STORED', '') AS definition,
+		       CASE p.attstorage ` + storageNames + ` END AS storage,
+		       row_number() OVER (PARTITION BY c.oid ORDER BY p.inhseqno, p.attnum, a.attnum)
+		           <> row_number() OVER (PARTITION BY c.oid ORDER BY a.attnum) AS moved
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+		LEFT JOIN LATERAL (
+			SELECT inhseqno, attnum, attstorage,
+			       (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> '') AS generation
+			FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent AND attname = a.attname
+			WHERE inhrelid = c.oid ORDER BY inhseqno LIMIT 1) p ON true
+		WHERE relkind = 'r' AND NOT relispartition AND c.oid IN (SELECT inhrelid FROM pg_inherits))
+	SELECT step, oid::regclass::text, mould,
+	       format('CREATE TABLE %s (%s);', mould, string_agg(definition, ', ' ORDER BY attnum))
+	           || coalesce(string_agg(format('ALTER TABLE %s ALTER %I SET STORAGE ', mould, attname) || storage || ';', '' ORDER BY attnum), '')
+	FROM child_column GROUP BY oid, step, mould HAVING bool_or(moved)`
+
+// keepColumnOrder mends a known flaw of pg_dump, which would change what "SELECT *" and a bare INSERT mean on the standby.
+// A table takes its order from its first parent, so the mould is made that for a moment.
+func keepColumnOrder(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := tableSteps(steps)
+	var name, child, mould, create string
+	rows, _ := q.Query(ctx, reorderedChildren)
+	_, err := pgx.ForEachRow(rows, []any{&name, &child, &mould, &create}, func() error {
+		if step := tables[name]; step != nil {
+			const parents = "\nINHERITS ("
+			if at := clauseAt(step.Sql, parents); at >= 0 {
+				at += len(parents)
+				step.Sql = fmt.Sprintf("%s\n%s%s, %s\nALTER TABLE %s NO INHERIT %[3]s; DROP TABLE %[3]s;", create, step.Sql[:at], mould, step.Sql[at:], child)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// keepDepartures mends another flaw of pg_dump. A child may drop a NOT NULL that it inherited, or go back to the default
+// storage or compression. The dump says nothing of that, so the child would be like its parent again, and refuse its own rows.
+// A dropped default is in the dump, but only after the child's own children have inherited it.
+func keepDepartures(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := tableSteps(steps)
+	var name, sql string
+	rows, _ := q.Query(ctx, `
+		SELECT DISTINCT nspname || '.' || relname, format('ALTER TABLE ONLY %I.%I ALTER %I %s;', nspname, relname, a.attname, action)
+		FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN pg_namespace n ON n.oid = relnamespace
+		JOIN pg_attribute p ON p.attrelid = inhparent AND p.attnum > 0 AND NOT p.attisdropped
+		JOIN pg_attribute a ON a.attrelid = inhrelid AND a.attname = p.attname,
+		LATERAL (VALUES
+			(p.attnotnull AND NOT a.attnotnull, 'DROP NOT NULL'),
+			(p.atthasdef AND p.attgenerated = '' AND NOT a.atthasdef AND a.attidentity = '', 'DROP DEFAULT'),
+			(p.attstorage <> a.attstorage, 'SET STORAGE ' || CASE a.attstorage `+storageNames+` END),
+			(p.attcompression <> '' AND a.attcompression = '', 'SET COMPRESSION default')) v (departs, action)
+		WHERE relkind = 'r' AND NOT relispartition AND departs ORDER BY 1, 2`)
+	_, err := pgx.ForEachRow(rows, []any{&name, &sql}, func() error {
+		if step := tables[name]; step != nil {
+			step.Sql += "\n" + sql
+		}
+		return nil
+	})
+	return err
+}
+
+// keepAccessMethods names the access method in the step of each table that has an unusual one. pg_dump sets it between steps.
+func keepAccessMethods(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	settings := map[string]string{}
+	var name, set string
+	rows, _ := q.Query(ctx, `
+		SELECT nspname || '.' || relname, format('SET default_table_access_method = %I;', amname)
+		FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_am a ON a.oid = relam WHERE amtype = 't' AND amname <> 'heap'`)
+	_, err := pgx.ForEachRow(rows, []any{&name, &set}, func() error {
+		settings[name] = set
+		return nil
+	})
+	for _, step := range steps {
+		if set := settings[step.Name]; set != "" && (step.Kind == "TABLE" || step.Kind == "MATERIALIZED VIEW") {
+			step.Sql = set + "\n" + step.Sql
+		}
+	}
+	return err
+}
+
+func tableSteps(steps []*wire.CopyStep) map[string]*wire.CopyStep {
+	tables := map[string]*wire.CopyStep{}
+	for _, step := range steps {
+		if step.Kind == "TABLE" {
+			tables[step.Name] = step
+		}
+	}
+	return tables
+}
+
+// clauseAt is where a clause first stands in a statement outside any quotation, or -1.
+func clauseAt(sql, clause string) int {
+	for at := 0; at < len(sql) && tokenLength(sql[at:]) > 0; at += tokenLength(sql[at:]) {
+		if strings.HasPrefix(sql[at:], clause) {
+			return at
+		}
+	}
+	return -1
+}
+
+// disagreeingParents finds each column that a table inherits from several parents which no longer agree on it. It writes
+// statements that make a later parent's column like the first one's, and statements that put it back.
+const disagreeingParents = `
+	WITH inherited AS (
+		SELECT inhrelid, inhparent, attname, attstorage, attcompression, attgenerated, pg_get_expr(adbin, adrelid) AS expression,
+		       first_value(attstorage) OVER parents AS first_storage, row_number() OVER parents AS place
+		FROM pg_inherits JOIN pg_attribute ON attrelid = inhparent AND attnum > 0 AND NOT attisdropped
+		LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+		WHERE inhrelid IN (SELECT inhrelid FROM pg_inherits WHERE inhseqno > 1)
+		WINDOW parents AS (PARTITION BY inhrelid, attname ORDER BY inhseqno))
+	SELECT cn.nspname || '.' || c.relname, CASE WHEN before = 'DROP DEFAULT' THEN format('%s.%s %s', pn.nspname, p.relname, attname) ELSE '' END,
+	       alter_column || before || ';', alter_column || after || ';'
+	FROM inherited JOIN pg_class c ON c.oid = inhrelid JOIN pg_namespace cn ON cn.oid = c.relnamespace
+	JOIN pg_class p ON p.oid = inhparent JOIN pg_namespace pn ON pn.oid = p.relnamespace,
+	format('ALTER TABLE ONLY %I.%I ALTER %I ', pn.nspname, p.relname, attname) alter_column,
+	LATERAL (VALUES
+		(expression IS NOT NULL AND attgenerated = '', 'DROP DEFAULT', 'SET DEFAULT ' || expression),
+		(attstorage <> first_storage, 'SET STORAGE ' || CASE first_storage ` + storageNames + ` END, 'SET STORAGE ' || CASE attstorage ` + storageNames + ` END),
+		(attcompression <> '', 'SET COMPRESSION default', 'SET COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' ELSE 'lz4' END)
+	) v (may_disagree, before, after)
+	WHERE place > 1 AND may_disagree ORDER BY 1, 3`
+
+// reconcileParents mends another flaw of pg_dump. INHERITS refuses parents that disagree on a column's default, storage or
+// compression, although nothing keeps them from coming to disagree later. So they are made to agree while the child is
+// created. Later statements of the dump, and keepDepartures, give the child's column what it really has.
+func reconcileParents(ctx context.Context, q database.Querier, steps []*wire.CopyStep) error {
+	tables := tableSteps(steps)
+	var child, parentDefault, before, after string
+	rows, _ := q.Query(ctx, disagreeingParents)
+	_, err := pgx.ForEachRow(rows, []any{&child, &parentDefault, &before, &after}, func() error {
+		step := tables[child]
+		// A default that is a step of its own is not there yet, and what it needs may not be either.
+		setLater := slices.ContainsFunc(steps[slices.Index(steps, step)+1:], func(later *wire.CopyStep) bool {
+			return later.Kind == "DEFAULT" && later.Name == parentDefault
+		})
+		if step != nil && !setLater {
+			step.Sql = before + "\n" + step.Sql + "\n" + after
+		}
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,81 @@
+package initcopy_test
+
+import "testing"
+
+func TestACopyTakesFunctionsThatNameOthersWithoutASchema(t *testing.T) {
+	t.Parallel()
+	for _, owner := range []string{"app", "postgres"} {
+		t.Run(owner, func(t *testing.T) {
+			w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; CREATE EXTENSION unaccent`, `SET ROLE `+owner+`;
+				CREATE FUNCTION plain(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(unaccent($1))';
+				CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower(unaccent($1)); END';
+				CREATE TABLE generated (name text, key text GENERATED ALWAYS AS (plain(name)) STORED, other text GENERATED ALWAYS AS (name || folded('É')) STORED);
+				CREATE TABLE excluding (name text, EXCLUDE (plain(name) WITH =), EXCLUDE (folded(name) WITH =));
+				CREATE TABLE checked (name text CHECK (plain(name) <> ''));
+				ALTER TABLE checked ADD CHECK (folded(name) <> 'x') NOT VALID;
+				CREATE TABLE parted (name text CHECK (plain(name) <> '')) PARTITION BY LIST (plain(name));
+				CREATE TABLE part PARTITION OF parted FOR VALUES IN ('zoe');
+				CREATE TABLE rest PARTITION OF parted DEFAULT;
+				CREATE INDEX ON parted (plain(name));
+				CREATE DOMAIN payee AS text CHECK (plain(VALUE) <> '');
+				CREATE TABLE typed (name payee DEFAULT 'Zoë');
+				CREATE STATISTICS counted ON (plain(name)) FROM checked;
+				INSERT INTO generated VALUES ('Zoë'); INSERT INTO excluding VALUES ('Zoë'); INSERT INTO checked VALUES ('Zoë');
+				INSERT INTO parted VALUES ('Zoë'), ('Ann'); INSERT INTO typed DEFAULT VALUES`)
+			w.finish()
+			w.ask(`set_config('search_path', 'public', false)`)
+			if got := w.ask(`SELECT (SELECT key || other FROM public.generated) || (SELECT name FROM public.part)`); got != "zoeZoëeZoë" {
+				t.Errorf("the copy has %s", got)
+			}
+		})
+	}
+}
+
+// A restore stores rows with the same code.
+func TestACopyRunsNoCheckOfADomainInsideAValue(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `
+		CREATE TABLE currencies AS SELECT 'EUR' AS code, current_setting('port') AS port; -- so the standby finds no row, in any order of the tables
+		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT ($1, current_setting(''port'')) IN (TABLE public.currencies)';
+		CREATE DOMAIN currency AS text CHECK (known(VALUE)); CREATE DOMAIN major AS currency; CREATE TYPE price AS (amount int, unit major);
+		CREATE TABLE merchants (accepts currency[], fee price); INSERT INTO merchants VALUES ('{EUR}', '(1,EUR)')`)
+	w.finish()
+	if got := w.ask(`SELECT m FROM public.merchants m`); got != `({EUR},"(1,EUR)")` {
+		t.Errorf("the copy has %s", got)
+	}
+}
+
+func TestACopyRunsNoCheckOfADomainInsideALiteral(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TABLE currencies AS SELECT 'EUR' AS code, current_setting('port') AS port; -- so the standby finds no row, even once it has rows
+		CREATE FUNCTION known(text) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT ($1, current_setting(''port'')) IN (TABLE public.currencies)';
+		CREATE DOMAIN currency AS text CHECK (known(VALUE)); CREATE TYPE price AS (amount int, unit currency);
+		CREATE TABLE merchants (accepts currency[] DEFAULT '{EUR}', fee price CHECK (fee <> '(0,EUR)'::price));
+		CREATE INDEX ON merchants (fee) WHERE accepts = '{EUR}'; CREATE INDEX ON merchants (accepts) WHERE accepts <> '{EUR}';
+		CREATE VIEW fees AS SELECT '(1,EUR)'::price AS fee; CREATE DOMAIN listed AS currency[] DEFAULT '{EUR}';
+		CREATE FUNCTION takes(currency[] DEFAULT '{EUR}') RETURNS int RETURN 1`)
+	w.finish()
+	if got := w.ask(`SELECT f.fee::text || contype::text FROM public.fees f, pg_constraint WHERE conname = 'currency_check'`); got != `(1,EUR)c` {
+		t.Errorf("the copy has %s", got)
+	}
+}
+
+func TestACopyTakesAnImmutableFunctionThatLooksUpAConstant(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app`, `SET ROLE app;
+		CREATE TABLE settings AS SELECT 7 AS fee;
+		CREATE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		DECLARE found int; BEGIN SELECT fee INTO STRICT found FROM public.settings; RETURN found; END $$;
+		CREATE TABLE payments (net int CHECK (net > fee()), gross int GENERATED ALWAYS AS (net + fee()) STORED);
+		CREATE INDEX ON payments ((net - fee())); INSERT INTO payments VALUES (10);
+		CREATE FUNCTION most() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		DECLARE found int; BEGIN SELECT n INTO STRICT found FROM public.bounds WHERE port = current_setting('port'); RETURN found; END $$;
+		CREATE TABLE bounds AS SELECT 9 AS n, current_setting('port') AS port; -- so the standby finds no row, in any order of the tables
+		CREATE DOMAIN small AS int CHECK (VALUE < most()); CREATE TABLE tips AS SELECT '{2}'::small[] AS amounts`)
+	w.finish()
+	w.ask(`set_config('enable_seqscan', 'off', false)`)
+	if got := w.ask(`SELECT p::text FROM public.payments p WHERE net - public.fee() = 3`); got != `(10,17)` {
+		t.Errorf("the copy has %s", got)
+	}
+}

@@ -1,0 +1,296 @@
+package initcopy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+	"lukechampine.com/blake3"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Env is what the standby's side works with.
+type Env struct {
+	Config *config.Config
+	Server config.Server
+	Conn   *pgx.Conn // the connection that took Term
+	Term   history.Term
+	Twin   *grpc.ClientConn
+	TwinID *wire.Twin
+	// MayReplace, if set, asks for a new copy that no operator has requested. It is called once the twin has answered with a
+	// snapshot, and the node keeps all that it has unless it gives nil.
+	MayReplace func(context.Context) error
+	// Progress, if set, is called often, by one goroutine at a time. It must not block.
+	Progress func(Progress)
+	Log      *slog.Logger
+}
+
+// Progress says how far a copy has come, earlier attempts included.
+type Progress struct {
+	Stage string `json:"stage"` // salvage, snapshot, schema, rows, indexes or done
+	// Done and Total count the primary's pages in the stage "rows", and statements in "schema" and "indexes".
+	Done  int64 `json:"done"`
+	Total int64 `json:"total"`
+	// Rows and Bytes count what this attempt has stored.
+	Rows  int64 `json:"rows"`
+	Bytes int64 `json:"bytes"`
+}
+
+// copier is one attempt at a copy.
+type copier struct {
+	Env
+	client  wire.SeedClient
+	workers []*pgx.Conn
+
+	mu       sync.Mutex
+	progress Progress
+}
+
+// Run starts or resumes the copy. It ends by opening the node's books at U = 0 and the slot's position. After an error
+// it can be called again.
+func Run(ctx context.Context, env Env) error {
+	c := &copier{Env: env, client: wire.NewSeedClient(env.Twin)}
+	defer c.closeWorkers()
+	if err := c.connectWorkers(ctx); err != nil {
+		return err
+	}
+	defer database.StartEndingBlockers(ctx, c.Server, c.Config.Agent.ReaderPatience, c.Log)()
+	ctx, cancel := context.WithCancel(ctx)
+	var skipping sync.WaitGroup
+	defer skipping.Wait()
+	defer cancel()
+	skipping.Go(func() { _ = supervise.Retry(ctx, c.Log, "advancing the standby's slot", c.skipSlot) })
+
+	started := time.Now()
+	err := c.copyTables(ctx)
+	for problem.Has(err, SnapshotLost) {
+		c.Log.Warn("the copy needs a new snapshot", "reason", err)
+		for i, conn := range c.workers {
+			// A cancelled query closes its connection.
+			database.Close(conn)
+			if conn, err = ConnectWorker(ctx, env.Server, "copy"); err != nil {
+				return err
+			}
+			c.workers[i] = conn
+		}
+		err = c.copyTables(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.runSteps(ctx, "indexes", false); err != nil {
+		return c.prepareRetry(ctx, err)
+	}
+	if err := c.openBooks(ctx); err != nil {
+		return err
+	}
+	c.startStage("done", 0, 0)
+	c.Log.Info("the copy is complete", "rows", c.progress.Rows, "bytes", c.progress.Bytes, "took", time.Since(started).Round(time.Millisecond))
+	return nil
+}
+
+func (c *copier) connectWorkers(ctx context.Context) error {
+	for range max(1, c.Config.Agent.CopyWorkers) {
+		conn, err := ConnectWorker(ctx, c.Server, "copy")
+		if err != nil {
+			return err
+		}
+		c.workers = append(c.workers, conn)
+	}
+	return nil
+}
+
+func (c *copier) closeWorkers() {
+	for _, conn := range c.workers {
+		database.Close(conn)
+	}
+}
+
+// skipSlot keeps the node's own slot from holding on to all the WAL that the copy writes.
+func (c *copier) skipSlot(ctx context.Context) error {
+	conn, err := database.Connect(ctx, c.Server, "copy")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, time.Second, func(ctx context.Context) error {
+		_, err := database.SkipSlot(ctx, conn)
+		return err
+	})
+}
+
+// copyTables takes the copy to where every table has its rows.
+func (c *copier) copyTables(ctx context.Context) error {
+	state, err := readState(ctx, c.Conn)
+	if err != nil {
+		return err
+	}
+	state.wanted = state.wanted || c.MayReplace != nil
+	if err := c.mayCopy(ctx, state); err != nil {
+		return err
+	}
+	if state.stage == stageRows && state.reign == c.TwinID.Reign && state.unfinished == 0 && state.handle != "" && !state.wanted {
+		return nil
+	}
+	c.startStage("snapshot", 0, 0)
+	if state.wanted {
+		state.handle = "" // the operator may have changed the primary, so that this copy can succeed
+	}
+	plan, err := c.open(ctx, state.handle)
+	if err != nil {
+		return fmt.Errorf("could not get a snapshot from the twin: %w", err)
+	}
+	if err := database.RequireLocale(ctx, c.Conn, c.Server.Name, database.Locale(plan.Locale)); err != nil {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+		return err
+	}
+	if c.MayReplace != nil {
+		if err := c.MayReplace(ctx); err != nil {
+			_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+			return err
+		}
+		c.MayReplace = nil // a later snapshot continues this copy
+	}
+	// The steps above can take long, and an operator may have made a table meanwhile.
+	if state.obstacle(plan, c.TwinID.Reign) != "" {
+		if err := c.mayStartAgain(ctx, state); err != nil {
+			_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: true}) // else it expires
+			return err
+		}
+	}
+	err = c.copyUnder(ctx, state, plan)
+	// A snapshot holds back vacuum on the primary, so it is kept only for an attempt that was interrupted. What this server has
+	// refused it would refuse again, unless that came from a change on the primary, which only a new snapshot shows.
+	refusal := database.ServerError(err)
+	failed := refusal.SeverityUnlocalized == "ERROR" && refusal.Code != database.StaleTerm
+	if err == nil || failed {
+		_, _ = c.client.Release(ctx, &wire.SeedRelease{Twin: c.TwinID, Handle: plan.Handle, Failed: failed}) // else it expires
+	}
+	return err
+}
+
+// copyUnder does what is left of copyTables once the twin has answered with a snapshot.
+func (c *copier) copyUnder(ctx context.Context, state state, plan *wire.CopyPlan) error {
+	if why := state.obstacle(plan, c.TwinID.Reign); why != "" {
+		c.Log.Info("the copy starts from nothing", "reason", why)
+		if state.wanted {
+			if err := Reset(ctx, c.Conn, c.Term); err != nil {
+				return err
+			}
+		}
+		if err := c.begin(ctx, plan); err != nil {
+			return err
+		}
+		state.stage, state.handle = stageSchema, plan.Handle
+	}
+	if state.stage == stageSchema {
+		if err := c.runSteps(ctx, "schema", true); err != nil {
+			return err
+		}
+		if err := c.bind(ctx, plan); err != nil {
+			return err
+		}
+	}
+	if state.handle != plan.Handle {
+		if err := c.changeSnapshot(ctx, plan); err != nil {
+			return err
+		}
+	}
+	// Any that are left are indexes which prepareRetry has moved before the rows.
+	if err := c.runSteps(ctx, "schema", true); err != nil {
+		return err
+	}
+	return c.copyPieces(ctx, plan.Handle)
+}
+
+func (c *copier) open(ctx context.Context, handle string) (*wire.CopyPlan, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.client.Open(ctx, &wire.SeedOpen{Twin: c.TwinID, Handle: handle})
+	if err != nil {
+		return nil, wire.FromStatus(err)
+	}
+	b, _, err := newUnpacker(stream.Recv).unpack()
+	if err != nil {
+		return nil, err
+	}
+	plan := &wire.CopyPlan{}
+	if err := proto.Unmarshal(b, plan); err != nil || plan.Schema == nil {
+		return nil, problem.New(problem.Corrupt, "could not parse the plan of the copy")
+	}
+	return plan, nil
+}
+
+// obstacle says why the copy so far cannot go on under this plan, or is empty if it can.
+func (s state) obstacle(plan *wire.CopyPlan, reign uint64) string {
+	switch {
+	case s.wanted:
+		return "a new one has been asked for"
+	case !s.unfinishedCopy():
+		return "there is none yet"
+	case s.reign != reign:
+		return "it was made in an earlier reign"
+	case plan.Slot > s.slot:
+		return "the primary's slot was lost"
+	case !bytes.Equal(s.fingerprint, fingerprint(plan.Schema)):
+		return "the primary's schema has changed"
+	}
+	return ""
+}
+
+func fingerprint(schema *wire.CopySchema) []byte {
+	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(schema)
+	digest := blake3.Sum256(b)
+	return digest[:]
+}
+
+// inParallel does every job, each on one of the workers' connections, and stops at the first error.
+func inParallel[Job any](ctx context.Context, workers []*pgx.Conn, jobs []Job, do func(context.Context, *pgx.Conn, Job) error) error {
+	idle := make(chan *pgx.Conn, len(workers))
+	for _, conn := range workers {
+		idle <- conn
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, job := range jobs {
+		select {
+		case conn := <-idle:
+			group.Go(func() error {
+				err := do(groupCtx, conn, job)
+				if err == nil {
+					idle <- conn
+				}
+				return err
+			})
+		case <-groupCtx.Done():
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (c *copier) startStage(stage string, done, total int64) {
+	c.report(func(p *Progress) { p.Stage, p.Done, p.Total = stage, done, total })
+}
+
+func (c *copier) report(update func(*Progress)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if update(&c.progress); c.Progress != nil {
+		c.Progress(c.progress)
+	}
+}

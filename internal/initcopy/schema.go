@@ -1,0 +1,295 @@
+package initcopy
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// perTransaction bounds the objects that one transaction creates or binds, and so the locks that it holds.
+const perTransaction = 50
+
+// PostgreSQL's error codes.
+const (
+	insufficientPrivilege = "42501"
+	invalidParameterValue = "22023"
+)
+
+// useDumpedPath sets the search path that pg_dump's statements were written for.
+const useDumpedPath = `SET search_path = pg_catalog, pg_temp`
+
+// undefinedName has the codes for a function, a table and any other object that is not found.
+var undefinedName = []string{"42883", "42P01", "42704"}
+
+// step is an entry of pg_dump's script that has yet to run.
+type step struct {
+	Number                         int
+	Kind, Schema, Name, Owner, SQL string
+	KeyChoices                     string
+}
+
+// way is how a step is run. The zero value runs it as the superuser, with the search path that pg_dump wrote it for.
+type way struct {
+	asOwner bool
+	// ownersPath appends the owner's search path.
+	ownersPath bool
+	// lendSchema lets the owner create in the step's schema, for the one transaction. A dump grants that only after its last table.
+	lendSchema bool
+	// passOverCode spares the step an application's code that would find the tables empty. See tidemark.pass_over_code.
+	passOverCode bool
+}
+
+// try runs a step in the first way that works. attempt must change nothing if it fails.
+//
+// A step that would evaluate an application's code is refused to the superuser, and is then run as the object's owner. PostgreSQL
+// also inlines or folds the functions in a generated column, a check, an exclusion constraint or a partition key, and their bodies may
+// name others without a schema. Only a step that fails for that gets the owner's path, since its own names are meant for none.
+func (s step) try(attempt func(way) error) error {
+	var w way
+	for {
+		err := attempt(w)
+		switch code := database.ServerError(err).Code; {
+		case code == insufficientPrivilege && !w.asOwner && s.Owner != "":
+			w.asOwner = true
+		case code == insufficientPrivilege && w.asOwner && !w.lendSchema && s.Kind == "TABLE":
+			w.lendSchema = true
+		case slices.Contains(undefinedName, code) && !w.ownersPath && s.Owner != "" && s.Schema != "":
+			w.ownersPath = true
+		case mayComeFromCode(code) && !w.passOverCode:
+			w = way{passOverCode: true} // With no code to run, it may not need its owner, who may lack the right to create it.
+		default:
+			return err
+		}
+	}
+}
+
+// mayComeFromCode is false for no error, for a duplicate key, and for the classes of error that are about the server or Tidemark.
+// An application's function may raise any other.
+func mayComeFromCode(code string) bool {
+	return code != "" && code != "23505" && !slices.Contains([]string{"40", "53", "54", "55", "57", "58", "TM", "XX"}, code[:2])
+}
+
+// ConnectWorker opens a connection with the settings that pg_dump's statements were written for. Its commits return before
+// they are durable.
+func ConnectWorker(ctx context.Context, server config.Server, purpose string) (*pgx.Conn, error) {
+	return connectWithPath(ctx, server, purpose, "pg_catalog, pg_temp")
+}
+
+func connectWithPath(ctx context.Context, server config.Server, purpose, searchPath string) (*pgx.Conn, error) {
+	settings, err := database.Settings(server, purpose)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(settings.RuntimeParams, map[string]string{
+		"search_path": searchPath, "standard_conforming_strings": "on", "check_function_bodies": "off", "xmloption": "content",
+		"array_nulls": "on", "DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "TimeZone": "UTC", "lc_monetary": "C",
+		"default_table_access_method": "heap", "session_replication_role": "replica", "client_min_messages": "error",
+		// The transaction that ends the copy waits for all of these to be durable.
+		"synchronous_commit": "off",
+	})
+	conn, err := pgx.ConnectConfig(ctx, settings)
+	if err != nil {
+		return nil, database.Unreachable(server, err)
+	}
+	return conn, nil
+}
+
+// storeSteps keeps the script. What follows the last table can wait until the rows are in, and an index is built far
+// faster than it is filled.
+func storeSteps(ctx context.Context, tx pgx.Tx, steps []*wire.CopyStep) error {
+	last := -1
+	for i, s := range steps {
+		if slices.Contains([]string{"EXTENSION", KindTraits, "TABLE", "TABLE ATTACH", "SEQUENCE"}, s.Kind) {
+			last = i
+		}
+	}
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"tidemark", "copy_steps"}, []string{"number", "before_rows", "kind", "schema", "name", "owner", "sql", "key_choices"},
+		pgx.CopyFromSlice(len(steps), func(i int) ([]any, error) {
+			return []any{i, i <= last, steps[i].Kind, steps[i].Schema, steps[i].Name, steps[i].Owner, steps[i].Sql, steps[i].KeyChoices}, nil
+		}))
+	return err
+}
+
+func pendingSteps(ctx context.Context, q database.Querier, beforeRows bool) ([]step, error) {
+	rows, _ := q.Query(ctx, `SELECT number, kind, schema, name, owner, sql, key_choices FROM tidemark.copy_steps WHERE before_rows = $1 ORDER BY number`, beforeRows)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[step])
+}
+
+// runSteps runs the stored steps that come before the rows, or after. Adjacent indexes are built side by side.
+func (c *copier) runSteps(ctx context.Context, stage string, beforeRows bool) error {
+	steps, err := pendingSteps(ctx, c.Conn, beforeRows)
+	if err != nil {
+		return err
+	}
+	c.startStage(stage, 0, int64(len(steps)))
+	for len(steps) > 0 && err == nil {
+		n := 1
+		for n < len(steps) && steps[n].manner() == steps[0].manner() {
+			n++
+		}
+		switch steps[0].manner() {
+		case "INDEX", "CONSTRAINT":
+			err = inParallel(ctx, c.workers, steps[:n], c.runStep)
+		case "EXTENSION":
+			err = inParallel(ctx, c.workers[:1], steps[:n], c.runStep)
+		case "TABLE":
+			err = c.createTables(ctx, steps[:n])
+		default:
+			err = c.runInOrder(ctx, steps[:n])
+		}
+		steps = steps[n:]
+	}
+	return err
+}
+
+// manner is the same for steps that may be run as one lot.
+func (s step) manner() string {
+	switch s.Kind {
+	case "INDEX", "CONSTRAINT", "EXTENSION":
+		return s.Kind
+	case "TABLE", "SEQUENCE", "SEQUENCE OWNED BY":
+		return "TABLE"
+	}
+	return ""
+}
+
+// createTables works side by side, because most of a new table's time is a wait for the disk. The steps name everything in
+// full, so one that comes before a table that it needs can only fail. Whatever fails is then run in the script's order.
+func (c *copier) createTables(ctx context.Context, steps []step) error {
+	type lot struct {
+		steps []step
+		done  bool
+	}
+	var lots []*lot
+	for some := range slices.Chunk(steps, min(perTransaction, len(steps)/len(c.workers)+1)) {
+		lots = append(lots, &lot{steps: some})
+	}
+	err := inParallel(ctx, c.workers, lots, func(ctx context.Context, conn *pgx.Conn, l *lot) error {
+		err := c.runTogether(ctx, conn, l.steps)
+		if l.done = err == nil; database.ServerError(err).SeverityUnlocalized == "ERROR" {
+			return nil
+		}
+		return err
+	})
+	for _, l := range lots {
+		if err == nil && !l.done {
+			err = c.runInOrder(ctx, l.steps)
+		}
+	}
+	return err
+}
+
+func (c *copier) runInOrder(ctx context.Context, steps []step) error {
+	for some := range slices.Chunk(steps, perTransaction) {
+		if len(some) > 1 && c.runTogether(ctx, c.workers[0], some) == nil {
+			continue
+		}
+		if err := inParallel(ctx, c.workers[:1], some, c.runStep); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s step) queue(statements *pgx.Batch, w way) {
+	if s.Kind == KindTraits {
+		s.queueTraits(statements)
+		return
+	}
+	var owner *string
+	if w.asOwner {
+		owner = &s.Owner
+	}
+	if w.lendSchema {
+		statements.Queue(`GRANT ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` TO ` + pgx.Identifier{s.Owner}.Sanitize())
+		defer statements.Queue(`REVOKE ALL ON SCHEMA ` + pgx.Identifier{s.Schema}.Sanitize() + ` FROM ` + pgx.Identifier{s.Owner}.Sanitize())
+	}
+	if w.ownersPath {
+		statements.Queue(`SELECT set_config('search_path', 'pg_catalog, ' || tidemark.owners_path($1, $2), true)`, s.Owner, s.Schema)
+		defer statements.Queue(useDumpedPath)
+	}
+	if w.passOverCode {
+		statements.Queue(`SELECT tidemark.pass_over_code(EXISTS (
+			SELECT FROM tidemark.tables WHERE CASE WHEN kind = 'table' THEN pg_relation_size(relid) > 0 END))`)
+		defer statements.Queue(`SELECT tidemark.heed_code()`)
+	}
+	if s.KeyChoices == "" {
+		statements.Queue(`SELECT tidemark.run_dumped($1, $2)`, s.SQL, owner)
+	} else {
+		statements.Queue(`SELECT tidemark.run_dumped_key($1, $2, $3::text::jsonb)`, s.SQL, owner, s.KeyChoices)
+	}
+}
+
+// runTogether runs steps in one round trip. If any of them needs more care, it changes nothing, and they are run singly.
+func (c *copier) runTogether(ctx context.Context, conn *pgx.Conn, steps []step) error {
+	statements := c.Term.Statements()
+	for _, s := range steps {
+		s.queue(statements, way{})
+	}
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number BETWEEN $1 AND $2`, steps[0].Number, steps[len(steps)-1].Number)
+	err := conn.SendBatch(ctx, statements).Close()
+	if err == nil {
+		c.report(func(p *Progress) { p.Done += int64(len(steps)) })
+	}
+	return err
+}
+
+func (c *copier) runStep(ctx context.Context, conn *pgx.Conn, s step) error {
+	var err error
+	if s.Kind == "EXTENSION" {
+		err = c.createExtension(ctx, conn, s)
+	} else {
+		err = s.try(func(w way) error { return c.attempt(ctx, conn, s, w) })
+	}
+	if e := database.ServerError(err); e.SeverityUnlocalized == "ERROR" && e.Code != database.StaleTerm {
+		return &refusedStep{s, problem.New(DumpFailed, "could not create %s %s: %w", s.Kind, s.Name, err).WithDetail("%s", e.Detail).
+			WithHint("Server %q needs what the primary's schemas depend on: extensions, locales, and objects in excluded schemas.", c.Server.Name)}
+	}
+	if err == nil {
+		c.report(func(p *Progress) { p.Done++ })
+	}
+	return err
+}
+
+func (c *copier) attempt(ctx context.Context, conn *pgx.Conn, s step, w way) error {
+	statements := c.Term.Statements()
+	s.queueOnce(statements, w)
+	return conn.SendBatch(ctx, statements).Close()
+}
+
+// queueOnce runs the step and strikes it off the list, in one transaction.
+func (s step) queueOnce(statements *pgx.Batch, w way) {
+	s.queue(statements, w)
+	statements.Queue(`DELETE FROM tidemark.copy_steps WHERE number = $1`, s.Number)
+}
+
+// bind gives the new tables and sequences the primary's identities, and ends the stage.
+func (c *copier) bind(ctx context.Context, plan *wire.CopyPlan) error {
+	for some := range slices.Chunk(plan.Schema.Definitions, perTransaction) {
+		statements := c.Term.Statements()
+		for _, definition := range some {
+			statements.Queue(`SELECT tidemark.bind($1::text::jsonb)`, string(definition))
+		}
+		if err := c.Conn.SendBatch(ctx, statements).Close(); err != nil {
+			return err
+		}
+	}
+	// An extension's script may have filled its own tables.
+	if err := c.emptyUnfinished(ctx); err != nil {
+		return err
+	}
+	return holding(ctx, c.Conn, c.Term, func(tx pgx.Tx) error {
+		if err := copySettingsAgain(ctx, tx, plan.Schema.Roles); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, `UPDATE tidemark.copy SET stage = $1`, stageRows)
+		return err
+	})
+}

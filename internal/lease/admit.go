@@ -1,0 +1,201 @@
+// Package lease decides which server leads each node, and keeps the primary's leaders writable.
+//
+// A lease runs from a moment that the server itself noted before etcd was asked. So if etcd refuses all renewals from
+// some instant on, every lease has ended one lease's length later, however long any process or message was held up.
+// Nothing here needs to be the only one of its kind: any number of processes may renew the same server.
+package lease
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
+)
+
+// Env is what the work for one server needs.
+type Env struct {
+	Config    *config.Config
+	Server    config.Server
+	Store     *store.Store
+	Transport *transport.Transport
+	Time      *truetime.Clock
+	Log       *slog.Logger
+	// Attempted, unless it is nil, hears of each attempt to renew the lease: its error, or nil.
+	Attempted func(error)
+	// OnHead, if set, is told of the ledger's head, which comes with each renewal at no further cost.
+	OnHead func(fleet.Marker)
+	// Memory is the process's one, for those who renew leases.
+	Memory *Memory
+	// ByOperator says that an operator has given their word that the standby was not promoted.
+	ByOperator bool
+}
+
+// Admit makes the server its node's leader, or says why it may not be. conn is to the server, which is out of recovery.
+// It changes nothing in etcd if this life of the server leads already.
+func Admit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role) (store.Leader, error) {
+	server := env.Server
+	if server.Login == "" { // without the extension, a server could not even be observed
+		if err := database.CheckIdentity(ctx, conn, env.Config.Deployment, server); err != nil {
+			return store.Leader{}, err
+		}
+	}
+	for {
+		// The server is looked at after the record is read, so a claim for a life that has ended cannot replace a later one.
+		incumbent, err := env.Store.Incumbent(ctx, role, server.Cluster, server.Node)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		candidate, err := Observe(ctx, conn, server.Name)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		if err := database.RequireIdentity(candidate.EnrolledAs, env.Config.Deployment, server); err != nil {
+			return store.Leader{}, err
+		}
+		// etcd can be rebuilt from the record that a server remembers, so another machine may not write it.
+		if server.Login == "" {
+			err = pinRole(ctx, conn, candidate, role)
+		} else {
+			err = checkRole(candidate, role)
+		}
+		if err != nil {
+			return store.Leader{}, err
+		}
+		if incumbent.Is(candidate.Leader) {
+			return incumbent.Leader, nil
+		}
+		if err := mayReplace(ctx, env, conn, role, candidate, incumbent); err != nil {
+			return store.Leader{}, err
+		}
+		leader, err := env.Store.Replace(ctx, role, server.Cluster, server.Node, incumbent, candidate.Leader)
+		if err != nil {
+			return store.Leader{}, err
+		}
+		if leader.Is(candidate.Leader) {
+			env.Log.Info("admitted as the node's leader", "server", server.Name, "timeline", leader.Timeline, "term", leader.Term)
+			return leader, nil
+		}
+	}
+}
+
+// Readmit is Admit for a caller who has been watching the node's leader since Admit gave last. It asks nothing of etcd if
+// that is still this life of the server, which keeps a round trip out of a handoff's gap in writes.
+func Readmit(ctx context.Context, env Env, conn *pgx.Conn, role fleet.Role, last store.Leader) (store.Leader, error) {
+	o, err := Observe(ctx, conn, env.Server.Name)
+	if err != nil || !last.Is(o.Leader) {
+		return Admit(ctx, env, conn, role)
+	}
+	return last, pinRole(ctx, conn, o, role)
+}
+
+// pinRole makes the server remember the newest role record that it has heard of, and refuses one that is older.
+func pinRole(ctx context.Context, q database.Querier, o Observation, role fleet.Role) error {
+	if err := checkRole(o, role); err != nil || role.Version().Compare(o.Known) <= 0 {
+		return err
+	}
+	return database.PinRole(ctx, q, role)
+}
+
+// The reasons for which a server may not lead.
+const (
+	// Deposed: another server of the node was promoted after this one, or has the node's data while this one has not.
+	Deposed problem.Code = "deposed"
+	// OldDisk: a primary's server lacks commits that it acknowledged.
+	OldDisk problem.Code = "old_disk"
+)
+
+// MayLead says why a server that is out of recovery would not be admitted, or gives nil. It changes nothing.
+func MayLead(ctx context.Context, env Env, q database.Querier, role fleet.Role) error {
+	err := database.CheckIdentity(ctx, q, env.Config.Deployment, env.Server)
+	if problem.Has(err, database.NotEnrolled) {
+		return MayStartEmpty(ctx, env)
+	}
+	if err != nil {
+		return err
+	}
+	incumbent, err := env.Store.Incumbent(ctx, role, env.Server.Cluster, env.Server.Node)
+	if err != nil {
+		return err
+	}
+	candidate, err := Observe(ctx, q, env.Server.Name)
+	if err != nil || incumbent.Is(candidate.Leader) {
+		return err
+	}
+	return mayReplace(ctx, env, q, role, candidate, incumbent)
+}
+
+// mayReplace holds every rule on whether a candidate may replace a different incumbent.
+func mayReplace(ctx context.Context, env Env, q database.Querier, role fleet.Role, candidate Observation, incumbent store.Incumbent) error {
+	me := candidate.Leader
+	_, unlisted := env.Config.Server(incumbent.Server)
+	standing := unlisted == nil
+	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline == me.Timeline {
+		evidence, err := askSuccession(ctx, env, q, role, incumbent)
+		if err != nil {
+			return err
+		}
+		standing = !evidence.settled(role.SideOf(env.Server.Cluster))
+	}
+	if err := judge(candidate, incumbent, standing); err != nil {
+		return err
+	}
+	if err := requireWholeLog(candidate, role); err != nil {
+		return err
+	}
+	if incumbent.System != "" && incumbent.System != me.System {
+		return requireNoneHolds(me.Server, foreign, askOthers(ctx, env), func(o other) bool { return o.system == incumbent.System })
+	}
+	if candidate.Side == fleet.Standby && incumbent.Server != "" && incumbent.Server != me.Server && env.Server.Login == "" {
+		if err := requireNotStale(ctx, env, q); err != nil {
+			return err
+		}
+	}
+	if incumbent.Ceiling == 0 {
+		return nil
+	}
+	lack, err := Lacks(ctx, q, candidate, incumbent)
+	if err == nil && lack == "" {
+		lack, err = lacksShipped(ctx, env, q, role, incumbent)
+	}
+	if err != nil || lack == "" {
+		return err
+	}
+	return oldDisk(me.Server).WithDetail("It is refused because %s.", lack)
+}
+
+func oldDisk(server fleet.ServerName) *problem.Error {
+	return problem.New(OldDisk, "cannot admit server %q: it may lack commits that its node acknowledged", server).
+		WithHint(`Bring back the node's own disk, or promote its synchronous replica. If both are lost, run "tidemark failover".`)
+}
+
+// judge holds the rules that need only etcd's records. standing is false if the incumbent's server is known to lead no more.
+func judge(candidate Observation, incumbent store.Incumbent, standing bool) error {
+	me := candidate.Leader
+	if standing && incumbent.Server != me.Server && incumbent.System == me.System && incumbent.Timeline >= me.Timeline {
+		return problem.New(Deposed, "cannot admit server %q: %q leads its node", me.Server, incumbent.Server).
+			WithDetail("This server is on timeline %d, and the leader is on timeline %d.", me.Timeline, incumbent.Timeline).
+			WithHint("Make it a replica of the leader, with pg_rewind or a new base backup. " +
+				"If that leader is lost for good, give this server a synchronous replica, or take the lost one out of the configuration.")
+	}
+	if incumbent.Ceiling == 0 {
+		return nil // the node has acknowledged nothing in this reign
+	}
+	refusal := oldDisk(me.Server)
+	switch {
+	case incumbent.System != "" && incumbent.System != me.System: // a rebuild that could not ask the node knows none
+		return refusal.WithDetail("Its system identifier is %s, and the node's is %s.", me.System, incumbent.System)
+	case incumbent.Timeline > me.Timeline:
+		return refusal.WithDetail("It is on timeline %d, and the node had reached timeline %d.", me.Timeline, incumbent.Timeline)
+	case incumbent.Ceiling > candidate.Vouched:
+		return refusal.WithDetail("Its disk is %v older than the one that the node last showed.", incumbent.Ceiling.Sub(candidate.Vouched))
+	}
+	return nil
+}

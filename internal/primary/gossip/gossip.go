@@ -1,0 +1,260 @@
+// Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
+//
+// A commit is in a sync point only once every node's clock has passed it, and a restart
+// leaves a node's clock up to a second ahead. That second would be added to the age of each of its commits. A node follows
+// the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can do no more than that.
+//
+// Agents do not pass readings on, which would be stale by the length of the path. Each keeps an estimate of the fastest
+// clock that runs on by itself, and tells that to one peer at a time. Peers lie at distances 1, 2, 4 and so on, so news
+// reaches N nodes in log N rounds.
+//
+// A node whose wall clock is behind another's keeps falling back between rounds, so a commit there could get a lower timestamp than
+// one that was acknowledged earlier elsewhere. Its agent notices that, because it keeps having to raise the clock, and tells the
+// others. While that lasts, every node holds its commits' replies for longer than a clock can lag: see extension/src/commit/order.c.
+//
+// A node whose agent is silent is not raised at all, and is not heard. Clocks then drift apart by one part in drag, until they are
+// as far apart as the wall clocks. So agents also measure that spread. One whose peer has fallen silent has all nodes hold their
+// replies for longer by what may have drifted since, and the silent agent's own server does the same.
+package gossip
+
+import (
+	"context"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/truetime"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	round = 100 * time.Millisecond
+	// An estimate loses one part in drag against real time, as a raised clock does in the extension. So they cannot
+	// drive each other ever further ahead, and once a wrong clock is put right the cluster drifts back to true time.
+	drag = 100
+	// An estimate is a lower bound, so a clock that is level never has to be raised to it, however slow the network is. One that
+	// has fallen back is raised by about round/drag each time. Less than leastLag is only a better reading of the same clock.
+	leastLag = round / drag / 4
+	// unevenFor is how long one such raise makes the fleet hold its replies.
+	unevenFor = 5 * time.Second
+	// widestSpread is how far apart two wall clocks can be, and both be used.
+	widestSpread = 2 * truetime.Tolerance
+)
+
+// orderDelay is about three times the lag of a clock that follows another: 3 ms with two nodes, and 1 ms more for each doubling.
+func orderDelay(nodes int) time.Duration {
+	return 8*time.Millisecond + 2*time.Millisecond*time.Duration(bits.Len(uint(nodes-1)))
+}
+
+// estimate is a lower bound on the fastest clock.
+type estimate struct {
+	value fleet.Timestamp
+	at    time.Time
+}
+
+func (e estimate) read(now time.Time) fleet.Timestamp {
+	if e.value == 0 {
+		return 0
+	}
+	elapsed := now.Sub(e.at)
+	return e.value + fleet.Timestamp((elapsed - elapsed/drag).Microseconds())
+}
+
+// hear takes a reading that was made at or before now.
+func (e *estimate) hear(now time.Time, reading fleet.Timestamp) {
+	if reading > e.read(now) {
+		*e = estimate{reading, now}
+	}
+}
+
+// fading is a span of time that shrinks by one part in drag, kept as the timestamp at which nothing is left of it. Agents can so
+// pass on the greatest that any has seen, and it still goes away when none sees it any more.
+type fading fleet.Timestamp
+
+func fadingFrom(now fleet.Timestamp, span time.Duration) fading {
+	return fading(now + fleet.Timestamp((min(span, widestSpread) * drag).Microseconds()))
+}
+
+func (f fading) read(now fleet.Timestamp) time.Duration {
+	return max(fleet.Timestamp(f).Sub(now), 0) / drag
+}
+
+// hear takes another's word, which must not outlast its teller for long if it is false.
+func (f *fading) hear(now fleet.Timestamp, word int64) {
+	*f = max(*f, min(fading(word), fadingFrom(now, widestSpread)))
+}
+
+// sighting is the last time that a peer's agent said that it steers its clock, and the spread of the wall clocks then.
+type sighting struct {
+	at     time.Time
+	spread time.Duration
+}
+
+// drift is how far that peer's clock and the others may have moved apart since.
+func (s sighting) drift(now time.Time) time.Duration {
+	return min(s.spread, now.Sub(s.at)/drag)
+}
+
+// peer is the node to talk to in a round. There must be at least two nodes.
+func peer(self, nodes, turn int) int {
+	return (self + 1<<(turn%bits.Len(uint(nodes-1)))) % nodes
+}
+
+// Service is one agent's part. It answers at all times, and speaks while Run runs.
+type Service struct {
+	wire.UnimplementedGossipServer
+	config    *config.Config
+	server    config.Server
+	transport *transport.Transport
+	time      *truetime.Clock
+
+	mu          sync.Mutex
+	fastest     estimate
+	fastestWall estimate
+	unevenUntil fleet.Timestamp
+	spread      fading
+	drift       fading
+	steeredAt   time.Time
+	sightings   map[fleet.NodeName]sighting
+}
+
+// NewService gives the service for one server.
+func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
+	return &Service{config: cfg, server: server, transport: t, time: agreed, sightings: map[fleet.NodeName]sighting{}}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterGossipServer(server, s) }
+
+// Exchange implements wire.GossipServer.
+func (s *Service) Exchange(_ context.Context, r *wire.ClockReading) (*wire.ClockReading, error) {
+	return s.exchange(r), nil
+}
+
+// exchange takes in what another agent knows, and gives all that is known here. It takes nil for nothing.
+func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	// A reading that is far ahead would stay in the estimates for a hundred times as long.
+	if agreed, known := s.time.Now(); known {
+		s.fastest.hear(now, min(fleet.Timestamp(r.GetFastest()), fleet.TimestampAt(agreed.Add(fleet.ClockBound))))
+		s.fastestWall.hear(now, min(fleet.Timestamp(r.GetFastestWall()), fleet.TimestampAt(agreed.Add(widestSpread))))
+	}
+	fastest := s.fastest.read(now)
+	// A false word must not outlast its teller.
+	s.unevenUntil = max(s.unevenUntil, min(fleet.Timestamp(r.GetUnevenUntil()), fastest+fleet.Timestamp(unevenFor.Microseconds())))
+	s.spread.hear(fastest, r.GetSpreadUntil())
+	s.drift.hear(fastest, r.GetDriftUntil())
+	for _, seen := range s.sightings {
+		if seen.spread > 0 {
+			s.drift.hear(fastest, int64(fadingFrom(fastest, seen.drift(now))))
+		}
+	}
+	return &wire.ClockReading{
+		Fastest: int64(fastest), FastestWall: int64(s.fastestWall.read(now)), UnevenUntil: int64(s.unevenUntil),
+		SpreadUntil: int64(s.spread), DriftUntil: int64(s.drift), Steering: now.Sub(s.steeredAt) < 2*round,
+	}
+}
+
+// hearPeer takes the reply of an agent of another node.
+func (s *Service) hearPeer(node fleet.NodeName, reply *wire.ClockReading) {
+	known := s.exchange(reply)
+	if !reply.Steering {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sightings[node] = sighting{time.Now(), fading(known.SpreadUntil).read(fleet.Timestamp(known.Fastest))}
+}
+
+// keepSightings forgets the nodes that have left the fleet. Their silence does no harm.
+func (s *Service) keepSightings(members []fleet.NodeName) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.sightings, func(node fleet.NodeName, _ sighting) bool { return !slices.Contains(members, node) })
+}
+
+// Run gossips for the leader of a primary node until ctx ends or its server fails.
+func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
+	group, ctx := errgroup.WithContext(ctx)
+	nodes := s.config.Cluster(s.server.Cluster).Nodes
+	group.Go(func() error { return s.steer(ctx, orderDelay(len(nodes))) })
+	if self := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == s.server.Node }); len(nodes) > 1 {
+		turn := 0
+		defer s.keepSightings(nil) // an agent that no longer asks would find every peer silent
+		group.Go(func() error {
+			return supervise.Every(ctx, round, func(ctx context.Context) error {
+				turn++
+				s.keepSightings(members)
+				// Which server leads is not worth a watch: the agent of a replica just answers with what it has heard.
+				for _, server := range nodes[peer(self, len(nodes), turn)].Servers {
+					group.Go(func() error { return s.tell(ctx, server) })
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (s *Service) tell(ctx context.Context, server config.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, 5*round)
+	defer cancel()
+	conn, err := s.transport.Shared(server.Address)
+	if err != nil {
+		return err
+	}
+	// A peer that is away misses a round.
+	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, s.exchange(nil)); err == nil {
+		s.hearPeer(server.Node, reply)
+	}
+	return nil
+}
+
+// steer raises the server's clock to the estimate, and the estimate to the server's clock. It has the server hold its replies for
+// delay while any node's clock lags, and for longer by what a silent node may have drifted.
+func (s *Service) steer(ctx context.Context, delay time.Duration) error {
+	conn, err := database.Connect(ctx, s.server, "gossip")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	return supervise.Every(ctx, round, func(ctx context.Context) error {
+		known := s.exchange(nil)
+		now := fleet.Timestamp(known.Fastest)
+		hold := delay + fading(known.DriftUntil).read(now)
+		spread := fading(known.SpreadUntil).read(now)
+		var before int64
+		var news wire.ClockReading
+		err := conn.QueryRow(ctx, `
+			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.believed_time() FROM tidemark.hold_replies($2, $3, $4)`,
+			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds()).
+			Scan(&before, &news.Fastest, &news.FastestWall)
+		if err != nil {
+			return err
+		}
+		if known.Fastest-before >= leastLag.Microseconds() {
+			news.UnevenUntil = known.Fastest + unevenFor.Microseconds()
+		}
+		wallLag := fleet.Timestamp(known.FastestWall).Sub(fleet.Timestamp(news.FastestWall))
+		if news.FastestWall != 0 && wallLag >= leastLag {
+			news.SpreadUntil = int64(fadingFrom(now, wallLag))
+		}
+		s.mu.Lock()
+		s.steeredAt = time.Now()
+		s.mu.Unlock()
+		s.exchange(&news)
+		return nil
+	})
+}

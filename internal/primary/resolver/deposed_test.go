@@ -1,0 +1,131 @@
+package resolver_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/primary/resolver"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
+	p := startPair(t)
+	clock := p.prepare()
+
+	successor := pgtest.New(t)
+	pgtest.Must(t, successor.Install.MakeDir(successor.Dir))
+	pgtest.Must(t, successor.Install.Run("pg_basebackup", "-d", p.home.Conninfo("postgres"), "-D", successor.Dir,
+		"--checkpoint=fast", "--no-sync", "--write-recovery-conf"))
+	successor.Boot()
+	successor.Exec(`SELECT pg_promote(true, 120)`)
+	successor.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
+	home := &p.cluster.Nodes[1]
+	home.Servers = append(home.Servers, config.Server{Name: "n1-b", Conninfo: successor.Conninfo("postgres")})
+	p.home = successor
+	p.decide(clock)
+
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	admitted := func(context.Context, fleet.NodeName) (store.Leader, error) {
+		return store.Leader{Server: "n1-b", Timeline: 2, Term: 1}, nil
+	}
+	successor.Crash()
+	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, admitted, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
+		t.Fatalf("with only the replaced leader to ask, got %v", err)
+	}
+	successor.Boot()
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+	p.expectRowsOnBoth("1")
+}
+
+func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
+	p := startPair(t)
+	clock := p.prepare()
+	admin, app := p.home.Connect("postgres"), p.home.Connect("app")
+	setReplica := func(name string) {
+		p.lastValue(admin, `ALTER SYSTEM SET synchronous_standby_names = '%s'`, name)
+		p.lastValue(admin, `SELECT pg_reload_conf()`)
+	}
+	waiting := func(role string) bool {
+		return p.lastValue(admin, `SELECT count(*) FROM pg_stat_activity WHERE %s AND wait_event IN ('SyncRep', 'transactionid')`, role) == "1"
+	}
+	// A ceiling far ahead lets the commit reach its own wait for the replica.
+	p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.clock_ceiling SET ceiling = ceiling + 600e6`)
+	pgtest.Eventually(t, "the ceiling is ahead", func() bool { return p.lastValue(admin, `SELECT ceiling > clock + 300e6 FROM tidemark.state()`) == "t" })
+	probe := p.home.Connect("intruder")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait) // before the connections are closed
+	setReplica("absent")
+	running.Go(func() {
+		for t.Context().Err() == nil && probe.PgConn().Exec(t.Context(), `DELETE FROM t WHERE false`).Close() == nil {
+		}
+	})
+	pgtest.Eventually(t, "commits wait for the replica", func() bool { return waiting(`usename = 'intruder'`) })
+	running.Go(func() {
+		app.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT`, gid, clock)).Close()
+	})
+	pgtest.Eventually(t, "the home's commit waits", func() bool { return waiting(`usename = 'app'`) })
+	p.local.Exec(`SELECT tidemark.void_lease(false)`)
+	p.home.Exec(`SELECT tidemark.void_lease(false)`)
+
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	done := make(chan error, 1)
+	running.Go(func() {
+		defer database.Close(conn)
+		done <- resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default())
+	})
+	pgtest.Eventually(t, "the home is asked", func() bool { return len(done) > 0 || waiting(`query LIKE '%peer_settle%'`) })
+	setReplica("")
+	pgtest.Must(t, <-done)
+	pgtest.Eventually(t, "the home's commit ends", func() bool { return !waiting(`usename = 'app'`) })
+	p.expectRowsOnBoth("1")
+}
+
+func TestAFormerPrimaryNotesARefusalThatItsHomeCannotVouchFor(t *testing.T) {
+	const stepDown = `SELECT tidemark.take_side('standby', 2);`
+	for name, c := range map[string]struct{ home, want string }{
+		"still the primary": {`SELECT tidemark.void_lease(false)`, "0"},
+		"rejoined":          {stepDown + `INSERT INTO tidemark.reigns (reign, base_u) VALUES (2, 1)`, "0"},
+		"an old disk":       {stepDown + `INSERT INTO tidemark.reigns (reign, base_u, incomplete) VALUES (2, 1, true)`, "1"},
+		"a new disk":        {stepDown, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPair(t)
+			p.prepare()
+			p.home.Exec(`SET tidemark.internal = on; ` + c.home)
+			conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+			pgtest.Must(t, err)
+			defer database.Close(conn)
+			pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()))
+			p.expectRowsOnBoth("0")
+			if got := p.lastValue(conn, `SELECT guessed_in FROM tidemark.node`); got != c.want {
+				t.Errorf("it has noted reign %s, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+func TestADiscardStillFollowsACommitThatTheHomeShows(t *testing.T) {
+	p := startPair(t)
+	p.decide(p.prepare())
+	// The home can settle nothing, as if its replica were down.
+	p.home.Exec(`SET tidemark.internal = on; ALTER TABLE tidemark.decisions ADD CHECK (false) NOT VALID`)
+	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
+	pgtest.Must(t, err)
+	defer database.Close(conn)
+	if err := resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, false, slog.Default()); !problem.Has(err, problem.Unreachable) {
+		t.Fatalf("without a discard, got %v", err)
+	}
+	pgtest.Must(t, resolver.FinishDeposed(t.Context(), conn, p.cluster, noRecord, true, slog.Default()))
+	p.expectRowsOnBoth("1")
+}

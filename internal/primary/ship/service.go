@@ -1,0 +1,355 @@
+// Package ship sends a primary node's changes to its twin, with the checksums that the twin must arrive at.
+//
+// It keeps nothing between streams. The twin says where to start, and each cut stands for its own interval alone.
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tidemark-db/tidemark/internal/checksum"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/identity"
+	"github.com/tidemark-db/tidemark/internal/primary/decode"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// Service is an agent's Feed. It refuses every caller except while Serve runs.
+type Service struct {
+	wire.UnimplementedFeedServer
+	config   *config.Config
+	server   config.Server
+	keys     *identity.Keyring // nil in plain text
+	counters counters
+	// hangs counts the WAL senders that were given up on since anything was last shipped.
+	hangs atomic.Int32
+	head  atomic.Pointer[fleet.Marker] // the ledger's, as last heard; nil until then
+	life  atomic.Pointer[string]       // the incarnation that was last admitted; nil until then
+
+	mu      sync.Mutex
+	duty    context.Context // nil unless serving
+	role    fleet.Role
+	stop    context.CancelCauseFunc // ends the newest stream
+	lastErr error
+	// lastErrAt is the newest cut that had been shipped by then.
+	lastErrAt int64
+}
+
+type counters struct{ streams, shipped, decodedBytes, sentBytes atomic.Int64 }
+
+// Progress is how far shipping has come.
+type Progress struct {
+	Connected               bool
+	Shipped                 fleet.Timestamp // the newest cut
+	DecodedBytes, SentBytes int64
+	Err                     error // what ended the last stream, unless a later one has come further
+}
+
+// NewService gives the service for one server.
+func NewService(cfg *config.Config, server config.Server, keys *identity.Keyring) *Service {
+	return &Service{config: cfg, server: server, keys: keys}
+}
+
+// Register adds the service to a gRPC server.
+func (s *Service) Register(server *grpc.Server) { wire.RegisterFeedServer(server, s) }
+
+// NoteHead tells the service of a head that the ledger has had. The slot moves no further than the last one.
+func (s *Service) NoteHead(head fleet.Marker) { s.head.Store(&head) }
+
+// NoteLife tells the service which life of the server has been admitted. No other is shipped from: the next one is judged by
+// how far this one's log reaches, and a duty takes a moment to notice a restart.
+func (s *Service) NoteLife(incarnation string) { s.life.Store(&incarnation) }
+
+func (s *Service) requireAdmittedLife(ctx context.Context, q database.Querier) error {
+	var life string
+	if err := q.QueryRow(ctx, `SELECT tidemark.incarnation()::text`).Scan(&life); err != nil {
+		return err
+	}
+	if admitted := s.life.Load(); admitted != nil && *admitted != life {
+		return problem.New(problem.Unreachable, "could not stream from %q: it has restarted, and has not been admitted again", s.server.Name).
+			WithHint("This passes by itself. If not, look at that agent's log.")
+	}
+	return nil
+}
+
+// Progress is safe to call at any time.
+func (s *Service) Progress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.counters
+	if c.shipped.Load() > s.lastErrAt {
+		s.lastErr = nil
+	}
+	return Progress{c.streams.Load() > 0, fleet.Timestamp(c.shipped.Load()), c.decodedBytes.Load(), c.sentBytes.Load(), s.lastErr}
+}
+
+// Serve accepts the twin until ctx ends. The server must be the admitted leader of a primary node in role's reign.
+func (s *Service) Serve(ctx context.Context, role fleet.Role) error {
+	s.mu.Lock()
+	s.duty, s.role = ctx, role
+	s.mu.Unlock()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+// Admit fails unless this server is serving, and is the one that the caller means.
+func (s *Service) Admit(twin *wire.Twin) error {
+	_, _, err := s.admit(twin)
+	return err
+}
+
+func (s *Service) admit(twin *wire.Twin) (context.Context, fleet.Role, error) {
+	if twin.GetDeployment() != s.config.Deployment || twin.GetCluster() != string(s.server.Cluster) || twin.GetNode() != string(s.server.Node) {
+		return nil, fleet.Role{}, problem.New(problem.WrongPeer, "cannot stream from %q: it is the wrong twin", s.server.Name).
+			WithDetail("The caller wants %s/%s/%s, but this is %s/%s/%s.",
+				twin.GetDeployment(), twin.GetCluster(), twin.GetNode(), s.config.Deployment, s.server.Cluster, s.server.Node).
+			WithHint("Correct the twin's address in the caller's configuration.")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.duty == nil || s.duty.Err() != nil || s.role.Reign != fleet.Epoch(twin.Reign) {
+		return nil, fleet.Role{}, problem.New(problem.Unreachable, "could not stream from %q: it is not a primary's leader in reign %d", s.server.Name, twin.Reign).
+			WithHint("This passes by itself after a restart, a leader move or a handoff. If not, look at that agent's log.")
+	}
+	return s.duty, s.role, nil
+}
+
+// Ship implements wire.FeedServer. A new stream replaces the one before, whose caller may have vanished in silence.
+func (s *Service) Ship(stream wire.Feed_ShipServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	duty, role, err := s.admit(request.GetOpen().GetTwin())
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer context.AfterFunc(duty, func() { stop(errors.New("the primary's agent has changed its duty")) })()
+	s.mu.Lock()
+	if s.stop != nil {
+		s.stop(errors.New("a newer stream has replaced this one"))
+	}
+	s.stop = stop
+	s.mu.Unlock()
+
+	s.counters.streams.Add(1)
+	defer s.counters.streams.Add(-1)
+	// A send that waits for credit ends only when this handler returns, so the work cannot be on its goroutine.
+	go func() { stop(s.ship(ctx, stop, stream, request.GetOpen(), role)) }()
+	<-ctx.Done()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastErr = context.Cause(ctx)
+	s.lastErrAt = s.counters.shipped.Load()
+	return s.lastErr
+}
+
+func (s *Service) ship(ctx context.Context, stop context.CancelCauseFunc, stream wire.Feed_ShipServer, open *wire.ShipOpen, role fleet.Role) error {
+	from := open.GetFrom().Value()
+	copied, err := parseOverlap(open.GetOverlap())
+	if err != nil {
+		return err
+	}
+	out, err := newSender(stream, &s.counters, &word.Signer{
+		Keys: s.keys, Reign: role.Reign, From: from, FilteredThrough: copied.readyAt, Filter: word.HashFilter(open.GetOverlap()),
+	})
+	if err != nil {
+		return err
+	}
+	go func() { stop(out.heartbeats(ctx)) }()
+
+	conn, err := database.Connect(ctx, s.server, "ship")
+	if err != nil {
+		return err
+	}
+	defer database.Close(conn)
+	if err := s.claimSlot(ctx, conn, from); err != nil {
+		return err
+	}
+	skipped, err := boundSkipped(ctx, conn, from.Resume)
+	if err != nil {
+		return err
+	}
+	log, err := decode.Open(ctx, s.server, from.Resume)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	// conn is the older connection, so if it is alive, the log is of the same life.
+	if err := s.requireAdmittedLife(ctx, conn); err != nil {
+		return err
+	}
+	releasable := release{skipped: skipped}
+	go s.recountSkipped(ctx, from.Resume, &releasable)
+	go func() { stop(hearConfirms(stream, &releasable)) }()
+	go func() { stop(s.moveSlot(ctx, log, &releasable)) }()
+
+	overflow := &spill{dir: filepath.Join(s.config.StateDir, string(s.server.Name)), after: s.config.Agent.MemoryMiB << 20 / 16 / checksum.SumSize}
+	defer overflow.close()
+	intervals := newCutter(role.Grid, from, copied, overflow)
+	sequences := sampler{conn: conn, asOf: from.U}
+	cutThrough := from.U
+	var reads reading
+	go func() { stop(s.watchSender(ctx, &reads)) }()
+	for {
+		reads.waiting.Store(true)
+		message, long, err := log.Next()
+		reads.waiting.Store(false)
+		reads.messages.Add(1)
+		if problem.Has(err, problem.StreamGap) {
+			log.Close()
+			if err := requireUnforked(ctx, conn, from.Anchor); err != nil {
+				return err
+			}
+			if err := dropUnreadableSlot(ctx, conn, from.Resume); err != nil {
+				return fmt.Errorf("could not drop a slot that skips commits: %w", err)
+			}
+		}
+		if problem.Has(err, problem.Diverged) && cutThrough < copied.readyAt {
+			log.Close()
+			return s.dropBrokenSlot(ctx, conn, err)
+		}
+		if err != nil {
+			return err
+		}
+		p, err := intervals.feed(message)
+		if err != nil {
+			return err
+		}
+		if err := sequences.attach(ctx, p.cuts); err != nil {
+			return err
+		}
+		if len(p.cuts) > 0 {
+			last := p.cuts[len(p.cuts)-1].GetPosition().Value()
+			releasable.noteSent(last)
+			cutThrough = last.U
+		}
+		if err := out.send(p); err != nil {
+			return err
+		}
+		if long != nil {
+			if err := passLong(long, intervals, out); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// claimSlot checks that the log can be read from a position, and frees the slot.
+func (s *Service) claimSlot(ctx context.Context, q database.Querier, from fleet.Position) error {
+	// This comes first. A server that is behind its standby must not be mistaken for one that merely lost its slot.
+	var end fleet.LSN
+	if err := q.QueryRow(ctx, `SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint`).Scan(&end); err != nil {
+		return err
+	}
+	if end < from.Anchor.LSN {
+		return forked(from.Anchor)
+	}
+	slot, err := database.SlotPosition(ctx, q)
+	if err != nil {
+		return err
+	}
+	if slot == 0 {
+		if err := requireUnforked(ctx, q, from.Anchor); err != nil {
+			return err
+		}
+		return s.lostSlot(ctx, q)
+	}
+	if _, err := q.Exec(ctx, `SELECT tidemark.wake_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1`, database.SlotName); err != nil {
+		return err
+	}
+	return database.FreeSlot(ctx, q)
+}
+
+// requireUnforked stands in for reading the twin's last mark from the log, when the log cannot be read. It must come before any
+// word of a gap, on which the twin gives up its tables. It goes by where the log ended at each of the node's starts.
+func requireUnforked(ctx context.Context, q database.Querier, anchor fleet.Mark) error {
+	var noted, lost bool
+	if err := q.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM tidemark.starts WHERE incarnation = tidemark.incarnation()),
+		       EXISTS (SELECT FROM tidemark.starts WHERE log_end < pg_lsn($1::bigint) AND began > $2)`,
+		int64(anchor.LSN), int64(anchor.Resolved)).Scan(&noted, &lost); err != nil {
+		return err
+	}
+	switch {
+	case lost:
+		return forked(anchor)
+	case !noted:
+		return errors.New("the server has not yet recorded its start")
+	}
+	return nil
+}
+
+// lostSlot says why the slot cannot be read. The copy that follows makes it anew.
+func (s *Service) lostSlot(ctx context.Context, q database.Querier) error {
+	var segments []string
+	if err := q.QueryRow(ctx, `SELECT tidemark.missing_wal()`).Scan(&segments); err != nil {
+		return err
+	}
+	if len(segments) > 0 {
+		return problem.New(problem.StreamGap, "cannot continue the log of %q: it lacks WAL that its slot needs", s.server.Name).
+			WithDetail("Segments missing from pg_wal: %d. The name of the first ends in %s.", len(segments), segments[0]).
+			WithHint("The twin has to be copied again. Before you promote a new replica, let its agent fetch that WAL.")
+	}
+	return problem.New(problem.StreamGap, "cannot continue the log of %q: its slot is missing or has lost its WAL", s.server.Name).
+		WithHint("The twin has to be copied again. If max_slot_wal_keep_size was reached, consider raising it.")
+}
+
+// dropUnreadableSlot is for a slot that has refused a position. If it has not been confirmed beyond that, it lacks its
+// snapshot, and would refuse the new copy too: a copy starts where the slot is.
+func dropUnreadableSlot(ctx context.Context, q database.Querier, refused fleet.LSN) error {
+	if slot, err := database.SlotPosition(ctx, q); err != nil || slot > refused {
+		return err
+	}
+	return database.DropSlot(ctx, q)
+}
+
+// dropBrokenSlot is for the stream that follows a copy, when the log has a change that cannot be decoded. Every copy starts where the slot
+// is, and would stop at that change again. So the slot goes, and the twin is told to copy again, which makes a new one.
+func (s *Service) dropBrokenSlot(ctx context.Context, q database.Querier, cause error) error {
+	if err := database.DropSlot(ctx, q); err != nil {
+		return fmt.Errorf("could not drop a slot that cannot be decoded: %w", err)
+	}
+	return problem.New(problem.StreamGap, "cannot use the copy: the log of %q has a change that cannot be replicated", s.server.Name).
+		WithDetail("%v", cause).WithHint("The copy starts again by itself, from after that change.")
+}
+
+func hearConfirms(stream wire.Feed_ShipServer, r *release) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		r.noteConfirmed(fleet.LSN(request.GetConfirm()))
+	}
+}
+
+func (s *Service) moveSlot(ctx context.Context, log *decode.Stream, r *release) error {
+	const every = 200 * time.Millisecond
+	var moved fleet.LSN
+	return supervise.Every(ctx, every, func(context.Context) error {
+		head := s.head.Load()
+		if head == nil {
+			return nil
+		}
+		position := r.position(*head)
+		if position <= moved {
+			return nil
+		}
+		moved = position
+		return log.Confirm(position)
+	})
+}

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// applyAll seals one batch after another: alone at first if need be, then at the coordinator's targets. Before either, a node that has
+// come back with an older disk seals one at each sync point that it has missed, since the archive may not have them yet.
+func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books, missed []fleet.Marker) error {
+	for _, m := range missed {
+		if err := frames.WaitBeyond(ctx, applier.Position().U); err != nil {
+			return err
+		}
+		sealed, err := s.seal(ctx, applier, frames, m.U)
+		if err == nil && sealed.Held {
+			err = applier.Release(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		books.final(m.U, true)
+		seat.moveOn(m.U)
+	}
+	if err := s.advanceAlone(ctx, applier, frames, seat, books); err != nil {
+		return err
+	}
+	// A failover that is catching up has asked its questions already.
+	if !s.role.CatchingUp {
+		if err := s.Archive.AnnounceNeed(ctx, s.conn, s.role); err != nil {
+			return err
+		}
+	}
+	earliest := s.role.Grid.Ceil(max(applier.Position().U, s.head.U) + 1)
+	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest = true, int64(earliest) })
+	for {
+		var target fleet.Timestamp
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case target = <-seat.targets:
+		}
+		if target < earliest {
+			continue // the coordinator will start everyone again when it hears of this
+		}
+		sealed, err := s.seal(ctx, applier, frames, target)
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		seat.tell(func(r *wire.Report) {
+			r.Seals = append(r.Seals, &wire.Seal{U: int64(target), Digest: sealed.Digest[:], Word: sealed.Word})
+		})
+		if sealed.Held {
+			if err := books.waitPublished(ctx, target); err != nil {
+				return err
+			}
+			if err := applier.Release(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// advanceAlone takes a fresh copy up to the point from which it is a true cut by timestamp. Before the first sync point
+// it goes on until every node has come that far, so that the primary need not keep its log for the slowest copy.
+//
+// These batches are in no sync point, and settling never goes back past them, so they are final as soon as sealed.
+func (s *session) advanceAlone(ctx context.Context, applier *apply.Applier, frames *spool.Reader, seat *seat, books *books) error {
+	for u := applier.Position().U; u < s.readyAt || !seat.gathered.Load(); {
+		u = max(u, s.head.U) // else a batch of a new copy could pass for the sync point that has the same U
+		if err := frames.WaitBeyond(ctx, u); err != nil {
+			return err
+		}
+		var received fleet.Timestamp
+		u, received = frames.Offer(u, batchBytes)
+		sealed, err := s.seal(ctx, applier, frames, u)
+		if err == nil && sealed.Held {
+			err = applier.Release(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		books.note(sealed.Position, applier)
+		// A node that is copied again runs past the ledger's head. If there is a failover meanwhile, the old primary needs
+		// its log from the head on, to list what was lost.
+		books.final(u, s.head.Number == 0)
+		seat.moveOn(u)
+		seat.tell(func(r *wire.Report) { r.Copied = u >= s.readyAt && u == received })
+	}
+	return nil
+}
+
+func (s *session) seal(ctx context.Context, applier *apply.Applier, frames *spool.Reader, u fleet.Timestamp) (apply.Sealed, error) {
+	s.Monitor.update(func(m *Progress) { m.BatchBegan = time.Now() })
+	before := frames.Weight()
+	sealed, err := applier.Through(ctx, frames, u)
+	if err == nil {
+		s.Monitor.sealed(sealed, frames.Weight()-before)
+	} else if stopsApply(err) {
+		s.Monitor.update(func(m *Progress) { m.failure = locateFailure(err, u, s.role.Grid) })
+	}
+	return sealed, err
+}
+
+// failure says where a batch failed in a way that will repeat.
+type failure struct {
+	line  fleet.Timestamp // no batch can reach it
+	first bool            // the change that fails lies in the interval that it ends
+	table string          // the one whose rows are not what the primary had, if that is the cause
+}
+
+func locateFailure(err error, target fleet.Timestamp, grid fleet.Grid) failure {
+	if statement, ok := errors.AsType[*apply.FailedStatement](err); ok && statement.Committed != 0 {
+		return failure{line: grid.Ceil(statement.Committed), first: true}
+	}
+	if met, ok := errors.AsType[*apply.Divergence](err); ok && met.Table != "" {
+		return failure{line: target, table: met.Shard + "." + met.Table}
+	}
+	return failure{line: target}
+}

@@ -1,0 +1,196 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/standby/spool"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+	"github.com/tidemark-db/tidemark/internal/syncpoint/word"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+// The servers of one standby node are each other's peers. The leader asks each what its spool holds, and tells it what is final.
+// Whoever holds less takes the rest from the other, which is the replica except just after a leader move or a loss of power.
+
+const (
+	compareEvery = 40 * time.Millisecond
+	// firstCompareTimeout bounds how long a leader waits to hear from its peers before it turns to the twin. A peer that is
+	// down must not hold up the stream.
+	firstCompareTimeout = 200 * time.Millisecond
+)
+
+// compareWithPeers keeps r.peers up to date until ctx ends. It returns once every peer has answered or had its chance.
+func (r *Receiver) compareWithPeers(ctx context.Context, group *errgroup.Group, peers []config.Server) {
+	var tried sync.WaitGroup
+	for _, peer := range peers {
+		tried.Add(1)
+		done := sync.OnceFunc(tried.Done)
+		time.AfterFunc(firstCompareTimeout, done)
+		group.Go(func() error {
+			return supervise.Retry(ctx, r.log, fmt.Sprintf("comparing spools with %s", peer.Name), func(ctx context.Context) error {
+				conn, err := r.transport.Dial(peer.Address)
+				if err != nil {
+					return err
+				}
+				defer conn.Close()
+				return supervise.Every(ctx, compareEvery, func(ctx context.Context) error {
+					defer done()
+					return r.compare(ctx, wire.NewSpoolClient(conn), peer.Name)
+				})
+			})
+		})
+	}
+	tried.Wait()
+}
+
+func (r *Receiver) compare(ctx context.Context, client wire.SpoolClient, peer fleet.ServerName) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	defer cancel()
+	r.mu.Lock()
+	own := r.holding()
+	r.mu.Unlock()
+	theirs, err := client.Compare(ctx, own)
+	if err != nil {
+		return wire.FromStatus(err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.peers[peer] = spool.Holding{Lineage: spool.LineageOf(theirs.Lineage), Final: fleet.Timestamp(theirs.Final), Durable: fleet.Timestamp(theirs.Durable)}
+	return nil
+}
+
+// holding is called with the lock held.
+func (r *Receiver) holding() *wire.Holding {
+	h := r.spool.Holding()
+	return &wire.Holding{Server: string(r.server.Name), Lineage: spool.NewLineage(h.Lineage), Final: int64(h.Final), Durable: int64(h.Durable), Checked: r.checked}
+}
+
+// Compare implements wire.SpoolServer.
+func (r *Receiver) Compare(ctx context.Context, caller *wire.Holding) (*wire.Holding, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lineage := spool.LineageOf(caller.Lineage)
+	current := lineage.Reign == r.reign || lineage.Reign == 0
+	if caller.Checked && current && r.leader != "" && r.leader != r.server.Name && transport.IsFrom(ctx, r.leader) && fleet.ServerName(caller.Server) == r.leader {
+		r.spool.Release(lineage, fleet.Position{U: fleet.Timestamp(caller.Final)})
+		r.spool.CloseHoles()
+	}
+	return r.holding(), nil
+}
+
+// forgetPeer makes a peer count as holding nothing.
+func (r *Receiver) forgetPeer(name fleet.ServerName) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.peers[name] = spool.Holding{}
+}
+
+// peerAhead finds the peer whose spool continues this one the furthest, and says how far. It gives 0 if none does.
+func (r *Receiver) peerAhead(own spool.Holding) (name fleet.ServerName, durable fleet.Timestamp) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer, theirs := range r.peers {
+		if own.Reign != 0 && theirs.Lineage == own.Lineage && theirs.Final <= own.Received && theirs.Durable > durable {
+			name, durable = peer, theirs.Durable
+		}
+	}
+	return name, durable
+}
+
+// secured is how far the node holds its changes durably: on this server and, if the node has others, on one of those too. What
+// is final is in the node's tables, and so on its synchronous replica. Only the leader knows; elsewhere it is 0.
+func (r *Receiver) secured(own spool.Holding) fleet.Timestamp {
+	_, elsewhere := r.peerAhead(own)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.leader != r.server.Name || own.Reign != r.reign:
+		return 0
+	case r.paused:
+		return own.Final
+	case len(r.peers) == 0:
+		return own.Durable
+	}
+	return max(own.Final, min(own.Durable, elsewhere))
+}
+
+// Relay implements wire.SpoolServer.
+func (r *Receiver) Relay(open *wire.RelayOpen, stream wire.Spool_RelayServer) error {
+	var number uint64
+	return r.spool.Relay(stream.Context(), spool.LineageOf(open.Lineage), fleet.Timestamp(open.After), func(frame *wire.Frame) error {
+		number++
+		frame.Number = number
+		frame.Checksum = frame.Sum()
+		return stream.Send(frame)
+	})
+}
+
+// mirror runs one stream from the leader's spool into a replica's. There is nothing to ask for until the leader has named a lineage.
+func (r *Receiver) mirror(ctx context.Context, cfg *config.Config, role fleet.Role, leader fleet.ServerName) error {
+	for r.spool.Holding().Reign == 0 {
+		if err := supervise.Pause(ctx, compareEvery); err != nil {
+			return err
+		}
+	}
+	return r.receiveFromPeer(ctx, cfg, role, leader, endOfTime)
+}
+
+// receiveFromPeer runs one stream from a peer's spool, until it has brought a cut. Unless that is the end of time, the peer has said
+// that it holds the cut, and so must not be silent.
+func (r *Receiver) receiveFromPeer(ctx context.Context, cfg *config.Config, role fleet.Role, name fleet.ServerName, through fleet.Timestamp) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	peer, err := cfg.Server(name)
+	if err != nil {
+		return err
+	}
+	conn, err := r.transport.Dial(peer.Address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	r.mu.Lock()
+	into := r.spool.Begin()
+	leads := r.leader == r.server.Name
+	knowsStart := r.knowsStart(into)
+	var filter []byte
+	if leads {
+		filter = word.HashFilter(r.overlap)
+	}
+	r.mu.Unlock()
+	if leads && !knowsStart {
+		return nil // a stream that lacks commits could not be told from a true one before a session has said where to start
+	}
+	stream, err := wire.NewSpoolClient(conn).Relay(ctx, &wire.RelayOpen{Lineage: spool.NewLineage(into.Lineage), After: int64(into.From.U)})
+	if err != nil {
+		return streamError(ctx, string(name), err)
+	}
+	relayed := word.Relayed{
+		Checker: word.Checker{Keys: r.transport.Keyring(), Role: role, Node: r.server.Node}, At: into.From, CopiedAt: into.Lineage.Copy, Filter: filter,
+	}
+	return r.pour(ctx, string(name), into, func() (*wire.Frame, error) {
+		if r.spool.Holding().Received >= through {
+			return nil, errEnough
+		}
+		silence.Stop()
+		if through != endOfTime {
+			silence.Reset(silenceTimeout)
+			defer silence.Stop()
+		}
+		frame, err := stream.Recv()
+		if err != nil {
+			return nil, err
+		}
+		return frame, relayed.Admit(frame)
+	})
+}

@@ -1,0 +1,395 @@
+// Package session is what a standby node's agent does. The Receiver fills the spool, whatever else is going on. A session ties
+// the spool, the applier and the coordinator together.
+//
+// There is one way to recover. Any failure ends the session, and the next one returns the node to the ledger's head and
+// applies again from there. The changes come from the spool, which keeps them until a sync point holds them.
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
+	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/standby/apply"
+	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/internal/transport"
+	"github.com/tidemark-db/tidemark/internal/wire"
+)
+
+const (
+	endOfTime = fleet.Timestamp(math.MaxInt64)
+	// withdrawPatience is how long a new copy waits for a coordinator, for the archive's sake.
+	withdrawPatience = 10 * time.Second
+	// drainEvery is how often a node whose stream has a gap looks at the secured watermark. It outlasts the time that the
+	// watermark needs to count the last frames.
+	drainEvery = 500 * time.Millisecond
+)
+
+// Env is what a session needs from its agent.
+type Env struct {
+	Config    *config.Config
+	Server    config.Server
+	Store     *store.Store
+	Transport *transport.Transport
+	Log       *slog.Logger
+	Monitor   *Monitor
+	Receiver  *Receiver
+	Archive   Archive
+}
+
+// Archive is the node's archiver, which reads the history that a session would remove.
+type Archive interface {
+	Retention() history.Retention
+	// AnnounceNeed tells etcd whether the node's history still needs a base snapshot.
+	AnnounceNeed(ctx context.Context, q database.Querier, role fleet.Role) error
+	// Flush waits a little for all that is published to be archived.
+	Flush(ctx context.Context)
+	// Preserve sees to it that the published history from u on reaches the archive, now or later, although the node destroys it.
+	Preserve(ctx context.Context, role fleet.Role, u fleet.Timestamp) error
+	// Holds gives nil if the node can be restored to the sync point at u or a later one, and else says why not. It rehearses
+	// that restore on the node's server, under term, in a transaction that it rolls back.
+	Holds(ctx context.Context, term history.Term, u fleet.Timestamp) error
+	// Last gives the newest sync point to which the node can be restored, and where the later commits begin in the log of the primary
+	// that made it. The marker is zero if there is none.
+	Last(ctx context.Context) (fleet.Marker, fleet.LSN, error)
+	// Restore replaces the node's tables with those of a sync point, and opens its books there, for a salvage. conn took the term.
+	Restore(ctx context.Context, conn *pgx.Conn, term history.Term, point fleet.Marker, at fleet.Position) error
+}
+
+type session struct {
+	Env
+	role fleet.Role
+	end  context.CancelCauseFunc
+	conn *pgx.Conn // took the term
+	term history.Term
+
+	// refusal has kept a salvage from beginning. It holds for this session's copy even if its cause goes, so that the salvage comes first.
+	refusal error
+
+	// Set by settle.
+	head    fleet.Marker
+	overlap *wire.Overlap   // of the copy that the node has had in this reign, if any
+	readyAt fleet.Timestamp // no sync point below this can include the node
+}
+
+// Run runs one session on the leader of a standby node. It always ends with an error, which says why.
+func Run(ctx context.Context, env Env, role fleet.Role) (err error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	s := &session{Env: env, role: role, end: end}
+	defer func() {
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		env.Monitor.ended(err)
+	}()
+	env.Monitor.enter(Starting)
+	if s.conn, err = database.Connect(ctx, env.Server, "seal"); err != nil {
+		return err
+	}
+	defer func() { database.Close(s.conn) }()
+	if err := s.takeTerm(ctx); err != nil {
+		return err
+	}
+	if err := s.copyIfEmpty(ctx); err != nil {
+		return err
+	}
+	for {
+		ended := s.follow(ctx)
+		if !problem.Has(ended, problem.StreamGap) {
+			return ended
+		}
+		if err := s.copyAfterGap(ctx, ended); err != nil {
+			return err
+		}
+	}
+}
+
+// takeTerm also makes sure that the node is still a standby, in case this agent has slept through its promotion.
+func (s *session) takeTerm(ctx context.Context) (err error) {
+	if err := database.RequireRole(ctx, s.conn, s.role); err != nil {
+		return err
+	}
+	if s.term, err = history.TakeTerm(ctx, s.conn); err != nil {
+		return fmt.Errorf("could not take the apply term: %w", err)
+	}
+	state, err := database.ReadState(ctx, s.conn)
+	if err == nil && (state.Side != fleet.Standby || state.Reign != s.role.Reign) {
+		return problem.New(problem.Superseded, "cannot apply in reign %d: the server is a %s in reign %d", s.role.Reign, state.Side, state.Reign).
+			WithHint("This passes by itself once the agent has heard of the handoff.")
+	}
+	return err
+}
+
+// renewTerm goes on with a new connection, because the session's may have died in the middle of a batch. It fails if somebody else has
+// taken a term since ours, since what the session has learned may be out of date then.
+func (s *session) renewTerm(ctx context.Context) error {
+	conn, err := database.Connect(ctx, s.Server, "seal")
+	if err != nil {
+		return err
+	}
+	database.Close(s.conn)
+	s.conn = conn
+	previous := s.term
+	if err := s.takeTerm(ctx); err != nil {
+		return err
+	}
+	if s.term != previous+1 {
+		return errTermTaken
+	}
+	return nil
+}
+
+var errTermTaken = errors.New("a newer apply term has been taken")
+
+func (s *session) newApplier(state history.State) (*apply.Applier, error) {
+	limits := s.Config.Agent
+	return apply.New(s.Server, s.conn, s.term, state, apply.Limits{
+		Lanes: limits.ApplyWorkers, ChunkBytes: min(limits.MemoryMiB<<20/32, 8<<20), ReaderPatience: limits.ReaderPatience,
+	})
+}
+
+// pin waits for a value that is not zero, and calls end when it changes.
+func pin[T comparable](ctx context.Context, end context.CancelCauseFunc, values <-chan T, why string) (T, error) {
+	var value, zero T
+	for value == zero {
+		select {
+		case value = <-values:
+		case <-ctx.Done():
+			return zero, context.Cause(ctx)
+		}
+	}
+	go func() {
+		select {
+		case <-values:
+			end(errors.New(why))
+		case <-ctx.Done():
+		}
+	}()
+	return value, nil
+}
+
+// copyIfEmpty copies a node that has no complete copy, or whose operator has asked for a new one.
+func (s *session) copyIfEmpty(ctx context.Context) error {
+	requested, err := initcopy.Requested(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	salvaging, err := initcopy.Salvaging(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	_, found, err := history.Newest(ctx, s.conn, endOfTime)
+	// A failover needs the tables as they are, whatever was asked before it.
+	if found && (!requested && !salvaging || s.role.CatchingUp) || err != nil {
+		return err
+	}
+	s.Receiver.pause()
+	if !found {
+		s.Receiver.disown()
+	}
+	if !requested && !salvaging && !found {
+		if salvaging, err = initcopy.AwaitsCopy(ctx, s.conn, s.Server); problem.From(err) != nil {
+			s.refusal = err
+		} else if err != nil {
+			return err
+		}
+	}
+	if !requested && salvaging {
+		if requested, err = s.salvage(ctx); err != nil {
+			return err
+		}
+	}
+	if requested {
+		return s.copyAsRequested(ctx)
+	}
+	return s.copy(ctx, nil)
+}
+
+// copyAsRequested first saves the node's history for the archive.
+func (s *session) copyAsRequested(ctx context.Context) error {
+	if _, err := s.withdraw(ctx); err != nil && ctx.Err() == nil {
+		s.Log.Warn("the archive may lack the last sync points of the copy that is replaced", "error", err)
+	}
+	accepted, err := initcopy.AcceptsUnarchived(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	// An operator may have ordered this copy because the node is damaged, so only a lack of room holds it back.
+	err = s.Archive.Preserve(ctx, s.role, 0)
+	if problem.Has(err, archive.NoOutbox) && !accepted {
+		return err
+	}
+	if err != nil && ctx.Err() == nil {
+		s.Log.Error("the sync points that are not archived yet are lost with the copy that is replaced", "error", err)
+	}
+	return s.copy(ctx, nil)
+}
+
+// copy runs one attempt at a copy. mayReplace is initcopy.Env's. The spools stay as they are until the old tables have gone.
+func (s *session) copy(ctx context.Context, mayReplace func(context.Context) error) error {
+	s.Monitor.enter(FindingTwin)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	twin, err := dialTwin(ctx, s.end, s.Config, s.Transport, s.Store.WatchLeader(ctx, s.role.Primary, s.Server.Node))
+	if err != nil {
+		return err
+	}
+	defer twin.Close()
+	s.Monitor.enter(Copying)
+	if s.refusal != nil {
+		return s.refusal
+	}
+	err = initcopy.Run(ctx, initcopy.Env{
+		Config: s.Config, Server: s.Server, Conn: s.conn, Term: s.term, Twin: twin, TwinID: twinID(s.Config, s.Server, s.role), Log: s.Log,
+		MayReplace: mayReplace,
+		Progress: func(p initcopy.Progress) {
+			if p.Stage != "snapshot" {
+				s.Receiver.discard() // the twin has answered, so the old tables are being replaced
+			}
+			s.Monitor.update(func(m *Progress) { m.Copy = p })
+		},
+	})
+	if err == nil {
+		s.Monitor.update(func(m *Progress) {
+			m.CopyErr = nil
+			m.failedSalvages = 0
+		})
+	}
+	return err
+}
+
+// withdraw has the coordinator forget this node's seals, and what its spool holds. Until then a sync point may still be published,
+// or the secured watermark raised, on the strength of those. The Receiver must be paused, or it would report the spool again.
+func (s *session) withdraw(ctx context.Context) (store.Authority, error) {
+	ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
+	defer cancel()
+	var elected store.Elected
+	for holders := s.Store.WatchCoordinator(ctx, s.role.Standby); elected.Term == 0; {
+		select {
+		case elected = <-holders:
+		case <-ctx.Done():
+			return store.Authority{}, fmt.Errorf("could not find the coordinator: %w", context.Cause(ctx))
+		}
+	}
+	seat, err := s.attend(ctx, elected, true)
+	if err == nil {
+		seat.close()
+	}
+	return store.Authority{Role: s.role, Term: elected.Term, Coordinator: elected.Name}, err
+}
+
+// follow joins the barrier, settles, and applies until something fails.
+func (s *session) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.Monitor.enter(FindingCoordinator)
+	elected, err := pin(ctx, s.end, s.Store.WatchCoordinator(ctx, s.role.Standby), "the coordinator has changed")
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	seat, err := s.attend(ctx, elected, false)
+	if err != nil {
+		return err
+	}
+	defer seat.close()
+
+	s.Monitor.enter(Settling)
+	state, err := s.settle(ctx, store.Authority{Role: s.role, Term: elected.Term, Coordinator: elected.Name})
+	if err != nil {
+		return err
+	}
+	if err := s.requireSpoolUsable(ctx, state.U); err != nil {
+		return err
+	}
+	rules, err := s.readHoldRules(ctx)
+	if err != nil {
+		return err
+	}
+	missed, err := s.missedPoints(ctx, max(state.U, s.readyAt))
+	if err != nil {
+		return err
+	}
+	frames, err := s.Receiver.attach(s.role, s.overlap, state.Position, rules, seat.wake)
+	if err != nil {
+		return err
+	}
+	defer frames.Close()
+	applier, err := s.newApplier(state)
+	if err != nil {
+		return err
+	}
+	defer applier.Close()
+
+	s.Monitor.enter(Connecting)
+	seat.start(frames.Reader, state.U)
+	books := newBooks(s, seat, frames)
+	group.Go(func() error { return frames.Watch(ctx) })
+	group.Go(func() error { return s.awaitGap(ctx, frames.refusals) })
+	group.Go(func() error { return seat.listen(ctx) })
+	group.Go(func() error { return seat.speak(ctx) })
+	group.Go(func() error { return s.applyAll(ctx, applier, frames.Reader, seat, books, missed) })
+	group.Go(func() error { return books.storeMarkers(ctx) })
+	group.Go(func() error { return books.storeProposals(ctx) })
+	group.Go(func() error { return books.tidy(ctx) })
+	group.Go(func() error { return s.keepXidsAhead(ctx, applier.UnusedXidEpoch) })
+	return group.Wait()
+}
+
+// settle returns the node to the last state that counts. The order matters: the term is ours and the coordinator has
+// forgotten our seals before the head is read, so no marker beyond it can ever rest on what we undo.
+func (s *session) settle(ctx context.Context, authority store.Authority) (state history.State, err error) {
+	if s.head, err = s.Store.HeadUnder(ctx, authority); err != nil {
+		return state, err
+	}
+	if err := database.RequireCurrent(ctx, s.conn, s.role, s.head); err != nil {
+		return state, err
+	}
+	if s.overlap, err = initcopy.Overlap(ctx, s.conn); err != nil {
+		return state, err
+	}
+	s.readyAt = fleet.Timestamp(s.overlap.GetReadyAt())
+	keep := s.head.U
+	if s.head.U < s.readyAt {
+		if keep, err = s.lastBatchAlone(ctx); err != nil {
+			return state, err
+		}
+	}
+	batch, found, err := history.Settle(ctx, s.conn, s.term, keep)
+	if err != nil {
+		return state, err
+	}
+	if !found {
+		return state, problem.New(problem.Diverged, "cannot return to sync point %d: this node's history starts after it", s.head.Number).
+			WithHint(`If etcd was restored from an old snapshot, run "tidemark rebuild". If the ledger is right, run "tidemark recopy" for this node.`)
+	}
+	s.Monitor.update(func(m *Progress) { m.Applied = batch.U })
+	return history.Load(ctx, s.conn, batch)
+}
+
+// lastBatchAlone is where a copy that no sync point includes yet settles: at the end of what it applied in advanceAlone. Later
+// batches were at the coordinator's targets. They are undone, because the newest may be at the last cut that there will ever be.
+func (s *session) lastBatchAlone(ctx context.Context) (fleet.Timestamp, error) {
+	// Once the ledger has a sync point, a copy advances alone only until it is whole.
+	if s.head.Number != 0 {
+		if whole, err := history.WholeFrom(ctx, s.conn); err != nil || whole != 0 {
+			return whole, err
+		}
+	}
+	newest, _, err := history.Newest(ctx, s.conn, endOfTime)
+	return newest.U, err
+}
