@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	coresPerLab = 3
+	coresPerLab = 1
 	// upPatience is reached only by a failing test.
 	upPatience = 10 * time.Minute
 )
