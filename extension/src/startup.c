@@ -6,11 +6,11 @@
 
 #include "miscadmin.h"
 #include "postmaster/bgworker_internals.h"
-#include "postmaster/interrupt.h"
 #include "storage/ipc.h"
 #include "storage/shmem.h"
-#include "tcop/tcopprot.h"
 #include "utils/guc.h"
+
+#include "commit/commit.h"
 #include "node/node.h"
 
 static shmem_request_hook_type next_shmem_request;
@@ -143,7 +143,7 @@ register_worker(const char *name, const char *function)
 }
 
 void
-tm_commit_init(void)
+tm_shared_init(void)
 {
 	DefineCustomStringVariable("tidemark.database",
 							   "The database that is replicated.",
@@ -180,20 +180,11 @@ tm_commit_init(void)
 	shmem_request_hook = request_memory;
 	next_shmem_startup = shmem_startup_hook;
 	shmem_startup_hook = attach_memory;
+}
 
-	tm_statement_init();
-	tm_nextval_init();
-	tm_stamp_init();
-	tm_durable_init();
-	tm_order_init();
-	tm_renewal_init();
-	tm_decision_init();
-	tm_receipt_init();
-	tm_logins_init();
-	tm_stall_init();
-	tm_own_tables_init();
-	tm_lock_waits_init();
-	tm_smart_shutdown_init();
+void
+tm_register_workers(void)
+{
 	make_room_for_workers();
 	/* pg_upgrade drops and restores the database, and needs it to itself. */
 	if (IsBinaryUpgrade)

@@ -8,16 +8,91 @@
 #include "miscadmin.h"
 #include "utils/guc.h"
 
+#include "admit/admit.h"
+#include "capture/capture.h"
+#include "commit/commit.h"
+#include "copy/copy.h"
+#include "decode/decode.h"
 #include "gate/gate.h"
-#include "decode/decoders.h"
 #include "image/image.h"
-#include "past/naming.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "node/node.h"
+#include "past/past.h"
+#include "replay/replay.h"
+#include "tables/tables.h"
+#include "workers/workers.h"
 
 PG_MODULE_MAGIC;
 
 void		_PG_init(void);
+
+/*
+ * Every part that installs a hook or a callback, in the order of installing,
+ * with what it installs.  PostgreSQL runs the hook that was installed last
+ * first, and callbacks likewise.  So a statement or a commit meets the parts
+ * from the bottom of this table to its top.
+ */
+static void (*const parts[]) (void) = {
+	tm_dumped_init,				/* object_access */
+	tm_xid_epoch_init,			/* resource manager */
+	tm_planner_init,			/* planner */
+	tm_decoders_init,			/* rm_decode */
+	tm_unloaded_init,			/* Xact */
+	tm_fields_init,				/* object_access */
+	tm_naming_init,				/* post_parse_analyze */
+	tm_publications_init,		/* ProcessUtility */
+	tm_geography_init,			/* fmgr */
+	tm_setval_init,				/* planner, needs_fmgr, object_access */
+
+	/* The rows that the primary refuses. */
+	tm_writes_init,				/* planner */
+	tm_copied_init,				/* ProcessUtility */
+	tm_subscribed_init,			/* Xact */
+	tm_called_init,				/* fmgr */
+	tm_lacking_init,			/* ExecutorStart, object_access */
+	tm_circular_init,			/* ExecutorStart */
+
+	/* Schema changes. */
+	tm_capture_init,			/* ProcessUtility, object_access, ExecutorCheckPerms, Xact, SubXact */
+	tm_strays_init,				/* Xact */
+	tm_subscription_init,		/* Xact */
+	tm_nested_init,				/* fmgr */
+	tm_elsewhere_init,			/* Xact */
+	tm_vacated_init,			/* object_access */
+	tm_restored_init,			/* ProcessUtility */
+	tm_made_init,				/* object_access */
+
+	/* The fence, which sees a statement before its capture does, and the commit's timestamp. */
+	tm_shared_init,				/* shmem_request, shmem_startup, settings */
+	tm_statement_init,			/* ExecutorStart, ProcessUtility, object_access, Xact, settings */
+	tm_nextval_init,			/* ExecutorRun */
+	tm_stamp_init,				/* Xact */
+	tm_durable_init,			/* emit_log */
+	tm_order_init,				/* ResourceRelease, settings */
+	tm_renewal_init,			/* ResourceRelease, settings */
+	tm_decision_init,			/* SubXact */
+	tm_receipt_init,			/* settings */
+	tm_logins_init,				/* ProcessUtility, ClientAuthentication */
+	tm_stall_init,				/* settings */
+	tm_own_tables_init,			/* ExecutorCheckPerms, set_rel_pathlist, object_access */
+	tm_lock_waits_init,			/* ProcessUtility, emit_log, Xact */
+	tm_smart_shutdown_init,		/* ExecutorStart */
+
+	/* It may wait, and a commit that does must get a later timestamp than the one that it waited for. */
+	tm_builds_init,				/* Xact */
+
+	/* It writes just before a commit, and must be done when the commit takes its timestamp. */
+	tm_former_positions_init,	/* object_access, Xact */
+
+	/* It reads the WAL just before a commit, which it may not do once that has its timestamp. */
+	tm_worker_rows_init,		/* ExecutorRun, ExecutorFinish, ProcessUtility, Xact */
+
+	/* The gate sees every statement first. */
+	tm_gate_init,				/* Xact, SubXact, settings */
+	tm_gate_rules_init,			/* ProcessUtility, ExecutorStart, object_access */
+	tm_gate_calls_init,			/* fmgr, ExecutorRun, SubXact, settings */
+	tm_gate_settings_init,		/* ClientAuthentication */
+	tm_own_schema_init,			/* object_access */
+};
 
 void
 _PG_init(void)
@@ -28,29 +103,9 @@ _PG_init(void)
 				 errmsg("tidemark must be loaded when the server starts"),
 				 errhint("Add tidemark to shared_preload_libraries and restart the server.")));
 
-	tm_copy_init();
-	tm_xid_epoch_init();
-
-	/* Hooks installed last run first: the gate sees a statement first, then the fence, then its capture. */
-	tm_planner_init();
-	tm_decoders_init();
-	tm_fields_init();
-	tm_naming_init();
-	tm_publications_init();
-	tm_geography_init();
-	tm_setval_init();
-	tm_source_init();
-	tm_schema_init();
-	tm_restored_init();
-	tm_made_init();
-	tm_commit_init();
-	/* It may wait, and a commit that does must get a later timestamp than the one that it waited for. */
-	tm_builds_init();
-	/* It writes just before a commit, and must be done when the commit takes its timestamp. */
-	tm_former_positions_init();
-	/* It reads the WAL just before a commit, which it may not do once that has its timestamp. */
-	tm_workers_init();
-	tm_gate_init();
+	for (int i = 0; i < lengthof(parts); i++)
+		parts[i] ();
+	tm_register_workers();
 
 	MarkGUCPrefixReserved("tidemark");
 }

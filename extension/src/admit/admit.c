@@ -37,11 +37,12 @@
 #include "utils/syscache.h"
 #include "utils/typcache.h"
 
-#include "gate/gate.h"
-#include "apply/fit.h"
-#include "image/scan.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
+#include "apply/apply.h"
+#include "ddl/ddl.h"
+#include "gate/gate.h"
+#include "image/image.h"
+#include "tables/tables.h"
 
 /* An update's old and new images travel together, and PostgreSQL allocates at most 1 GiB at once. */
 #define MAX_IMAGE_BYTES		500000000

@@ -1,35 +1,32 @@
 /*
  * admit.h
- *		Refuses, on the primary, a row that the standby could not store.
+ *		Refuses, on the primary, a row or a definition that the standby could not store.
  *
- * Once such a row has committed, the stream cannot get past it.  Most rows need
- * no check at all.  Those that do have one of four things: a type whose text
- * may not read back, an index that calls an application's function, more
- * columns than may fit on a page, or values
- * so large that their text might not fit into one piece of memory.
- *
- * admit.c		the checks of one row
- * trial.c		runs its indexes' functions as the standby will
- * lacking.c	notices code that uses what only the primary has
- * writes.c		has each row that a query stores checked
- * copied.c		and each that COPY stores
- * subscribed.c	and each that a subscription's worker stores
- * called.c		and each that a function stores from C
- * workers.c	and each that a background worker does
- * circular.c	a table whose rows are needed to read its rows
+ * Once such a row has committed, the stream cannot get past it.  Most rows need no check at all.  Those
+ * that do have one of four things: a type whose text may not read back, an index that calls an
+ * application's function, more columns than may fit on a page, or values so large that their text might
+ * not fit into one piece of memory.
  */
 #ifndef TIDEMARK_ADMIT_H
 #define TIDEMARK_ADMIT_H
 
 #include "access/xlogdefs.h"
+#include "catalog/objectaddress.h"
 #include "executor/tuptable.h"
 #include "nodes/parsenodes.h"
 #include "utils/relcache.h"
 
-#include "compat.h"
+#include "ddl/ddl.h"
 
 /* What the checks of one table's rows keep between rows.  It lives as long as the memory context that it was made in. */
 typedef struct TmAdmission TmAdmission;
+
+/* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
+#define TM_SAMPLE_ROWS 100
+
+typedef struct TmTrial TmTrial;
+
+/* admit.c */
 
 /* Could any row of this table be refused?  Without "with_toast", could one that is all on its page? */
 extern bool tm_needs_admission(Relation rel, bool with_toast);
@@ -57,30 +54,62 @@ extern void tm_admit_holders_of(Oid type);
 
 /* Can a row of this table hold a regclass or one of its kin? */
 extern bool tm_stores_names(Oid relid);
-
-/* So many rows are checked after a statement that leaves a table's rows alone, and when a table is first tracked. */
-#define TM_SAMPLE_ROWS 100
-
-/* The rest is for the files of source/. */
-typedef struct TmTrial TmTrial;
-extern TmTrial *tm_begin_trial(Relation rel);
-extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
-extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
-extern bool tm_entries_can_conflict(Oid index);
-extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
-extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr end);
-extern List *tm_tracked_tables(void);
-extern void tm_subscribed_init(void);
-extern void tm_called_init(void);
 pg_noreturn extern void tm_refuse_row(Relation rel, const char *detail, const char *hint);
 extern char *tm_take_error(MemoryContext memory);
+
+/* called.c */
+extern void tm_called_init(void);
+
+/* circular.c */
+extern bool tm_may_be_circular(Relation rel);
+extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
+extern void tm_circular_init(void);
+
+/* copied.c */
+extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
+extern void tm_admit_logged_since(List *relids, XLogRecPtr earliest, XLogRecPtr end);
+extern void tm_copied_init(void);
+
+/* lacking.c */
 extern bool tm_standby_lacks(Oid class, Oid object);
 extern void tm_begin_lacking(void);
 extern void tm_end_lacking(void);	/* also after an error */
 extern void tm_lacking_init(void);
-extern void tm_copied_init(void);
-extern bool tm_may_be_circular(Relation rel);
-extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
-extern void tm_circular_init(void);
+
+/* members.c */
+extern void tm_check_extension_members(Node *tree);
+extern void tm_check_member_table(Relation rel);
+extern void tm_check_outside_catalog(Node *tree, const ObjectAddress *address);
+extern void tm_check_changed_member(Node *tree, Oid class, Oid object);
+
+/* nested.c */
+extern void tm_note_nested(TmStatement *statement, const char *deed);
+extern void tm_check_nested(TmStatement *statement);
+extern void tm_nested_init(void);
+
+/* partitions.c */
+extern void tm_check_partition_keys(Oid relid);
+
+/* strays.c */
+extern void tm_note_new_relation(Oid relid, bool in_statement);
+extern bool tm_is_stray(Relation rel);
+extern void tm_check_stray_write(Relation rel);
+extern void tm_strays_init(void);
+
+/* subscribed.c */
+extern List *tm_tracked_tables(void);
+extern void tm_subscribed_init(void);
+
+/* trial.c */
+extern TmTrial *tm_begin_trial(Relation rel);
+extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
+extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
+extern bool tm_entries_can_conflict(Oid index);
+
+/* workers.c */
+extern void tm_worker_rows_init(void);
+
+/* writes.c */
+extern void tm_writes_init(void);
 
 #endif							/* TIDEMARK_ADMIT_H */

@@ -19,9 +19,9 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "ddl/ddl.h"
+#include "gate/gate.h"
 
 static needs_fmgr_hook_type next_needs_hook;
 static fmgr_hook_type next_hook;

@@ -14,9 +14,9 @@
 #include "catalog/pg_class.h"
 #include "executor/executor.h"
 
-#include "gate/gate.h"
-#include "image/scan.h"
 #include "admit/admit.h"
+#include "gate/gate.h"
+#include "image/image.h"
 
 static ExecutorStart_hook_type next_executor_start;
 

@@ -24,7 +24,6 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
-#include "ddl/ddl.h"
 #include "admit/admit.h"
 
 static ProcessUtility_hook_type next_process_utility;

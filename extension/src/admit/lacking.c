@@ -21,9 +21,9 @@
 #include "utils/guc_tables.h"
 #include "utils/lsyscache.h"
 
-#include "gate/gate.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
+#include "ddl/ddl.h"
+#include "gate/gate.h"
 
 static ExecutorStart_hook_type next_executor_start;
 static object_access_hook_type next_object_access;

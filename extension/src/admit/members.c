@@ -40,6 +40,7 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "admit/admit.h"
 #include "ddl/ddl.h"
 
 PG_FUNCTION_INFO_V1(tidemark_announce_extension_tables);

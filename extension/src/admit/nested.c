@@ -14,6 +14,7 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 
+#include "admit/admit.h"
 #include "ddl/ddl.h"
 
 static needs_fmgr_hook_type next_needs_hook;

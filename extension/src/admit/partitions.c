@@ -20,8 +20,9 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "image/image.h"
+#include "admit/admit.h"
 #include "ddl/ddl.h"
+#include "image/image.h"
 
 static bool
 is_name_type(Oid type)

@@ -19,10 +19,11 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 
-#include "image/image.h"
-#include "tables/registry.h"
+#include "admit/admit.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "image/image.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 /* The OIDs of the relations that this transaction created, and of those among them that no captured statement did. */
 static List *created;

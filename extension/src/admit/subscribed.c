@@ -18,9 +18,8 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
-#include "tables/registry.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 /* No row of the current transaction was logged before this. */
 static XLogRecPtr start;

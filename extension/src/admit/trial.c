@@ -24,9 +24,9 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
-#include "gate/gate.h"
-#include "tables/tables.h"
 #include "admit/admit.h"
+#include "gate/gate.h"
+#include "image/image.h"
 
 /* What an index computes from a row. */
 typedef struct Entry

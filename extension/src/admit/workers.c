@@ -17,9 +17,8 @@
 #include "tcop/utility.h"
 #include "utils/snapmgr.h"
 
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "ddl/ddl.h"
 
 static ExecutorRun_hook_type next_executor_run;
 static ExecutorFinish_hook_type next_executor_finish;
@@ -114,7 +113,7 @@ on_transaction_event(XactEvent event, void *arg)
 }
 
 void
-tm_workers_init(void)
+tm_worker_rows_init(void)
 {
 	next_executor_run = ExecutorRun_hook;
 	ExecutorRun_hook = on_executor_run;

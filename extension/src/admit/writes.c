@@ -23,10 +23,9 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
-#include "tables/registry.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "tables/tables.h"
 
 /* The parser gives this form only to calls of PostgreSQL's own functions, such as EXTRACT. */
 #define PLANNERS_CALL COERCE_SQL_SYNTAX
@@ -173,13 +172,8 @@ plan(Query *query, const char *text, int options, ParamListInfo parameters)
 }
 
 void
-tm_source_init(void)
+tm_writes_init(void)
 {
 	next_planner = planner_hook;
 	planner_hook = plan;
-	tm_copied_init();
-	tm_subscribed_init();
-	tm_called_init();
-	tm_lacking_init();
-	tm_circular_init();
 }

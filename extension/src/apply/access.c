@@ -18,8 +18,9 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "apply/apply.h"
 #include "gate/gate.h"
-#include "apply/access.h"
+#include "image/image.h"
 
 /* Fewer pairs than this seldom share a page. */
 #define MIN_PAIRS_TO_SORT 32

@@ -38,15 +38,10 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
+#include "apply/apply.h"
 #include "gate/gate.h"
-#include "apply/access.h"
-#include "apply/files.h"
-#include "apply/fit.h"
-#include "apply/history.h"
+#include "image/image.h"
 #include "image/multiset.h"
-#include "apply/placement.h"
-#include "image/scan.h"
-#include "tidemark.h"
 
 /* Inserts are written together, up to these bounds. */
 #define INSERT_ROWS		256

@@ -20,12 +20,10 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
+#include "apply/apply.h"
 #include "gate/gate.h"
-#include "apply/files.h"
-#include "apply/fit.h"
+#include "image/image.h"
 #include "image/multiset.h"
-#include "image/scan.h"
-#include "tidemark.h"
 
 /* A rebuild would bring an invalid index to life, or fail for the reason that it did. */
 static bool

@@ -35,7 +35,8 @@
 #include "utils/rel.h"
 #include "utils/resowner.h"
 
-#include "apply/fit.h"
+#include "apply/apply.h"
+#include "image/image.h"
 
 /* PostgreSQL never moves a value out of the page unless it is longer than this. */
 #define MAX_UNMOVED_BYTES	MAXALIGN(TOAST_POINTER_SIZE)

@@ -22,9 +22,10 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "apply/apply.h"
 #include "gate/gate.h"
-#include "apply/history.h"
-#include "tables/registry.h"
+#include "image/image.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_apply);
 PG_FUNCTION_INFO_V1(tidemark_load_unchecked);

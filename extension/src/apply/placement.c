@@ -33,9 +33,8 @@
 #include "utils/syscache.h"
 #include "utils/xid8.h"
 
-#include "apply/placement.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "apply/apply.h"
+#include "tables/tables.h"
 
 /* The columns of tidemark.misplaced, from 0. */
 enum

@@ -22,8 +22,8 @@
 #include "storage/sinvaladt.h"
 #include "utils/wait_event.h"
 
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "apply/apply.h"
+#include "tables/tables.h"
 
 #define LOCK_GATE	1
 #define LOCK_HOLD	2

@@ -16,8 +16,7 @@
 #include "catalog/pg_extension.h"
 #include "storage/lmgr.h"
 
-#include "ddl/ddl.h"
-#include "tidemark.h"
+#include "capture/capture.h"
 
 static bool logged_a_change;
 

@@ -38,10 +38,14 @@
 #include "utils/plancache.h"
 #include "utils/resowner.h"
 
-#include "gate/gate.h"
-#include "tables/tables.h"
+#include "admit/admit.h"
+#include "capture/capture.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "node/node.h"
+#include "past/past.h"
+#include "replay/replay.h"
+#include "tables/tables.h"
 
 /* The arguments of the utility hook. */
 typedef struct Utility
@@ -655,7 +659,7 @@ process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, Proc
 }
 
 void
-tm_schema_init(void)
+tm_capture_init(void)
 {
 	next_utility = ProcessUtility_hook;
 	ProcessUtility_hook = process_utility;
@@ -665,10 +669,5 @@ tm_schema_init(void)
 	ExecutorCheckPerms_hook = check_permissions;
 	RegisterXactCallback(transaction_event, NULL);
 	RegisterXactCallback(forget_at_exit, NULL);
-	tm_strays_init();
-	tm_subscription_init();
-	tm_nested_init();
-	tm_elsewhere_init();
-	tm_vacated_init();
 	RegisterSubXactCallback(subtransaction_event, NULL);
 }

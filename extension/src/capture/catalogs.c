@@ -18,6 +18,7 @@
 #include "miscadmin.h"
 #include "utils/lsyscache.h"
 
+#include "capture/capture.h"
 #include "ddl/ddl.h"
 
 #define ON_BOTH_SIDES \

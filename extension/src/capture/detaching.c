@@ -21,6 +21,7 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
+#include "capture/capture.h"
 #include "ddl/ddl.h"
 
 /* The replicated partitions that are being detached, with their own partitions. */

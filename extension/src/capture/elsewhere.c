@@ -38,8 +38,9 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
+#include "capture/capture.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "node/node.h"
 
 PG_FUNCTION_INFO_V1(tidemark_log_role_changes);
 PG_FUNCTION_INFO_V1(tidemark_hold_roles);

@@ -17,10 +17,10 @@
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 
-#include "tables/tables.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "capture/capture.h"
+#include "ddl/ddl.h"
+#include "tables/tables.h"
 
 static void
 tell_plugin(char type, int64 table_id)

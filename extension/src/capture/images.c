@@ -42,10 +42,13 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "image/image.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "capture/capture.h"
+#include "commit/commit.h"
+#include "ddl/ddl.h"
+#include "image/image.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 /* What turns the deltas of a scan into messages. */
 typedef struct RowLogger

@@ -24,8 +24,8 @@
 #include "utils/acl.h"
 #include "utils/syscache.h"
 
+#include "capture/capture.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
 
 #define LEASE_ROLE "tidemark_lease"
 

@@ -37,11 +37,13 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "image/image.h"
-#include "tables/tables.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "capture/capture.h"
+#include "commit/commit.h"
+#include "ddl/ddl.h"
+#include "image/image.h"
+#include "replay/replay.h"
+#include "tables/tables.h"
 
 /* The agents hold a schema change whole, about four times over, and must stay within their memory. */
 #define MAX_RECORD_BYTES	32000000

@@ -29,10 +29,9 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "tables/tables.h"
-#include "ddl/ddl.h"
 #include "admit/admit.h"
-#include "tidemark.h"
+#include "capture/capture.h"
+#include "ddl/ddl.h"
 
 static void
 refuse_mixture(void)

@@ -17,9 +17,10 @@
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
-#include "tables/registry.h"
+#include "capture/capture.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 static bool
 was_given_a_new_file(Oid relid)

@@ -29,6 +29,8 @@
 #include "utils/builtins.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 
 #define LOGIN_MARKER ":login="

@@ -27,6 +27,7 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
 
 /* The columns of tidemark.decisions, from 0. */

@@ -19,6 +19,8 @@
 #include "storage/lock.h"
 #include "utils/lsyscache.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 
 static ExecutorRun_hook_type next_executor_run;

@@ -22,6 +22,7 @@
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
 
 /* The wait cannot be cancelled, because the transaction has committed. */

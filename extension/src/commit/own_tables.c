@@ -42,6 +42,8 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 
 static ExecutorCheckPerms_hook_type next_check_permissions;

@@ -36,6 +36,8 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 
 #define FLOOR_LOCK_CLASS 21581

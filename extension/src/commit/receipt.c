@@ -18,17 +18,18 @@
 #include "postgres.h"
 
 #include <time.h>
-#include "fmgr.h"
-#include "miscadmin.h"
-#include "utils/timestamp.h"
-#include "utils/wait_event.h"
 
 #include "catalog/pg_type.h"
+#include "fmgr.h"
 #include "libpq/libpq.h"
+#include "miscadmin.h"
 #include "tcop/tcopprot.h"
 #include "utils/builtins.h"
 #include "utils/guc.h"
+#include "utils/timestamp.h"
+#include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
 
 #define RECEIPT_FORMAT	1

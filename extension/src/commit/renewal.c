@@ -26,6 +26,7 @@
 #include "utils/resowner.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
 
 /* Nothing wakes a waiter when the lease runs out, so it looks this often. */

@@ -20,6 +20,7 @@
 #include "storage/shmem.h"
 #include "utils/builtins.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
 
 /* One more makes us forget the oldest. */

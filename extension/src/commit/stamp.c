@@ -36,6 +36,8 @@
 #include "storage/ipc.h"
 #include "storage/proc.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
 
 /* This backend's commit, from step 1 to step 6. */

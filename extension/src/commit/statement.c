@@ -31,8 +31,9 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "node/node.h"
+#include "commit/commit.h"
 #include "gate/gate.h"
+#include "node/node.h"
 
 #define READ_ONLY_SETTING "default_transaction_read_only"
 #define XACT_READ_ONLY_SETTING "transaction_read_only"

@@ -12,9 +12,9 @@
 #include "postgres.h"
 
 #include "access/relation.h"
+#include "access/table.h"
 #include "access/transam.h"
 #include "access/xact.h"
-#include "access/table.h"
 #include "catalog/index.h"
 #include "catalog/namespace.h"
 #include "catalog/objectaccess.h"
@@ -35,10 +35,13 @@
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
-#include "gate/gate.h"
-#include "apply/fit.h"
+#include "apply/apply.h"
+#include "capture/capture.h"
+#include "copy/copy.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "image/image.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_clear_table);
 PG_FUNCTION_INFO_V1(tidemark_hold_schema);
@@ -129,7 +132,7 @@ guard_call(ObjectAccessType access, Oid class, Oid object, int column, void *arg
 }
 
 void
-tm_copy_init(void)
+tm_dumped_init(void)
 {
 	next_object_access = object_access_hook;
 	object_access_hook = guard_call;

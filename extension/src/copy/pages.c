@@ -13,8 +13,9 @@
 #include "fmgr.h"
 #include "utils/snapmgr.h"
 
+#include "copy/copy.h"
 #include "gate/gate.h"
-#include "image/scan.h"
+#include "image/image.h"
 
 PG_FUNCTION_INFO_V1(tidemark_misplaced_rows);
 PG_FUNCTION_INFO_V1(tidemark_page_images);

@@ -15,7 +15,9 @@
 #include "tcop/utility.h"
 #include "utils/guc.h"
 
-#include "tidemark.h"
+#include "copy/copy.h"
+#include "gate/gate.h"
+#include "node/node.h"
 
 static ProcessUtility_hook_type next_process_utility = NULL;
 

@@ -11,6 +11,8 @@
 #include "fmgr.h"
 #include "utils/builtins.h"
 
+#include "copy/copy.h"
+
 /* The bytes that are free on the disk which holds a file or a folder. */
 PG_FUNCTION_INFO_V1(tidemark_free_bytes);
 Datum

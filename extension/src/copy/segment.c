@@ -19,7 +19,7 @@
 #include "storage/fd.h"
 #include "utils/builtins.h"
 
-#include "tidemark.h"
+#include "copy/copy.h"
 
 /* Is this the whole segment of that number, and of this system? */
 static bool

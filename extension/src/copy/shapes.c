@@ -20,6 +20,7 @@
 #include "utils/syscache.h"
 #include "utils/typcache.h"
 
+#include "copy/copy.h"
 #include "image/image.h"
 
 PG_FUNCTION_INFO_V1(tidemark_types_have_changed);

@@ -4,34 +4,12 @@
  */
 #include "postgres.h"
 
-#include "access/xact.h"
-#include "catalog/index.h"
-#include "catalog/namespace.h"
-#include "catalog/objectaccess.h"
-#include "catalog/pg_authid.h"
-#include "catalog/pg_constraint.h"
-#include "catalog/pg_extension.h"
-#include "catalog/pg_foreign_server.h"
-#include "catalog/pg_inherits.h"
-#include "catalog/pg_largeobject.h"
-#include "commands/defrem.h"
 #include "commands/extension.h"
-#include "commands/tablecmds.h"
-#include "executor/executor.h"
-#include "miscadmin.h"
-#include "nodes/makefuncs.h"
-#include "storage/ipc.h"
-#include "storage/lmgr.h"
 #include "tcop/utility.h"
-#include "utils/fmgroids.h"
-#include "utils/lsyscache.h"
-#include "utils/memutils.h"
-#include "utils/plancache.h"
-#include "utils/resowner.h"
-#include "gate/gate.h"
-#include "tables/tables.h"
+
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "node/node.h"
 
 TmChange   *tm_change;
 TmStatement *tm_statement;

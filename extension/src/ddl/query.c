@@ -17,9 +17,9 @@
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 
-#include "gate/gate.h"
-#include "tables/tables.h"
 #include "ddl/ddl.h"
+#include "gate/gate.h"
+#include "image/image.h"
 
 #define MAX_ARGUMENTS 4
 

@@ -17,8 +17,9 @@
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
+#include "ddl/ddl.h"
 #include "gate/gate.h"
-#include "tables/tables.h"
+#include "image/image.h"
 
 PG_FUNCTION_INFO_V1(tidemark_renew_index);
 

@@ -33,10 +33,10 @@
 #include "utils/memutils.h"
 #include "utils/rel.h"
 
-#include "apply/fit.h"
-#include "image/image.h"
-#include "tables/registry.h"
+#include "apply/apply.h"
 #include "ddl/ddl.h"
+#include "image/image.h"
+#include "tables/tables.h"
 
 /* The enum labels that this transaction added, in UTF-8. */
 static List *new_labels;

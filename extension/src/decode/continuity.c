@@ -18,8 +18,7 @@
 #include "storage/fd.h"
 #include "utils/pg_lsn.h"
 
-#include "decode/continuity.h"
-#include "tidemark.h"
+#include "decode/decode.h"
 
 static char *
 snapshot_path(XLogRecPtr lsn)

@@ -17,10 +17,8 @@
 #include "replication/message.h"
 #include "replication/origin.h"
 
-#include "decode/decoders.h"
-#include "decode/savepoints.h"
-#include "decode/unloaded.h"
-#include "tidemark.h"
+#include "decode/decode.h"
+#include "node/node.h"
 
 static void (*next_decode_message) (LogicalDecodingContext *, XLogRecordBuffer *);
 static void (*next_decode_transaction) (LogicalDecodingContext *, XLogRecordBuffer *);
@@ -86,5 +84,4 @@ tm_decoders_init(void)
 	RmgrTable[RM_LOGICALMSG_ID].rm_decode = decode_message;
 	next_decode_transaction = RmgrTable[RM_XACT_ID].rm_decode;
 	RmgrTable[RM_XACT_ID].rm_decode = decode_transaction;
-	tm_unloaded_init();
 }

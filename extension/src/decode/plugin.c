@@ -26,13 +26,10 @@
 #include "utils/rel.h"
 #include "utils/wait_event.h"
 
-#include "decode/continuity.h"
-#include "decode/decoders.h"
+#include "decode/decode.h"
 #include "image/image.h"
-#include "decode/shutdown.h"
-#include "decode/spill.h"
-#include "decode/unloaded.h"
-#include "tidemark.h"
+#include "node/node.h"
+#include "workers/workers.h"
 
 #define FORMAT_VERSION			"1"
 #define MESSAGE_TARGET			(256 * 1024)

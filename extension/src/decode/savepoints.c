@@ -17,8 +17,7 @@
 
 #include "utils/hsearch.h"
 
-#include "tables/tables.h"
-#include "decode/savepoints.h"
+#include "decode/decode.h"
 
 typedef struct Place
 {

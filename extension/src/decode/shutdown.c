@@ -24,8 +24,9 @@
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
 
-#include "decode/shutdown.h"
-#include "tidemark.h"
+#include "decode/decode.h"
+#include "node/node.h"
+#include "workers/workers.h"
 
 #define TICK_MS			1000
 #define TICKS_TO_FINISH 2

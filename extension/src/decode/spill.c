@@ -14,7 +14,7 @@
 
 #include "access/xlogreader.h"
 
-#include "decode/spill.h"
+#include "decode/decode.h"
 
 /* The message's share of logical_decoding_work_mem, and the most bytes that it has. */
 #define PADDING_SHARE		64

@@ -30,8 +30,7 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "decode/unloaded.h"
-#include "tidemark.h"
+#include "decode/decode.h"
 
 pg_noreturn static void
 stop_at(TransactionId xid, XLogRecPtr lsn, const char *what)

@@ -13,6 +13,8 @@
 #include "fmgr.h"
 #include "storage/procarray.h"
 
+#include "decode/decode.h"
+
 PG_FUNCTION_INFO_V1(tidemark_wake_backend);
 
 /* Sends SIGCONT to a process of this server.  Gives false if there is none. */

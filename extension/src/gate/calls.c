@@ -30,7 +30,6 @@
 #include "utils/typcache.h"
 
 #include "gate/gate.h"
-#include "tidemark.h"
 
 static needs_fmgr_hook_type next_needs_fmgr;
 static fmgr_hook_type next_fmgr;

@@ -15,7 +15,6 @@
 #include "utils/guc.h"
 
 #include "gate/gate.h"
-#include "tidemark.h"
 
 /* Tidemark itself nests four deep.  More comes from code that reads at a sync point. */
 #define MAX_FRAMES 32
@@ -262,8 +261,4 @@ tm_gate_init(void)
 							 GUC_DISALLOW_IN_FILE, NULL, assign_internal, show_internal);
 	RegisterXactCallback(on_transaction_event, NULL);
 	RegisterSubXactCallback(on_subtransaction_event, NULL);
-	tm_gate_rules_init();
-	tm_gate_calls_init();
-	tm_gate_settings_init();
-	tm_own_schema_init();
 }

@@ -20,6 +20,8 @@
 
 #include "nodes/pg_list.h"
 
+#include "tidemark.h"
+
 struct QueryDesc;
 
 /*
@@ -58,7 +60,13 @@ extern List *tm_settings_of_role(Oid role, Oid schema);
 /* Puts such settings in force until the gate is left. */
 extern void tm_gate_take_settings(List *settings);
 
-/* The rest is for the files of gate/, and for _PG_init. */
+/* The setting tidemark.internal: this session is Tidemark's own.  It is off inside the gate. */
+extern bool tm_internal;
+
+/* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
+extern Oid	tm_own_schema(void);
+
+/* The rest is for the files of gate/, and for tidemark.c. */
 extern void tm_gate_init(void);
 extern void tm_gate_rules_init(void);
 extern void tm_gate_calls_init(void);

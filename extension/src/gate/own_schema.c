@@ -25,7 +25,6 @@
 #include "utils/syscache.h"
 
 #include "gate/gate.h"
-#include "tidemark.h"
 
 static object_access_hook_type next_object_access;
 

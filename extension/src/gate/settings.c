@@ -29,7 +29,6 @@
 #include "utils/rel.h"
 #include "utils/varlena.h"
 
-#include "compat.h"
 #include "gate/gate.h"
 
 #define DEFAULT_SEARCH_PATH "\"$user\", public"

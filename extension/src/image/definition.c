@@ -19,8 +19,7 @@
 #include "utils/rel.h"
 
 #include "image/image.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_definition);
 PG_FUNCTION_INFO_V1(tidemark_definitions);

@@ -29,7 +29,6 @@
 #include "utils/typcache.h"
 
 #include "image/image.h"
-#include "tidemark.h"
 
 #define MAX_UVARINT_BYTES 5
 

@@ -20,7 +20,7 @@
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
 
-#include "tables/registry.h"
+#include "image/image.h"
 
 static object_access_hook_type next_object_access;
 

@@ -26,7 +26,8 @@
 #include "utils/syscache.h"
 
 #include "gate/gate.h"
-#include "tidemark.h"
+#include "image/image.h"
+#include "node/node.h"
 
 #define WGS_84			4326
 #define MAX_SRID		999999

@@ -1,19 +1,21 @@
 /*
  * image.h
- *		Row images and deltas, for the files of rows/.
+ *		Rows as images, and changes to a table as deltas.  docs/reference/formats.md has the layouts.
  *
- * Whoever encodes or decodes must have the fixed settings in force, and
- * should do so in a short-lived memory context.
+ * Whoever encodes or decodes must have the fixed settings in force, and should do so in a short-lived
+ * memory context.
  */
 #ifndef TIDEMARK_IMAGE_H
 #define TIDEMARK_IMAGE_H
 
+#include "access/tableam.h"
 #include "executor/tuptable.h"
 #include "fmgr.h"
 #include "lib/stringinfo.h"
 #include "storage/lockdefs.h"
+#include "utils/jsonb.h"
 
-#include "tables/tables.h"
+#include "tidemark.h"
 
 /* Deltas that hold a whole table are cut at this size. */
 #define TM_DELTA_TARGET (1024 * 1024)
@@ -100,15 +102,72 @@ tm_row_of(TupleTableSlot *slot)
 	return (TmRow) {slot->tts_values, slot->tts_isnull};
 }
 
-/* layout.c */
-extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
-extern TmLayout *tm_require_layout(Relation rel);
-extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
+#define TM_EMPTY_LIST "[1:0]={}"
+
+/*
+ * Encodes every row that a tracked table itself holds in the snapshot, as
+ * deltas of about 1 MiB that remove the rows or add them.  The caller has
+ * locked the table.
+ */
+typedef void (*TmDeltaSink) (const char *delta, int length, void *arg);
+
+/* Appends the next image to "image", or gives false at the end. */
+typedef bool (*TmImageSource) (void *arg, StringInfo image);
+
+/* The rows that a table itself holds in a snapshot. */
+typedef struct TmScan
+{
+	TmLayout   *layout;
+	TableScanDesc desc;
+	TupleTableSlot *slot;
+} TmScan;
+
+/*
+ * The body of a function that returns a table as deltas, one for each call.
+ * "open" runs on the first, with the table locked, and begins the scan under a
+ * snapshot that it has registered.
+ */
+typedef struct TmImageStream
+{
+	Relation	rel;
+	TmScan	   *scan;
+	TmImageSource next;
+	void	   *arg;
+} TmImageStream;
 
 /* code.c */
 extern bool tm_indexes_run_code(Relation rel, TmLayout *layout);
 extern List *tm_indexes_with_code(Relation rel, TmLayout *layout);
 extern List *tm_types_within(Oid type);
+
+/*
+ * Enters the gate with the role and the settings that suit the functions in a
+ * table's indexes.  Pass the result to tm_gate_leave.
+ */
+extern int	tm_enter_code_of(Relation rel);
+extern int	tm_enter_keys_of(Relation partition);
+extern void tm_check_rights_to_code(Relation rel);
+
+/* decode.c */
+extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
+extern bool tm_next_column(TmImageReader *reader);
+extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
+extern char *tm_server_string(TmBytes text);
+extern bool tm_parse_integer(TmBytes text, int64 *result);
+extern Datum tm_parse_value(TmColumn *column, TmBytes text);
+extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
+
+/* definition.c */
+
+/* The definition of a tracked relation. */
+extern Jsonb *tm_definition(Oid relid);
+
+/*
+ * On the standby: gives the local relation of that name the definition's
+ * identity and column ids.  u is the batch that does so, or 0 outside one.
+ * From it, reads of the past learn when the table appeared or changed parents.
+ */
+extern Oid	tm_bind(Jsonb *definition, int64 u);
 
 /* encode.c */
 extern void tm_fix_session_settings(void);
@@ -122,22 +181,38 @@ extern uint64 tm_image_size(TmLayout *layout, TmRow row);
 extern bool tm_value_reads_back(TmColumn *column, Datum value);
 extern bool tm_row_matches(TmLayout *layout, TmRow row, TmBytes image, StringInfo scratch);
 
-/* decode.c */
-extern bool tm_next_pair(TmBytes *delta, TmBytes *old, TmBytes *new);
-extern bool tm_next_column(TmImageReader *reader);
-extern bool tm_split_image(TmLayout *layout, TmBytes image, TmBytes *texts);
-extern char *tm_server_string(TmBytes text);
-extern bool tm_parse_integer(TmBytes text, int64 *result);
-extern Datum tm_parse_value(TmColumn *column, TmBytes text);
-extern Datum tm_parse_loaded_value(TmColumn *column, TmBytes text);
+/*
+ * Puts the settings that images are defined under in force, until the result
+ * is passed to tm_restore_settings or the (sub)transaction aborts.
+ */
+extern int	tm_fix_settings(void);
+extern void tm_restore_settings(int level);
+
+/* A string as UTF-8 from which the standby will get the same bytes, or NULL if there is none. */
+extern const char *tm_exact_utf8(const char *string);
+
+/* extremes.c */
+extern TmExtremes tm_extremes_of(Oid type);
+extern bool tm_mentions_extreme(TmExtremes kinds, const char *string);
+extern Datum tm_parse_with_extremes(Oid type, int32 typmod, char *string);
+
+/* fields.c */
+extern void tm_fields_init(void);
+
+/* geography.c */
+extern void tm_geography_init(void);
 
 /* hidden.c */
-#define TM_EMPTY_LIST "[1:0]={}"
 extern char *tm_show_hidden_parts(Oid type, Datum value, char *text);
 extern Datum tm_parse_nan(Oid type, const char *text);
 extern bool tm_spells_out_in_place(Oid type);
 extern Datum tm_empty_list(Oid element);
 extern bool tm_is_seg(Oid type);
+
+/* layout.c */
+extern TmLayout *tm_layout(Relation rel);	/* NULL if not a tracked table */
+extern TmLayout *tm_require_layout(Relation rel);
+extern Relation tm_open_table(int64 id, LOCKMODE lockmode);
 
 /* parts.c */
 extern bool tm_has_parts(Oid type);
@@ -145,9 +220,14 @@ extern char *tm_list_parts(Oid type, Datum value, char *text);
 extern char *tm_take_parts(char **text);
 extern Datum tm_restore_parts(Oid type, Datum value, char *list);
 
-/* extremes.c */
-extern TmExtremes tm_extremes_of(Oid type);
-extern bool tm_mentions_extreme(TmExtremes kinds, const char *string);
-extern Datum tm_parse_with_extremes(Oid type, int32 typmod, char *string);
+/* scan.c */
+extern void tm_scan_deltas(Relation rel, Snapshot snapshot, bool remove,
+						   TmDeltaSink sink, void *arg);
+extern TmScan *tm_scan_begin(Relation rel, Snapshot snapshot);
+extern TmScan *tm_scan_pages(Relation rel, Snapshot snapshot, int64 first, int64 count);
+extern bool tm_scan_next(TmScan *scan);
+extern void tm_scan_end(TmScan *scan);
+extern Datum tm_return_deltas(FunctionCallInfo fcinfo,
+							  void (*open) (FunctionCallInfo, TmImageStream *));
 
 #endif							/* TIDEMARK_IMAGE_H */

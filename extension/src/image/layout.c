@@ -21,8 +21,7 @@
 #include "utils/typcache.h"
 
 #include "image/image.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 /* How many times longer than its stored form a value's text can be. */
 #define PLAIN_GROWTH	32

@@ -6,6 +6,7 @@
 
 #include "common/hashfn.h"
 
+#include "image/image.h"
 #include "image/multiset.h"
 
 #define SH_PREFIX tm_multiset

@@ -10,7 +10,7 @@
 #include "fmgr.h"
 #include "funcapi.h"
 
-#include "compat.h"
+#include "image/image.h"
 
 /* Only a value's last piece is shorter, even if that leaves it empty. */
 #define PIECE_SIZE (4 * 1024 * 1024)

@@ -5,13 +5,11 @@
 #include "postgres.h"
 
 #include "access/heapam.h"
-#include "fmgr.h"
-#include "gate/gate.h"
-
 #include "access/htup_details.h"
 #include "access/relation.h"
 #include "access/table.h"
 #include "executor/executor.h"
+#include "fmgr.h"
 #include "funcapi.h"
 #include "miscadmin.h"
 #include "storage/lmgr.h"
@@ -21,7 +19,7 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
-#include "image/scan.h"
+#include "image/image.h"
 
 PG_FUNCTION_INFO_V1(tidemark_images);
 PG_FUNCTION_INFO_V1(tidemark_image);

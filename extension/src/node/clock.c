@@ -31,6 +31,7 @@
 #include "utils/timestamp.h"
 #include "utils/wait_event.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 
 /* How long a client may wait for the clock to reach a timestamp it may not jump to. */

@@ -17,6 +17,7 @@
 #include "replication/walsender_private.h"
 #include "tcop/tcopprot.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 
 static emit_log_hook_type next_emit_log;

@@ -5,17 +5,9 @@
 #include "postgres.h"
 
 #include "access/clog.h"
-#include "access/xlog.h"
-#include "access/xloginsert.h"
-#include "catalog/pg_control.h"
-#include "commands/tablecmds.h"
-#include "fmgr.h"
 #include "miscadmin.h"
-#include "postmaster/autovacuum.h"
-#include "replication/origin.h"
-#include "replication/syncrep.h"
-#include "storage/ipc.h"
 #include "storage/proc.h"
+
 #include "node/node.h"
 
 /* Has the reign of a commit ended, other than by the removal of Tidemark from its primary? */

@@ -15,7 +15,7 @@
 #include "miscadmin.h"
 #include "replication/message.h"
 
-#include "tidemark.h"
+#include "node/node.h"
 
 /* The prefix names the database instead. */
 void

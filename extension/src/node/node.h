@@ -1,46 +1,25 @@
 /*
  * node.h
- *		What the files of the commit path share.
+ *		This server's standing: its clock, its row in tidemark.node, its lease, and the commits in
+ *		flight.
  *
- * shared.c		shared memory, settings, start-up
- * clock.c		the hybrid clock and its durable ceiling
- * node.c		the copy of tidemark.node in shared memory
- * lease.c		leases and seals: may this server write now?
- * statement.c	the fence at the start of a statement
- * nextval.c	the fence after a statement that used a sequence
- * stamp.c		the timestamp, and the fence before and after a commit
- * durable.c	has the synchronous replica got it?
- * renewal.c	holds a reply until the lease has been renewed, if so set
- * order.c		the delay that orders commits across nodes
- * prepared.c	the participants of a cross-node transaction
- * announce.c	tells its home who may decide it
- * decision.c	its home
- * rivals.c		the decisions that it has refused
- * receipt.c	a commit's parameters, and the answer to them
- * message.c	our own entries in the WAL
- * logins.c		connections for the roles of Tidemark's other machines
- * marker.c		the worker that logs resolved marks
- * lives.c		how far the log of the last incarnation reaches
- * acknowledged.c	how far it should reach, as the machine's memory has it
- * keeper.c		the worker that loads the node and renews the ceiling
- * stall.c		what a commit is told when a worker has failed
- * lock_waits.c	bounds the waits for our tables, and for abandoned transactions
- * smart_shutdown.c	ends our own sessions when the server waits only for them
- * own_tables.c	keeps applications and publications away from our tables
+ * All of it is kept in shared memory, so that a commit can read it without a lock.
  */
 #ifndef TIDEMARK_NODE_H
 #define TIDEMARK_NODE_H
 
 #include "access/xact.h"
-#include "nodes/params.h"
-#include "nodes/plannodes.h"
 #include "port/atomics.h"
 #include "storage/condition_variable.h"
 #include "storage/latch.h"
+#include "storage/lockdefs.h"
 #include "storage/lwlock.h"
 #include "storage/proc.h"
 
 #include "tidemark.h"
+
+/* Logs one of our messages, and gives the position of its end. */
+#define TM_PREFIX_SIZE 32
 
 #define TM_DEFAULT_GRID_US	20000
 #define TM_CEILING_LEAD_US	1000000
@@ -190,53 +169,6 @@ tm_mode_is_primary(TmMode mode)
 	return mode == TM_UNARMED || mode == TM_ARMED;
 }
 
-/* shared.c */
-extern TmShared *tm_shared;
-extern TmFlight *tm_flights;
-extern char *tm_database;
-extern int	tm_stated_epoch;
-extern bool tm_require_enrolment;
-extern int	tm_max_clock_skew_ms;
-extern int64 tm_random_id(void);
-extern void tm_wake(Latch *worker);
-extern void tm_worker_start(TmWorkerKind kind);
-
-static inline TmMode
-tm_mode(void)
-{
-	return (TmMode) pg_atomic_read_u32(&tm_shared->mode);
-}
-
-static inline bool
-tm_node_is_loaded(void)
-{
-	return pg_atomic_read_u32(&tm_shared->database) != InvalidOid;
-}
-
-/* clock.c */
-extern int64 tm_monotonic(void);
-extern int64 tm_clock_peek(void);
-extern int64 tm_clock_next(void);
-extern int64 tm_clock_shown(void);
-extern int64 tm_clock_visible(void);
-extern void tm_clock_raise(int64 ts);
-extern void tm_clock_start(int64 ceiling);
-extern void tm_clock_keep_pace(void);
-extern void tm_clock_observe(int64 ts);
-extern bool tm_await_ceiling(int64 ts, int timeout_ms);
-
-/* node.c */
-extern bool tm_node_here(void);
-extern void tm_node_require(void);
-extern bool tm_node_is_named(const char *name, int length);
-extern Oid	tm_own_table(const char *name);
-extern void tm_node_forget_replaced(void);
-extern void tm_node_load(void (*load_prepared) (void));
-extern void tm_node_touch(void);
-extern bool tm_node_before_commit(void);
-extern void tm_node_after_commit(bool committed, bool durable);
-
-/* lease.c */
 typedef enum TmNeed
 {
 	TM_NEED_NOTHING,
@@ -255,6 +187,43 @@ typedef enum TmVerdict
 	TM_WRONG_EPOCH
 } TmVerdict;
 
+/* acknowledged.c */
+extern void tm_acknowledged_attach(void);
+extern void tm_acknowledge(XLogRecPtr through, int64 reign);
+
+/* clock.c */
+
+/* A fresh reading of the clock, above every earlier one. */
+extern int64 tm_clock_tick(void);
+
+extern int64 tm_monotonic(void);
+extern int64 tm_clock_peek(void);
+extern int64 tm_clock_next(void);
+extern int64 tm_clock_shown(void);
+extern int64 tm_clock_visible(void);
+extern void tm_clock_raise(int64 ts);
+extern void tm_clock_start(int64 ceiling);
+extern void tm_clock_keep_pace(void);
+extern void tm_clock_observe(int64 ts);
+extern bool tm_await_ceiling(int64 ts, int timeout_ms);
+
+/* durable.c */
+
+/* Is WAL up to here flushed, and on the synchronous replica if there is one? */
+extern bool tm_is_durable(XLogRecPtr lsn);
+
+extern void tm_durable_init(void);
+extern bool tm_has_replica(void);
+extern XLogRecPtr tm_replicated_lsn(void);
+extern void tm_cut_off_client(const char *why);
+
+/* flights.c */
+extern bool tm_reign_was_lost(int64 reign);
+extern int64 tm_flights_floor(int64 limit);
+extern PGPROC *tm_flight_below(int64 limit);
+extern bool tm_is_logged(TransactionId xid);
+
+/* lease.c */
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
 extern bool tm_lease_is_in_doubt(void);
 extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
@@ -263,101 +232,64 @@ extern int64 tm_open_epoch(void);
 extern void tm_lease_void(void);
 extern void tm_lease_after_commit(bool granted);
 
-/* renewal.c */
-extern void tm_renewal_init(void);
-extern void tm_renewal_want(int64 reign);
-extern void tm_renewal_await(void);
+/* message.c */
+extern XLogRecPtr tm_write_message(char *content, int size, bool transactional);
+extern void tm_format_message_prefix(char prefix[TM_PREFIX_SIZE]);
 
-/* statement.c */
-typedef struct TmWrites
+/* node.c */
+
+/* Locks one of our tables or indexes.  An application's write on the primary waits no longer than tidemark.stall_timeout. */
+extern void tm_lock_own_relation(Oid relid, LOCKMODE mode);
+
+/* Is this the replicated database of an enrolled node on the primary side? */
+extern bool tm_is_primary(void);
+
+/* And has that node ever had a lease? */
+extern bool tm_is_armed_primary(void);
+
+/* Is this another database of an enrolled server, on either side? */
+extern void tm_await_node_elsewhere(void);
+extern bool tm_is_beside_enrolled(void);
+
+/* Raises the fence's error unless the replicated database takes writes now. */
+extern void tm_require_open_primary(void);
+
+/* Has this database been enrolled, and is this server its node's leader? */
+extern bool tm_is_enrolled(void);
+
+extern bool tm_node_here(void);
+extern void tm_node_require(void);
+extern bool tm_node_is_named(const char *name, int length);
+extern Oid	tm_own_table(const char *name);
+extern void tm_node_forget_replaced(void);
+extern void tm_node_load(void (*load_prepared) (void));
+extern void tm_node_touch(void);
+extern bool tm_node_before_commit(void);
+extern void tm_node_after_commit(bool committed, bool durable);
+
+/* shared.c */
+extern TmShared *tm_shared;
+extern TmFlight *tm_flights;
+extern char *tm_database;
+extern int	tm_stated_epoch;
+extern bool tm_require_enrolment;
+extern int	tm_max_clock_skew_ms;
+extern int64 tm_random_id(void);
+extern void tm_wake(Latch *worker);
+extern void tm_worker_start(TmWorkerKind kind);
+extern bool tm_server_is_stopping(void);
+
+static inline TmMode
+tm_mode(void)
 {
-	bool		fenced;			/* something that the fence must cover */
-	bool		local;			/* temporary tables or maintenance */
-	bool		own;			/* something, with tidemark.internal on */
-	bool		possible;		/* it ran code that could have chosen to write */
-} TmWrites;
+	return (TmMode) pg_atomic_read_u32(&tm_shared->mode);
+}
 
-extern void tm_statement_init(void);
-extern TmWrites tm_writes(void);
-extern void tm_forget_writes(void);
-extern void tm_check_reign(void);
-
-/* nextval.c */
-extern void tm_nextval_init(void);
-extern void tm_nextval_begin_statement(void);
-extern void tm_nextval_note(bool sets);
-extern void tm_nextval_check(void);
-extern void tm_nextval_after_commit(void);
-extern void tm_nextval_forget(void);
-
-/* stamp.c */
-extern void tm_stamp_init(void);
-extern void tm_forget_last_commit(void);
-extern bool tm_reign_was_lost(int64 reign);
-extern void tm_finish_begin(bool commit, int64 ts);
-extern void tm_finish_end(void);
-extern int64 tm_flights_floor(int64 limit);
-extern PGPROC *tm_flight_below(int64 limit);
-extern bool tm_is_logged(TransactionId xid);
-
-/* durable.c */
-extern void tm_durable_init(void);
-extern bool tm_has_replica(void);
-extern XLogRecPtr tm_replicated_lsn(void);
-extern void tm_cut_off_client(const char *why);
-
-/* acknowledged.c */
-extern void tm_acknowledged_attach(void);
-extern void tm_acknowledge(XLogRecPtr through, int64 reign);
-
-/* order.c */
-extern void tm_order_init(void);
-extern void tm_order_begin(int64 ts);
-
-/* prepared.c */
-extern Size tm_prepared_size(void);
-extern void tm_prepared_attach(void *memory, bool found);
-extern int	tm_gid_home_length(const char *gid);
-extern void tm_prepared_load(void);
-extern void tm_prepared_note_statement(const TransactionStmt *statement);
-extern void tm_prepared_check_replica(const TransactionStmt *statement);
-extern void tm_prepared_record_identifier(void);
-extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
-extern void tm_prepared_note_reading(int64 reading);
-extern void tm_prepared_after_transaction(bool prepared);
-extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
-extern void tm_prepared_end_finish(void);
-extern int64 tm_prepared_floor(int64 limit);
-extern bool tm_prepared_before(int64 monotonic);
-
-#define TM_GID_PREFIX "tidemark:"
-
-/* announce.c */
-extern Size tm_announce_size(void);
-extern void tm_announce_attach(void);
-extern const char *tm_gid_login(const char *gid);
-extern void tm_announce(const char *gid);
-extern void tm_announce_withdraw(void);
-
-/* decision.c */
-extern void tm_decision_init(void);
-extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch);
-extern bool tm_decision_pending(void);
-extern void tm_decision_write(int64 ts);
-extern void tm_decision_forget(void);
-
-/* rivals.c */
-extern Size tm_rivals_size(void);
-extern void tm_rivals_attach(void);
-extern void tm_rivals_note(const char *gid, int64 after);
-
-/* logins.c */
-extern void tm_logins_init(void);
-
-/* receipt.c */
-extern void tm_receipt_init(void);
-extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
-extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
+static inline bool
+tm_node_is_loaded(void)
+{
+	return pg_atomic_read_u32(&tm_shared->database) != InvalidOid;
+}
 
 /* stall.c */
 extern int	tm_stall_timeout_ms;
@@ -368,20 +300,7 @@ extern void tm_stall_watch(void);
 extern bool tm_is_stalled(void);
 pg_noreturn extern void tm_stall_refuse(void);
 
-/* lock_waits.c */
-extern void tm_lock_waits_init(void);
-extern void tm_release_waiters(void);
-
-/* own_tables.c */
-extern void tm_own_tables_init(void);
-extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
-extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
-
-extern PGDLLEXPORT void tm_marker_main(Datum arg);
-
-/* smart_shutdown.c */
-extern void tm_smart_shutdown_init(void);
-extern void tm_let_smart_shutdown_end(void);
-extern PGDLLEXPORT void tm_keeper_main(Datum arg);
+/* xid_epoch.c */
+extern void tm_xid_epoch_init(void);
 
 #endif							/* TIDEMARK_NODE_H */

@@ -7,21 +7,19 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <unistd.h>
-#include "libpq/libpq-be.h"
-#include "storage/latch.h"
-#include "utils/pidfile.h"
-#include "utils/timeout.h"
-#include "utils/timestamp.h"
-#include "decode/shutdown.h"
-#include "tidemark.h"
 
+#include "libpq/libpq-be.h"
 #include "miscadmin.h"
 #include "postmaster/bgworker_internals.h"
 #include "postmaster/interrupt.h"
 #include "storage/ipc.h"
+#include "storage/latch.h"
 #include "storage/shmem.h"
 #include "tcop/tcopprot.h"
 #include "utils/guc.h"
+#include "utils/pidfile.h"
+#include "utils/timeout.h"
+#include "utils/timestamp.h"
 
 #include "node/node.h"
 

@@ -38,7 +38,7 @@
 #include "storage/standby.h"
 #include "utils/array.h"
 
-#include "tidemark.h"
+#include "node/node.h"
 
 /* This number is in the WAL, and must never change. */
 #define TM_RMGR_ID		201

@@ -28,10 +28,10 @@
 #include "utils/rls.h"
 #include "utils/snapmgr.h"
 
-#include "past/naming.h"
+#include "image/image.h"
+#include "image/multiset.h"
 #include "past/past.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_at);
 PG_FUNCTION_INFO_V1(tidemark_at_keeps);

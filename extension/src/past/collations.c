@@ -24,8 +24,7 @@
 #include "utils/rel.h"
 #include "utils/syscache.h"
 
-#include "past/collations.h"
-#include "tidemark.h"
+#include "past/past.h"
 
 /* The changes to the two catalogs that this process has heard of, and how many it had when it last looked. */
 static uint64 changes = 1;

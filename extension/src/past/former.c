@@ -15,9 +15,11 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
-#include "apply/history.h"
+#include "apply/apply.h"
+#include "image/image.h"
+#include "image/multiset.h"
 #include "past/past.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_batch_at);
 PG_FUNCTION_INFO_V1(tidemark_former_rows);

@@ -23,8 +23,7 @@
 #include "utils/wait_event.h"
 
 #include "past/past.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 /* A marker, or a prepared batch, arrives a moment after it is published. */
 #define ARRIVAL_POLL_MS 5

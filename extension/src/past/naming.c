@@ -38,8 +38,7 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "past/naming.h"
-#include "tidemark.h"
+#include "past/past.h"
 
 /* Enough for ")::database.schema.table)", with parentheses to spare. */
 #define MAX_CAST_TOKENS 32

@@ -13,10 +13,11 @@
 #include "utils/memutils.h"
 #include "utils/snapmgr.h"
 
-#include "apply/history.h"
+#include "apply/apply.h"
+#include "image/image.h"
+#include "image/multiset.h"
 #include "past/past.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_images_at);
 

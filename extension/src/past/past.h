@@ -1,32 +1,14 @@
 /*
  * past.h
- *		Reading the past, for the files of rows/.
+ *		Reading a table on the standby as it was at an earlier sync point.
  */
 #ifndef TIDEMARK_PAST_H
 #define TIDEMARK_PAST_H
 
+#include "nodes/nodes.h"
+
+#include "image/image.h"
 #include "image/multiset.h"
-#include "image/scan.h"
-
-/* moment.c.  Each raises an error if the past cannot be shown. */
-extern int64 tm_batch_of_marker(int64 d);
-extern void tm_check_batch_readable(int64 u);
-extern void tm_check_quarantine(int64 table_id, int64 u);
-extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
-extern Snapshot tm_fresh_snapshot(int64 u);
-extern void tm_await_catalogs(int64 u);
-
-/* at.c */
-extern int64 tm_family_digest(List *relids);
-
-/*
- * past.c.  The net of a table's history above u: how many more times each
- * image is in the table now than it was then.
- */
-extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
-
-/* The same, but it may leave out images that have another integer in a column. */
-extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
 
 /* Yields the live rows that were there at u, then those removed since. */
 typedef struct TmPastScan
@@ -44,7 +26,50 @@ typedef struct TmPastScan
 	TmBytes		image;
 } TmPastScan;
 
+/* collations.c */
+
+/* Whether the database uses a collation whose recorded version is not its library's. */
+extern bool tm_collations_outdated(void);
+
+/* moment.c */
+
+/* Each raises an error if the past cannot be shown. */
+extern int64 tm_batch_of_marker(int64 d);
+extern void tm_check_batch_readable(int64 u);
+extern void tm_check_quarantine(int64 table_id, int64 u);
+extern bool tm_snapshot_serves(Snapshot snapshot, int64 u, List *relids);
+extern Snapshot tm_fresh_snapshot(int64 u);
+extern void tm_await_catalogs(int64 u);
+
+/* naming.c */
+extern void tm_naming_init(void);
+extern void tm_check_schema_name(Oid relid);
+
+/* past.c */
+
+/*
+ * The net of a table's history above u: how many more times each
+ * image is in the table now than it was then.
+ */
+extern tm_multiset_hash *tm_net_since(TmLayout *layout, int64 u, Snapshot snapshot);
+
+/* The same, but it may leave out images that have another integer in a column. */
+extern tm_multiset_hash *tm_net_of_key(TmLayout *layout, int64 u, Snapshot snapshot, AttrNumber attnum, int64 key);
+
 extern TmPastScan *tm_past_begin(TmScan *live, tm_multiset_hash *net);
 extern bool tm_past_next(TmPastScan *past);
+
+/* planner.c */
+extern void tm_planner_init(void);
+extern int64 tm_family_digest(List *relids);
+extern bool tm_is_call_of_at(Node *node);
+
+/* rights.c */
+
+/* Raises an error unless the current role, which may read the table now, also could at batch u. */
+extern void tm_check_former_rights(Oid relid, int64 u);
+
+extern void tm_note_rights_before(Node *tree, int64 u);
+extern void tm_note_rights_after(Node *tree, int64 u);
 
 #endif							/* TIDEMARK_PAST_H */

@@ -20,7 +20,7 @@
 #include "utils/lsyscache.h"
 
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "past/past.h"
 
 static List *
 granted_tables(GrantStmt *grant)

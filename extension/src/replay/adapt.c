@@ -42,8 +42,10 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "apply/fit.h"
+#include "apply/apply.h"
 #include "ddl/ddl.h"
+#include "image/image.h"
+#include "replay/replay.h"
 
 /* Values are compressed anew: those of a former primary may be larger than its twin's, and too large for an index. */
 static void

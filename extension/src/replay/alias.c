@@ -22,6 +22,7 @@
 #include "utils/syscache.h"
 
 #include "ddl/ddl.h"
+#include "replay/replay.h"
 
 /* The cache's entry that has the alias.  We hold a reference to it, of which no resource owner knows. */
 static CatCTup *aliased;

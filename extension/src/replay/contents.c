@@ -14,8 +14,8 @@
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
-#include "ddl/ddl.h"
-#include "tidemark.h"
+#include "node/node.h"
+#include "replay/replay.h"
 
 PG_FUNCTION_INFO_V1(tidemark_discard_contents);
 PG_FUNCTION_INFO_V1(tidemark_refresh_view);

@@ -17,6 +17,7 @@
 #include "utils/rel.h"
 
 #include "ddl/ddl.h"
+#include "replay/replay.h"
 
 PG_FUNCTION_INFO_V1(tidemark_order_indexes);
 

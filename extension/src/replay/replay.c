@@ -26,10 +26,12 @@
 #include "utils/resowner.h"
 #include "utils/snapmgr.h"
 
-#include "gate/gate.h"
-#include "tables/tables.h"
+#include "apply/apply.h"
 #include "ddl/ddl.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "image/image.h"
+#include "replay/replay.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_apply_schema_change);
 

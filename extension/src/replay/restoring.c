@@ -15,6 +15,7 @@
 #include "utils/lsyscache.h"
 
 #include "ddl/ddl.h"
+#include "replay/replay.h"
 
 /* History has PASSWORD NULL in place of every password, which would erase the one that the role has here. */
 static List *

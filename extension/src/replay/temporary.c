@@ -35,6 +35,7 @@
 #include "utils/resowner.h"
 
 #include "ddl/ddl.h"
+#include "replay/replay.h"
 
 PG_FUNCTION_INFO_V1(tidemark_drop_orphaned_temporary_objects);
 

@@ -23,6 +23,7 @@
 #include "utils/memutils.h"
 
 #include "ddl/ddl.h"
+#include "replay/replay.h"
 
 typedef struct FormerName
 {

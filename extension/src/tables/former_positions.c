@@ -28,8 +28,9 @@
 #include "utils/memutils.h"
 #include "utils/pg_lsn.h"
 
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "commit/commit.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 /* The columns of tidemark.former_positions, from 0. */
 enum

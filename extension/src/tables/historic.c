@@ -19,7 +19,7 @@
 #include "utils/hsearch.h"
 #include "utils/snapmgr.h"
 
-#include "tables/registry.h"
+#include "tables/tables.h"
 
 typedef struct Guess
 {

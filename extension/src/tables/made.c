@@ -17,8 +17,7 @@
 #include "catalog/pg_class.h"
 #include "utils/rel.h"
 
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 static object_access_hook_type next_object_access = NULL;
 

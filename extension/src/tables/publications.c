@@ -16,8 +16,7 @@
 #include "utils/lsyscache.h"
 #include "utils/rel.h"
 
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "tables/tables.h"
 
 static ProcessUtility_hook_type next_process_utility;
 

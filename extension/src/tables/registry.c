@@ -31,8 +31,9 @@
 #include "utils/snapmgr.h"
 #include "utils/syscache.h"
 
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "gate/gate.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_untracked);
 

@@ -27,7 +27,7 @@
 #include "utils/hsearch.h"
 #include "utils/snapmgr.h"
 
-#include "tables/registry.h"
+#include "tables/tables.h"
 
 PG_FUNCTION_INFO_V1(tidemark_sequence_values);
 

@@ -33,8 +33,8 @@
 #include "utils/syscache.h"
 
 #include "gate/gate.h"
-#include "tables/registry.h"
-#include "tidemark.h"
+#include "node/node.h"
+#include "tables/tables.h"
 
 static planner_hook_type next_planner;
 static needs_fmgr_hook_type next_needs_fmgr;

@@ -16,7 +16,9 @@
 #include "utils/guc.h"
 #include "utils/snapmgr.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
+#include "workers/workers.h"
 
 #define ROUND_MS			250
 /* Renewed each round, so commits stall only if one renewal takes most of the lead. */

@@ -21,6 +21,7 @@
 #include "utils/pg_lsn.h"
 
 #include "node/node.h"
+#include "workers/workers.h"
 
 /* The timestamp in a record that is one of our marks, or else 0. */
 static int64

@@ -45,7 +45,10 @@
 #include "utils/timeout.h"
 #include "utils/timestamp.h"
 
+#include "commit/commit.h"
+#include "gate/gate.h"
 #include "node/node.h"
+#include "workers/workers.h"
 
 #define LOOK_EVERY_MS		20
 /* The database's owner may VACUUM FULL or REINDEX all its tables, and then waits briefly for ours. */

@@ -33,6 +33,7 @@
 #include "utils/syscache.h"
 
 #include "node/node.h"
+#include "workers/workers.h"
 
 static ClientAuthentication_hook_type next_client_authentication;
 static ProcessUtility_hook_type next_process_utility;

@@ -21,7 +21,9 @@
 #include "utils/guc.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "node/node.h"
+#include "workers/workers.h"
 
 /* When something is in the way, we look again after an eighth of the time it has been so. */
 #define MIN_RETRY_US	100

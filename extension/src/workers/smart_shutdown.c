@@ -22,7 +22,7 @@
 #include "utils/guc.h"
 
 #include "node/node.h"
-#include "decode/shutdown.h"
+#include "workers/workers.h"
 
 #define LOOK_EVERY_US	1000000
 /* The application_name of each of our sessions begins so. */

@@ -1,0 +1,104 @@
+/*
+ * apply.h
+ *		Storing deltas in the standby's tables, and undoing them from history.
+ */
+#ifndef TIDEMARK_APPLY_H
+#define TIDEMARK_APPLY_H
+
+#include "access/skey.h"
+#include "utils/relcache.h"
+
+#include "image/image.h"
+
+/* What a table's indexes mean for apply.  It is cached with the layout. */
+typedef struct TmAccess
+{
+	Oid			index;			/* finds old rows, if valid */
+	bool		unique;
+	bool		exact;			/* it finds every row, and never two */
+	int			nkeys;
+	int		   *key_columns;	/* positions in the layout */
+	ScanKey		keys;
+	bool	   *guarded;		/* by position: in a unique or exclusion index */
+} TmAccess;
+
+typedef struct TmPair
+{
+	TmBytes		old;
+	TmBytes		new;
+	uint64		place;			/* roughly where its key is in the index */
+} TmPair;
+
+typedef enum TmApplyMode
+{
+	TM_APPLY,
+	TM_TAKE_BACK,				/* applies the inverse */
+	TM_LOAD,					/* a table being filled has no free space worth a map */
+	TM_LOAD_UNCHECKED,			/* the caller will hash the stored rows itself */
+	TM_REPLACE,					/* locks out readers; see files.c */
+} TmApplyMode;
+
+/* access.c */
+extern TmAccess *tm_access(Relation rel, TmLayout *layout);
+extern TmPair *tm_pairs_in_key_order(TmLayout *layout, TmBytes delta, bool inverse, int *count);
+
+/* apply.c */
+
+/* The fixed settings must be in force. */
+extern void tm_apply_delta(int64 table_id, TmBytes delta, TmApplyMode mode);
+
+/* files.c: for a delta that replaces every row.  The table must be locked against all others, and the fixed settings in force. */
+
+/* Empties the table and its indexes if it holds exactly the delta's old rows.  If false, nothing has changed. */
+extern bool tm_discard_old_rows(Relation rel, TmBytes delta);
+
+/* Builds each index anew from the table. */
+extern void tm_build_indexes(Relation rel);
+
+/* fit.c */
+
+/* The length of a row's values, were none of them compressed or kept outside the page. */
+extern Size tm_raw_length(Relation rel, TmRow row);
+
+/* Replaces values by smaller forms of themselves.  If it gives false, only tm_insert_squeezed can store the row. */
+extern bool tm_shrink_row(Relation rel, TmRow row);
+extern void tm_insert_squeezed(Relation rel, TupleTableSlot *slot, CommandId command, int options);
+
+/* For the primary: could a row of this table be too wide even for that, and is this one? */
+extern bool tm_may_be_too_wide(Relation rel);
+extern bool tm_is_too_wide(Relation rel, TmRow row);
+
+/* Runs something that makes index entries.  If one is too large, it undoes all but the entries so far, and gives false. */
+extern bool tm_entries_fit(void (*action) (void *), void *arg);
+
+/* The same, but it then tries the other method of compression. */
+extern void tm_with_either_compression(void (*action) (void *), void *arg);
+
+/* Builds an index anew and marks it valid, with either method for each entry.  That is slow. */
+extern void tm_fill_index(Oid index, bool unchecked);
+
+/* PostgreSQL's reindex_index, or tm_fill_index if that fails on a large entry. */
+extern void tm_rebuild_index(Oid index, bool unchecked, char persistence);
+
+/* history.c */
+
+/* If set, this is called before each delta is applied. */
+extern void (*tm_before_delta) (int64 table_id, const char *delta, int length);
+
+/* Adds a row to tidemark.history. */
+extern void tm_store_history(int64 u, int32 step, int64 table_id, bytea *delta);
+
+/* Passes each delta of one table from the batches above u, oldest first. */
+extern void tm_read_history(int64 table_id, int64 u, Snapshot snapshot, TmDeltaSink sink, void *arg);
+
+/* placement.c */
+extern bool tm_library_chooses_partition(Relation rel);
+extern void tm_note_misplaced(int64 table_id, Oid relid);
+extern bool tm_holds_misplaced(Oid relid);
+
+/* term.c */
+
+/* Holds the apply term until the transaction ends, or raises TM001. */
+extern void tm_hold_term(int64 term);
+
+#endif							/* TIDEMARK_APPLY_H */

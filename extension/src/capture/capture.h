@@ -1,0 +1,80 @@
+/*
+ * capture.h
+ *		Following each schema change on the primary, and logging it with the rows that it adds, removes
+ *		or alters.
+ */
+#ifndef TIDEMARK_CAPTURE_H
+#define TIDEMARK_CAPTURE_H
+
+#include "lib/stringinfo.h"
+#include "nodes/parsenodes.h"
+#include "storage/itemptr.h"
+
+#include "ddl/ddl.h"
+
+/* builds.c */
+extern void tm_builds_init(void);
+extern void tm_exclude_schema_commits(void);
+extern void tm_note_logged_change(void);
+
+/* capture.c */
+extern void tm_capture_init(void);
+
+/* catalogs.c */
+extern void tm_check_catalog_writes(List *accesses);
+extern void tm_check_system_relation(Oid relid);
+extern void tm_refuse_collation_import(void);
+
+/* detaching.c */
+extern List *tm_half_detached_tables(void);
+extern void tm_note_half_detached(TmStatement *statement, Oid class, Oid object, int column, bool drops);
+extern void tm_check_half_detached(TmStatement *statement);
+
+/* elsewhere.c */
+extern bool tm_changes_shared_objects(Node *tree);
+extern void tm_begin_change_elsewhere(Node *tree);
+extern void tm_end_change_elsewhere(TmStatement *statement);
+extern ItemPointerData tm_database_row_version(void);
+extern void tm_check_database_row(ItemPointerData before);
+extern void tm_elsewhere_init(void);
+extern void tm_log_role_changes(void);
+extern void tm_lock_schema_changes_when_logged(void);
+
+/* held.c */
+extern bool tm_hold_rows(TmChange *change, Oid relid);
+extern void tm_release_held_rows(TmChange *change);
+
+/* images.c */
+extern void tm_images_before_script_write(TmChange *change, Oid relid);
+extern void tm_touch(TmChange *change, Oid relid);
+extern void tm_images_before(TmChange *change, Node *tree);
+extern void tm_images_before_drop(TmChange *change, Oid class, Oid object, int column);
+extern void tm_images_before_truncate(TmChange *change, Oid relid);
+extern void tm_check_names_of_dropped(TmChange *change, List *checked);
+extern void tm_images_after(TmChange *change, TmStatement *statement);
+extern void tm_log_rows(Oid relid, bool remove);
+extern void tm_log_message(StringInfo content);
+
+/* own_passwords.c */
+extern void tm_check_password_change(Node *tree, bool elsewhere);
+extern char *tm_hash_for_twin(Node *tree, Oid role);
+
+/* record.c */
+extern char *tm_describe_environment(TmStatement *statement);
+extern void tm_note_table_from_query(TmStatement *statement);
+extern void tm_note_concurrent_build(TmStatement *statement);
+extern void tm_note_invalid_indexes(TmChange *change);
+extern void tm_record_statement(TmChange *change, TmStatement *statement);
+extern void tm_record_clustering(TmChange *change, ClusterStmt *cluster);
+extern bool tm_is_secret_option(const char *name);
+extern char *tm_note_of_role_change(TmStatement *statement);
+extern void tm_log_change(TmChange *change);
+
+/* refuse.c */
+extern void tm_check_before(TmStatement *statement);
+extern void tm_check_after(TmStatement *statement);
+
+/* subscription.c */
+extern void tm_subscription_init(void);
+
+#endif							/* TIDEMARK_CAPTURE_H */

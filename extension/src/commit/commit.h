@@ -1,0 +1,106 @@
+/*
+ * commit.h
+ *		What happens to a transaction on the primary: the fence at each statement, the timestamp and the
+ *		fence at its commit, and the commit of one that spans nodes.
+ */
+#ifndef TIDEMARK_COMMIT_H
+#define TIDEMARK_COMMIT_H
+
+#include "nodes/params.h"
+#include "nodes/plannodes.h"
+
+#include "tidemark.h"
+
+typedef struct TmWrites
+{
+	bool		fenced;			/* something that the fence must cover */
+	bool		local;			/* temporary tables or maintenance */
+	bool		own;			/* something, with tidemark.internal on */
+	bool		possible;		/* it ran code that could have chosen to write */
+} TmWrites;
+
+#define TM_GID_PREFIX "tidemark:"
+
+/* announce.c */
+extern Size tm_announce_size(void);
+extern void tm_announce_attach(void);
+extern const char *tm_gid_login(const char *gid);
+extern void tm_announce(const char *gid);
+extern void tm_announce_withdraw(void);
+
+/* decision.c */
+extern void tm_decision_init(void);
+extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch);
+extern bool tm_decision_pending(void);
+extern void tm_decision_write(int64 ts);
+extern void tm_decision_forget(void);
+
+/* nextval.c */
+extern void tm_nextval_init(void);
+extern void tm_nextval_begin_statement(void);
+extern void tm_nextval_note(bool sets);
+extern void tm_nextval_check(void);
+extern void tm_nextval_after_commit(void);
+extern void tm_nextval_forget(void);
+
+/* order.c */
+extern void tm_order_init(void);
+extern void tm_order_begin(int64 ts);
+
+/* own_tables.c */
+extern void tm_own_tables_init(void);
+extern void tm_own_tables_check_lock(const LockStmt *lock, bool done);
+extern void tm_own_tables_check_trigger(const CreateTrigStmt *trigger);
+
+/* prepared.c */
+extern Size tm_prepared_size(void);
+extern void tm_prepared_attach(void *memory, bool found);
+extern int	tm_gid_home_length(const char *gid);
+extern void tm_prepared_load(void);
+extern void tm_prepared_note_statement(const TransactionStmt *statement);
+extern void tm_prepared_check_replica(const TransactionStmt *statement);
+extern void tm_prepared_record_identifier(void);
+extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
+extern void tm_prepared_note_reading(int64 reading);
+extern void tm_prepared_after_transaction(bool prepared);
+extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
+extern void tm_prepared_end_finish(void);
+extern int64 tm_prepared_floor(int64 limit);
+extern bool tm_prepared_before(int64 monotonic);
+
+/* receipt.c */
+extern void tm_receipt_init(void);
+extern void tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments);
+extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
+
+/* renewal.c */
+extern void tm_renewal_init(void);
+extern void tm_renewal_want(int64 reign);
+extern void tm_renewal_await(void);
+
+/* rivals.c */
+extern Size tm_rivals_size(void);
+extern void tm_rivals_attach(void);
+extern void tm_rivals_note(const char *gid, int64 after);
+
+/* stamp.c */
+
+/* Keeps marks below this transaction's commit until snapshots see it. */
+extern void tm_hold_marks_until_visible(void);
+
+extern void tm_stamp_init(void);
+extern void tm_forget_last_commit(void);
+extern void tm_finish_begin(bool commit, int64 ts);
+extern void tm_finish_end(void);
+
+/* statement.c */
+
+/* Like tm_require_open_primary, and it has the transaction's commit checked too. */
+extern void tm_note_write(void);
+
+extern void tm_statement_init(void);
+extern TmWrites tm_writes(void);
+extern void tm_forget_writes(void);
+extern void tm_check_reign(void);
+
+#endif							/* TIDEMARK_COMMIT_H */

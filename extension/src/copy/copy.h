@@ -1,0 +1,16 @@
+/*
+ * copy.h
+ *		Reading pages and running pg_dump's statements, for a first copy and a restore.
+ */
+#ifndef TIDEMARK_COPY_H
+#define TIDEMARK_COPY_H
+
+#include "tidemark.h"
+
+/* dumped.c */
+extern void tm_dumped_init(void);
+
+/* restored.c */
+extern void tm_restored_init(void);
+
+#endif							/* TIDEMARK_COPY_H */

@@ -1,0 +1,45 @@
+/*
+ * decode.h
+ *		The output plugin, which turns the primary's log into the stream, and what it needs of
+ *		PostgreSQL's decoder.
+ */
+#ifndef TIDEMARK_DECODE_H
+#define TIDEMARK_DECODE_H
+
+#include "access/xact.h"
+#include "replication/logical.h"
+#include "replication/reorderbuffer.h"
+
+#include "tidemark.h"
+
+/* Of the messages that spill.c makes up.  No message from the log reaches the plugin with it. */
+#define TM_PADDING_PREFIX "padding"
+
+/* continuity.c */
+extern void tm_distrust_later_snapshots(LogicalDecodingContext *ctx, XLogRecPtr from);
+extern bool tm_decodes_all_from(LogicalDecodingContext *ctx, XLogRecPtr from);
+
+/* decoders.c */
+extern void tm_decoders_init(void);
+
+/* plugin.c */
+extern bool tm_is_our_decoder(LogicalDecodingContext *ctx);
+
+/* savepoints.c */
+extern void tm_forget_replaced_catalog_rows(ReorderBuffer *buffer, TransactionId xid);
+
+/* shutdown.c */
+extern void tm_watch_for_shutdown(void);
+extern void tm_stop_watching_for_shutdown(void);
+
+/* spill.c */
+
+/* Call this just before a record is decoded. */
+extern void tm_spill_subtransactions(LogicalDecodingContext *ctx);
+
+/* unloaded.c */
+extern void tm_check_unstamped_commit(ReorderBufferTXN *txn);
+extern void tm_check_commit_record(LogicalDecodingContext *ctx, TransactionId xid, const xl_xact_parsed_commit *commit);
+extern void tm_unloaded_init(void);
+
+#endif							/* TIDEMARK_DECODE_H */

@@ -1,0 +1,50 @@
+/*
+ * replay.h
+ *		Running a captured schema change on the standby or in a restore, as its original role.
+ */
+#ifndef TIDEMARK_REPLAY_H
+#define TIDEMARK_REPLAY_H
+
+#include "nodes/parsenodes.h"
+#include "utils/jsonb.h"
+
+#include "ddl/ddl.h"
+
+typedef List *(*TmReplayer) (JsonbContainer *record);
+
+/* adapt.c */
+extern List *tm_adapt_statement(Node *tree, const char *bound);
+extern void tm_look_up_column_types(Node *tree);
+extern Node *tm_look_up_index_names(Node *tree, const char *sql);
+extern List *tm_take_copied_indexes(TmStatement *statement);
+extern Node *tm_trust_checks(Node *tree, bool *mark_afterwards);
+extern void tm_mark_new_checks_valid(List *created);
+extern List *tm_suspend_checks(Node *tree);
+extern void tm_resume_checks(List *suspended);
+extern bool tm_family_has_rows(Oid relid);
+extern void tm_check_local_values(Oid relid, int column);
+extern void tm_purge_dead_rows(Node *tree);
+
+/* alias.c */
+extern void tm_begin_alias(const char *name, Node *tree);
+extern void tm_end_alias(void);
+
+/* pairing.c */
+extern void tm_forget_index_order(void);
+
+/* replay.c */
+extern int64 tm_replayed_batch(void);
+
+/* restoring.c */
+extern Node *tm_keep_passwords(Node *tree);
+extern List *tm_postpone_defaults(Node *tree);
+
+/* temporary.c */
+extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *record);
+
+/* vacated.c */
+extern void tm_vacated_init(void);
+extern void tm_watch_partitioned_names(void);
+extern void tm_store_vacated_names(int64 u);
+
+#endif							/* TIDEMARK_REPLAY_H */

@@ -1,0 +1,39 @@
+/*
+ * workers.h
+ *		The two background workers, and the watch that they keep on other sessions.
+ *
+ * The keeper loads the node and renews the clock's ceiling.  The marker logs resolved marks.
+ */
+#ifndef TIDEMARK_WORKERS_H
+#define TIDEMARK_WORKERS_H
+
+#include "tidemark.h"
+
+/* keeper.c */
+extern PGDLLEXPORT void tm_keeper_main(Datum arg);
+
+/* lock_waits.c */
+extern void tm_lock_waits_init(void);
+extern void tm_release_waiters(void);
+
+/* logins.c */
+extern void tm_logins_init(void);
+
+/* marker.c */
+
+/* The microseconds until the mark after this one is due; negative if it is late. */
+extern int64 tm_until_next_mark(int64 resolved);
+
+/* Is this the last mark that the running server has logged? */
+extern bool tm_is_newest_mark(int64 resolved);
+
+/* Has the worker that logs marks ended?  A signal handler may ask. */
+extern bool tm_marker_has_left(void);
+
+extern PGDLLEXPORT void tm_marker_main(Datum arg);
+
+/* smart_shutdown.c */
+extern void tm_smart_shutdown_init(void);
+extern void tm_let_smart_shutdown_end(void);
+
+#endif							/* TIDEMARK_WORKERS_H */
