@@ -17,8 +17,8 @@ programs:
 # The lab and the tests load the extension from bin/extension, so nothing is installed system-wide.
 extension: deps-build
 	$(MAKE) -s -C extension COPT=-Werror
-	@mkdir -p bin/extension
-	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--1.0.sql bin/extension/
+	@mkdir -p bin/extension && rm -f bin/extension/tidemark--1.0.sql
+	@install -C -m 644 extension/tidemark.so extension/tidemark.control extension/tidemark--2.0.sql extension/tidemark--1.0--2.0.sql bin/extension/
 
 bin/wallclock.so: lab/wallclock/wallclock.c | extension
 	$(CC) -O2 -Wall -Werror -shared -fPIC -o $@ $< -ldl

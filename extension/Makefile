@@ -4,7 +4,7 @@ PG_CONFIG ?= pg_config
 MODULE_big = tidemark
 EXTENSION = tidemark
 OBJS = $(patsubst %.c,%.o,$(wildcard src/*.c src/*/*.c))
-DATA_built = tidemark--1.0.sql
+DATA_built = tidemark--2.0.sql tidemark--1.0--2.0.sql
 PG_CPPFLAGS = -Isrc
 override with_llvm = no
 
@@ -13,5 +13,8 @@ include $(PGXS)
 
 $(OBJS): $(wildcard src/*.h src/*/*.h)
 
-tidemark--1.0.sql: $(sort $(wildcard sql/*.sql))
+tidemark--2.0.sql: $(sort $(wildcard sql/*.sql))
 	cat $^ > $@
+
+tidemark--1.0--2.0.sql: update/generate update/1.0.sql.gz tidemark--2.0.sql update/by_hand.sql
+	perl $^ > $@
