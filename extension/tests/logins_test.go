@@ -103,5 +103,5 @@ func TestOnlyASuperuserChangesTheRolesThatOtherMachinesLogInWith(t *testing.T) {
 		commitExpect(t, conn, `ALTER ROLE other PASSWORD 'theirs'`, "", `GRANT other TO manager`, "")
 	}
 	commitExpect(t, loginAs(t, s, database.PeerLogin), `ALTER ROLE CURRENT_USER PASSWORD 'mine'`, "42501")
-	commitExpect(t, admin, `ALTER ROLE tidemark_lease PASSWORD 'new'`, "")
+	commitExpect(t, admin, `ALTER ROLE tidemark_peer PASSWORD 'new'`, "", `ALTER ROLE tidemark_lease CONNECTION LIMIT 9`, "")
 }

@@ -108,7 +108,7 @@ func TestAPasswordThatCommandsThePrimaryIsChangedOnEachSide(t *testing.T) {
 	w.expect(w.reader, passwords, twins)
 }
 
-func TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary(t *testing.T) {
+func TestAFirstPasswordThatCommandsThePrimaryIsRefusedToo(t *testing.T) {
 	w := startSchemaTwins(t)
 	const hashed = "'md5d41d8cd98f00b204e9800998ecf8427f'"
 	elsewhere := connectTo(t, w.primary.Conninfo("postgres")+" dbname=template1")
@@ -116,18 +116,15 @@ func TestTheTwinGetsAnotherHashOfAFirstPasswordThatCommandsThePrimary(t *testing
 	w.refuses(w.admin, "CREATE ROLE tidemark_lease PASSWORD "+hashed)
 	w.exec(w.admin, "CREATE ROLE known PASSWORD 'first'")
 	w.refuses(w.admin, "ALTER ROLE known RENAME TO tidemark_lease")
-	w.refuses(elsewhere, "ALTER ROLE postgres PASSWORD 'first'")
-	w.refuses(elsewhere, "CREATE ROLE tidemark_lease PASSWORD 'first'")
-
-	w.exec(w.admin, "ALTER ROLE postgres PASSWORD NULL", "ALTER ROLE postgres PASSWORD ''", "ALTER ROLE postgres PASSWORD 'first'",
-		"SET password_encryption = md5", "CREATE ROLE tidemark_lease PASSWORD 'first'", "RESET password_encryption")
-	w.replicates()
-	for _, role := range []string{"postgres", "tidemark_lease"} {
-		query := "SELECT rolpassword FROM pg_authid WHERE rolname = '" + role + "'"
-		ours := w.text(w.admin, query)
-		theirs := w.text(w.reader, query)
-		if theirs == ours || !strings.HasPrefix(theirs, "SCRAM-SHA-256$") {
-			t.Errorf("for %s the primary has %s, and the twin %s", role, ours, theirs)
-		}
+	for _, conn := range []*pgx.Conn{w.admin, elsewhere} {
+		w.refuses(conn, "ALTER ROLE postgres PASSWORD 'first'")
+		w.refuses(conn, "ALTER ROLE postgres PASSWORD NULL") // the twin may have one
+		w.refuses(conn, "CREATE ROLE tidemark_lease PASSWORD 'first'")
 	}
+	w.exec(w.admin, "SET tidemark.internal = on", "CREATE ROLE ours", "INSERT INTO tidemark.local_roles VALUES ('ours')", "RESET tidemark.internal")
+	w.refuses(w.admin, "ALTER ROLE ours SUPERUSER PASSWORD 'first'")
+
+	w.exec(w.admin, "CREATE ROLE tidemark_lease LOGIN")
+	w.replicates()
+	w.expect(w.reader, "SELECT count(*) FROM pg_authid WHERE rolname IN ('postgres', 'tidemark_lease') AND rolpassword IS NULL", "2")
 }

@@ -64,9 +64,8 @@ func Settings(server config.Server, purpose string) (*pgx.ConnConfig, error) {
 		"DateStyle":             "ISO, MDY",
 		"IntervalStyle":         "postgres",
 		"extra_float_digits":    "3",
-		// Our bookkeeping is hundreds of statements a second, and would bury what an auditor is looking for.
-		"pgaudit.log": "none",
 	})
+	maps.Copy(settings.RuntimeParams, quietSettings)
 	settings.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		if err := liftTransactionTimeout(ctx, conn); err != nil {
 			return err

@@ -26,8 +26,10 @@ func connectNarrowly(ctx context.Context, server config.Server, purpose string) 
 	if err != nil {
 		return nil, err
 	}
-	for _, superusersOnly := range []string{"tidemark.internal", "pgaudit.log"} {
-		delete(settings.RuntimeParams, superusersOnly)
+	// Only a superuser may set these, and a narrow role handles no rows.
+	delete(settings.RuntimeParams, "tidemark.internal")
+	for name := range quietSettings {
+		delete(settings.RuntimeParams, name)
 	}
 	settings.RuntimeParams["tidemark.announce_fence"] = "off"
 	own, err := Settings(server, purpose)

@@ -57,7 +57,7 @@ extern void tm_log_message(StringInfo content);
 
 /* own_passwords.c */
 extern void tm_check_password_change(Node *tree, bool elsewhere);
-extern char *tm_hash_for_twin(Node *tree, Oid role);
+extern void tm_check_password_set(Oid role);
 
 /* record.c */
 extern char *tm_describe_environment(TmStatement *statement);

@@ -9,17 +9,12 @@
  * silently stayed here would lock out an operator who had meant it for both
  * sides.  So it is refused, and the operator makes it on each side.
  *
- * A role that has no password yet is not one that anybody logs in to by password.
- * To give it its first is how an operator prepares both sides for a pg_hba.conf
- * that asks for one, so that travels.  But the twin gets a SCRAM hash with a salt
- * of its own.  This server's hash would be a login if it is MD5, and with SCRAM it
- * lets its holder pose as this server, and so become able to log in.  A first
- * password that comes already hashed cannot be salted again, and is refused.
+ * That goes for a role's first password too.  Even a hash with another salt lets
+ * whoever reads the stream test guesses of it.
  */
 #include "postgres.h"
 
 #include "catalog/pg_authid.h"
-#include "libpq/crypt.h"
 #include "miscadmin.h"
 #include "utils/acl.h"
 #include "utils/syscache.h"
@@ -58,20 +53,13 @@ commands_server(Oid role, bool elsewhere)
 		(superuser_arg(role) && (elsewhere || is_own_superuser(role)));
 }
 
-/* The password that CREATE ROLE or ALTER ROLE gives, as it was written.  NULL if it gives none. */
-static const char *
-given_password(Node *tree)
+static void
+refuse_password(const char *role, bool elsewhere)
 {
-	ListCell   *cell;
-
-	foreach(cell, IsA(tree, CreateRoleStmt) ? ((CreateRoleStmt *) tree)->options : ((AlterRoleStmt *) tree)->options)
-	{
-		DefElem    *option = lfirst(cell);
-
-		if (strcmp(option->defname, "password") == 0 && option->arg != NULL)
-			return strVal(option->arg);
-	}
-	return NULL;
+	tm_refuse(psprintf("a change of the password of role \"%s\"", role),
+			  "It would replace the twin's own password, and show the standby a hash that commands this server.",
+			  elsewhere ? "Run it in the replicated database, or on this server and on its twin after SET tidemark.internal = on." :
+			  "Run it after SET tidemark.internal = on, here and then on the twin, with a different password.");
 }
 
 /* The twin already has the very hash of a role that has been replicated. */
@@ -89,60 +77,27 @@ check_rename(RenameStmt *rename)
 void
 tm_check_password_change(Node *tree, bool elsewhere)
 {
-	const char *name;
-	bool		first = true;
-
 	/* Nobody else may change such a role, and is told so. */
 	if (!superuser())
 		return;
 	if (IsA(tree, RenameStmt))
 		check_rename((RenameStmt *) tree);
-	if (IsA(tree, CreateRoleStmt) && strcmp(((CreateRoleStmt *) tree)->role, LEASE_ROLE) == 0)
-		name = LEASE_ROLE;
-	else if (IsA(tree, AlterRoleStmt) && tm_has_option(((AlterRoleStmt *) tree)->options, "password"))
+	if (IsA(tree, CreateRoleStmt) && strcmp(((CreateRoleStmt *) tree)->role, LEASE_ROLE) == 0 &&
+		tm_has_option(((CreateRoleStmt *) tree)->options, "password"))
+		refuse_password(LEASE_ROLE, elsewhere);
+	if (IsA(tree, AlterRoleStmt) && tm_has_option(((AlterRoleStmt *) tree)->options, "password"))
 	{
 		Oid			role = get_rolespec_oid(((AlterRoleStmt *) tree)->role, true);
 
-		if (!OidIsValid(role) || !commands_server(role, elsewhere))
-			return;
-		name = GetUserNameFromId(role, false);
-		first = !has_password(role);
+		if (OidIsValid(role) && commands_server(role, elsewhere))
+			refuse_password(GetUserNameFromId(role, false), elsewhere);
 	}
-	else
-		return;
-
-	if (first && given_password(tree) == NULL)
-		return;
-
-	/* A change from another database is logged later, when only the hash is left. */
-	if (first && !elsewhere && get_password_type(given_password(tree)) == PASSWORD_TYPE_PLAINTEXT)
-	{
-		ereport(WARNING,
-				errmsg("the twin of this server gets the same password for role \"%s\"", name),
-				errdetail("Whoever can read the stream of changes can test guesses of it."),
-				errhint("Give each side a password of its own, after SET tidemark.internal = on."));
-		return;
-	}
-	tm_refuse(psprintf("a change of the password of role \"%s\"", name),
-			  "It would replace the twin's own password, and show the standby a hash that commands this server.",
-			  elsewhere ? "Run it in the replicated database, or on this server and on its twin after SET tidemark.internal = on." :
-			  "Run it after SET tidemark.internal = on, here and then on the twin, with a different password.");
 }
 
-/*
- * Call this once a statement has set a role's password.  If the twin must not
- * learn the hash that is stored here, it gives another one of that password,
- * and otherwise NULL.
- */
-char *
-tm_hash_for_twin(Node *tree, Oid role)
+/* Call this once a statement has set a role's password.  The same statement may have made the role one that commands the server. */
+void
+tm_check_password_set(Oid role)
 {
-	if (!has_password(role) || !commands_server(role, false))
-		return NULL;
-	/* The statement itself has made the role one that commands the server. */
-	if (get_password_type(given_password(tree)) != PASSWORD_TYPE_PLAINTEXT)
-		tm_refuse(psprintf("a hashed password for role \"%s\"", GetUserNameFromId(role, false)),
-				  "It would show the standby a hash that commands this server.",
-				  "Set the password after SET tidemark.internal = on, here and then on the twin.");
-	return encrypt_password(PASSWORD_TYPE_SCRAM_SHA_256, GetUserNameFromId(role, false), given_password(tree));
+	if (commands_server(role, false))
+		refuse_password(GetUserNameFromId(role, false), false);
 }

@@ -365,13 +365,9 @@ record_text(TmStatement *statement)
 	if (without_password != NULL)
 	{
 		Oid			role = first_of_class(list_concat_copy(statement->created, statement->altered), AuthIdRelationId);
-		char	   *other_hash = tm_hash_for_twin(statement->tree, role);
-		char	   *clause;
+		char	   *clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
 
-		if (other_hash != NULL)
-			clause = psprintf("PASSWORD %s", quote_literal_cstr(other_hash));
-		else
-			clause = helper_text("SELECT 'PASSWORD ' || quote_nullable(rolpassword) FROM pg_authid WHERE oid = $1", role);
+		tm_check_password_set(role);
 		put_member(json, "secret_sql", with_password(statement, clause));
 		(void) tm_query("WITH decided AS (UPDATE tidemark.doubtful_passwords SET name = NULL WHERE role = $1 AND name IS NOT NULL)"
 						" SELECT NULL::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});

@@ -27,7 +27,7 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 	for node := range 2 {
 		s.asSuperuser(node, `CREATE ROLE ledger LOGIN PASSWORD 'first'`, `ALTER ROLE app PASSWORD 'rotated'`, `SET ROLE ledger`, `ALTER ROLE ledger PASSWORD 'second'`)
 	}
-	s.asSuperuser(0, `CREATE ROLE pay PASSWORD 'its own'`, `ALTER ROLE postgres PASSWORD 'rotated'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
+	s.asSuperuser(0, `CREATE ROLE pay PASSWORD 'its own'`, `CREATE FOREIGN DATA WRAPPER nowhere`,
 		`CREATE SERVER far TYPE 'odd' FOREIGN DATA WRAPPER nowhere OPTIONS (host 'a', password 'first')`,
 		`ALTER SERVER far OPTIONS (SET password 'second')`, `ALTER SERVER far VERSION '2' OPTIONS (SET host 'b', token 'third', port '1')`,
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (user 'me', password 'hush')`, `CREATE TABLE public.doomed ()`)
@@ -35,9 +35,7 @@ func TestARestoreAndARefillEraseNoPassword(t *testing.T) {
 		`CREATE USER MAPPING FOR ledger SERVER far OPTIONS (password 'fifth')`)
 	want := []string{ask[string](s, s.Leaders("east")[0], secrets), ask[string](s, s.Leaders("east")[1], secrets)}
 	const superuser = `SELECT coalesce(rolpassword, 'none') FROM pg_authid WHERE rolname = 'postgres'`
-	// Each side's superuser has a password of its own, and the statement above is still in history. It must have been
-	// replayed by now, or it would collide with the next one, or undo it.
-	s.fresh()
+	// Each side's superuser has a password of its own.
 	pgtest.Must(t, trial.Exec(t.Context(), s.Leaders("west")[0].AdminConninfo, `SET tidemark.internal = on`, `ALTER ROLE postgres PASSWORD 'in the west'`))
 	wantSuperuser := ask[string](s, s.Leaders("west")[0], superuser)
 	point := s.archived()
