@@ -2,7 +2,7 @@
 
 2027-01-05
 
-This is open. It is what [U9](U9-the-superusers-hash.md) leaves.
+It has since been mended by the refusal that the last paragraph names, and `TestAFirstPasswordThatCommandsThePrimaryIsRefusedToo` shows that. It is what [U9](U9-the-superusers-hash.md) leaves.
 
 **How it shows.** The primary's superuser has no password, and an ordinary statement gives it one. The stream then has a SCRAM hash of that password, with a salt of its own. A standby's stolen key cannot log in with it, or pose
 as the primary, but can test guesses against it. The statement warns of that. A server that follows the guide has its passwords before `init`, and never sends one.
