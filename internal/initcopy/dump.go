@@ -41,18 +41,21 @@ func DumpSchema(ctx context.Context, server config.Server, q database.Querier, e
 		return nil, err
 	}
 	for _, amend := range []func(context.Context, database.Querier, []*wire.CopyStep) error{
-		keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepForeignKeys,
+		keepColumnOrder, keepDepartures, reconcileParents, keepIdentityTypes, keepConstructors, keepForeignKeys,
 	} {
 		if err := amend(ctx, q, steps); err != nil {
 			return nil, err
 		}
 	}
 	keepExpressions(steps)
-	steps, err = keepCatalog(ctx, q, steps)
-	if err != nil {
-		return nil, err
+	for _, amend := range []func(context.Context, database.Querier, []*wire.CopyStep) ([]*wire.CopyStep, error){
+		keepCatalog, keepIndexOrder, keepOrphanedChecks, keepMarks,
+	} {
+		if steps, err = amend(ctx, q, steps); err != nil {
+			return nil, err
+		}
 	}
-	return keepIndexOrder(ctx, q, steps)
+	return steps, nil
 }
 
 // PlainDump is DumpSchema without the statements that only steer how the objects are created.

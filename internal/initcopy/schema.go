@@ -199,8 +199,12 @@ func (c *copier) runInOrder(ctx context.Context, steps []step) error {
 }
 
 func (s step) queue(statements *pgx.Batch, w way) {
-	if s.Kind == KindTraits {
+	switch s.Kind {
+	case KindTraits:
 		s.queueTraits(statements)
+		return
+	case KindMarks:
+		s.queueMarks(statements)
 		return
 	}
 	var owner *string

@@ -164,6 +164,7 @@ func (w *twins) mustBeEqual() {
 	if difference := migrate.Difference(sides[0], sides[1]); difference != "" {
 		w.t.Fatal(difference)
 	}
+	w.mustHaveTheSameCatalog()
 	batch, _, err := history.Newest(ctx, w.admin, 0)
 	pgtest.Must(w.t, err)
 	books, err := history.Load(ctx, w.admin, batch)
