@@ -59,6 +59,7 @@ init_shared(TmShared *s)
 	pg_atomic_init_u64(&s->epoch, 0);
 	pg_atomic_init_u64(&s->sealed_epoch, 0);
 	pg_atomic_init_u64(&s->lease_wall_until, 0);
+	pg_atomic_init_u64(&s->lease_raw_until, 0);
 	pg_atomic_init_u64(&s->lease_until, 0);
 	pg_atomic_init_u64(&s->keeper_missed_at, 0);
 	pg_atomic_init_u64(&s->logins_closed_until, 0);

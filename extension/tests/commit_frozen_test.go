@@ -119,3 +119,19 @@ func TestACommitThatWasFrozenOnItsWayWaitsForARenewal(t *testing.T) {
 		})
 	}
 }
+
+// chrony slows every clock but the raw one, and a suspension stops the raw one alone.
+func TestALeaseEndsByWhicheverMonotonicClockIsFirst(t *testing.T) {
+	s, _, _ := commitPrimary(t)
+	setClocks := s.FakeClocks()
+	app := s.Connect("app")
+	var slewed, raw time.Duration
+	for _, ahead := range []*time.Duration{&raw, &slewed} {
+		s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "")
+		*ahead += 10 * time.Minute
+		setClocks(0, slewed, raw)
+		commitExpect(t, app, `INSERT INTO t VALUES (1)`, "25006")
+		commitExpect(t, s.Connect("postgres"), `SELECT lease_ms FROM tidemark.state()`, "0")
+	}
+}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/store"
 )
@@ -77,15 +75,6 @@ func (m *Memory) hearVigil(newest fleet.Timestamp, left, now time.Duration) (las
 	}
 	m.newestNote = newest
 	return now < m.watchedUntil
-}
-
-// sinceBoot reads a monotonic clock that, unlike Go's, goes on while the machine is suspended.
-func sinceBoot() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err) // every Linux since 2.6.39 has it
-	}
-	return time.Duration(now.Nano())
 }
 
 func timeOfDay(env Env) time.Time {

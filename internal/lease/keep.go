@@ -125,7 +125,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 		k.learn(role)
 	default:
 	}
-	renewal, err := k.ask(time.Now(), o)
+	renewal, err := k.ask(steadyNow(), o)
 	if err != nil {
 		return refused, err
 	}
@@ -148,7 +148,7 @@ func (k *keeper) round(ctx context.Context) (outcome, error) {
 	if err != nil {
 		return refused, err
 	}
-	result, err := k.hear(time.Now(), o, renewal, verdict)
+	result, err := k.hear(steadyNow(), o, renewal, verdict)
 	switch result {
 	case claim:
 		_, err = Admit(ctx, k.env, k.conn, k.role)

@@ -37,7 +37,8 @@ const (
 const Lapsed problem.Code = "lease_lapsed"
 
 // OutlastLapse is how long a primary must get no lease, so that it never gets one again without the standby's consent.
-func OutlastLapse(lease time.Duration) time.Duration { return Outlast((1 + shortLapseLeases) * lease) }
+// Both ends time this on clocks that may be slewed by a twelfth, in opposite directions. So it has a fifth to spare.
+func OutlastLapse(lease time.Duration) time.Duration { return (1 + shortLapseLeases) * lease * 6 / 5 }
 
 // precedes reports whether a is before b by the monotonic clock and by the wall clock. A hypervisor can stop the first during a
 // pause in which a forced failover passes. So a wall clock that is stepped ahead makes a lapse too, for this process alone.

@@ -10,10 +10,6 @@ import (
 	"github.com/tidemark-db/tidemark/internal/store"
 )
 
-// Outlast is how long to wait, on any clock, to be sure that a lease has ended. It allows the two monotonic clocks to
-// differ in rate by 5%, which is a hundred times what NTP may slew.
-func Outlast(lease time.Duration) time.Duration { return lease + lease/20 }
-
 // A server starts with its clock at its last ceiling, up to a second ahead of the other nodes', and the clock stands there until the
 // time has caught up. A commit meanwhile would be ordered after later ones on other nodes. clockRunsOn is more than a standing clock
 // gains by its readings alone.

@@ -30,9 +30,9 @@ func (k *keeper) awaitOldEpoch(ctx context.Context, o Observation) error {
 		return nil
 	}
 	if k.sighted.epoch != k.role.Epoch {
-		k.sighted = sighting{k.role.Epoch, time.Now()}
+		k.sighted = sighting{k.role.Epoch, steadyNow()}
 	}
-	if time.Since(k.sighted.at) >= Outlast(k.role.Lease) {
+	if steadyNow().Sub(k.sighted.at) >= Outlast(k.role.Lease) {
 		return nil
 	}
 	old := k.role.Epoch - 1

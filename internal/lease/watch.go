@@ -27,6 +27,8 @@ type Pulse struct {
 	// Last is the newest renewal of any node. It had been made by QuietSince, on the watcher's own clock.
 	Last       store.LastRenewal
 	QuietSince time.Time
+	// Slew is what that clock has gained since the watch began.
+	Slew Slew
 }
 
 // Alive reports whether any node renewed its lease.
@@ -44,6 +46,7 @@ func Watch(ctx context.Context, s *store.Store, role fleet.Role, grace time.Dura
 		if err != nil {
 			return p, err
 		}
+		p.Slew.Measure()
 		now := time.Now()
 		if before != nil {
 			for node, last := range renewals {

@@ -3,6 +3,7 @@ package rig
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -18,10 +19,23 @@ import (
 // A server gets the library of lab/wallclock only when it is first given an offset, and is restarted for that, unless the lab was
 // started with FakeClocks. Every later call is a step under the running server.
 func (l *Lab) SetClock(ctx context.Context, offset time.Duration, targets ...string) error {
+	return l.setClocks(ctx, []time.Duration{offset}, targets)
+}
+
+// SetAllClocks is SetClock for the monotonic clocks too. A paused server whose clocks are all set back by the length of the pause
+// wakes as a machine does that a hypervisor has frozen.
+func (l *Lab) SetAllClocks(ctx context.Context, offset time.Duration, targets ...string) error {
+	return l.setClocks(ctx, slices.Repeat([]time.Duration{offset}, fakedClocks), targets)
+}
+
+// fakedClocks is how many offsets the library reads. The first is the wall clock's.
+const fakedClocks = 3
+
+func (l *Lab) setClocks(ctx context.Context, offsets []time.Duration, targets []string) error {
 	return l.act(ctx, only(topology.Server, targets), func(servers []topology.Process) error {
 		return inParallel(ctx, servers, func(ctx context.Context, server topology.Process) error {
 			_, untouched := os.Stat(l.clockFile(server))
-			if err := l.writeClock(server, offset); err != nil {
+			if err := l.writeClock(server, offsets...); err != nil {
 				return err
 			}
 			if pid, _ := l.look(server.ID()); pid == 0 || untouched == nil {
@@ -49,9 +63,9 @@ func (l *Lab) clockFile(server topology.Process) string { return l.dataDir(serve
 // clockLibrary is a copy, because the servers' user may not be able to reach the programs' folder.
 func (l *Lab) clockLibrary(server topology.Process) string { return l.clockFile(server) + ".so" }
 
-// writeClock changes the offset in place and in one store, since a running server has the file mapped.
-func (l *Lab) writeClock(server topology.Process, offset time.Duration) error {
-	const size = 8
+// writeClock changes each offset in place and in one store, since a running server has the file mapped.
+func (l *Lab) writeClock(server topology.Process, offsets ...time.Duration) error {
+	const size = 8 * fakedClocks
 	if _, err := os.Stat(l.clockFile(server)); err != nil {
 		library, err := os.ReadFile(l.program("wallclock.so"))
 		if err != nil {
@@ -73,7 +87,9 @@ func (l *Lab) writeClock(server topology.Process, offset time.Duration) error {
 	if err != nil {
 		return err
 	}
-	atomic.StoreInt64((*int64)(unsafe.Pointer(&mapped[0])), int64(offset))
+	for i, offset := range offsets {
+		atomic.StoreInt64((*int64)(unsafe.Pointer(&mapped[8*i])), int64(offset))
+	}
 	return unix.Munmap(mapped)
 }
 

@@ -1,9 +1,9 @@
 /*
  * wallclock.c
- *		Preloaded into a server of the lab, to put its wall clock at an offset.
+ *		Preloaded into a server of the lab, to put its clocks at an offset.
  *
- * The file that TIDEMARK_LAB_CLOCK names holds the offset in nanoseconds, as one native 64-bit integer. It is mapped, so
- * all of a server's processes see a step at once. Monotonic clocks stay true.
+ * The file that TIDEMARK_LAB_CLOCK names holds three offsets in nanoseconds, as native 64-bit integers: of the wall clock,
+ * of the monotonic clocks that NTP slews, and of the raw one. It is mapped, so all of a server's processes see a step at once.
  *
  * PostgreSQL reads the clock in its handler of SIGALRM, so a reading must neither allocate nor lock. libfaketime opens its
  * file there, and now and then corrupts the heap.
@@ -32,7 +32,7 @@ map_offset(void)
 {
 	const char *path = getenv("TIDEMARK_LAB_CLOCK");
 	int			file = path ? open(path, O_RDONLY) : -1;
-	void	   *mapped = mmap(NULL, sizeof(*offset), PROT_READ, MAP_SHARED, file, 0);
+	void	   *mapped = mmap(NULL, 3 * sizeof(*offset), PROT_READ, MAP_SHARED, file, 0);
 
 	/* A server that ran on with a true clock would pass every test of a wrong one. */
 	if (mapped == MAP_FAILED)
@@ -45,14 +45,25 @@ map_offset(void)
 	true_clock = dlsym(RTLD_NEXT, "clock_gettime");
 }
 
+/* Where a clock's offset is in the file, or -1 for a clock that stays true. */
+static int
+place_of(clockid_t id)
+{
+	if (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE)
+		return 0;
+	if (id == CLOCK_MONOTONIC || id == CLOCK_MONOTONIC_COARSE || id == CLOCK_BOOTTIME)
+		return 1;
+	return id == CLOCK_MONOTONIC_RAW ? 2 : -1;
+}
+
 int
 clock_gettime(clockid_t id, struct timespec *now)
 {
 	int			failed = true_clock ? true_clock(id, now) : syscall(SYS_clock_gettime, id, now);
 
-	if (!failed && offset && (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE))
+	if (!failed && offset && place_of(id) >= 0)
 	{
-		int64_t		moved = (int64_t) now->tv_sec * NANOSECONDS + now->tv_nsec + __atomic_load_n(offset, __ATOMIC_RELAXED);
+		int64_t		moved = (int64_t) now->tv_sec * NANOSECONDS + now->tv_nsec + __atomic_load_n(&offset[place_of(id)], __ATOMIC_RELAXED);
 
 		now->tv_sec = moved / NANOSECONDS;
 		now->tv_nsec = moved % NANOSECONDS;

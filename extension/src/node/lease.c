@@ -12,6 +12,10 @@
  * moment at which the epoch was still current.  Leases and tokens live only in
  * shared memory, so a restart or a promotion voids them.
  *
+ * Two clocks time a lease, and it ends as soon as either says so.  The monotonic
+ * clock goes on while the machine is suspended, but chrony may slow it by a twelfth
+ * to correct the time.  The raw clock is never adjusted, but stops in a suspension.
+ *
  * A hypervisor can stop the monotonic clock while it pauses a machine, and then
  * only the wall clock shows the pause, once it has been set right.  So a lease
  * is in doubt if it has ended by the wall clock alone.  The server cannot tell
@@ -20,6 +24,8 @@
  * other reaches the end of its lease.  The wall clock never prolongs a lease.
  */
 #include "postgres.h"
+
+#include <time.h>
 
 #include "access/xlog.h"
 #include "fmgr.h"
@@ -38,9 +44,31 @@ static struct
 	int64		epoch;
 	int64		serial;
 	int64		until;
+	int64		raw_until;
 	TimestampTz wall_until;
 	int64		grid;
 }			redeemed;
+
+static int64
+raw_clock(void)
+{
+	struct timespec now;
+
+	clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+	return (int64) now.tv_sec * USECS_PER_SEC + now.tv_nsec / 1000;
+}
+
+/* In microseconds.  It is 0 or less if there is no lease. */
+int64
+tm_lease_left(void)
+{
+	int64		left = tm_get(&tm_shared->lease_until) - tm_monotonic();
+	int64		raw_left;
+
+	pg_read_barrier();			/* the raw end is published first */
+	raw_left = tm_get(&tm_shared->lease_raw_until) - raw_clock();
+	return Min(left, raw_left);
+}
 
 /* Never waits, and so allows a lease that is in doubt.  No write may rest on it. */
 TmVerdict
@@ -75,7 +103,7 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	/* Before the lease, which the same cause may have cost. */
 	if (need == TM_NEED_OPEN && tm_is_stalled())
 		return TM_STALLED;
-	if (mode == TM_ARMED && tm_monotonic() >= tm_get(&tm_shared->lease_until))
+	if (mode == TM_ARMED && tm_lease_left() <= 0)
 	{
 		/* The server may have been released since we read the mode. */
 		pg_read_barrier();
@@ -199,7 +227,10 @@ tm_lease_after_commit(bool granted)
 		 * have gone back, so its end is that of the later lease, not the highest.
 		 */
 		if (redeemed.until > tm_get(&tm_shared->lease_until))
+		{
 			pg_atomic_exchange_u64(&tm_shared->lease_wall_until, redeemed.wall_until);
+			pg_atomic_exchange_u64(&tm_shared->lease_raw_until, redeemed.raw_until);
+		}
 		tm_raise(&tm_shared->lease_until, redeemed.until);
 		tm_raise(&tm_shared->redeemed_token, redeemed.serial);
 		pg_atomic_write_u64(&tm_shared->grid, redeemed.grid);
@@ -249,6 +280,7 @@ tm_begin_lease(PG_FUNCTION_ARGS)
 	LWLockAcquire(tm_shared->lock, LW_EXCLUSIVE);
 	token.serial = pg_atomic_add_fetch_u64(&tm_shared->last_token, 1);
 	token.noted_at = tm_monotonic();
+	token.raw_noted_at = raw_clock();
 	token.wall_noted_at = GetCurrentTimestamp();
 	tm_shared->tokens[tm_shared->next_token] = token;
 	tm_shared->next_token = (tm_shared->next_token + 1) % TM_MAX_TOKENS;
@@ -284,6 +316,7 @@ tm_redeem_token(PG_FUNCTION_ARGS)
 		redeemed.epoch = PG_GETARG_INT64(1);
 		redeemed.serial = token->serial;
 		redeemed.until = token->noted_at + duration_ms * 1000;
+		redeemed.raw_until = token->raw_noted_at + duration_ms * 1000;
 		redeemed.wall_until = TimestampTzPlusMilliseconds(token->wall_noted_at, duration_ms);
 		redeemed.grid = grid;
 		found = true;

@@ -388,7 +388,7 @@ tm_state(PG_FUNCTION_ARGS)
 		node.reign = tm_get(&s->reign);
 		node.epoch = tm_get(&s->epoch);
 		node.sealed_epoch = tm_get(&s->sealed_epoch);
-		lease_left = tm_get(&s->lease_until) - tm_monotonic();
+		lease_left = tm_lease_left();
 		writable = tm_fence_verdict(TM_NEED_OPEN, 0) == TM_ALLOWED;
 		LWLockRelease(s->lock);
 		clock = tm_clock_shown();

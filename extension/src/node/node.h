@@ -52,6 +52,7 @@ typedef struct TmToken
 	int64		value;			/* 0 if void */
 	int64		serial;			/* tokens are numbered in the order in which they are given */
 	int64		noted_at;		/* on the monotonic clock */
+	int64		raw_noted_at;
 	TimestampTz wall_noted_at;
 } TmToken;
 
@@ -118,6 +119,7 @@ typedef struct TmShared
 	pg_atomic_uint64 epoch;
 	pg_atomic_uint64 sealed_epoch;
 	pg_atomic_uint64 lease_wall_until;	/* a TimestampTz; see lease.c */
+	pg_atomic_uint64 lease_raw_until;	/* on the clock that is not slewed */
 	pg_atomic_uint64 lease_until;	/* on the monotonic clock */
 	pg_atomic_uint64 keeper_missed_at;	/* likewise, or 0; see stall.c */
 	pg_atomic_uint64 logins_closed_until;	/* likewise; see logins.c */
@@ -225,6 +227,7 @@ extern bool tm_is_logged(TransactionId xid);
 
 /* lease.c */
 extern TmVerdict tm_fence_verdict(TmNeed need, int stated_epoch);
+extern int64 tm_lease_left(void);
 extern bool tm_lease_is_in_doubt(void);
 extern TmVerdict tm_fence_await_verdict(TmNeed need, int stated_epoch);
 extern void tm_fence_check(TmNeed need);

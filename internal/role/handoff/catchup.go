@@ -99,7 +99,7 @@ func keptAll(s situation) (bool, string) {
 	return false, "the standby to apply what it has received"
 }
 
-func (s situation) leaseOver() bool { return s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease) }
+func (s situation) leaseOver() bool { return s.outlasted(s.sawRevoked) }
 
 func (s situation) pastDeadline() bool { return s.catchingUpFor() >= s.Handoff.Deadline }
 

@@ -50,6 +50,7 @@ func Drive(ctx context.Context, s *store.Store, watchDrains DrainWatcher, m *Mac
 				v.hear(now)
 			}
 		}
+		m.Pulse.Slew.Measure()
 		d := m.decide(ctx, s, &v)
 		progress(v, d.WaitingFor)
 		if v.Handoff.Over() {

@@ -250,10 +250,15 @@ func overdue(s situation) (bool, string) {
 // silenced: the old primary can acknowledge nothing more. A switchover is closed only when every node has sealed. A
 // failover waits on this process's own clock, because no other process's word about the time can be trusted.
 func silenced(s situation) (bool, string) {
-	if !s.quietSince.IsZero() && s.now.Sub(s.quietSince) >= lease.Outlast(s.Role.Lease) {
+	if !s.quietSince.IsZero() && s.outlasted(s.quietSince) {
 		return true, ""
 	}
-	return s.Handoff.Kind == fleet.Switchover || s.now.Sub(s.sawRevoked) >= lease.Outlast(s.Role.Lease), "the last lease to run out"
+	return s.Handoff.Kind == fleet.Switchover || s.leaseOver(), "the last lease to run out"
+}
+
+// outlasted reports whether every lease that was allowed before a time has ended.
+func (s situation) outlasted(since time.Time) bool {
+	return s.now.Sub(since)-s.Pulse.Slew.Gained >= lease.Outlast(s.Role.Lease)
 }
 
 // allOpen also holds once a later handoff has begun, since no node will report for this one after that.

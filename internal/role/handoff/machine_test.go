@@ -27,6 +27,7 @@ import (
 //	add node=A                        a new member
 //	holding node=A u=N [stuck] [copying] [differs] [fails=N [first]]
 //	                                  a standby node's report to a failover
+//	slew by=NAME DURATION             that process's clock gains this much, with no time passing
 //	wait DURATION
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -54,6 +55,11 @@ func TestTranscripts(t *testing.T) {
 				case "wait":
 					span, _ := time.ParseDuration(args[0].Key)
 					now = now.Add(span)
+				case "slew":
+					span, _ := time.ParseDuration(args[1].Key)
+					now = now.Add(span)
+					event.ScanArgs(t, "by", &name)
+					machines[name].Pulse.Slew.Gained += span
 				case "publish":
 					etcd.Head = store.Tip{Marker: fleet.Marker{Number: etcd.Head.Number + 1, Epoch: 1, U: fleet.Timestamp(number)}, Revision: revision}
 					etcd.Head.Nodes = len(etcd.Role.Covering())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -109,10 +110,17 @@ func (s *Server) end(signal syscall.Signal) {
 // FakeWallClock restarts the server, and gives a function that puts its wall clock at an offset. The server is told the true time first.
 func (s *Server) FakeWallClock() (set func(offset time.Duration)) {
 	s.t.Helper()
+	setAll := s.FakeClocks()
+	return func(offset time.Duration) { setAll(offset, 0, 0) }
+}
+
+// FakeClocks is FakeWallClock for the monotonic clocks too: those that NTP slews, and the raw one.
+func (s *Server) FakeClocks() (set func(wall, slewed, raw time.Duration)) {
+	s.t.Helper()
 	library, err := os.ReadFile(filepath.Join(BinDir(), "wallclock.so"))
 	Must(s.t, err)
 	Must(s.t, s.Install.WriteFile(s.Dir+".so", library))
-	Must(s.t, s.Install.WriteFile(s.Dir+".clock", make([]byte, 8)))
+	Must(s.t, s.Install.WriteFile(s.Dir+".clock", make([]byte, 24)))
 	clock, err := os.OpenFile(s.Dir+".clock", os.O_WRONLY, 0)
 	Must(s.t, err)
 	s.t.Cleanup(func() { clock.Close() })
@@ -120,9 +128,8 @@ func (s *Server) FakeWallClock() (set func(offset time.Duration)) {
 	s.Env = []string{"LD_PRELOAD=" + s.Dir + ".so", "TIDEMARK_LAB_CLOCK=" + clock.Name()}
 	s.Boot()
 	s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), $1)`, time.Now().UnixMicro())
-	return func(offset time.Duration) {
-		_, err := clock.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(offset)), 0)
-		Must(s.t, err)
+	return func(wall, slewed, raw time.Duration) {
+		Must(s.t, binary.Write(io.NewOffsetWriter(clock, 0), binary.NativeEndian, []time.Duration{wall, slewed, raw}))
 	}
 }
 
