@@ -7,12 +7,17 @@ PG_CONFIG ?= $(firstword $(wildcard /usr/lib/postgresql/15/bin/pg_config) pg_con
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 export PG_CONFIG
 
-.PHONY: deb build extension programs check test known-bugs lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
+.PHONY: deb build race extension programs check test known-bugs lint demo generate clean deps-build deps-test test-tools deps-tools pg-suites test-assertions
 
 build: extension programs bin/wallclock.so
 
 programs:
 	go build -ldflags '-X main.version=$(VERSION) -X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
+
+# The same programs with the race detector, for the scenarios that watch the agents and coordinators with it.
+race: build
+	go build -race -o bin/race/ ./cmd/tidemark
+	@ln -sft bin/race ../tidemark-lab ../extension ../wallclock.so
 
 # The lab and the tests load the extension from bin/extension, so nothing is installed system-wide.
 extension: deps-build
@@ -33,12 +38,9 @@ deb: build
 check: deps-test build
 	go test -short -count=1 -timeout $$((10 + 60 / $$(nproc)))m ./...
 
-# Go's cache of results does not see the programs in bin/, hence -count. Labs take turns at the cores, and a package's
-# time limit includes that wait. The crowd and the tests of etcd's members go by the clock and take no turn, so they run after the others.
-test: deps-test build lint
-	go test -race -count=1 -timeout $$((60 + 480 / $$(nproc)))m $$(go list ./... | grep -v -e '/lab/crowd$$' -e '/internal/witness$$')
-	go test -race -count=1 -p 1 ./internal/witness ./lab/crowd
-	test/known-bugs/run
+# The linters, every test with the race detector, and the known bugs, in one queue.
+test: deps-test build race
+	go run ./test/runner
 
 # The tests that are expected to fail, one for each open bug. They print their verdicts, and do not fail the run.
 known-bugs: deps-test build
@@ -70,14 +72,14 @@ deps-build:
 	@scripts/install-packages gcc libc6-dev libkrb5-dev libssl-dev postgresql-15 postgresql-server-dev-15
 
 deps-test: deps-build
-	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-pgaudit postgresql-15-pglogical postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
+	@scripts/install-packages bindfs chromium curl etcd-server jq openssl patroni pgbouncer postgresql-15-partman postgresql-15-pgaudit postgresql-15-pglogical postgresql-15-postgis-3 postgresql-15-repack postgresql-15-wal2json procps prometheus python3 python3-django python3-etcd python3-psycopg python3-psycopg2 spin strace zstd
 
 deps-tools: deps-test
 	@scripts/install-packages default-jdk-headless libdbd-pg-perl libpostgresql-jdbc-java pgbackrest pgloader postgresql-15-cron \
 		postgresql-15-dirtyread postgresql-15-hll postgresql-15-hypopg postgresql-15-ip4r postgresql-15-orafce postgresql-15-periods \
 		postgresql-15-pgtap postgresql-15-plpgsql-check postgresql-15-rum postgresql-15-semver \
 		postgresql-15-tdigest postgresql-15-unit postgresql-plpython3-15 \
-		postgresql-15-partman python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
+		python3-alembic ruby-activerecord ruby-pg sqitch sqlite3 sysbench $$(command -v npm >/dev/null || echo npm)
 	@mkdir -p build/tools && cp test/tools/testdata/node/package.json build/tools/
 	npm install --prefix build/tools --silent --ignore-scripts --no-audit --no-fund
 	go build -C test/tools/testdata/go -o $(CURDIR)/build/tools/gotools .

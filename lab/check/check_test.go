@@ -3,7 +3,6 @@ package check_test
 import (
 	"bytes"
 	"encoding/json"
-	"flag"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -14,39 +13,19 @@ import (
 	"syscall"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark-db/tidemark/lab/check"
 	"github.com/tidemark-db/tidemark/lab/labtest"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-// slowest lists the scenarios whose short form takes over 80 s. They start first, so that the suite does not end by waiting for one.
-var slowest = []string{
-	"patroni", "migrations", "forced-failover", "leader-moves", "migrations-any-fault", "add-and-retire", "restore", "reshard",
-	"interrupted-force", "restore-any-fault", "primary-disks", "patroni-usurps",
-}
-
 func TestShortFormOfEveryScenario(t *testing.T) {
 	t.Parallel()
-	var first, rest []string
 	for _, scenario := range check.Scenarios() {
-		if slices.Contains(slowest, scenario.Name) {
-			first = append(first, scenario.Name)
-		} else {
-			rest = append(rest, scenario.Name)
-		}
-	}
-	// Subtests that call t.Parallel go on in no particular order, so these are started here, as many at once as -parallel allows.
-	var playing errgroup.Group
-	playing.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
-	for _, name := range slices.Concat(first, rest) {
-		playing.Go(func() error {
-			t.Run(name, func(t *testing.T) { playShortForm(t, name) })
-			return nil
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			playShortForm(t, scenario.Name)
 		})
 	}
-	pgtest.Must(t, playing.Wait())
 }
 
 // Each scenario is played by the command, in a session of its own. Linux shares the cores equally among sessions, and every
@@ -73,6 +52,20 @@ func playShortForm(t *testing.T, scenario string) {
 // These are played once more in this process, so that the race detector sees the client and the frame under faults.
 func TestTheClientUnderFaults(t *testing.T) {
 	t.Parallel()
+	playHere(t, pgtest.BinDir())
+}
+
+// And once with the race detector in the agents, the coordinators and the members of etcd.
+func TestTheProgramsUnderTheRaceDetector(t *testing.T) {
+	t.Parallel()
+	programs := filepath.Join(pgtest.BinDir(), "race")
+	if _, err := os.Stat(programs); err != nil && !testing.Short() {
+		t.Fatalf(`%v; run "make race" first`, err)
+	}
+	playHere(t, programs)
+}
+
+func playHere(t *testing.T, programs string) {
 	for _, scenario := range check.Scenarios() {
 		if !slices.Contains([]string{"kills", "switchover", "failover"}, scenario.Name) {
 			continue
@@ -86,14 +79,30 @@ func TestTheClientUnderFaults(t *testing.T) {
 			pgtest.Must(t, os.Chmod(dir, 0o755))
 			seed := rand.Uint64N(1 << 32)
 			report, err := check.Play(t.Context(), scenario, check.Options{
-				Dir: dir, BinDir: pgtest.BinDir(), Seed: seed, Extent: scenario.Short, Log: t.Output(),
+				Dir: dir, BinDir: programs, Seed: seed, Extent: scenario.Short, Log: t.Output(),
 			})
 			t.Log(report)
+			failOnRaces(t, dir)
 			if err != nil || report.Violations > 0 || report.PointsChecked == 0 {
 				t.Fatalf("%d violations, error %v. The record and the logs are in %s. To replay:\n  bin/tidemark-lab check --scenario %s --short --seed %d",
 					report.Violations, err, dir, scenario.Name, seed)
 			}
 			pgtest.Must(t, os.RemoveAll(dir))
 		})
+	}
+}
+
+// A program that the race detector has caught says so in its log, and goes on.
+func failOnRaces(t *testing.T, dir string) {
+	logs, _ := filepath.Glob(filepath.Join(dir, "log", "*.log"))
+	if len(logs) == 0 {
+		t.Errorf("there are no logs in %s", dir)
+	}
+	for _, path := range logs {
+		log, err := os.ReadFile(path)
+		pgtest.Must(t, err)
+		if _, race, found := bytes.Cut(log, []byte("WARNING: DATA RACE")); found {
+			t.Errorf("%s has a data race:%s", filepath.Base(path), race[:min(len(race), 6000)])
+		}
 	}
 }

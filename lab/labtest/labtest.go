@@ -4,27 +4,18 @@ package labtest
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/lab/claim"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 	"github.com/tidemark-db/tidemark/lab/rig"
 )
 
-const (
-	coresPerLab = 1
-	// upPatience is reached only by a failing test.
-	upPatience = 10 * time.Minute
-)
+// upPatience is reached only by a failing test.
+const upPatience = 10 * time.Minute
 
 // Start brings a lab up for this test. Nodes defaults to 2; Dir, BinDir and Tethered are set here. The test fails if a
 // process has ended by itself when it is over. The logs of a failed test are kept.
@@ -72,34 +63,4 @@ func Dir(t testing.TB) string {
 		os.RemoveAll(dir)
 	})
 	return dir
-}
-
-// TakeTurn waits until the machine has room for another lab, and keeps that room until the test is over. The limit
-// holds across test processes. Turns are named after cores, so runs that are pinned apart do not wait for each other.
-// Start calls it. Under "go test -short", which is what "make check" runs, the test is skipped instead.
-func TakeTurn(t testing.TB) {
-	t.Helper()
-	if testing.Short() {
-		t.Skip("this test needs a whole lab")
-	}
-	var allowed unix.CPUSet
-	pgtest.Must(t, unix.SchedGetaffinity(0, &allowed))
-	var cores []int
-	for core := 0; len(cores) < allowed.Count(); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	for ; ; time.Sleep(250 * time.Millisecond) {
-		for turn := range max(1, len(cores)/coresPerLab) {
-			held, err := claim.Name(fmt.Sprintf("turn-%d", cores[turn*coresPerLab]))
-			if err == nil {
-				t.Cleanup(func() { held.Close() })
-				return
-			}
-			if !errors.Is(err, syscall.EADDRINUSE) {
-				t.Fatal(err)
-			}
-		}
-	}
 }

@@ -41,7 +41,7 @@ func BinDir() string {
 func New(t testing.TB) *Server {
 	t.Helper()
 	// Not t.TempDir: the server's user must be able to reach it.
-	dir, err := os.MkdirTemp(scratch(), "tidemark-test-")
+	dir, err := os.MkdirTemp(Scratch(), "tidemark-test-")
 	Must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	Must(t, os.Chmod(dir, 0o755))
@@ -57,9 +57,9 @@ func New(t testing.TB) *Server {
 	return s
 }
 
-// scratch is where servers live: in memory if there is room, unless TMPDIR says otherwise. They never sync, so a disk
+// Scratch is where servers live: in memory if there is room, unless TMPDIR says otherwise. They never sync, so a disk
 // would add nothing to a test but the cost of making a thousand files.
-func scratch() string {
+func Scratch() string {
 	const memory, room = "/dev/shm", 8 << 30
 	var fs unix.Statfs_t
 	if os.Getenv("TMPDIR") == "" && unix.Statfs(memory, &fs) == nil && fs.Flags&(unix.ST_NOEXEC|unix.ST_RDONLY) == 0 &&

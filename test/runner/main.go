@@ -1,0 +1,123 @@
+// Command runner runs every test of the project, with the race detector. "make test" calls it from the project's root.
+//
+// "go test ./..." schedules packages, and knows nothing of what a test costs. Most of ours start servers, some for
+// minutes. Left to it, hundreds start at once and starve each other, and the run then ends by waiting for a few long
+// ones. Here every test is a process of its own in one queue, the longest first, and one starts whenever the cores
+// that it needs are free. costs.txt says what each took when it was last measured.
+package main
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+const (
+	costsFile = "test/runner/costs.txt"
+	// busyShare leaves slack for the moments in which a test needs more than its average, as when its lab starts.
+	busyShare = 0.8
+	slowest   = 15
+)
+
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == reapCommand {
+		os.Exit(reap(os.Args[2:]))
+	}
+	only := flag.String("run", "", `run only the tests whose "FOLDER NAME" matches this expression`)
+	cores := flag.Float64("cores", busyShare*float64(runtime.NumCPU()), "keep so many cores busy")
+	update := flag.Bool("update", false, "write what the tests took to "+costsFile)
+	flag.Parse()
+	if err := run(*only, *cores, *update); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(only string, cores float64, update bool) error {
+	chosen, err := regexp.Compile(only)
+	if err != nil {
+		return err
+	}
+	known, err := readCosts(costsFile)
+	if err != nil {
+		return err
+	}
+	work, err := os.MkdirTemp("", "tidemark-tests-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	crowded, err := watchCrowding(ctx)
+	if err != nil {
+		return err
+	}
+	// Not inside work: the servers' user must be able to reach it, and it keeps the logs of a test that failed.
+	memory, err := os.MkdirTemp(pgtest.Scratch(), "tidemark-")
+	if err == nil {
+		err = os.Chmod(memory, os.ModeSticky|0o777)
+	}
+	if err != nil {
+		return err
+	}
+
+	began := time.Now()
+	first, err := plan{work: work, memory: memory, costs: known, chosen: chosen}.firstJobs()
+	if err != nil {
+		return err
+	}
+	var results []result
+	drain(ctx, cores, crowded, first, func(r result) {
+		results = append(results, r)
+		r.print()
+	})
+	if !slices.ContainsFunc(results, func(r result) bool { return r.verdict == failed }) {
+		defer os.RemoveAll(memory)
+	}
+	if update {
+		if only == "" && ctx.Err() == nil {
+			clear(known) // some of those tests may be gone
+		}
+		if err := known.update(costsFile, results); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(summarize(results, time.Since(began)), ctx.Err())
+}
+
+func summarize(results []result, took time.Duration) error {
+	slices.SortFunc(results, func(a, b result) int { return cmp.Compare(b.seconds, a.seconds) })
+	fmt.Println("\nThe slowest:")
+	for _, r := range results[:min(slowest, len(results))] {
+		fmt.Printf("  %4.0f s  %4.1f cores  %s\n", r.seconds, r.cores, r.name)
+	}
+	count, cpu := map[verdict]int{}, 0.0
+	for _, r := range results {
+		count[r.verdict]++
+		cpu += r.seconds * r.cores
+		if r.verdict == failed {
+			fmt.Println("FAILED:", r.name)
+		}
+	}
+	fmt.Printf("The run took %v, and %.0f minutes of CPU.\n", took.Round(time.Second), cpu/60)
+	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
+	if count[failed] > 0 {
+		return fmt.Errorf(`to repeat a test: go run ./test/runner -run NAME`)
+	}
+	if count[passed] == 0 {
+		return fmt.Errorf("no test was run")
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/lab/labtest"
+)
+
+// step begins the name of each job that is no test.
+const step = "step: "
+
+// onDisk matches the tests that are about a disk. All others keep their files in memory, if there is room.
+var onDisk = regexp.MustCompile(`(?i)disk|spool`)
+
+// A plan finds the jobs.
+type plan struct {
+	work   string // a folder for the tests' programs
+	memory string // and one for their files
+	costs  costs
+	chosen *regexp.Regexp
+}
+
+func (p plan) firstJobs() ([]job, error) {
+	jobs := []job{{step + "compile", cost{math.Inf(1), float64(runtime.NumCPU()) / 2}, p.compile}}
+	scripts, err := filepath.Glob("test/known-bugs/[A-Z][0-9]*-*")
+	for _, script := range scripts {
+		id, _, _ := strings.Cut(filepath.Base(script), "-")
+		if name := "test/known-bugs " + id; p.chosen.MatchString(name) && filepath.Ext(script) != ".go" {
+			jobs = append(jobs, job{name, p.costs.of(name), func(ctx context.Context) result { return p.knownBug(ctx, id, script) }})
+		}
+	}
+	if name := "make lint"; p.chosen.MatchString(name) {
+		jobs = append(jobs, job{name, p.costs.of(name), func(ctx context.Context) result {
+			r, _ := execute(ctx, ".", nil, "make", "lint")
+			return r
+		}})
+	}
+	return jobs, err
+}
+
+// compile fills Go's cache once, so that the packages' links do not each compile what they share.
+func (p plan) compile(ctx context.Context) result {
+	const format = `{{if and (or .TestGoFiles .XTestGoFiles) (not .ForTest)}}tested {{.Dir}}{{end}}`
+	r, output := execute(ctx, ".", nil, "go", "list", "-race", "-test", "-export", "-f", format, "./...")
+	root, err := os.Getwd()
+	if err != nil {
+		return result{verdict: failed, output: err.Error() + "\n"}
+	}
+	if r.verdict == failed {
+		return r
+	}
+	r.verdict = noted
+	for line := range strings.Lines(output) {
+		if dir, ok := strings.CutPrefix(strings.TrimSpace(line), "tested "); ok {
+			folder, _ := filepath.Rel(root, dir)
+			r.next = append(r.next, job{step + "link " + folder, cost{math.Inf(1), 1.5}, func(ctx context.Context) result { return p.link(ctx, folder) }})
+		}
+	}
+	return r
+}
+
+func (p plan) program(folder string) string {
+	return filepath.Join(p.work, strings.ReplaceAll(folder, "/", "-")+".test")
+}
+
+// link makes a package's program, and asks it for its tests.
+func (p plan) link(ctx context.Context, folder string) result {
+	r, _ := execute(ctx, folder, nil, "go", "test", "-race", "-vet=off", "-c", "-o", p.program(folder))
+	if r.verdict == failed {
+		return r
+	}
+	listing, names := execute(ctx, folder, nil, p.program(folder), "-test.list", "^(Test|Fuzz|Example)")
+	if listing.verdict == failed {
+		return listing
+	}
+	r.verdict = noted
+	for test := range strings.FieldsSeq(names) {
+		if p.chosen.MatchString(folder+" "+test) || p.hasChosenPart(folder+" "+test) {
+			r.next = append(r.next, p.test(folder, test))
+		}
+	}
+	return r
+}
+
+func (p plan) hasChosenPart(name string) bool {
+	for other := range p.costs {
+		if strings.HasPrefix(other, name+"/") && p.chosen.MatchString(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// test gives the job for one test or subtest. A subtest of it that needs a lab does not run, but says so, and becomes a job itself.
+func (p plan) test(folder, test string) job {
+	name := folder + " " + test
+	var levels []string
+	for level := range strings.SplitSeq(test, "/") {
+		levels = append(levels, "^"+regexp.QuoteMeta(level)+"$")
+	}
+	return job{name, p.costs.of(name), func(ctx context.Context) result {
+		env := append(p.scratch(name), labtest.TurnVariable+"="+test, "GORACE=atexit_sleep_ms=0")
+		r, output := execute(ctx, folder, env, p.program(folder), "-test.v", "-test.parallel=4", "-test.timeout=30m",
+			"-test.paniconexit0", "-test.run", strings.Join(levels, "/"))
+		for _, part := range labtest.Postponed(output) {
+			if p.chosen.MatchString(folder + " " + part) {
+				r.next = append(r.next, p.test(folder, part))
+			}
+		}
+		switch {
+		case r.verdict == failed:
+		case strings.Contains(output, "--- SKIP: "+test+" ("):
+			r.verdict = skipped
+		case !strings.Contains(output, "--- PASS: "+test+" ("):
+			r.verdict, r.output = failed, fmt.Sprintf("%sThis test did not run. Is its name the same in every run?\n", output)
+		}
+		return r
+	}}
+}
+
+// knownBug runs the script of an open bug. It is expected to fail, so its verdict is only shown.
+func (p plan) knownBug(ctx context.Context, id, script string) result {
+	r, output := execute(ctx, ".", p.scratch(script), "test/known-bugs/run", id)
+	if r.verdict != failed {
+		first, _, _ := strings.Cut(output, "\n")
+		r.verdict, r.output = noted, "     "+first+"\n"
+	}
+	return r
+}
+
+func (p plan) scratch(name string) []string {
+	if onDisk.MatchString(name) {
+		return nil
+	}
+	return []string{"TMPDIR=" + p.memory}
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+type verdict string
+
+const (
+	passed  verdict = "ok"
+	failed  verdict = "FAIL"
+	skipped verdict = "skip"
+	// noted is for a step that is no test, and for a known bug, whose verdict never fails the run.
+	noted verdict = "note"
+)
+
+// A job is a test, or a step that finds tests.
+type job struct {
+	name string
+	cost
+	run func(context.Context) result
+}
+
+type result struct {
+	name string
+	cost
+	verdict verdict
+	output  string // what is worth showing
+	next    []job  // the jobs that this one has found
+}
+
+func (r result) print() {
+	fmt.Printf("%-4s %5.1f s %4.1f cores  %s\n%s", r.verdict, r.seconds, r.cores, r.name, r.output)
+}
+
+// drain runs the jobs and all that they find, the longest first, on so many cores. No job passes one that waits for
+// cores, which would otherwise wait to the end. One that needs more cores than there are runs alone. While
+// the machine is crowded, because the costs are out of date or it has other work, none joins those that run.
+func drain(ctx context.Context, cores float64, crowded func() bool, waiting []job, report func(result)) {
+	type ended struct {
+		result
+		held float64
+	}
+	done := make(chan ended)
+	running, busy := 0, 0.0
+	for {
+		slices.SortStableFunc(waiting, func(a, b job) int { return cmp.Compare(b.seconds, a.seconds) })
+		for len(waiting) > 0 && ctx.Err() == nil && (running == 0 || busy+waiting[0].cores <= cores && !crowded()) {
+			j := waiting[0]
+			waiting, running, busy = waiting[1:], running+1, busy+j.cores
+			go func() {
+				r := j.run(ctx)
+				r.name = j.name
+				done <- ended{r, j.cores}
+			}()
+		}
+		if running == 0 {
+			return
+		}
+		select {
+		case e := <-done:
+			waiting, running, busy = append(waiting, e.next...), running-1, busy-e.held
+			report(e.result)
+		case <-time.After(lookEvery):
+		}
+	}
+}
