@@ -12,13 +12,17 @@ CREATE FUNCTION tidemark.advance_clock(ts bigint) RETURNS bigint
 CREATE FUNCTION tidemark.follow_clock(ts bigint) RETURNS bigint
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_follow_clock';
 
--- Has commits below a timestamp hold their replies: see src/commit/order.c.
-CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint) RETURNS void
+-- Says how far another node's clock can be behind: by unseen_lag microseconds, and by so many milliseconds more until a timestamp.
+-- See src/commit/order.c.
+CREATE FUNCTION tidemark.hold_replies(until bigint, milliseconds int, wall_spread bigint, unseen_lag int DEFAULT 3000) RETURNS void
     LANGUAGE c STRICT AS 'MODULE_PATHNAME', 'tm_hold_replies';
--- The wall clock if it is believed, or else the agreed time, or else 0. A clock that nobody raises falls back to this.
+-- The time of day as far as it is believed, or 0. A clock that nobody raises falls back to this.
 CREATE FUNCTION tidemark.believed_time() RETURNS bigint
     LANGUAGE c AS 'MODULE_PATHNAME', 'tm_believed_time';
-REVOKE ALL ON FUNCTION tidemark.hold_replies, tidemark.believed_time FROM PUBLIC;
+-- The clock, unless that stands still: after a start it waits at its last ceiling until this has caught up.
+CREATE FUNCTION tidemark.running_time() RETURNS bigint
+    LANGUAGE c AS 'MODULE_PATHNAME', 'tm_running_time';
+REVOKE ALL ON FUNCTION tidemark.hold_replies, tidemark.believed_time, tidemark.running_time FROM PUBLIC;
 
 -- The time that most of the deployment's machines agree on. It is NULL from a start until an agent has set it.
 CREATE FUNCTION tidemark.agreed_time() RETURNS bigint

@@ -42,11 +42,13 @@ init_shared(TmShared *s)
 	memset(s, 0, sizeof(*s));
 	pg_atomic_init_u64(&s->last, 1);
 	pg_atomic_init_u64(&s->run_on, 0);
+	pg_atomic_init_u64(&s->slewed_offset, 0);
 	pg_atomic_init_u64(&s->agreed_offset, 0);
 	pg_atomic_init_u64(&s->ceiling, 0);
 	pg_atomic_init_u64(&s->unbounded_until, 0);
 	pg_atomic_init_u64(&s->uneven_until, 0);
 	pg_atomic_init_u32(&s->uneven_delay_ms, 0);
+	pg_atomic_init_u32(&s->unseen_lag, TM_DEFAULT_UNSEEN_LAG_US);
 	pg_atomic_init_u64(&s->wall_spread, 0);
 	pg_atomic_init_u64(&s->steered_at, 0);
 	pg_atomic_init_u64(&s->grid, TM_DEFAULT_GRID_US);
@@ -173,7 +175,7 @@ tm_shared_init(void)
 							&tm_stated_epoch, 0, 0, INT_MAX,
 							PGC_USERSET, 0, NULL, NULL, NULL);
 	DefineCustomIntVariable("tidemark.max_clock_skew",
-							"How far beyond the agreed time a client or another node may push the node's clock.",
+							"How far beyond the agreed time another node may push the node's clock.",
 							NULL, &tm_max_clock_skew_ms, 1000, 0, INT_MAX,
 							PGC_SIGHUP, GUC_UNIT_MS, NULL, NULL, NULL);
 

@@ -67,7 +67,7 @@ static void (*const parts[]) (void) = {
 	tm_nextval_init,			/* ExecutorRun */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
-	tm_order_init,				/* ResourceRelease, settings */
+	tm_order_init,				/* settings */
 	tm_renewal_init,			/* ResourceRelease, settings */
 	tm_decision_init,			/* SubXact */
 	tm_receipt_init,			/* settings */

@@ -46,6 +46,7 @@ extern void tm_nextval_forget(void);
 /* order.c */
 extern void tm_order_init(void);
 extern void tm_order_begin(int64 ts);
+extern void tm_order_await(bool committed);
 
 /* own_tables.c */
 extern void tm_own_tables_init(void);

@@ -2,24 +2,25 @@
  * order.c
  *		Orders commits on different nodes for clients that carry no timestamps.
  *
- * A client commits on one node, hears the reply, and commits on another.  The
- * second timestamp is the higher only if that node's clock has passed the first
- * by then.  tidemark.order_delay holds the first reply until it must have, as
- * Spanner's commit wait does.  The time runs from the moment of the timestamp,
- * so the flush and the replica's answer count towards it.  The wait comes after
- * the locks are released, so a hot row keeps its rate.
+ * A client commits A on one node, hears the reply, and commits B on another.  A
+ * sync point cuts only at a grid line, so it can hold B without A only if B's
+ * node has not yet passed the last line below A.  So A's reply is held until that
+ * line is as far behind us as another node's clock can be.  Most commits lie
+ * further from the line than that, and do not wait.  The flush and the replica's
+ * answer count towards the wait.  It comes after the locks are released, so a hot
+ * row keeps its rate.
  *
- * By default a reply is held only while the agents see that some node's clock
- * lags, and for as long as they say (internal/primary/gossip).  If our own agent falls
- * silent while wall clocks differ, the others no longer hear of our clock, and
- * fall back from it by 1% of the time that passes, until they have reached their
- * own wall clocks.  So the delay grows by as much.
+ * The agents say how far another clock can be behind (internal/primary/gossip):
+ * by a lag that they could not see, or by more while they see one, or do not hear
+ * of every node.  If our own agent falls silent while wall clocks differ, the
+ * others no longer hear of our clock, and fall back from it by 1% of the time
+ * that passes, until they have reached their own wall clocks.  So the bound grows
+ * by as much.
  */
 #include "postgres.h"
 
 #include "fmgr.h"
 #include "utils/guc.h"
-#include "utils/resowner.h"
 #include "utils/wait_event.h"
 
 #include "commit/commit.h"
@@ -33,28 +34,49 @@
 static int	order_delay_ms = AS_THE_AGENTS_SAY;
 static int64 reply_at;			/* on the monotonic clock; 0 if no reply is held */
 
-/* In microseconds. */
+/* How far another node's clock can be behind ours, in microseconds. */
 static int64
-delay_by_the_agents(int64 ts)
+greatest_lag(int64 ts)
 {
-	int64		delay = (int64) pg_atomic_read_u32(&tm_shared->uneven_delay_ms) * 1000;
+	int64		unseen = pg_atomic_read_u32(&tm_shared->unseen_lag);
+	int64		uneven = unseen + (int64) pg_atomic_read_u32(&tm_shared->uneven_delay_ms) * 1000;
 	int64		spread = tm_get(&tm_shared->wall_spread);
 	int64		drift;
 
 	/* After Tidemark has been removed, no agent comes back to end the delay. */
-	if (spread == 0 || tm_mode() != TM_ARMED)
-		return ts < tm_get(&tm_shared->uneven_until) ? delay : 0;
+	if (tm_mode() != TM_ARMED)
+		return tm_mode() == TM_UNARMED ? unseen : 0;
+	if (spread == 0 && ts >= tm_get(&tm_shared->uneven_until) && !tm_clock_is_unwatched())
+		return unseen;
 	drift = (tm_monotonic() - tm_get(&tm_shared->steered_at)) / 100;
-	return Min(delay + Min(drift, spread), MAX_DELAY_MS * 1000);
+	return uneven + Min(drift, spread);
 }
 
 /* An application's commit has just taken its timestamp. */
 void
 tm_order_begin(int64 ts)
 {
-	int64		delay = order_delay_ms == AS_THE_AGENTS_SAY ? delay_by_the_agents(ts) : (int64) order_delay_ms * 1000;
+	int64		past_line = (ts - 1) % tm_get(&tm_shared->grid) + 1;
+	int64		delay;
 
+	if (order_delay_ms == 0)
+		return;
+	delay = Min(greatest_lag(ts) - past_line, MAX_DELAY_MS * 1000);
+	delay = Max(delay, (int64) order_delay_ms * 1000);
 	reply_at = delay > 0 ? tm_monotonic() + delay : 0;
+}
+
+/* The transaction has ended.  The deadline is fixed, so any other wait of its reply counts towards it. */
+void
+tm_order_await(bool committed)
+{
+	if (reply_at == 0)
+		return;
+	pgstat_report_wait_start(PG_WAIT_EXTENSION);
+	for (int64 now = tm_monotonic(); committed && now < reply_at; now = tm_monotonic())
+		pg_usleep(reply_at - now);
+	pgstat_report_wait_end();
+	reply_at = 0;
 }
 
 PG_FUNCTION_INFO_V1(tm_hold_replies);
@@ -65,35 +87,23 @@ tm_hold_replies(PG_FUNCTION_ARGS)
 	tm_raise(&tm_shared->uneven_until, PG_GETARG_INT64(0));
 	pg_atomic_write_u64(&tm_shared->steered_at, tm_monotonic());
 	pg_atomic_write_u64(&tm_shared->wall_spread, Max(PG_GETARG_INT64(2), 0));
+	pg_atomic_write_u32(&tm_shared->unseen_lag, Min(Max(PG_GETARG_INT32(3), 0), MAX_DELAY_MS * 1000));
 	PG_RETURN_VOID();
-}
-
-static void
-on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
-{
-	if (reply_at == 0 || phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level)
-		return;
-	pgstat_report_wait_start(PG_WAIT_EXTENSION);
-	for (int64 now = tm_monotonic(); committed && now < reply_at; now = tm_monotonic())
-		pg_usleep(reply_at - now);
-	pgstat_report_wait_end();
-	reply_at = 0;
 }
 
 void
 tm_order_init(void)
 {
 	/*
-	 * A fixed delay also covers a difference between clocks that no agent has seen. With one clock 200 ms ahead, 343
+	 * A fixed delay orders the timestamps themselves, and covers a lag of any cause. With one clock 200 ms ahead, 343
 	 * of 678 pairs of commits were out of order with no delay, and none of 186 with 5 ms. It is off because every
-	 * commit would wait. Set it for clients that need the order and pass no timestamps. See
-	 * journal/what-a-reply-promises.md and journal/C10c-a-difference-that-nobody-has-seen.md.
+	 * commit would wait. Set it for clients that need that order and pass no timestamps. See
+	 * journal/what-a-reply-promises.md and journal/commits-wait-at-grid-lines.md.
 	 */
 	DefineCustomIntVariable("tidemark.order_delay",
 							"Holds a commit's reply until this long after its timestamp was taken.",
 							"Later commits on nodes whose clocks are behind by less than this are then ordered after it. "
-							"-1 holds replies while the nodes' clocks are seen to differ.",
+							"-1 holds only those just after a grid line, and 0 none.",
 							&order_delay_ms, AS_THE_AGENTS_SAY, AS_THE_AGENTS_SAY, MAX_DELAY_MS,
 							PGC_USERSET, GUC_UNIT_MS, NULL, NULL, NULL);
-	RegisterResourceReleaseCallback(on_release, NULL);
 }

@@ -108,8 +108,10 @@ tm_renewal_await(void)
 static void
 on_release(ResourceReleasePhase phase, bool committed, bool top_level, void *arg)
 {
-	if (phase == RESOURCE_RELEASE_AFTER_LOCKS && top_level)
-		tm_renewal_await();
+	if (phase != RESOURCE_RELEASE_AFTER_LOCKS || !top_level)
+		return;
+	tm_renewal_await();
+	tm_order_await(committed);
 }
 
 /* Sleeps until a value reaches "goal", and says whether it did so by the monotonic time "until". */

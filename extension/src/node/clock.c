@@ -19,6 +19,12 @@
  * the monotonic clock.  A primary that has started and has not been told yet
  * believes no time at all, and runs on from its ceiling.
  *
+ * A primary's believed time does not follow a step of its wall clock either.
+ * That would put it ahead of other nodes before any agent could see it, and
+ * commits would be out of order (commit/order.c).  It runs on the monotonic
+ * clock, and slews towards the wall clock.  For the same reason a client cannot
+ * push the clock: it waits until the clock has reached its timestamp.
+ *
  * On a primary no reading leaves the server until a durable, replicated
  * ceiling is at or above it.  The next incarnation starts from that ceiling.
  */
@@ -34,11 +40,18 @@
 #include "gate/gate.h"
 #include "node/node.h"
 
-/* How long a client may wait for the clock to reach a timestamp it may not jump to. */
+/* How far a client's timestamp may lie beyond all that gossip could raise the clock to. */
 #define MAX_CATCH_UP_US	2000000
 
 /* How far the wall clock may be from the agreed time, and still be believed. */
 #define WALL_TOLERANCE_US	250000
+
+/* The believed time gains or loses one part in so many, towards the wall clock. */
+#define SLEW_FORWARD	10000
+#define SLEW_BACK		1000
+
+/* An agent calls ten times a second. */
+#define AGENT_SILENT_AFTER_US	1000000
 
 /* The least room that a ceiling leaves above the last reading. */
 #define MIN_CEILING_ROOM_US	100000
@@ -83,24 +96,40 @@ is_known_not_primary(void)
 	return !tm_mode_is_primary(tm_mode());
 }
 
-/* The time of day as far as it can be trusted, or 0. */
+static bool
+is_near(int64 time, int64 agreed)
+{
+	return time >= agreed - WALL_TOLERANCE_US && time <= agreed + WALL_TOLERANCE_US;
+}
+
+static int64
+wall_clock_if_near(int64 agreed)
+{
+	int64		wall = wall_clock();
+
+	return is_near(wall, agreed) ? wall : agreed;
+}
+
+/*
+ * The time of day as far as it can be trusted, or 0.  It steps only when the
+ * agreed time has left it far behind or ahead, as after the machine was frozen.
+ */
 static int64
 believed_time(void)
 {
 	int64		offset = tm_get(&tm_shared->agreed_offset);
-	int64		wall = wall_clock();
-	int64		agreed;
+	int64		now = tm_monotonic();
+	int64		slewed = now + tm_get(&tm_shared->slewed_offset);
 
 	/* No reading of a standby is kept: see forget_unchecked_readings. */
 	if (offset == 0)
-		return is_known_not_primary() ? wall : 0;
-	agreed = tm_monotonic() + offset;
-	return wall >= agreed - WALL_TOLERANCE_US && wall <= agreed + WALL_TOLERANCE_US ? wall : agreed;
+		return is_known_not_primary() ? wall_clock() : 0;
+	return is_near(slewed, now + offset) ? slewed : wall_clock_if_near(now + offset);
 }
 
 /* Where the clock would be if it had given no readings. */
-static int64
-running_time(void)
+int64
+tm_clock_running(void)
 {
 	int64		believed = believed_time();
 	int64		running = tm_get(&tm_shared->run_on) + slow_monotonic();
@@ -108,11 +137,20 @@ running_time(void)
 	return Max(believed, running);
 }
 
+/* Has an agent compared this clock with other nodes' before, but not lately? */
+bool
+tm_clock_is_unwatched(void)
+{
+	int64		steered_at = tm_get(&tm_shared->steered_at);
+
+	return steered_at != 0 && tm_monotonic() - steered_at > AGENT_SILENT_AFTER_US;
+}
+
 /* What the clock shows.  It promises nothing about later readings. */
 int64
 tm_clock_peek(void)
 {
-	int64		running = running_time();
+	int64		running = tm_clock_running();
 	int64		last = tm_get(&tm_shared->last);
 
 	return Max(running, last);
@@ -151,12 +189,50 @@ tm_clock_start(int64 ceiling)
 	tm_raise(&tm_shared->run_on, ceiling - TM_CEILING_LEAD_US - slow_monotonic());
 }
 
-/* Makes the clock run on from here if the believed time falls back. */
+/*
+ * Moves the believed time a little towards the wall clock.  Nothing moves while
+ * our agent is silent, and we gain nothing while another node's clock lags or is
+ * unknown.  But up to where gossip has raised the clock anyway, we may go at once.
+ */
+static void
+slew(void)
+{
+	static int64 slewed_at;
+	int64		now = tm_monotonic();
+	int64		elapsed = Min(now - slewed_at, USECS_PER_SEC);
+	int64		agreed = now + tm_get(&tm_shared->agreed_offset);
+	int64		goal = wall_clock_if_near(agreed);
+	int64		believed = now + tm_get(&tm_shared->slewed_offset);
+
+	slewed_at = now;
+	if (!is_near(believed, agreed))
+		believed = goal;
+	else if (tm_clock_is_unwatched())
+		return;
+	else if (goal < believed)
+		believed = Max(goal, believed - elapsed / SLEW_BACK);
+	else
+	{
+		int64		raised = tm_get(&tm_shared->run_on) + slow_monotonic();
+
+		if (Max(believed, raised) >= tm_get(&tm_shared->uneven_until))
+			believed += elapsed / SLEW_FORWARD;
+		believed = Min(goal, Max(believed, raised));
+	}
+	pg_atomic_write_u64(&tm_shared->slewed_offset, believed - now);
+}
+
+/* The keeper calls this in each round.  It also makes the clock run on from here if the believed time falls back. */
 void
 tm_clock_keep_pace(void)
 {
-	if (tm_get(&tm_shared->agreed_offset) != 0)
-		tm_raise(&tm_shared->run_on, believed_time() - slow_monotonic());
+	if (tm_get(&tm_shared->agreed_offset) == 0)
+		return;
+	if (is_known_not_primary())
+		pg_atomic_write_u64(&tm_shared->slewed_offset, 0);
+	else
+		slew();
+	tm_raise(&tm_shared->run_on, believed_time() - slow_monotonic());
 }
 
 static bool
@@ -245,29 +321,25 @@ refuse_timestamp(int64 ts)
 			 errhint("Pass only timestamps that a node gave you. If this is one, check the nodes' wall clocks, or raise tidemark.max_clock_skew.")));
 }
 
-/*
- * Raises the clock to a timestamp from a client.  The bound is on the believed
- * time, not on our clock, so that many small jumps cannot add up to a large one.
- */
+/* Returns once the clock has reached a timestamp.  If that is an honest one, gossip soon takes the clock there. */
 static void
-observe(int64 ts, bool unbounded)
+observe(int64 ts, bool jump)
 {
-	while (ts > tm_clock_peek())
+	for (int64 now = tm_clock_peek(); ts > now; now = tm_clock_peek())
 	{
-		int64		allowed = furthest_jump();
-		int64		now = tm_clock_peek();
-		int64		excess = ts - Max(allowed, now);
+		int64		reachable = furthest_jump();
 
-		if (ts > MAX_TIMESTAMP || (excess > MAX_CATCH_UP_US && !unbounded))
+		if (ts > MAX_TIMESTAMP || (ts - Max(reachable, now) > MAX_CATCH_UP_US && !jump))
 			refuse_timestamp(ts);
-		if (excess <= 0 || unbounded)
+		if (jump)
 		{
 			tm_clock_raise(ts);
 			break;
 		}
-		(void) WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
-						 Min(excess / 1000 + 1, 10), PG_WAIT_EXTENSION);
-		ResetLatch(MyLatch);
+		/* A latch counts in whole milliseconds. */
+		pgstat_report_wait_start(PG_WAIT_EXTENSION);
+		pg_usleep(Min(ts - now, 10000));
+		pgstat_report_wait_end();
 		CHECK_FOR_INTERRUPTS();
 	}
 	tm_raise(&tm_shared->last, ts);
@@ -303,7 +375,7 @@ tm_advance_clock(PG_FUNCTION_ARGS)
 	PG_RETURN_INT64(tm_clock_tick());
 }
 
-/* Follows another node's clock, but no further than a client could push ours. */
+/* Follows another node's clock.  The bound is on the believed time, so that many small jumps cannot add up to a large one. */
 PG_FUNCTION_INFO_V1(tm_follow_clock);
 Datum
 tm_follow_clock(PG_FUNCTION_ARGS)
@@ -355,7 +427,7 @@ tm_next_ceiling(PG_FUNCTION_ARGS)
 	}
 	LWLockRelease(tm_shared->lock);
 
-	running = running_time();
+	running = tm_clock_running();
 	last = tm_get(&tm_shared->last);
 	PG_RETURN_INT64(Max(running + TM_CEILING_LEAD_US, last + MIN_CEILING_ROOM_US));
 }
@@ -401,6 +473,13 @@ Datum
 tm_believed_time(PG_FUNCTION_ARGS)
 {
 	PG_RETURN_INT64(believed_time());
+}
+
+PG_FUNCTION_INFO_V1(tm_running_time);
+Datum
+tm_running_time(PG_FUNCTION_ARGS)
+{
+	PG_RETURN_INT64(tm_clock_running());
 }
 
 PG_FUNCTION_INFO_V1(tm_agreed_time);

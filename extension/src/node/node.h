@@ -22,6 +22,7 @@
 #define TM_PREFIX_SIZE 32
 
 #define TM_DEFAULT_GRID_US	20000
+#define TM_DEFAULT_UNSEEN_LAG_US 3000
 #define TM_CEILING_LEAD_US	1000000
 /* Leases that can be in the making at once.  One more voids the oldest token. */
 #define TM_MAX_TOKENS		32
@@ -99,6 +100,8 @@ typedef struct TmShared
 		char		pad[PG_CACHE_LINE_SIZE];
 	};
 	pg_atomic_uint64 run_on;	/* see clock.c */
+	pg_atomic_uint64 slewed_offset; /* a primary's believed time less the
+									 * monotonic clock, or 0 */
 	pg_atomic_uint64 agreed_offset; /* the agreed time less the monotonic
 									 * clock; 0 until it is known */
 	pg_atomic_uint64 ceiling;	/* known to be durable; 0 at first */
@@ -106,6 +109,7 @@ typedef struct TmShared
 										 * bind */
 	pg_atomic_uint64 uneven_until;	/* see order.c */
 	pg_atomic_uint32 uneven_delay_ms;
+	pg_atomic_uint32 unseen_lag;	/* in microseconds */
 	pg_atomic_uint64 wall_spread;
 	pg_atomic_uint64 steered_at;	/* on the monotonic clock */
 	pg_atomic_uint64 grid;
@@ -199,6 +203,8 @@ extern void tm_acknowledge(XLogRecPtr through, int64 reign);
 extern int64 tm_clock_tick(void);
 
 extern int64 tm_monotonic(void);
+extern int64 tm_clock_running(void);
+extern bool tm_clock_is_unwatched(void);
 extern int64 tm_clock_peek(void);
 extern int64 tm_clock_next(void);
 extern int64 tm_clock_shown(void);

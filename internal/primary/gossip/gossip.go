@@ -1,16 +1,16 @@
 // Package gossip keeps the clocks of a primary's nodes level with the fastest of them.
 //
-// A commit is in a sync point only once every node's clock has passed it, and a restart
-// leaves a node's clock up to a second ahead. That second would be added to the age of each of its commits. A node follows
-// the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can do no more than that.
+// A commit is in a sync point only once every node's clock has passed it, so a node's lead would be added to the age of each of
+// its commits. A node follows the others no further than tidemark.max_clock_skew beyond the agreed time, so a false reading can
+// do no more than that.
 //
 // Agents do not pass readings on, which would be stale by the length of the path. Each keeps an estimate of the fastest
 // clock that runs on by itself, and tells that to one peer at a time. Peers lie at distances 1, 2, 4 and so on, so news
 // reaches N nodes in log N rounds.
 //
-// A node whose wall clock is behind another's keeps falling back between rounds, so a commit there could get a lower timestamp than
-// one that was acknowledged earlier elsewhere. Its agent notices that, because it keeps having to raise the clock, and tells the
-// others. While that lasts, every node holds its commits' replies for longer than a clock can lag: see extension/src/commit/order.c.
+// A commit on a node whose clock lags could get into a sync point that lacks one which was acknowledged earlier elsewhere. So each
+// server is told how far another's clock can be behind, and holds replies accordingly: see extension/src/commit/order.c. As a rule
+// that is the lag which the agents could overlook. It is more while an agent sees its own clock lag, or hears nothing of a peer.
 //
 // A node whose agent is silent is not raised at all, and is not heard. Clocks then drift apart by one part in drag, until they are
 // as far apart as the wall clocks. So agents also measure that spread. One whose peer has fallen silent has all nodes hold their
@@ -45,15 +45,37 @@ const (
 	// An estimate is a lower bound, so a clock that is level never has to be raised to it, however slow the network is. One that
 	// has fallen back is raised by about round/drag each time. Less than leastLag is only a better reading of the same clock.
 	leastLag = round / drag / 4
+	// A wall clock is believed to lose one part in wallDrag at most, so an estimate of one can be that much closer.
+	wallDrag = 1000
+	// evenWithin is how far a server's time of day may be seen to lag, and still count as level. NTP as a rule does better.
+	evenWithin = 2 * time.Millisecond
+	// leastUnseenLag leaves room for clocks that slew apart while the news of that is on its way.
+	leastUnseenLag = 3 * time.Millisecond
+	// answerTimeout is how long a peer is given.
+	answerTimeout = 5 * round
 	// unevenFor is how long one such raise makes the fleet hold its replies.
 	unevenFor = 5 * time.Second
 	// widestSpread is how far apart two wall clocks can be, and both be used.
 	widestSpread = 2 * truetime.Tolerance
 )
 
+// hops is how many agents a reading passes to reach all, and also how many rounds an agent takes to ask all its peers.
+func hops(nodes int) time.Duration { return time.Duration(bits.Len(uint(nodes - 1))) }
+
 // orderDelay is about three times the lag of a clock that follows another: 3 ms with two nodes, and 1 ms more for each doubling.
 func orderDelay(nodes int) time.Duration {
-	return 8*time.Millisecond + 2*time.Millisecond*time.Duration(bits.Len(uint(nodes-1)))
+	if nodes == 1 {
+		return 0
+	}
+	return 8*time.Millisecond + 2*time.Millisecond*hops(nodes)
+}
+
+// unseenLag is how far a clock can lag that its agent takes for level. At each hop an estimate loses the trip, and a round's drag.
+func unseenLag(nodes int, trip time.Duration) time.Duration {
+	if nodes == 1 {
+		return 0
+	}
+	return max(leastUnseenLag, evenWithin+hops(nodes)*(trip+round/wallDrag))
 }
 
 // estimate is a lower bound on the fastest clock.
@@ -62,7 +84,9 @@ type estimate struct {
 	at    time.Time
 }
 
-func (e estimate) read(now time.Time) fleet.Timestamp {
+func (e estimate) read(now time.Time) fleet.Timestamp { return e.readWith(drag, now) }
+
+func (e estimate) readWith(drag time.Duration, now time.Time) fleet.Timestamp {
 	if e.value == 0 {
 		return 0
 	}
@@ -71,8 +95,10 @@ func (e estimate) read(now time.Time) fleet.Timestamp {
 }
 
 // hear takes a reading that was made at or before now.
-func (e *estimate) hear(now time.Time, reading fleet.Timestamp) {
-	if reading > e.read(now) {
+func (e *estimate) hear(now time.Time, reading fleet.Timestamp) { e.hearWith(drag, now, reading) }
+
+func (e *estimate) hearWith(drag time.Duration, now time.Time, reading fleet.Timestamp) {
+	if reading > e.readWith(drag, now) {
 		*e = estimate{reading, now}
 	}
 }
@@ -126,11 +152,15 @@ type Service struct {
 	drift       fading
 	steeredAt   time.Time
 	sightings   map[fleet.NodeName]sighting
+	trips       map[fleet.NodeName]time.Duration // about the quickest of the recent exchanges with each peer
 }
 
 // NewService gives the service for one server.
 func NewService(cfg *config.Config, server config.Server, t *transport.Transport, agreed *truetime.Clock) *Service {
-	return &Service{config: cfg, server: server, transport: t, time: agreed, sightings: map[fleet.NodeName]sighting{}}
+	return &Service{
+		config: cfg, server: server, transport: t, time: agreed,
+		sightings: map[fleet.NodeName]sighting{}, trips: map[fleet.NodeName]time.Duration{},
+	}
 }
 
 // Register adds the service to a gRPC server.
@@ -149,7 +179,7 @@ func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
 	// A reading that is far ahead would stay in the estimates for a hundred times as long.
 	if agreed, known := s.time.Now(); known {
 		s.fastest.hear(now, min(fleet.Timestamp(r.GetFastest()), fleet.TimestampAt(agreed.Add(fleet.ClockBound))))
-		s.fastestWall.hear(now, min(fleet.Timestamp(r.GetFastestWall()), fleet.TimestampAt(agreed.Add(widestSpread))))
+		s.fastestWall.hearWith(wallDrag, now, min(fleet.Timestamp(r.GetFastestWall()), fleet.TimestampAt(agreed.Add(widestSpread))))
 	}
 	fastest := s.fastest.read(now)
 	// A false word must not outlast its teller.
@@ -162,7 +192,7 @@ func (s *Service) exchange(r *wire.ClockReading) *wire.ClockReading {
 		}
 	}
 	return &wire.ClockReading{
-		Fastest: int64(fastest), FastestWall: int64(s.fastestWall.read(now)), UnevenUntil: int64(s.unevenUntil),
+		Fastest: int64(fastest), FastestWall: int64(s.fastestWall.readWith(wallDrag, now)), UnevenUntil: int64(s.unevenUntil),
 		SpreadUntil: int64(s.spread), DriftUntil: int64(s.drift), Steering: now.Sub(s.steeredAt) < 2*round,
 	}
 }
@@ -178,6 +208,36 @@ func (s *Service) hearPeer(node fleet.NodeName, reply *wire.ClockReading) {
 	s.sightings[node] = sighting{time.Now(), fading(known.SpreadUntil).read(fleet.Timestamp(known.Fastest))}
 }
 
+// noteTrip takes the time of an exchange. An estimate keeps the best of its readings, so one slow exchange does it no harm.
+func (s *Service) noteTrip(node fleet.NodeName, trip time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if quickest, known := s.trips[node]; known {
+		trip = min(trip, quickest+round/wallDrag)
+	}
+	s.trips[node] = trip
+}
+
+// expect notes that a peer is being asked, so that it is missed even if it has never answered.
+func (s *Service) expect(node fleet.NodeName) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.sightings[node]; !known {
+		s.sightings[node] = sighting{at: time.Now()}
+	}
+}
+
+// survey gives the trip to the furthest peer, and says whether one has fallen silent.
+func (s *Service) survey(nodes int) (trip time.Duration, silent bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for node, seen := range s.sightings {
+		trip = max(trip, s.trips[node])
+		silent = silent || time.Since(seen.at) > hops(nodes)*round+answerTimeout
+	}
+	return trip, silent
+}
+
 // keepSightings forgets the nodes that have left the fleet. Their silence does no harm.
 func (s *Service) keepSightings(members []fleet.NodeName) {
 	s.mu.Lock()
@@ -189,16 +249,18 @@ func (s *Service) keepSightings(members []fleet.NodeName) {
 func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
 	group, ctx := errgroup.WithContext(ctx)
 	nodes := s.config.Cluster(s.server.Cluster).Nodes
-	group.Go(func() error { return s.steer(ctx, orderDelay(len(nodes))) })
+	group.Go(func() error { return s.steer(ctx, len(nodes), orderDelay(len(nodes))) })
 	if self := slices.IndexFunc(nodes, func(n config.Node) bool { return n.Name == s.server.Node }); len(nodes) > 1 {
 		turn := 0
 		defer s.keepSightings(nil) // an agent that no longer asks would find every peer silent
 		group.Go(func() error {
 			return supervise.Every(ctx, round, func(ctx context.Context) error {
 				turn++
+				asked := nodes[peer(self, len(nodes), turn)]
+				s.expect(asked.Name)
 				s.keepSightings(members)
 				// Which server leads is not worth a watch: the agent of a replica just answers with what it has heard.
-				for _, server := range nodes[peer(self, len(nodes), turn)].Servers {
+				for _, server := range asked.Servers {
 					group.Go(func() error { return s.tell(ctx, server) })
 				}
 				return nil
@@ -209,22 +271,26 @@ func (s *Service) Run(ctx context.Context, members []fleet.NodeName) error {
 }
 
 func (s *Service) tell(ctx context.Context, server config.Server) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*round)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	conn, err := s.transport.Shared(server.Address)
 	if err != nil {
 		return err
 	}
 	// A peer that is away misses a round.
+	asked := time.Now()
 	if reply, err := wire.NewGossipClient(conn).Exchange(ctx, s.exchange(nil)); err == nil {
+		if reply.Steering {
+			s.noteTrip(server.Node, time.Since(asked))
+		}
 		s.hearPeer(server.Node, reply)
 	}
 	return nil
 }
 
-// steer raises the server's clock to the estimate, and the estimate to the server's clock. It has the server hold its replies for
-// delay while any node's clock lags, and for longer by what a silent node may have drifted.
-func (s *Service) steer(ctx context.Context, delay time.Duration) error {
+// steer raises the server's clock to the estimate, and the estimate to the server's clock. It tells the server how far other clocks
+// can be behind: by delay more than usual while any node's clock lags or is unknown, and by what a silent node may have drifted.
+func (s *Service) steer(ctx context.Context, nodes int, delay time.Duration) error {
 	conn, err := database.Connect(ctx, s.server, "gossip")
 	if err != nil {
 		return err
@@ -235,21 +301,23 @@ func (s *Service) steer(ctx context.Context, delay time.Duration) error {
 		now := fleet.Timestamp(known.Fastest)
 		hold := delay + fading(known.DriftUntil).read(now)
 		spread := fading(known.SpreadUntil).read(now)
+		trip, silent := s.survey(nodes)
 		var before int64
 		var news wire.ClockReading
 		err := conn.QueryRow(ctx, `
-			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.believed_time() FROM tidemark.hold_replies($2, $3, $4)`,
-			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds()).
-			Scan(&before, &news.Fastest, &news.FastestWall)
+			SELECT tidemark.clock(), tidemark.follow_clock($1), tidemark.running_time(), tidemark.believed_time()
+			FROM tidemark.hold_replies($2, $3, $4, $5)`,
+			known.Fastest, max(known.UnevenUntil, known.DriftUntil), hold.Milliseconds(), spread.Microseconds(), unseenLag(nodes, trip).Microseconds()).
+			Scan(&before, nil, &news.Fastest, &news.FastestWall)
 		if err != nil {
 			return err
 		}
-		if known.Fastest-before >= leastLag.Microseconds() {
+		if silent || known.Fastest-before >= leastLag.Microseconds() {
 			news.UnevenUntil = known.Fastest + unevenFor.Microseconds()
 		}
 		wallLag := fleet.Timestamp(known.FastestWall).Sub(fleet.Timestamp(news.FastestWall))
-		if news.FastestWall != 0 && wallLag >= leastLag {
-			news.SpreadUntil = int64(fadingFrom(now, wallLag))
+		if news.FastestWall != 0 && wallLag >= evenWithin {
+			news.SpreadUntil = int64(fadingFrom(now, wallLag+evenWithin))
 		}
 		s.mu.Lock()
 		s.steeredAt = time.Now()

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/truetime"
@@ -21,12 +23,23 @@ func startNode(t *testing.T) (*pgtest.Server, *Service) {
 	return server, NewService(nil, config.Server{Conninfo: server.Conninfo(pgserver.Superuser)}, nil, &truetime.Clock{})
 }
 
+// commitPastLine commits, and gives how long after the last grid line below its timestamp the reply came, or a little more.
+func commitPastLine(t *testing.T, conn *pgx.Conn) time.Duration {
+	began := time.Now()
+	_, err := conn.Exec(t.Context(), `INSERT INTO t VALUES (1)`)
+	took := time.Since(began)
+	pgtest.Must(t, err)
+	var pastLine time.Duration
+	pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT ((tidemark.last_commit_ts() - 1) % 20000 + 1) * interval '1 us'`).Scan(&pastLine))
+	return pastLine + took
+}
+
 func TestTheFastestNodeHoldsItsRepliesWhileAnotherNodesClockLags(t *testing.T) {
 	const delay = 700 * time.Millisecond
 	var steering sync.WaitGroup
 	start := func() (*pgtest.Server, *Service) {
 		server, s := startNode(t)
-		steering.Go(func() { _ = s.steer(t.Context(), delay) })
+		steering.Go(func() { _ = s.steer(t.Context(), 2, delay) })
 		return server, s
 	}
 	server, fast := start()
@@ -45,11 +58,8 @@ func TestTheFastestNodeHoldsItsRepliesWhileAnotherNodesClockLags(t *testing.T) {
 		estimateAhead(fast, -time.Second)
 		estimateAhead(slow, 2*time.Second) // further than the server may follow, so it stays behind
 		fast.exchange(slow.exchange(nil))
-		began := time.Now()
-		_, err := conn.Exec(t.Context(), `INSERT INTO t VALUES (1)`)
-		pgtest.Must(t, err)
 		held++
-		if time.Since(began) < delay {
+		if commitPastLine(t, conn) < delay {
 			held = 0
 		}
 		return held == 3
@@ -61,7 +71,7 @@ func TestRepliesAreHeldByWhatASilentNodeMayHaveDrifted(t *testing.T) {
 	const spread = 400 * time.Millisecond
 	server, s := startNode(t)
 	var steering sync.WaitGroup
-	steering.Go(func() { _ = s.steer(t.Context(), 0) })
+	steering.Go(func() { _ = s.steer(t.Context(), 2, 0) })
 	t.Cleanup(steering.Wait)
 	conn := server.Connect(pgserver.Superuser)
 
@@ -86,11 +96,8 @@ func TestRepliesAreHeldByWhatASilentNodeMayHaveDrifted(t *testing.T) {
 
 	held := 0
 	pgtest.Eventually(t, "several replies in a row are held", func() bool {
-		began := time.Now()
-		_, err := conn.Exec(t.Context(), `INSERT INTO t VALUES (1)`)
-		pgtest.Must(t, err)
 		held++
-		if time.Since(began) < spread {
+		if commitPastLine(t, conn) < spread {
 			held = 0
 		}
 		return held == 5
@@ -106,15 +113,13 @@ func TestAServerWhoseAgentIsSilentHoldsItsRepliesLongerAndLonger(t *testing.T) {
 	for drift := time.Duration(0); drift < 40*time.Millisecond; {
 		began := time.Now()
 		drift = min(began.Sub(lastSteered)/drag, widestSpread)
-		_, err := conn.Exec(t.Context(), `INSERT INTO t VALUES (1)`)
-		pgtest.Must(t, err)
-		if took := time.Since(began); took < drift-time.Millisecond {
-			t.Fatalf("a reply came after %v, when other clocks could be %v behind", took, drift)
+		if took := commitPastLine(t, conn); took < drift-time.Millisecond {
+			t.Fatalf("a reply came %v after its grid line, when other clocks could be %v behind", took, drift)
 		}
 	}
 }
 
-func TestSilenceCostsNothingWhileWallClocksAgreeOrOnceTheNodeHasLeft(t *testing.T) {
+func TestNoDriftIsFearedWhileWallClocksAgreeOrOnceTheNodeHasLeft(t *testing.T) {
 	s := NewService(nil, config.Server{}, nil, &truetime.Clock{})
 	s.fastest = estimate{fleet.TimestampAt(time.Now()), time.Now()}
 	s.sightings["level"] = sighting{time.Now().Add(-time.Hour), 0}
@@ -122,5 +127,32 @@ func TestSilenceCostsNothingWhileWallClocksAgreeOrOnceTheNodeHasLeft(t *testing.
 	s.keepSightings([]fleet.NodeName{"level"})
 	if until := s.exchange(nil).DriftUntil; until != 0 {
 		t.Errorf("replies are held until %d", until)
+	}
+}
+
+func TestRepliesAreHeldForLongerWhileAPeerHasNeverAnsweredOrIsFarAway(t *testing.T) {
+	t.Parallel()
+	const wide = 300 * time.Millisecond
+	for what, arrange := range map[string]func(*Service){
+		"is silent":   func(s *Service) { s.expect("peer") },
+		"is far away": func(s *Service) { s.hearPeer("peer", &wire.ClockReading{Steering: true}); s.noteTrip("peer", wide) },
+	} {
+		server, s := startNode(t)
+		var steering sync.WaitGroup
+		steering.Go(func() { _ = s.steer(t.Context(), 2, wide) })
+		t.Cleanup(steering.Wait)
+		conn := server.Connect(pgserver.Superuser)
+		held := 0
+		pgtest.Eventually(t, "several replies in a row are held while a peer "+what, func() bool {
+			arrange(s)
+			s.mu.Lock()
+			s.fastest = estimate{fleet.TimestampAt(time.Now().Add(-time.Second)), time.Now()}
+			s.mu.Unlock()
+			held++
+			if commitPastLine(t, conn) < wide {
+				held = 0
+			}
+			return held == 3
+		})
 	}
 }

@@ -1,0 +1,50 @@
+package extension_test
+
+import (
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestNoReplyComesJustAfterTheGridLineBelowItsCommit(t *testing.T) {
+	_, _, app := commitPrimary(t)
+	const commit = `BEGIN; INSERT INTO t VALUES (1); COMMIT;
+		SELECT tidemark.clock() - (tidemark.last_commit_ts() - 1) / 20000 * 20000`
+	for range 500 {
+		// A clock that has been raised runs at 99%.
+		if pastLine := commitNumber(t, app, commit); pastLine < 2970 {
+			t.Fatalf("a reply came %d microseconds after its grid line", pastLine)
+		}
+	}
+}
+
+func TestObserveWaitsAndDoesNotPushTheClock(t *testing.T) {
+	_, _, app := commitPrimary(t)
+	commitExpect(t, app, `SELECT tidemark.clock() >= ahead
+		FROM (SELECT ahead, tidemark.observe(ahead) FROM (SELECT tidemark.clock() + 800000 OFFSET 0) a(ahead) OFFSET 0) observed`, "t")
+	commitExpect(t, app, `SELECT tidemark.clock() - `+clockWall+` < 100000`, "t")
+}
+
+// The server is told a time that is 400 ms behind, and so ignores its wall clock. Then it is told one that is 200 ms behind, and
+// so comes to trust a wall clock that is ahead of its own time. That is the same to it as a step of the wall clock.
+func TestAPrimaryDoesNotFollowAStepOfItsWallClock(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	admin := s.Connect("postgres")
+	tell := func(behind string) {
+		s.Exec(`SELECT tidemark.set_time(tidemark.monotonic(), ` + clockWall + ` - ` + behind + `)`)
+	}
+	s.Exec(`SELECT tidemark.enrol('d', 'west', 'n0', 'standby', 1, 'shard_*', '{}')`)
+	tell("400000")
+	s.Exec(`SELECT tidemark.take_side('primary', 2)`)
+	// The keeper raises the ceiling once in each of its rounds.
+	keeperHasRun := func() {
+		for range 3 {
+			commitAwait(t, admin, `ceiling > `+commitAsk(t, admin, `SELECT ceiling FROM tidemark.clock_ceiling`)+` FROM tidemark.clock_ceiling`)
+		}
+	}
+	keeperHasRun()
+	tell("200000")
+	keeperHasRun()
+	commitExpect(t, admin, `SELECT tidemark.believed_time() - `+clockWall+` < -300000`, "t")
+}
