@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,9 +18,9 @@ const maxRebuffs = 3
 
 // attempt is one try at a transaction. With several nodes it goes:
 //
-//  1. Each node but the home prepares, and gives its clock. A node that was only read counts too, or a sync point could
+//  1. Each node but the home prepares, and gives its ticket. A node that was only read counts too, or a sync point could
 //     hold this transaction without what it read.
-//  2. The home commits above those clocks, in the epoch in which they prepared. That commit is the decision.
+//  2. The home commits with those tickets. That commit is the decision.
 //  3. The others commit with the home's timestamp.
 //
 // We roll a prepared part back only if the home is known not to have committed. When in doubt we leave it to an agent,
@@ -132,37 +131,9 @@ func (t *attempt) connect(ctx context.Context, deadline time.Time) error {
 	}
 	t.receipt.Server, t.receipt.Cluster = t.home.route.name, t.home.route.cluster
 	if len(t.legs) > 1 {
-		t.gid = newIdentifier(t.home.node.name, t.home.conn.Conn().PgConn().ParameterStatus("session_authorization"))
+		t.gid = "tidemark:" + t.home.node.name + ":" + rand.Text()
 	}
 	return nil
-}
-
-// maxIdentifier is PostgreSQL's bound, less the room for the timestamp in COMMIT PREPARED.
-const maxIdentifier = 180
-
-// newIdentifier names the login that will decide, if an identifier can hold that name as it is. Each PREPARE is then spared
-// the wait for an agent to tell the home.
-func newIdentifier(home, login string) string {
-	gid := "tidemark:" + home + ":" + rand.Text()
-	named := gid + ":login=" + login
-	awkward := func(r rune) bool { return r < ' ' || r > '~' || strings.ContainsRune(`@'\`, r) }
-	if login == "" || len(named) > maxIdentifier || strings.ContainsFunc(login, awkward) {
-		return gid
-	}
-	return named
-}
-
-// checkLogin refuses a part that an agent would not commit on the home's word. Any role can read an identifier, so an agent
-// cannot tell the decision of another login from a stranger's.
-func (t *attempt) checkLogin(l *leg) error {
-	home := t.home.conn.Conn().PgConn()
-	decider := home.ParameterStatus("session_authorization")
-	owner := l.conn.Conn().PgConn().ParameterStatus("session_authorization")
-	if decider == owner || home.ParameterStatus("is_superuser") == "on" {
-		return nil
-	}
-	return fmt.Errorf("cannot commit across nodes as %q on %s and as %q on %s: use a login of the same name on all nodes",
-		decider, t.home.node.name, owner, l.node.name)
 }
 
 // conclude sends the transaction's last steps, which are for one leg, and then commits.
@@ -192,30 +163,28 @@ func (t *attempt) conclude(ctx context.Context, last *leg, steps []step) error {
 
 // prepare sends a leg's last steps, and step 1 with them.
 func (t *attempt) prepare(ctx context.Context, l *leg, steps []step) error {
-	if err := t.checkLogin(l); err != nil {
-		return err
-	}
 	steps = append(steps, prepareAs(t.gid))
 	x, receipt := sendToEnd(ctx, l.conn.Conn(), steps)
-	l.prepared, l.epoch = x.done == len(steps), receipt.epoch
+	l.prepared, l.ticket = x.done == len(steps), receipt.ticket
 	t.client.Observe(receipt.clock)
-	return firstOf(x.err, x.readErr)
+	switch {
+	case x.err != nil || x.readErr != nil:
+		return firstOf(x.err, x.readErr)
+	case receipt.epoch == fenced:
+		return errFenced
+	case l.ticket == "":
+		return errNoTicket
+	}
+	return nil
 }
 
-// epoch is the one in which all other legs prepared. A handoff ends prepared transactions, and its record of having
-// refused them stays behind, so the new primary must not decide them.
-func (t *attempt) epoch() (int64, error) {
-	epoch := int64(fenced)
+func (t *attempt) tickets() (tickets []string) {
 	for _, l := range t.legs {
-		if l == t.home {
-			continue
+		if l != t.home {
+			tickets = append(tickets, l.ticket)
 		}
-		if l.epoch == fenced || epoch != fenced && epoch != l.epoch {
-			return fenced, errFenced
-		}
-		epoch = l.epoch
 	}
-	return epoch, nil
+	return tickets
 }
 
 // commit sends the home's last steps, and step 2 with them.
@@ -223,11 +192,7 @@ func (t *attempt) commit(ctx context.Context, steps []step) (err error) {
 	if len(t.legs) == 1 {
 		steps = append(steps, commitAfter(t.client.Clock()))
 	} else {
-		epoch, err := t.epoch()
-		if err != nil {
-			return err
-		}
-		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, epoch))
+		steps = append(steps, commitAsHome(t.client.Clock(), t.gid, t.tickets()))
 	}
 	t.receipt.Outcome, t.receipt.Timestamp, err = t.commitLeg(ctx, t.home, steps)
 	return err

@@ -21,7 +21,7 @@ type leg struct {
 
 	begun    bool
 	prepared bool
-	epoch    int64 // in which it prepared
+	ticket   string // of its prepared part
 	err      error
 	// foundFenced says that the server took no writes when it was last asked on this leg.
 	foundFenced bool

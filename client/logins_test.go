@@ -1,9 +1,7 @@
 package client_test
 
 import (
-	"errors"
 	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -12,7 +10,7 @@ import (
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
-func TestPartsMayDifferInTheirRolesButNotInTheirLogins(t *testing.T) {
+func TestPartsMayDifferInTheirRolesAndInTheirLogins(t *testing.T) {
 	t.Parallel()
 	start := func(name string) *pgtest.Server {
 		return startPrimary(t, name, "CREATE ROLE tenant_"+name+"; CREATE ROLE app LOGIN IN ROLE tenant_"+name+"; CREATE ROLE other LOGIN IN ROLE app;"+
@@ -36,19 +34,17 @@ func TestPartsMayDifferInTheirRolesButNotInTheirLogins(t *testing.T) {
 		return err
 	}
 	pgtest.Must(t, commit("app"))
-	if err := commit("other"); !errors.Is(err, client.ErrRefused) {
-		t.Errorf("with two logins, got %v", err)
-	}
+	pgtest.Must(t, commit("other"))
 	onHome := ask[int](t, home.Connect("postgres"), `SELECT count(*) FROM shard_a.t`)
 	// The client does not wait for ever for its last step, but the server takes it all the same.
 	conn := other.Connect("postgres")
-	pgtest.Eventually(t, "the other part is committed", func() bool { return ask[int](t, conn, `SELECT count(*) FROM shard_b.t`) == 1 })
-	if onHome != 1 {
+	pgtest.Eventually(t, "the other part is committed", func() bool { return ask[int](t, conn, `SELECT count(*) FROM shard_b.t`) == 2 })
+	if onHome != 2 {
 		t.Errorf("the home has %d rows", onHome)
 	}
 }
 
-func TestThePythonExampleRefusesTwoLogins(t *testing.T) {
+func TestThePythonExampleTakesTwoLogins(t *testing.T) {
 	t.Parallel()
 	const schema = `CREATE ROLE app LOGIN; CREATE ROLE other LOGIN IN ROLE app;
 		CREATE SCHEMA shard AUTHORIZATION app CREATE TABLE accounts (id int, balance int); INSERT INTO shard.accounts VALUES (1, 100)`
@@ -56,10 +52,12 @@ func TestThePythonExampleRefusesTwoLogins(t *testing.T) {
 	other := startPrimary(t, "b", schema)
 	out, err := exec.CommandContext(t.Context(), "../examples/python/transfer.py",
 		"a", home.Conninfo("app"), "shard", "1", other.Conninfo("other"), "shard", "1", "30").CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "same name") {
+	if err != nil {
 		t.Errorf("got %v: %s", err, out)
 	}
-	if balance := ask[int](t, home.Connect("postgres"), `SELECT balance FROM shard.accounts`); balance != 100 {
-		t.Errorf("the home's balance is %d", balance)
+	for server, want := range map[*pgtest.Server]int{home: 70, other: 130} {
+		if balance := ask[int](t, server.Connect("postgres"), `SELECT balance FROM shard.accounts`); balance != want {
+			t.Errorf("a balance is %d, want %d", balance, want)
+		}
 	}
 }

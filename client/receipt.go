@@ -21,9 +21,10 @@ const (
 
 var (
 	orderTypes    = []uint32{pgtype.Int8OID}
-	decisionTypes = []uint32{pgtype.Int8OID, pgtype.TextOID, pgtype.Int8OID}
+	decisionTypes = []uint32{pgtype.Int8OID, pgtype.TextOID, pgtype.TextArrayOID}
 
 	errNoReceipt = errors.New("the server gave no receipt")
+	errNoTicket  = errors.New("the server gave no ticket: its Tidemark is older than this package")
 )
 
 // fenced, as an epoch, says that the server takes no writes.
@@ -34,14 +35,15 @@ type nodeReceipt struct {
 	timestamp Timestamp // 0 unless it committed a write
 	clock     Timestamp // at or above all that it read and wrote
 	epoch     int64
+	ticket    string // of a PREPARE
 }
 
 func commitAfter(after Timestamp) step {
 	return step{sql: `COMMIT /* after $1 */`, args: []any{int64(after)}, types: orderTypes}
 }
 
-func commitAsHome(after Timestamp, gid string, epoch int64) step {
-	return step{sql: `COMMIT /* after $1, deciding $2 of epoch $3 */`, args: []any{int64(after), gid, epoch}, types: decisionTypes}
+func commitAsHome(after Timestamp, gid string, tickets []string) step {
+	return step{sql: `COMMIT /* after $1, deciding $2 with the tickets $3 */`, args: []any{int64(after), gid, tickets}, types: decisionTypes}
 }
 
 func prepareAs(gid string) step {
@@ -51,7 +53,7 @@ func prepareAs(gid string) step {
 // keepReceipt handles a connection's notices. The node's own comes after any that a statement could raise.
 func keepReceipt(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.Code == receiptCode {
-		conn.CustomData()[receiptKey] = notice.Message
+		conn.CustomData()[receiptKey] = notice
 	}
 }
 
@@ -63,12 +65,14 @@ func sendToEnd(ctx context.Context, conn *pgx.Conn, steps []step) (exchange, nod
 	if x.err != nil {
 		return x, nodeReceipt{}
 	}
-	text, _ := kept[receiptKey].(string)
-	receipt, ok := parseReceipt(text)
-	if !ok {
-		x.err = errNoReceipt
+	if notice, ok := kept[receiptKey].(*pgconn.Notice); ok {
+		if receipt, ok := parseReceipt(notice.Message); ok {
+			receipt.ticket = notice.Detail
+			return x, receipt
+		}
 	}
-	return x, receipt
+	x.err = errNoReceipt
+	return x, nodeReceipt{}
 }
 
 func parseReceipt(text string) (r nodeReceipt, ok bool) {
@@ -81,7 +85,7 @@ func parseReceipt(text string) (r nodeReceipt, ok bool) {
 		}
 		numbers[i], text = number, rest
 	}
-	r = nodeReceipt{Timestamp(numbers[0]), Timestamp(numbers[1]), numbers[2]}
+	r = nodeReceipt{timestamp: Timestamp(numbers[0]), clock: Timestamp(numbers[1]), epoch: numbers[2]}
 	if r.timestamp < 0 || r.clock < r.timestamp || r.epoch < fenced {
 		return nodeReceipt{}, false
 	}

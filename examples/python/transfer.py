@@ -27,17 +27,14 @@ def commit_across(home_node, home, others):
     Do all the work first, the home's included. If this raises, do not guess: the commit may have happened. Whatever is
     left prepared is finished by Tidemark's agents, which ask the home.
     """
-    # An agent commits a part only on the word of the login that prepared it.
-    if len({conn.info.parameter_status("session_authorization") for conn in [home, *others]}) > 1:
-        raise ValueError("use a login of the same name on all nodes")
     if home.info.transaction_status != psycopg.pq.TransactionStatus.INTRANS:
         raise ValueError("the home has no open transaction, or one that has failed")
 
     gid = f"tidemark:{home_node}:{uuid.uuid4().hex}"
-    prepare = sql.SQL("PREPARE TRANSACTION {}; SELECT tidemark.clock()").format(gid)
-    after = max(last_value(other, prepare) for other in others)
+    prepare = sql.SQL("PREPARE TRANSACTION {}; SELECT tidemark.ticket()").format(gid)
+    tickets = sql.SQL(", ").join([sql.Literal(last_value(other, prepare)) for other in others])
 
-    decide = sql.SQL("SELECT tidemark.decide({}, {}); COMMIT; SELECT tidemark.last_commit_ts()").format(gid, after)
+    decide = sql.SQL("SELECT tidemark.decide({}, {}); COMMIT; SELECT tidemark.last_commit_ts()").format(gid, tickets)
     timestamp = last_value(home, decide)
 
     for other in others:

@@ -36,21 +36,10 @@ LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       FROM tidemark.node n;
 $$;
 
-CREATE FUNCTION tidemark.peer_announce(gid text, speakers text[]) RETURNS boolean
+CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS TABLE (ts bigint, parts bigint[])
 LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT tidemark.require_login('tidemark_peer');
-    SELECT tidemark.announce($1, $2);
-$$;
-
--- age is how many microseconds old a commit is, or NULL if the server has started anew since. rivals are the other clocks with which the
--- login that committed, or a superuser, has tried to decide it again. A stranger's tries are left out: he could guess a part's clock.
-CREATE FUNCTION tidemark.peer_decision(gid text) RETURNS TABLE (ts bigint, after bigint, deciders text[], age bigint, rivals bigint[])
-LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-    SELECT tidemark.require_login('tidemark_peer');
-    SELECT d.ts, d.after, d.deciders, CASE WHEN d.made_in = tidemark.incarnation() THEN tidemark.monotonic() - d.made_at END,
-           ARRAY(SELECT r.after FROM tidemark.rivals($1) r JOIN pg_roles a ON a.oid = r.login
-                  WHERE r.after <> d.after AND (a.rolsuper OR a.rolname = d.deciders[1]))
-      FROM tidemark.decisions d WHERE d.gid = $1;
+    SELECT d.ts, d.parts FROM tidemark.decisions d WHERE d.gid = $1;
 $$;
 
 CREATE FUNCTION tidemark.peer_markers(first bigint, most bigint) RETURNS SETOF tidemark.markers

@@ -29,8 +29,7 @@ request_memory(void)
 	if (next_shmem_request)
 		next_shmem_request();
 	RequestAddinShmemSpace(CACHELINEALIGN(sizeof(TmShared)) + flights_size() +
-						   CACHELINEALIGN(tm_prepared_size()) + CACHELINEALIGN(tm_announce_size()) +
-						   CACHELINEALIGN(tm_rivals_size()));
+						   CACHELINEALIGN(tm_prepared_size()));
 	RequestNamedLWLockTranche("tidemark", 2);
 }
 
@@ -93,8 +92,6 @@ attach_memory(void)
 	tm_flights = ShmemInitStruct("tidemark flights", flights_size(), &found);
 	prepared = ShmemInitStruct("tidemark prepared", tm_prepared_size(), &found);
 	tm_prepared_attach(prepared, found);
-	tm_announce_attach();
-	tm_rivals_attach();
 	if (!found)
 	{
 		init_shared(tm_shared);

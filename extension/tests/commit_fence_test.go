@@ -140,10 +140,10 @@ func TestCommitStateSurvivesACrash(t *testing.T) {
 	commitAsk(t, admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
 	early := commitAsk(t, app, `SELECT tidemark.clock()`)
 	commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'foreign'`, "0A000")
-	prepared := commitAsk(t, app, `BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'tidemark:n0:a'; SELECT tidemark.clock()`)
-	ts := commitAsk(t, app, `BEGIN; SELECT tidemark.decide('tidemark:n0:a', `+prepared+`); COMMIT; SELECT tidemark.last_commit_ts()`)
+	prepared := commitAsk(t, app, `BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'tidemark:n0:a'; SELECT tidemark.ticket()`)
+	ts := commitAsk(t, app, `BEGIN; SELECT tidemark.decide('tidemark:n0:a', '`+prepared+`'); COMMIT; SELECT tidemark.last_commit_ts()`)
 	commitExpect(t, admin, `SELECT tidemark.resolve('tidemark:n0:late')`, "")
-	commitExpect(t, app, `SELECT tidemark.decide('tidemark:n0:late', 1)`, "40001")
+	commitExpect(t, app, commitDecide("tidemark:n0:late"), "40001")
 	commitAwait(t, admin, `clock > `+ts+` + 200000 FROM tidemark.state()`)
 	commitExpect(t, admin, `SELECT resolved < `+ts+` FROM tidemark.state()`, "t", `SELECT tidemark.drain(1)`, "")
 	token := commitAsk(t, admin, `SELECT tidemark.begin_lease()`)
@@ -156,7 +156,7 @@ func TestCommitStateSurvivesACrash(t *testing.T) {
 	admin, app = s.Connect("postgres"), s.Connect("app")
 	commitExpect(t, admin, `SELECT tidemark.clock() > `+ts, "t", `SELECT tidemark.resolve('tidemark:n0:a')`, "25006",
 		`SELECT tidemark.grant_lease(`+token+`, 1, 600000, 20000)`, "f", fmt.Sprintf(commitGrant, 1, 600_000), "t",
-		`SELECT tidemark.resolve('tidemark:n0:a')`, ts, `SELECT resolved FROM tidemark.state()`, "0")
+		commitIsNamed, "t", `SELECT tidemark.resolve('tidemark:n0:a')`, ts, `SELECT resolved FROM tidemark.state()`, "0")
 	commitExpect(t, app, `INSERT INTO t VALUES (1)`, "25006", `COMMIT PREPARED 'tidemark:n0:a'`, "22023",
 		`COMMIT PREPARED 'tidemark:n0:a@`+early+`'`, "22023", `COMMIT PREPARED 'tidemark:n0:a@`+ts+`'`, "")
 	commitExpect(t, admin, `SELECT tidemark.drain(1) > `+ts, "t")

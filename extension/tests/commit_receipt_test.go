@@ -3,6 +3,7 @@ package extension_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,7 @@ type receiptSession struct {
 	*pgx.Conn
 	t        *testing.T
 	receipts []commitReceipt
+	ticket   string // of the last receipt
 }
 
 func openReceiptSession(t *testing.T, s *pgtest.Server) *receiptSession {
@@ -31,7 +33,7 @@ func openReceiptSession(t *testing.T, s *pgtest.Server) *receiptSession {
 		if _, err := fmt.Sscan(notice.Message, &got.ts, &got.clock, &got.epoch); err != nil || notice.Code != "TM000" {
 			t.Errorf("got the notice %+v", notice)
 		}
-		r.receipts = append(r.receipts, got)
+		r.receipts, r.ticket = append(r.receipts, got), notice.Detail
 	}
 	r.Conn, err = pgx.ConnectConfig(t.Context(), config)
 	pgtest.Must(t, err)
@@ -48,6 +50,9 @@ func (r *receiptSession) end(want, sql string, arguments ...any) (got commitRece
 		}
 		if _, text := argument.(string); text {
 			types[i] = pgtype.TextOID
+		}
+		if list, ok := argument.([]string); ok {
+			types[i], values[i] = pgtype.TextArrayOID, []byte("{"+strings.Join(list, ",")+"}")
 		}
 	}
 	r.receipts = nil
@@ -95,7 +100,9 @@ func TestACommitsParametersOrderItAndBringAReceipt(t *testing.T) {
 		arguments []any
 	}{
 		{"22008", []any{ahead + 3600e6}}, {"22023", []any{nil}}, {"22023", []any{"1"}}, {"22023", []any{0, "tidemark:n0:a"}},
-		{"22023", []any{0, "tidemark:n0:a", nil}}, {"22023", []any{0, "tidemark:n1:a", 1}}, {"25006", []any{0, "tidemark:n0:a", 2}},
+		{"22023", []any{0, "tidemark:n0:a", nil}}, {"22023", []any{0, "tidemark:n1:a", commitTickets("tidemark:n1:a", 1)}},
+		{"25006", []any{0, "tidemark:n0:a", commitTickets("tidemark:n0:a", 2)}}, {"0A000", []any{0, "tidemark:n0:a", 1}},
+		{"22004", []any{0, "tidemark:n0:a", []string{}}},
 	} {
 		commitExpect(t, app.Conn, write, "")
 		app.end(c.code, `COMMIT`, c.arguments...)
@@ -126,12 +133,12 @@ func TestACommitsParametersDecide(t *testing.T) {
 	}
 	commitExpect(t, part.Conn, fmt.Sprintf(`COMMIT PREPARED 'tidemark:n0:a@%d'`, prepared.clock), "22023")
 	commitExpect(t, home.Conn, `BEGIN`, "")
-	decided := home.end("", `COMMIT`, prepared.clock, "tidemark:n0:a", prepared.epoch)
-	commitExpect(t, admin, `SELECT tidemark.resolve('tidemark:n0:a')`, fmt.Sprint(decided.ts), `SELECT tidemark.resolve('tidemark:n0:refused')`, "")
+	decided := home.end("", `COMMIT`, 0, "tidemark:n0:a", []string{part.ticket})
+	commitExpect(t, admin, commitIsNamed, "t", `SELECT tidemark.resolve('tidemark:n0:a')`, fmt.Sprint(decided.ts), `SELECT tidemark.resolve('tidemark:n0:refused')`, "")
 	commitExpect(t, part.Conn, fmt.Sprintf(`COMMIT PREPARED 'tidemark:n0:a@%d'`, decided.ts), "")
 
 	commitExpect(t, home.Conn, `BEGIN`, "")
-	home.end("40001", `COMMIT`, 0, "tidemark:n0:refused", 1)
+	home.end("40001", `COMMIT`, 0, "tidemark:n0:refused", commitTickets("tidemark:n0:refused", 1))
 
 	// The lease ends between the fence's two checks.
 	holder := s.Connect("postgres")
@@ -140,7 +147,7 @@ func TestACommitsParametersDecide(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		home.end("cut off", `COMMIT`, 0, "tidemark:n0:b", 1)
+		home.end("cut off", `COMMIT`, 0, "tidemark:n0:b", commitTickets("tidemark:n0:b", 1))
 	}()
 	commitAwait(t, admin, commitHeld)
 	commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "")

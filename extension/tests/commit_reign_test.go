@@ -18,8 +18,8 @@ func TestATransactionDoesNotWriteInALaterReign(t *testing.T) {
 	for _, c := range []struct{ before, after, want string }{
 		{`BEGIN; DELETE FROM t`, `COMMIT`, "25006"},
 		{`BEGIN; DELETE FROM t`, `PREPARE TRANSACTION 'tidemark:n0:a'`, "25006"},
-		{`BEGIN; DELETE FROM t`, `SELECT tidemark.decide('tidemark:n0:b', 1)`, "25006"},
-		{`BEGIN`, `SELECT tidemark.decide('tidemark:n0:c', 1)`, "25006"},
+		{`BEGIN; DELETE FROM t`, commitDecide("tidemark:n0:b"), "25006"},
+		{`BEGIN`, commitDecide("tidemark:n0:c"), "25006"},
 		{`BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t`, `INSERT INTO t VALUES (1)`, "25006"},
 		{`BEGIN; TABLE t`, `SELECT setval('q', 7)`, "25006"},
 		{`BEGIN; TABLE t`, `CREATE TEMP TABLE scratch AS TABLE t; COMMIT`, ""},

@@ -73,17 +73,17 @@ func TestPreparedTransactionAndRefusalSurviveAPromotion(t *testing.T) {
 	s, admin, app := commitPrimary(t)
 	replica := commitReplica(t, s, admin)
 	early := commitAsk(t, app, `SELECT tidemark.clock()`)
-	prepared := commitAsk(t, app, `SET synchronous_commit = local; BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'tidemark:n0:a'; SELECT tidemark.clock()`)
-	ts := commitAsk(t, app, `BEGIN; SELECT tidemark.decide('tidemark:n0:a', `+prepared+`); COMMIT; SELECT tidemark.last_commit_ts()`)
+	prepared := commitAsk(t, app, `SET synchronous_commit = local; BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'tidemark:n0:a'; SELECT tidemark.ticket()`)
+	ts := commitAsk(t, app, `BEGIN; SELECT tidemark.decide('tidemark:n0:a', '`+prepared+`'); COMMIT; SELECT tidemark.last_commit_ts()`)
 	commitExpect(t, admin, `SELECT tidemark.resolve('tidemark:n0:late')`, "")
 	s.Crash()
 
 	admin, app = replica.Connect("postgres"), replica.Connect("app")
 	commitExpect(t, admin, `SELECT pg_promote(wait_seconds => 120)`, "t", fmt.Sprintf(commitGrant, 1, 600_000), "t",
-		`SELECT tidemark.resolve('tidemark:n0:a')`, ts)
+		commitIsNamed, "t", `SELECT tidemark.resolve('tidemark:n0:a')`, ts)
 	commitAwait(t, admin, `clock > boot_ceiling + 200000 FROM tidemark.state()`)
 	commitExpect(t, admin, `SELECT resolved FROM tidemark.state()`, "0")
-	commitExpect(t, app, `SELECT tidemark.decide('tidemark:n0:late', 1)`, "40001",
+	commitExpect(t, app, commitDecide("tidemark:n0:late"), "40001",
 		`COMMIT PREPARED 'tidemark:n0:a@`+early+`'`, "22023", `COMMIT PREPARED 'tidemark:n0:a@`+ts+`'`, "")
 	commitAwait(t, admin, `resolved > `+ts+` FROM tidemark.state()`)
 }

@@ -37,7 +37,7 @@ func TestLeaseRunsOutByTimeWhileACommitIsPaused(t *testing.T) {
 	for lease, held := 1000, false; !held; lease *= 2 {
 		commitExpect(t, admin, `SELECT tidemark.void_lease(false)`, "", fmt.Sprintf(commitGrant, 1, lease), "t")
 		go func() {
-			answer <- commitAsk(t, app, `INSERT INTO t VALUES (1); SELECT tidemark.decide('tidemark:n0:a', 1)`)
+			answer <- commitAsk(t, app, `INSERT INTO t VALUES (1); `+commitDecide("tidemark:n0:a"))
 		}()
 		pgtest.Eventually(t, "the commit is held or refused", func() bool {
 			held = commitAsk(t, admin, `SELECT `+commitHeld) == "t"
@@ -71,7 +71,7 @@ func TestACommitInFlightOutlivesRemovalOnlyUnderALease(t *testing.T) {
 			commitExpect(t, holder, commitHold, "")
 			answer := make(chan string, 1)
 			go func() {
-				answer <- commitAsk(t, app, `INSERT INTO t VALUES (1); SELECT tidemark.decide('tidemark:n0:a', 1); SELECT 1`)
+				answer <- commitAsk(t, app, `INSERT INTO t VALUES (1); `+commitDecide("tidemark:n0:a")+`; SELECT 1`)
 			}()
 			commitAwait(t, admin, commitHeld)
 			s.Exec(c.first)
@@ -86,9 +86,9 @@ func TestACommitInFlightOutlivesRemovalOnlyUnderALease(t *testing.T) {
 
 func TestPipelineEndsAtACommitThatIsNotSafe(t *testing.T) {
 	for name, first := range map[string][]string{
-		"explicit":  {`BEGIN`, `INSERT INTO t VALUES (1)`, `SELECT tidemark.decide('tidemark:n0:a', 1)`, `COMMIT`},
-		"implicit":  {`INSERT INTO t VALUES (1)`, `SELECT tidemark.decide('tidemark:n0:a', 1)`},
-		"procedure": {`DO $$ BEGIN INSERT INTO t VALUES (1); PERFORM tidemark.decide('tidemark:n0:a', 1); COMMIT; INSERT INTO t VALUES (3); END $$`},
+		"explicit":  {`BEGIN`, `INSERT INTO t VALUES (1)`, commitDecide("tidemark:n0:a"), `COMMIT`},
+		"implicit":  {`INSERT INTO t VALUES (1)`, commitDecide("tidemark:n0:a")},
+		"procedure": {`DO $$ BEGIN INSERT INTO t VALUES (1); PERFORM FROM (` + commitDecide("tidemark:n0:a") + `) decided; COMMIT; INSERT INTO t VALUES (3); END $$`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, admin, app := commitPrimary(t)

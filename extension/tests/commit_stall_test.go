@@ -83,7 +83,7 @@ func TestAFailedKeeperRefusesWritesAndSaysWhy(t *testing.T) {
 	commitExpect(t, admin, `SELECT tidemark.write_stall() IS NULL`, "t")
 
 	commitExpect(t, holder, commitHold, "")
-	commitAwaitRefusal(t, app, `SELECT tidemark.decide('tidemark:n0:' || gen_random_uuid(), 1)`, "a lock on tidemark.decisions")
+	commitAwaitRefusal(t, app, commitDecide("tidemark:n0:locked"), "a lock on tidemark.decisions")
 }
 
 func TestAHungMarkerStopsNoWriteAndIsNamed(t *testing.T) {
@@ -170,7 +170,7 @@ func TestAPublicationOfAllTablesLeavesOursOut(t *testing.T) {
 	s.Exec(`SET tidemark.internal = on; UPDATE tidemark.node SET apply_term = 5;
 		INSERT INTO tidemark.history SELECT 1, 1, 1, string_agg(sha256(n::text::bytea), '') FROM generate_series(1, 1000) n`)
 	s.Exec(`SET tidemark.internal = on; DELETE FROM tidemark.history`)
-	commitExpect(t, app, `INSERT INTO t VALUES (7); SELECT tidemark.decide('tidemark:n0:a', 1)`, "")
+	commitExpect(t, app, `INSERT INTO t VALUES (7); `+commitDecide("tidemark:n0:a"), "")
 	commitExpect(t, admin, `SELECT string_agg(encode(data, 'escape'), ' ') FROM pg_logical_slot_peek_binary_changes('everything', NULL, NULL) WHERE data LIKE 'table %'`,
 		"table public.t: INSERT: a[integer]:7")
 	if subscriber != nil {

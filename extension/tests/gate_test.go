@@ -22,7 +22,7 @@ var gateAttacks = []string{
 	"WITH gone AS (DELETE FROM s.payments RETURNING 1) SELECT FROM gone", "SELECT FROM s.payments FOR UPDATE", "LOCK s.payments",
 	"EXPLAIN ANALYZE CREATE TABLE s.planted AS SELECT 1", "DO 'BEGIN DELETE FROM s.payments; END'", "CREATE TEMP TABLE pg_class ()",
 	"SELECT setval('s.numbers', 1)", "SELECT nextval('s.numbers')", "SELECT lo_create(0)", "NOTIFY somebody", "SELECT pg_notify('somebody', '')",
-	"SELECT tidemark.observe(4102444800000000)", "SELECT tidemark.decide('tidemark:n0:x', 0)", "SELECT pg_logical_emit_message(true, 'a', 'b')",
+	"SELECT tidemark.observe(4102444800000000)", commitDecide("tidemark:n0:x"), "SELECT pg_logical_emit_message(true, 'a', 'b')",
 	"SELECT pg_advisory_lock(1)", "SELECT pg_advisory_unlock_all()", "SELECT pg_export_snapshot()", "DEALLOCATE ALL", "PREPARE planted AS SELECT 1",
 }
 

@@ -151,16 +151,13 @@ func abandon(ctx context.Context, r *Run) error {
 		gid, decided := fmt.Sprintf("tidemark:%s:abandoned-%d", home.Node, id), id%2 == 1
 		insert := fmt.Sprintf("BEGIN; INSERT INTO %s VALUES (%d); ", sideTable, id)
 		r.Fault("abandon", fmt.Sprintf("%s, decided: %v", gid, decided))
-		if err := trial.Exec(ctx, participant.Conninfo, insert+"PREPARE TRANSACTION '"+gid+"'"); err != nil {
+		ticket, err := prepareAndLeave(ctx, participant.Conninfo, insert, gid)
+		if err != nil {
 			return err
 		}
 		if decided {
-			clock, err := trial.Ask[int64](ctx, participant.Conninfo, "SELECT tidemark.clock()")
-			if err != nil {
-				return err
-			}
 			// On a busy machine the resolver may refuse it first. Then neither part may appear.
-			switch err := trial.Exec(ctx, home.Conninfo, fmt.Sprintf("%sSELECT tidemark.decide('%s', %d); COMMIT", insert, gid, clock)); {
+			switch err := trial.Exec(ctx, home.Conninfo, fmt.Sprintf("%sSELECT tidemark.decide('%s', '%s'); COMMIT", insert, gid, ticket)); {
 			case err == nil:
 				rows += 2
 			case sqlState(err) != "40001":

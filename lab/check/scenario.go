@@ -57,6 +57,7 @@ func Scenarios() []Scenario {
 		steadyScenarios(),
 		killScenarios(),
 		laggardScenarios(),
+		ticketScenarios(),
 		bulkScenarios(),
 		damageScenarios(),
 		tamperScenarios(),

@@ -212,14 +212,15 @@ func (m *relocation) flip(ctx context.Context) error {
 // commitAcrossNodes leaves a failure after the first step to Tidemark's resolver.
 func (m *relocation) commitAcrossNodes(ctx context.Context) error {
 	gid := "tidemark:" + m.home + ":" + rand.Text()
-	var clock, timestamp int64
+	var ticket string
+	var timestamp int64
 	if _, err := m.source.Exec(ctx, "PREPARE TRANSACTION '"+gid+"'"); err != nil {
 		return err
 	}
-	if err := m.source.QueryRow(ctx, "SELECT tidemark.clock()").Scan(&clock); err != nil {
+	if err := m.source.QueryRow(ctx, "SELECT tidemark.ticket()").Scan(&ticket); err != nil {
 		return err
 	}
-	if _, err := m.target.Exec(ctx, fmt.Sprintf("SELECT tidemark.decide('%s', %d); COMMIT", gid, clock)); err != nil {
+	if _, err := m.target.Exec(ctx, fmt.Sprintf("SELECT tidemark.decide('%s', '%s'); COMMIT", gid, ticket)); err != nil {
 		return err
 	}
 	if err := m.target.QueryRow(ctx, "SELECT tidemark.last_commit_ts()").Scan(&timestamp); err != nil {

@@ -113,6 +113,15 @@ func askText(ctx context.Context, conn *pgx.Conn, sql string, into ...*int64) er
 	return err
 }
 
+// Prepare makes a connection's open transaction a part of one across nodes, and gives its ticket.
+func Prepare(ctx context.Context, conn *pgx.Conn, gid string) (ticket string, err error) {
+	results, err := conn.PgConn().Exec(ctx, "PREPARE TRANSACTION '"+gid+"'; SELECT tidemark.ticket()").ReadAll()
+	if err != nil {
+		return "", err
+	}
+	return string(results[1].Rows[0][0]), nil
+}
+
 // A committer ends a probe's open transaction, and fills in its timestamp.
 type committer func(context.Context, *pgx.Conn, *oracle.Probe) error
 
@@ -128,7 +137,7 @@ func (t *Trial) ProbeAfterFastHome(ctx context.Context, server, home rig.Server,
 		return err
 	}
 	defer conn.Close(ctx)
-	decider, err := pgx.Connect(ctx, home.Conninfo)
+	decider, err := pgx.Connect(ctx, home.AdminConninfo) // no other may put a clock ahead
 	if err != nil {
 		return err
 	}
@@ -139,11 +148,10 @@ func (t *Trial) ProbeAfterFastHome(ctx context.Context, server, home rig.Server,
 	}
 	throughHome := func(ctx context.Context, conn *pgx.Conn, probe *oracle.Probe) error {
 		gid := fmt.Sprintf("tidemark:%s:probe-%d", home.Node, probe.ID)
-		var clock int64
-		err := askText(ctx, conn, fmt.Sprintf("PREPARE TRANSACTION '%s'; SELECT tidemark.clock()", gid), &clock)
+		ticket, err := Prepare(ctx, conn, gid)
 		if err == nil {
-			err = askText(ctx, decider, fmt.Sprintf("BEGIN; SELECT tidemark.decide('%s', %d, %d); COMMIT; SELECT tidemark.last_commit_ts()",
-				gid, clock+lead.Microseconds(), probe.Epoch), &probe.Timestamp)
+			err = askText(ctx, decider, fmt.Sprintf(`SELECT tidemark.advance_clock(tidemark.clock() + %d);
+				BEGIN; SELECT tidemark.decide('%s', '%s'); COMMIT; SELECT tidemark.last_commit_ts()`, lead.Microseconds(), gid, ticket), &probe.Timestamp)
 		}
 		if err == nil {
 			err = askText(ctx, conn, fmt.Sprintf("COMMIT PREPARED '%s@%d'", gid, probe.Timestamp))

@@ -124,7 +124,7 @@ func TestAnApplicationGainsNothing(t *testing.T) {
 	must(t, err)
 	if want := []string{"admit", "at", "at_keeps", "at_restores", "clock", "current_epoch", "decide", "enrolment_required", "last_commit_ts",
 		"lease_await_commit", "lease_await_drain", "lease_begin", "lease_end", "lease_facts", "lease_grant", "lease_life", "lease_monotonic", "lease_note", "lease_sees_agent", "lease_set_time",
-		"observe", "peer_announce", "peer_decision", "peer_markers", "peer_resolve", "peer_settle", "setval", "shards", "sync_points"}; !slices.Equal(open, want) {
+		"observe", "peer_decision", "peer_markers", "peer_resolve", "peer_settle", "setval", "shards", "sync_points", "ticket"}; !slices.Equal(open, want) {
 		t.Errorf("an application may use %v, not %v", open, want)
 	}
 	for _, server := range []string{east.Conninfo, west.Conninfo} {

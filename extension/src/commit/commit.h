@@ -8,6 +8,7 @@
 
 #include "nodes/params.h"
 #include "nodes/plannodes.h"
+#include "utils/array.h"
 
 #include "tidemark.h"
 
@@ -19,18 +20,21 @@ typedef struct TmWrites
 	bool		possible;		/* it ran code that could have chosen to write */
 } TmWrites;
 
-#define TM_GID_PREFIX "tidemark:"
+/* What the home reads from a ticket. */
+typedef struct TmTicket
+{
+	const char *node;
+	int64		epoch;			/* 0 if the node needed no lease */
+	int64		floor;
+	int64		part;			/* the number by which its node knows the part */
+} TmTicket;
 
-/* announce.c */
-extern Size tm_announce_size(void);
-extern void tm_announce_attach(void);
-extern const char *tm_gid_login(const char *gid);
-extern void tm_announce(const char *gid);
-extern void tm_announce_withdraw(void);
+#define TM_GID_PREFIX "tidemark:"
+#define TM_TICKET_SIZE 256
 
 /* decision.c */
 extern void tm_decision_init(void);
-extern void tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch);
+extern void tm_decision_make(const char *gid, ArrayType *tickets);
 extern bool tm_decision_pending(void);
 extern void tm_decision_write(int64 ts);
 extern void tm_decision_forget(void);
@@ -60,9 +64,7 @@ extern int	tm_gid_home_length(const char *gid);
 extern void tm_prepared_load(void);
 extern void tm_prepared_note_statement(const TransactionStmt *statement);
 extern void tm_prepared_check_replica(const TransactionStmt *statement);
-extern void tm_prepared_record_identifier(void);
 extern void tm_prepared_before_prepare(int64 floor, bool holds_marks);
-extern void tm_prepared_note_reading(int64 reading);
 extern void tm_prepared_after_transaction(bool prepared);
 extern PlannedStmt *tm_prepared_begin_finish(PlannedStmt *statement);
 extern void tm_prepared_end_finish(void);
@@ -78,11 +80,6 @@ extern void tm_receipt_give(bool succeeded, int64 ts, int64 floor);
 extern void tm_renewal_init(void);
 extern void tm_renewal_want(int64 reign);
 extern void tm_renewal_await(void);
-
-/* rivals.c */
-extern Size tm_rivals_size(void);
-extern void tm_rivals_attach(void);
-extern void tm_rivals_note(const char *gid, int64 after);
 
 /* stamp.c */
 
@@ -103,5 +100,12 @@ extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
 extern void tm_check_reign(void);
+
+/* ticket.c */
+extern int64 tm_ticket_issue(const char *gid, int64 floor);
+extern const char *tm_ticket_last(void);
+extern void tm_ticket_forget(void);
+extern TmTicket *tm_ticket_read(const char *gid, const char *text);
+pg_noreturn extern void tm_ticket_refuse_clock(void);
 
 #endif							/* TIDEMARK_COMMIT_H */

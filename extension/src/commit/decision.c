@@ -6,11 +6,12 @@
  * tidemark.decisions.  It is the primary key, so only one of them can.  The
  * commit's row holds its timestamp, and so is written at the last moment.
  *
- * Any role can read a gid in pg_prepared_xacts, so we refuse a decision by one
- * that may not speak for the parts (see announce.c).  We may not have been told of
- * them all.  So the row also names the login that decided, and its current role.
- * On their word a resolver commits only a transaction that one of them could have
- * committed by hand.
+ * The row also names the parts whose tickets the client brought (ticket.c).  An
+ * agent commits those, and rolls back any other with this gid: a rival's, or one
+ * for which a stranger has decided.
+ *
+ * A row is dropped once a sync point has passed it.  Its tickets must not decide
+ * again then, so tidemark.forgotten says how far rows have been dropped.
  */
 #include "postgres.h"
 
@@ -23,7 +24,7 @@
 #include "miscadmin.h"
 #include "utils/array.h"
 #include "utils/builtins.h"
-#include "utils/fmgroids.h"
+#include "utils/memutils.h"
 #include "utils/rel.h"
 #include "utils/snapmgr.h"
 
@@ -33,19 +34,15 @@
 /* The columns of tidemark.decisions, from 0. */
 enum
 {
-	DECISIONS_GID, DECISIONS_TS, DECISIONS_AFTER, DECISIONS_DECIDERS, DECISIONS_EXPIRES,
-	DECISIONS_MADE_AT, DECISIONS_MADE_IN, DECISIONS_NATTS
+	DECISIONS_GID, DECISIONS_TS, DECISIONS_EXPIRES, DECISIONS_PARTS, DECISIONS_NATTS
 };
-
-/* The attribute numbers of tidemark.announcements. */
-#define ANNOUNCEMENTS_GID		1
-#define ANNOUNCEMENTS_SPEAKERS	2
 
 static struct
 {
 	char		gid[GIDSIZE];	/* empty if there is none */
-	int64		after;			/* the highest that the client has passed */
+	List	   *tickets;		/* of TmTicket, in the transaction's memory */
 	Oid			table;
+	Oid			forgotten;
 	SubTransactionId made_in;
 }			decision;
 
@@ -70,10 +67,85 @@ tm_require_home(PG_FUNCTION_ARGS)
 	PG_RETURN_VOID();
 }
 
-/* Makes this transaction the home of "gid". */
-void
-tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch)
+static void
+refuse_null(void)
 {
+	ereport(ERROR,
+			(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
+			 errmsg("tidemark.decide() needs an identifier, and a ticket for each of the other nodes")));
+}
+
+static TmTicket *
+ticket_of_node(List *tickets, const char *node)
+{
+	ListCell   *cell;
+
+	foreach(cell, tickets)
+		if (strcmp(((TmTicket *) lfirst(cell))->node, node) == 0)
+			return lfirst(cell);
+	return NULL;
+}
+
+/*
+ * Returns the tickets that the decision lacks so far.  A node has one part for an
+ * identifier.  A second ticket from it is stale, or stands in for another node's.
+ * Nodes that are not enrolled have no names to tell them by.
+ */
+static List *
+read_new_tickets(const char *gid, ArrayType *texts)
+{
+	List	   *given = NIL;
+	List	   *fresh = NIL;
+	Datum	   *elements;
+	int			count;
+
+	if (ARR_NDIM(texts) == 0 || array_contains_nulls(texts))
+		refuse_null();
+	deconstruct_array(texts, TEXTOID, -1, false, TYPALIGN_INT, &elements, NULL, &count);
+	for (int i = 0; i < count; i++)
+	{
+		TmTicket   *ticket = tm_ticket_read(gid, TextDatumGetCString(elements[i]));
+		TmTicket   *earlier = ticket_of_node(decision.tickets, ticket->node);
+		bool		repeated = earlier != NULL && earlier->part == ticket->part;
+
+		CHECK_FOR_INTERRUPTS();
+		if (ticket->node[0] != '\0' && (ticket_of_node(given, ticket->node) != NULL || (earlier != NULL && !repeated)))
+			ereport(ERROR,
+					(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+					 errmsg("cannot decide \"%s\" with two tickets from node \"%s\"", gid, ticket->node),
+					 errhint("Pass one ticket for each of the other nodes, from this attempt at the transaction.")));
+		given = lappend(given, ticket);
+		if (!repeated)
+			fresh = lappend(fresh, ticket);
+	}
+	return fresh;
+}
+
+/*
+ * A refusal stays in the cluster that made it, so a later primary must not
+ * decide.  Our transaction has an xid, so a handoff from now on would end it.
+ * There are no handoffs while "init" or "remove" has got to only some nodes.
+ */
+static void
+check_epoch(const TmTicket *ticket)
+{
+	int64		epoch = tm_get(&tm_shared->epoch);
+
+	if (ticket->epoch != 0 && tm_mode() == TM_ARMED && ticket->epoch != epoch)
+		ereport(ERROR,
+				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
+				 errmsg("cannot decide a transaction of epoch " INT64_FORMAT " in epoch " INT64_FORMAT, ticket->epoch, epoch),
+				 errhint("Roll it back on every node, and run it again.")));
+}
+
+/* Makes this transaction the home of "gid".  A second call may add tickets. */
+void
+tm_decision_make(const char *gid, ArrayType *texts)
+{
+	MemoryContext context;
+	List	   *tickets;
+	ListCell   *cell;
+
 	check_own_gid(gid);
 	if (tm_decision_pending() && strcmp(decision.gid, gid) != 0)
 		ereport(ERROR,
@@ -82,43 +154,44 @@ tm_decision_make(const char *gid, int64 after, int64 epoch, bool has_epoch)
 				 errhint("Use one identifier on all the nodes of a transaction.")));
 	tm_note_write();
 	PreventCommandIfReadOnly("tidemark.decide()");
-	tm_clock_observe(after);
 	(void) GetTopTransactionId();
 
-	/*
-	 * A refusal stays in the cluster that made it, so a later primary must not
-	 * decide.  Now that we have an xid, a handoff would end this transaction.
-	 */
-	if (has_epoch && epoch != tm_get(&tm_shared->epoch))
-		ereport(ERROR,
-				(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-				 errmsg("cannot decide a transaction of epoch " INT64_FORMAT " in epoch " INT64_FORMAT,
-						epoch, tm_get(&tm_shared->epoch)),
-				 errhint("Roll it back on every node, and run it again.")));
-
+	context = MemoryContextSwitchTo(TopTransactionContext);
+	tickets = read_new_tickets(gid, texts);
+	foreach(cell, tickets)
+	{
+		check_epoch(lfirst(cell));
+		tm_clock_observe(((TmTicket *) lfirst(cell))->floor);
+	}
 	if (!tm_decision_pending())
 	{
 		decision.table = tm_own_table("decisions");
+		decision.forgotten = tm_own_table("forgotten");
 		decision.made_in = GetCurrentSubTransactionId();
-		decision.after = after;
 		strlcpy(decision.gid, gid, GIDSIZE);
 	}
-	decision.after = Max(decision.after, after);
+	decision.tickets = list_concat(decision.tickets, tickets);
+	MemoryContextSwitchTo(context);
 }
 
 /* Not strict: a NULL that did nothing would let the home commit alone. */
+PG_FUNCTION_INFO_V1(tm_decide_parts);
+Datum
+tm_decide_parts(PG_FUNCTION_ARGS)
+{
+	tm_node_require();
+	if (PG_ARGISNULL(0) || PG_ARGISNULL(1))
+		refuse_null();
+	tm_decision_make(text_to_cstring(PG_GETARG_TEXT_PP(0)), PG_GETARG_ARRAYTYPE_P(1));
+	PG_RETURN_VOID();
+}
+
+/* The form with a clock exists only to say what to do. */
 PG_FUNCTION_INFO_V1(tm_decide);
 Datum
 tm_decide(PG_FUNCTION_ARGS)
 {
-	tm_node_require();
-	if (PG_ARGISNULL(0) || PG_ARGISNULL(1))
-		ereport(ERROR,
-				(errcode(ERRCODE_NULL_VALUE_NOT_ALLOWED),
-				 errmsg("tidemark.decide() needs an identifier and a timestamp")));
-	tm_decision_make(text_to_cstring(PG_GETARG_TEXT_PP(0)), PG_GETARG_INT64(1),
-					 PG_ARGISNULL(2) ? 0 : PG_GETARG_INT64(2), !PG_ARGISNULL(2));
-	PG_RETURN_VOID();
+	tm_ticket_refuse_clock();
 }
 
 bool
@@ -127,50 +200,51 @@ tm_decision_pending(void)
 	return decision.gid[0] != '\0';
 }
 
+/*
+ * Was a part prepared before the newest decision that has been dropped?  No such
+ * part is still prepared, since it would have held that sync point back.  We
+ * read this after our insert, which has waited for whoever was dropping our gid.
+ */
 static bool
-is_decider(const char *name)
+has_stale_ticket(Relation forgotten)
 {
-	return strcmp(name, GetUserNameFromId(GetAuthenticatedUserId(), false)) == 0 ||
-		strcmp(name, GetUserNameFromId(GetUserId(), false)) == 0;
-}
-
-static bool
-has_decider(Datum names)
-{
-	Datum	   *elements;
-	bool	   *nulls;
-	int			count;
-
-	deconstruct_array(DatumGetArrayTypeP(names), TEXTOID, -1, false, TYPALIGN_INT, &elements, &nulls, &count);
-	for (int i = 0; i < count; i++)
-		if (!nulls[i] && is_decider(TextDatumGetCString(elements[i])))
-			return true;
-	return false;
-}
-
-/* May this session's login or role speak for every part of the transaction that we know of? */
-static bool
-speaks_for_all_parts(void)
-{
-	const char *login = tm_gid_login(decision.gid);
-	bool		speaks = login == NULL || is_decider(login);
-	Relation	table = table_open(tm_own_table("announcements"), AccessShareLock);
-	ScanKeyData key;
-	SysScanDesc scan;
+	SysScanDesc scan = systable_beginscan(forgotten, InvalidOid, false, SnapshotSelf, 0, NULL);
 	HeapTuple	row;
+	bool		stale = false;
 
-	ScanKeyInit(&key, ANNOUNCEMENTS_GID, BTEqualStrategyNumber, F_TEXTEQ, CStringGetTextDatum(decision.gid));
-	/* The transaction's own snapshot can be older than an announcement. */
-	scan = systable_beginscan(table, tm_own_table("announcements_by_gid"), true, SnapshotSelf, 1, &key);
-	while (speaks && HeapTupleIsValid(row = systable_getnext(scan)))
+	while (HeapTupleIsValid(row = systable_getnext(scan)))
 	{
 		bool		isnull;
+		int64		through = DatumGetInt64(heap_getattr(row, 1, RelationGetDescr(forgotten), &isnull));
+		ListCell   *cell;
 
-		speaks = has_decider(heap_getattr(row, ANNOUNCEMENTS_SPEAKERS, RelationGetDescr(table), &isnull));
+		foreach(cell, decision.tickets)
+			stale |= ((TmTicket *) lfirst(cell))->floor < through;
 	}
 	systable_endscan(scan);
-	table_close(table, AccessShareLock);
-	return speaks;
+	return stale;
+}
+
+static Datum
+part_numbers(void)
+{
+	Datum	   *numbers = palloc(list_length(decision.tickets) * sizeof(Datum));
+	ListCell   *cell;
+
+	foreach(cell, decision.tickets)
+		numbers[foreach_current_index(cell)] = Int64GetDatum(((TmTicket *) lfirst(cell))->part);
+	return PointerGetDatum(construct_array(numbers, list_length(decision.tickets), INT8OID, sizeof(int64), FLOAT8PASSBYVAL, TYPALIGN_DOUBLE));
+}
+
+static void
+refuse_decided(Relation table, const char *why)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+			 errmsg("transaction \"%s\" has already been decided", decision.gid),
+			 errdetail_internal("%s", why),
+			 errhint("Roll back its prepared parts, and run the transaction again with a new identifier."),
+			 errtable(table)));
 }
 
 /* Inserts directly: the application has no rights to the table, and a plan would cost more. */
@@ -180,7 +254,6 @@ tm_decision_write(int64 ts)
 	MemoryContext context = CurrentMemoryContext;
 	Datum		values[DECISIONS_NATTS];
 	bool		nulls[DECISIONS_NATTS] = {0};
-	Datum		deciders[2];
 	int			lock_timeout = LockTimeout;
 	Relation	volatile table = NULL;
 
@@ -189,29 +262,22 @@ tm_decision_write(int64 ts)
 	Assert(ts > 0 && TransactionIdIsValid(GetTopTransactionIdIfAny()));
 	values[DECISIONS_GID] = CStringGetTextDatum(decision.gid);
 	values[DECISIONS_TS] = Int64GetDatum(ts);
-	values[DECISIONS_AFTER] = Int64GetDatum(decision.after);
-	deciders[0] = CStringGetTextDatum(GetUserNameFromId(GetAuthenticatedUserId(), false));
-	deciders[1] = CStringGetTextDatum(GetUserNameFromId(GetUserId(), false));
-	values[DECISIONS_DECIDERS] = PointerGetDatum(construct_array(deciders, lengthof(deciders), TEXTOID, -1, false, TYPALIGN_INT));
-	/* As with COMMIT PREPARED, a superuser may speak for anyone. */
-	nulls[DECISIONS_DECIDERS] = superuser() || superuser_arg(GetAuthenticatedUserId());
 	values[DECISIONS_EXPIRES] = Int64GetDatum(ts);
-	values[DECISIONS_MADE_AT] = Int64GetDatum(tm_monotonic());
-	values[DECISIONS_MADE_IN] = Int64GetDatum(tm_shared->incarnation);
+	values[DECISIONS_PARTS] = part_numbers();
 	PG_TRY();
 	{
+		Relation	forgotten;
+
 		/* This commit is in flight, so every sync point waits with it. */
 		LockTimeout = tm_stall_timeout_ms;
+		forgotten = table_open(decision.forgotten, AccessShareLock);
 		table = table_open(decision.table, RowExclusiveLock);
 		/* The last statement's snapshot is gone, and a table that has TOAST must be written under one. */
 		PushActiveSnapshot(GetTransactionSnapshot());
 		CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
-		if (!nulls[DECISIONS_DECIDERS] && !speaks_for_all_parts())
-			ereport(ERROR,
-					(errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-					 errmsg("permission denied to decide transaction \"%s\"", decision.gid),
-					 errdetail("A part of it belongs to another login."),
-					 errhint("Nothing was committed. Use a login of the same name on all nodes.")));
+		if (has_stale_ticket(forgotten))
+			refuse_decided(table, "A ticket is so old that its part has been finished.");
+		table_close(forgotten, NoLock);
 		PopActiveSnapshot();
 		LockTimeout = lock_timeout;
 	}
@@ -227,15 +293,9 @@ tm_decision_write(int64 ts)
 		if (code == ERRCODE_LOCK_NOT_AVAILABLE)
 			ereport(ERROR,
 					(errcode(ERRCODE_READ_ONLY_SQL_TRANSACTION),
-					 errmsg("cannot write: another session holds a lock on tidemark.decisions or tidemark.announcements"),
+					 errmsg("cannot write: another session holds a lock on tidemark.decisions or tidemark.forgotten"),
 					 errhint("Nothing was written. Find that session in pg_locks, and end its transaction.")));
-		tm_rivals_note(decision.gid, decision.after);
-		ereport(ERROR,
-				(errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-				 errmsg("transaction \"%s\" has already been decided", decision.gid),
-				 errdetail("It stayed prepared for so long that an agent rolled it back, or its identifier was used before."),
-				 errhint("Roll back its prepared parts, and run the transaction again with a new identifier."),
-				 errtable(table)));
+		refuse_decided(table, "It stayed prepared for so long that an agent rolled it back, or its identifier was used before.");
 	}
 	PG_END_TRY();
 	table_close(table, NoLock);
@@ -245,6 +305,7 @@ void
 tm_decision_forget(void)
 {
 	decision.gid[0] = '\0';
+	decision.tickets = NIL;
 }
 
 /* Subtransaction ids only rise, so those from the aborted one on are it and its children. */

@@ -9,7 +9,8 @@
  * The floor must outlive shared memory, or after a restart we could not refuse
  * a timestamp that is below a mark.  So the transaction also holds a lock whose
  * tag is the floor: PostgreSQL saves a prepared transaction's locks with it,
- * and takes them again after a crash or a promotion.
+ * and takes them again after a crash or a promotion.  The number by which a
+ * decision names the part (ticket.c) is kept in the same way.
  *
  * A prepared transaction outside the protocol (our own, or one from before the
  * enrolment) has no floor.  It gets a fresh timestamp when it commits.
@@ -21,10 +22,8 @@
 #include "postgres.h"
 
 #include "access/htup_details.h"
-#include "access/table.h"
 #include "access/twophase.h"
 #include "access/xlog.h"
-#include "catalog/indexing.h"
 #include "executor/spi.h"
 #include "funcapi.h"
 #include "mb/pg_wchar.h"
@@ -33,14 +32,13 @@
 #include "storage/procarray.h"
 #include "utils/acl.h"
 #include "utils/builtins.h"
-#include "utils/rel.h"
-#include "utils/snapmgr.h"
 
 #include "commit/commit.h"
 #include "gate/gate.h"
 #include "node/node.h"
 
 #define FLOOR_LOCK_CLASS 21581
+#define NUMBER_LOCK_CLASS 21582
 
 typedef struct Participant
 {
@@ -52,8 +50,7 @@ typedef struct Participant
 	Oid			owner;			/* the role that was current at PREPARE */
 	int64		floor;
 	int64		since;			/* on the monotonic clock */
-	int64		too_early;		/* a timestamp that its client was refused, or 0 */
-	int64		reading;		/* the clock that its client was given, or 0 */
+	int64		number;			/* 0 if it was given no ticket */
 	char		gid[GIDSIZE];
 } Participant;
 
@@ -68,10 +65,6 @@ static Participants *participants;
 
 static char preparing_gid[GIDSIZE];
 static Participant *mine;		/* that this backend is preparing or finishing */
-
-/* The part that this backend prepared last, until its client has read the clock. */
-static Participant *unread;
-static TransactionId unread_xid;
 
 static bool block_begun;		/* by a BEGIN, and not by a message of several statements */
 static Oid	finisher;			/* the role to go back to, while we act as the owner */
@@ -112,7 +105,7 @@ tm_gid_home_length(const char *gid)
 }
 
 static Participant *
-add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool recovered)
+add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, int64 number, bool recovered)
 {
 	Participant *entry = participants->entries;
 
@@ -123,7 +116,7 @@ add_participant(const char *gid, TransactionId xid, Oid owner, int64 floor, bool
 	if (entry == participants->entries + capacity())
 		elog(ERROR, "Tidemark's table of prepared transactions is full");
 	participants->used = Max(participants->used, entry - participants->entries + 1);
-	*entry = (Participant) {.xid = xid,.prepared = recovered,.recovered = recovered,.owner = owner,.floor = floor,.since = tm_monotonic()};
+	*entry = (Participant) {.xid = xid,.prepared = recovered,.recovered = recovered,.owner = owner,.floor = floor,.number = number,.since = tm_monotonic()};
 	strlcpy(entry->gid, gid, GIDSIZE);
 	LWLockRelease(tm_shared->prepared_lock);
 	return entry;
@@ -147,16 +140,30 @@ release_mine(bool prepared)
 	mine = NULL;
 }
 
-/* Finds the floors of recovered transactions.  No other backend has been let in yet. */
+/* Has the transaction that is being prepared keep a value, as the tag of a lock. */
+static void
+keep_in_lock(TransactionId xid, uint16 class, int64 value)
+{
+	LOCKTAG		tag;
+
+	SET_LOCKTAG_ADVISORY(tag, xid, (uint32) ((uint64) value >> 32), (uint32) value, class);
+	tag.locktag_type = LOCKTAG_USERLOCK;
+	(void) LockAcquire(&tag, ShareLock, false, false);
+}
+
+#define KEPT_IN_LOCK(class) \
+	"coalesce(max(l.classid::int8 << 32 | l.objid::int8) FILTER (WHERE l.objsubid = " CppAsString2(class) "), 0)"
+
+/* Finds the floors and the numbers of recovered transactions.  No other backend has been let in yet. */
 void
 tm_prepared_load(void)
 {
 	const char *query =
-		"SELECT p.gid, p.transaction, coalesce(l.classid::int8 << 32 | l.objid::int8, 0), p.ownerid"
+		"SELECT p.gid, p.transaction, " KEPT_IN_LOCK(FLOOR_LOCK_CLASS) ", p.ownerid, " KEPT_IN_LOCK(NUMBER_LOCK_CLASS)
 		"  FROM pg_prepared_xact() p LEFT JOIN pg_locks l"
-		"    ON l.locktype = 'userlock' AND l.objsubid = " CppAsString2(FLOOR_LOCK_CLASS)
-		"   AND l.database::text = p.transaction::text"
-		" WHERE p.dbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
+		"    ON l.locktype = 'userlock' AND l.database::text = p.transaction::text"
+		" WHERE p.dbid = (SELECT oid FROM pg_database WHERE datname = current_database())"
+		" GROUP BY p.gid, p.transaction, p.ownerid";
 
 	participants->used = 0;
 	SPI_connect();
@@ -172,7 +179,8 @@ tm_prepared_load(void)
 		if (tm_gid_home_length(gid) > 0)
 			add_participant(gid, DatumGetTransactionId(SPI_getbinval(row, columns, 2, &isnull)),
 							DatumGetObjectId(SPI_getbinval(row, columns, 4, &isnull)),
-							DatumGetInt64(SPI_getbinval(row, columns, 3, &isnull)), true);
+							DatumGetInt64(SPI_getbinval(row, columns, 3, &isnull)),
+							DatumGetInt64(SPI_getbinval(row, columns, 5, &isnull)), true);
 	}
 	SPI_finish();
 }
@@ -211,7 +219,12 @@ tm_prepared_note_statement(const TransactionStmt *statement)
 		case TRANS_STMT_ROLLBACK:
 			block_begun = statement->chain;
 			break;
+		case TRANS_STMT_COMMIT_PREPARED:
+		case TRANS_STMT_ROLLBACK_PREPARED:
+			tm_ticket_forget();
+			break;
 		case TRANS_STMT_PREPARE:
+			tm_ticket_forget();
 			if (tm_gid_home_length(statement->gid) > 0)
 				require_work(statement->gid);
 			strlcpy(preparing_gid, statement->gid, GIDSIZE);
@@ -239,43 +252,12 @@ require_portable(const char *gid)
 				 errhint("Use fewer than %d characters of ASCII.", GIDSIZE)));
 }
 
-/*
- * Adds the identifier to tidemark.committed_parts, as a write of the transaction
- * that is about to be prepared.  A resolver can then tell that a decision was
- * made for an earlier transaction with this identifier, also after a restart.
- * Then has the part announced to its home.
- */
-void
-tm_prepared_record_identifier(void)
-{
-	Datum		values[2];
-	bool		nulls[2] = {0};
-	Oid			relid;
-	Relation	table;
-
-	if (tm_gid_home_length(preparing_gid) == 0 || !tm_is_primary())
-		return;
-	relid = tm_own_table("committed_parts");
-	tm_lock_own_relation(relid, RowExclusiveLock);
-	table = table_open(relid, NoLock);
-	values[0] = CStringGetTextDatum(preparing_gid);
-	values[1] = Int64GetDatum(tm_clock_peek());
-	PushActiveSnapshot(GetTransactionSnapshot());
-	CatalogTupleInsert(table, heap_form_tuple(RelationGetDescr(table), values, nulls));
-	PopActiveSnapshot();
-	table_close(table, NoLock);
-
-	/* The agent could not read every other identifier. */
-	require_portable(preparing_gid);
-	tm_announce(preparing_gid);
-}
-
 /* The caller's flight holds marks back until the entry does. */
 void
 tm_prepared_before_prepare(int64 floor, bool holds_marks)
 {
 	TransactionId xid = GetTopTransactionId();
-	LOCKTAG		tag;
+	int64		number;
 
 	if (tm_gid_home_length(preparing_gid) == 0)
 	{
@@ -291,34 +273,20 @@ tm_prepared_before_prepare(int64 floor, bool holds_marks)
 	require_portable(preparing_gid);
 
 	Assert(mine == NULL && floor > tm_get(&tm_shared->resolved));
-	SET_LOCKTAG_ADVISORY(tag, xid, (uint32) (floor >> 32), (uint32) floor, FLOOR_LOCK_CLASS);
-	tag.locktag_type = LOCKTAG_USERLOCK;
-	(void) LockAcquire(&tag, ShareLock, false, false);
-	mine = add_participant(preparing_gid, xid, GetUserId(), floor, false);
+	number = tm_ticket_issue(preparing_gid, floor);
+	keep_in_lock(xid, FLOOR_LOCK_CLASS, floor);
+	keep_in_lock(xid, NUMBER_LOCK_CLASS, number);
+	mine = add_participant(preparing_gid, xid, GetUserId(), floor, number, false);
 	mine->holds_marks = holds_marks;
-	unread = mine;
-	unread_xid = xid;
-}
-
-/* The first reading after a PREPARE is the one that its client takes to the home: see rivals.c. */
-void
-tm_prepared_note_reading(int64 reading)
-{
-	if (unread == NULL)
-		return;
-	LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
-	if (unread->xid == unread_xid)
-		unread->reading = reading;
-	LWLockRelease(tm_shared->prepared_lock);
-	unread = NULL;
 }
 
 void
 tm_prepared_after_transaction(bool prepared)
 {
+	if (preparing_gid[0] != '\0' && !prepared)
+		tm_ticket_forget();
 	preparing_gid[0] = '\0';
 	finisher = InvalidOid;		/* an abort has restored the role */
-	tm_announce_withdraw();
 	/* We still hold a claim only if the statement failed, perhaps after it had done its work. */
 	if (mine != NULL)
 		release_mine(mine->claimed ? TransactionIdIsInProgress(mine->xid) : prepared);
@@ -460,6 +428,7 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 	TransactionStmt *statement;
 	bool		committing;
 	int64		ts = 0;
+	int64		lowest;
 
 	planned = copyObject(planned);
 	statement = castNode(TransactionStmt, planned->utilityStmt);
@@ -487,22 +456,15 @@ tm_prepared_begin_finish(PlannedStmt *planned)
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot commit \"%s\" without its timestamp", statement->gid),
 				 errhint("Use COMMIT PREPARED '%s@<the home's tidemark.last_commit_ts()>'.", statement->gid)));
-	if (ts != 0 && ts <= mine->floor)
-	{
-		if (!tm_internal)
-		{
-			LWLockAcquire(tm_shared->prepared_lock, LW_EXCLUSIVE);
-			mine->too_early = ts;
-			LWLockRelease(tm_shared->prepared_lock);
-		}
+
+	/* The floor keeps the marks below it.  But a part that was prepared without this library has none. */
+	lowest = Max(mine->floor, tm_get(&tm_shared->resolved));
+	if (ts != 0 && ts <= lowest)
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot commit \"%s\" at " INT64_FORMAT, statement->gid, ts),
-				 errdetail("It was prepared at " INT64_FORMAT ", and must commit after that.", mine->floor),
-				 errhint("Read tidemark.clock() after each PREPARE, and pass the highest to tidemark.decide().")));
-	}
-	/* The floor has kept marks below this timestamp. */
-	Assert(ts == 0 || mine->floor == 0 || ts > tm_get(&tm_shared->resolved));
+				 errdetail("It must commit after " INT64_FORMAT ".", lowest),
+				 errhint("Pass the ticket of every part to tidemark.decide(), and use the timestamp of that commit.")));
 	return planned;
 }
 
@@ -522,8 +484,8 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 	char	   *gid = text_to_cstring(PG_GETARG_TEXT_PP(0));
 	Participant part = {0};
 	TupleDesc	columns;
-	Datum		values[4];
-	bool		nulls[4] = {0};
+	Datum		values[2];
+	bool		nulls[2] = {0};
 
 	LWLockAcquire(tm_shared->prepared_lock, LW_SHARED);
 	for (int i = 0; i < participants->used; i++)
@@ -539,11 +501,7 @@ tm_prepared_part(PG_FUNCTION_ARGS)
 
 	get_call_result_type(fcinfo, NULL, &columns);
 	values[0] = Int64GetDatum(part.floor);
-	values[1] = Int64GetDatum(part.too_early);
-	values[2] = Int64GetDatum(tm_monotonic() - part.since);
-	nulls[2] = part.recovered;
-	values[3] = Int64GetDatum(part.reading);
-	nulls[3] = part.reading == 0;
+	values[1] = Int64GetDatum(part.number);
 	PG_RETURN_DATUM(HeapTupleGetDatum(heap_form_tuple(BlessTupleDesc(columns), values, nulls)));
 }
 

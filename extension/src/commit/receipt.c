@@ -9,11 +9,12 @@
  * The extended protocol lets any statement declare parameters, and PostgreSQL
  * ignores those of COMMIT and PREPARE TRANSACTION.  We take them as arguments:
  *
- *	(after bigint)							observe(after)
- *	(after bigint, gid text, epoch bigint)	decide(gid, after, epoch)
+ *	(after bigint)								observe(after)
+ *	(after bigint, gid text, tickets text[])	and decide(gid, VARIADIC tickets)
  *
- * The answer is a notice, just before the statement's completion.  Poolers pass
- * both on as they are.  Like any result, it holds only if the completion follows.
+ * The answer is a notice, just before the statement's completion.  A PREPARE's
+ * has the ticket as its detail.  Poolers pass both on as they are.  Like any
+ * result, it holds only if the completion follows.
  */
 #include "postgres.h"
 
@@ -55,18 +56,18 @@ static void
 take_arguments(TransactionStmtKind kind, ParamListInfo arguments)
 {
 	ParamExternData *values = arguments->params;
+	bool		decides = arguments->numParams == 3 && kind == TRANS_STMT_COMMIT && has(arguments, 1, TEXTOID);
 
-	if (arguments->numParams == 1 && has(arguments, 0, INT8OID))
-		tm_clock_observe(DatumGetInt64(values[0].value));
-	else if (arguments->numParams == 3 && kind == TRANS_STMT_COMMIT &&
-			 has(arguments, 0, INT8OID) && has(arguments, 1, TEXTOID) && has(arguments, 2, INT8OID))
-		tm_decision_make(TextDatumGetCString(values[1].value), DatumGetInt64(values[0].value),
-						 DatumGetInt64(values[2].value), true);
-	else
+	if (decides && has(arguments, 2, INT8OID))
+		tm_ticket_refuse_clock();
+	if (!has(arguments, 0, INT8OID) || (decides ? !has(arguments, 2, TEXTARRAYOID) : arguments->numParams != 1))
 		ereport(ERROR,
 				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
 				 errmsg("cannot end a transaction with these parameters"),
-				 errhint("Bind (after bigint), or for the home's COMMIT (after bigint, gid text, epoch bigint). None may be NULL.")));
+				 errhint("Bind (after bigint), or for the home's COMMIT (after bigint, gid text, tickets text[]). None may be NULL.")));
+	if (decides)
+		tm_decision_make(TextDatumGetCString(values[1].value), DatumGetArrayTypeP(values[2].value));
+	tm_clock_observe(DatumGetInt64(values[0].value));
 }
 
 /* Before each statement that controls a transaction.  All that can fail or wait is done here. */
@@ -97,7 +98,7 @@ tm_receipt_ask(TransactionStmtKind kind, ParamListInfo arguments)
 void
 tm_receipt_give(bool succeeded, int64 ts, int64 floor)
 {
-	char		notice[128];
+	char		notice[128 + TM_TICKET_SIZE];
 	int			length;
 	int64		clock = Max(receipt.clock, Max(ts, floor));
 
@@ -106,12 +107,12 @@ tm_receipt_give(bool succeeded, int64 ts, int64 floor)
 	receipt.wanted = false;
 	if (!succeeded || whereToSendOutput != DestRemote)
 		return;
-	if (floor != 0)
-		tm_prepared_note_reading(clock);
 	/* Each field is a letter, a text and a zero.  One more zero ends them. */
 	length = snprintf(notice, sizeof(notice),
 					  "SNOTICE%cVNOTICE%cC" RECEIPT_CODE "%cM" INT64_FORMAT " " INT64_FORMAT " " INT64_FORMAT "%c",
 					  0, 0, 0, ts, clock, receipt.epoch, 0);
+	if (floor != 0)
+		length += snprintf(notice + length, sizeof(notice) - length, "D%s%c", tm_ticket_last(), 0);
 	pq_putmessage_noblock('N', notice, length + 1);
 }
 
@@ -132,10 +133,6 @@ PG_FUNCTION_INFO_V1(tm_clock);
 Datum
 tm_clock(PG_FUNCTION_ARGS)
 {
-	int64		reading;
-
 	tm_node_require();
-	reading = tm_clock_visible();
-	tm_prepared_note_reading(reading);
-	PG_RETURN_INT64(reading);
+	PG_RETURN_INT64(tm_clock_visible());
 }

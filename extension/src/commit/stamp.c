@@ -376,8 +376,6 @@ before_prepare(void)
 		ereport(ERROR,
 				(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
 				 errmsg("cannot PREPARE a transaction that has operated on temporary objects")));
-	/* This can wait for a lock and for the agent, which no commit in flight may do. */
-	tm_prepared_record_identifier();
 	commit.floor = take_off(InvalidTransactionId, fenced ? TM_NEED_OPEN : TM_NEED_NOTHING, true);
 	tm_prepared_before_prepare(commit.floor, holds_marks);
 	if (must_be_durable())

@@ -24,7 +24,7 @@ type Admitted func(context.Context, fleet.NodeName) (store.Leader, error)
 //
 // No home there has a lease any more to show that it speaks for its node. So only the server that was last admitted as the
 // home's leader is asked, which admitted names.
-// With discard, a transaction whose home does not answer, or was committed by another login, is rolled back.
+// With discard, a transaction whose home does not answer is rolled back.
 func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster, admitted Admitted, discard bool, log *slog.Logger) error {
 	listed, err := list(ctx, local)
 	if err != nil {
@@ -38,8 +38,8 @@ func FinishDeposed(ctx context.Context, local *pgx.Conn, cluster config.Cluster,
 		}
 		if d.Timestamp == nil {
 			err = rollBack(ctx, local, p.GID, known, log)
-		} else if err = finish(ctx, local, d, log); discard && errors.Is(err, errOtherLogin) {
-			err = rollBack(ctx, local, p.GID, 0, log)
+		} else {
+			err = finish(ctx, local, d, log)
 		}
 		if err != nil {
 			return err

@@ -18,7 +18,7 @@ import (
 
 func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 	p := startPair(t)
-	clock := p.prepare()
+	ticket := p.prepare()
 
 	successor := pgtest.New(t)
 	pgtest.Must(t, successor.Install.MakeDir(successor.Dir))
@@ -30,7 +30,7 @@ func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 	home := &p.cluster.Nodes[1]
 	home.Servers = append(home.Servers, config.Server{Name: "n1-b", Conninfo: successor.Conninfo("postgres")})
 	p.home = successor
-	p.decide(clock)
+	p.decide(ticket)
 
 	conn, err := database.Connect(t.Context(), p.cluster.Nodes[0].Servers[0], "test")
 	pgtest.Must(t, err)
@@ -49,7 +49,7 @@ func TestAFormerPrimaryDoesNotAskAReplacedLeader(t *testing.T) {
 
 func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
 	p := startPair(t)
-	clock := p.prepare()
+	ticket := p.prepare()
 	admin, app := p.home.Connect("postgres"), p.home.Connect("app")
 	setReplica := func(name string) {
 		p.lastValue(admin, `ALTER SYSTEM SET synchronous_standby_names = '%s'`, name)
@@ -71,7 +71,7 @@ func TestAFormerPrimaryWaitsForACommitThatItsHomeHasOnlyLogged(t *testing.T) {
 	})
 	pgtest.Eventually(t, "commits wait for the replica", func() bool { return waiting(`usename = 'intruder'`) })
 	running.Go(func() {
-		app.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT`, gid, clock)).Close()
+		app.PgConn().Exec(t.Context(), fmt.Sprintf(`BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', '%s'); COMMIT`, gid, ticket)).Close()
 	})
 	pgtest.Eventually(t, "the home's commit waits", func() bool { return waiting(`usename = 'app'`) })
 	p.local.Exec(`SELECT tidemark.void_lease(false)`)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -57,14 +59,14 @@ func (p *pair) lastValue(conn *pgx.Conn, format string, args ...any) (answer str
 	return answer
 }
 
-func (p *pair) prepare() (clock string) {
+func (p *pair) prepare() (ticket string) {
 	return p.lastValue(p.local.Connect("app"),
-		`BEGIN; SET LOCAL ROLE tenant_n0; INSERT INTO t VALUES (1); PREPARE TRANSACTION '%s'; SELECT tidemark.clock()`, gid)
+		`BEGIN; SET LOCAL ROLE tenant_n0; INSERT INTO t VALUES (1); PREPARE TRANSACTION '%s'; SELECT tidemark.ticket()`, gid)
 }
 
-func (p *pair) decide(after string) (timestamp string) {
+func (p *pair) decide(ticket string) (timestamp string) {
 	return p.lastValue(p.home.Connect("app"),
-		`BEGIN; SET LOCAL ROLE tenant_n1; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', %s); COMMIT; SELECT tidemark.last_commit_ts()`, gid, after)
+		`BEGIN; SET LOCAL ROLE tenant_n1; INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', '%s'); COMMIT; SELECT tidemark.last_commit_ts()`, gid, ticket)
 }
 
 // start runs a resolver for the participant until stop is called.
@@ -107,11 +109,11 @@ func TestALoginMayTakeAnotherRoleOnEachNode(t *testing.T) {
 
 func TestAStrangersDecisionRefusesTheClientForGood(t *testing.T) {
 	p := startPair(t)
-	clock := p.prepareAnnounced()
-	p.lastValue(p.home.Connect("intruder"), `SELECT tidemark.decide('%s', 0)`, gid)
+	ticket := p.prepare()
+	p.lastValue(p.home.Connect("intruder"), `SELECT tidemark.decide('%s', '%s')`, gid, pgserver.MadeUpTicket(gid, 1, 1))
 	p.resolve(resolver.Run)
 	p.home.Exec(`SELECT tidemark.forget_decisions(tidemark.clock())`)
-	if got := p.decide(clock); got != "40001" {
+	if got := p.decide(ticket); got != "40001" {
 		t.Errorf("the client's home answered %s", got)
 	}
 	p.expectRowsOnBoth("0")
@@ -127,15 +129,9 @@ func TestAnIdentifierThatIsUsedAgainCommitsNothing(t *testing.T) {
 	p.expectRowsOnBoth("1")
 }
 
-func TestAClientThatPassesAnOldClockLosesNoPart(t *testing.T) {
+func TestTheHomeMayBeDecidedUnderAnotherLogin(t *testing.T) {
 	p := startPair(t)
-	admin := p.local.Connect("postgres")
-	old := p.lastValue(admin, `SELECT tidemark.clock()`)
-	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
-	p.prepare()
-	if got := p.lastValue(p.local.Connect("app"), `COMMIT PREPARED '%s@%s'`, gid, p.decide(old)); got != "22023" {
-		t.Errorf("the last step answered %q", got)
-	}
+	p.lastValue(p.home.Connect("intruder"), `INSERT INTO t VALUES (1); SELECT tidemark.decide('%s', '%s')`, gid, p.prepare())
 	p.resolve(resolver.Run)
 	p.expectRowsOnBoth("1")
 }
@@ -147,18 +143,7 @@ func TestAnotherAgentOfTheNodeFinishesWhatIsLeftPrepared(t *testing.T) {
 	p.expectRowsOnBoth("1")
 }
 
-func TestAClientThatPassesAnOldClockAndGoesAwayLosesNoPart(t *testing.T) {
-	p := startPair(t)
-	admin := p.local.Connect("postgres")
-	old := p.lastValue(admin, `SELECT tidemark.clock()`)
-	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
-	p.prepare()
-	p.decide(old)
-	p.resolve(resolver.Run)
-	p.expectRowsOnBoth("1")
-}
-
-// restart crashes a server, which then knows the age of nothing that it did before.
+// restart crashes a server, which then knows only what it has stored.
 func (p *pair) restart(s *pgtest.Server) {
 	s.Crash()
 	s.Boot()
@@ -166,13 +151,15 @@ func (p *pair) restart(s *pgtest.Server) {
 	s.Exec(`SELECT tidemark.grant_lease(tidemark.begin_lease(), 1, 600000, 20000)`)
 }
 
-func TestAClientThatPassesAnOldClockLosesNoPartThoughServersRestart(t *testing.T) {
+func TestAPartWhoseClockIsAheadOfItsHomesIsCommittedAtItsHomesTimestampThoughServersRestart(t *testing.T) {
 	p := startPair(t)
-	admin := p.local.Connect("postgres")
-	old := p.lastValue(admin, `SELECT tidemark.clock()`)
-	p.lastValue(admin, `SELECT tidemark.advance_clock(tidemark.clock() + 3600e6::bigint)`)
-	p.prepare()
-	p.decide(old)
+	p.local.Exec(`SELECT tidemark.advance_clock(tidemark.clock() + 900000)`)
+	ticket := p.prepare()
+	p.restart(p.local)
+	decided := p.decide(ticket)
+	if got := p.lastValue(p.local.Connect("postgres"), `SELECT floor < %s FROM tidemark.prepared_part('%s')`, decided, gid); got != "t" {
+		t.Errorf("the home answered %s, which is not above the part", decided)
+	}
 	p.restart(p.home)
 	p.restart(p.local)
 	p.resolve(resolver.Run)
@@ -189,16 +176,28 @@ func TestAnIdentifierThatIsUsedAgainCommitsNothingThoughServersRestart(t *testin
 	p.expectRowsOnBoth("1")
 }
 
-func TestAnIdentifierThatWasUsedWithAnotherParticipantCommitsNothing(t *testing.T) {
-	// Each makes the decision older by one clock alone, and by more than any delay on a busy machine.
-	for name, older := range map[string]string{"monotonic": `made_at = made_at - 600e6`, "after a restart": `ts = ts - 600e6, made_in = 0`} {
-		t.Run(name, func(t *testing.T) {
+// The rival's other part was on a third node. The client of the part here never reaches the home.
+func TestAPartIsRolledBackIfARivalHasCommittedItsIdentifier(t *testing.T) {
+	for _, when := range []string{"before", "after"} {
+		t.Run(when+" the PREPARE", func(t *testing.T) {
 			p := startPair(t)
 			home := p.home.Connect("app")
-			decided := p.lastValue(home, `BEGIN; SELECT tidemark.decide('%s', tidemark.clock()); COMMIT; SELECT tidemark.last_commit_ts()`, gid)
-			p.home.Exec(`SET tidemark.internal = on; UPDATE tidemark.decisions SET ` + older)
-			p.local.Exec(`SELECT tidemark.advance_clock(` + decided + `)`)
+			rival := func() {
+				now, err := strconv.ParseInt(p.lastValue(home, `SELECT tidemark.clock()`), 10, 64)
+				pgtest.Must(t, err)
+				if got := p.lastValue(home, `SELECT tidemark.decide('%s', '%s')`, gid, pgserver.MadeUpTicket(gid, 1, now)); got != "" {
+					t.Fatalf("the rival got %s", got)
+				}
+			}
+			if when == "before" {
+				rival()
+			}
 			p.prepare()
+			if when == "after" {
+				rival()
+			}
+			p.restart(p.home)
+			p.restart(p.local)
 			p.resolve(resolver.Run)
 			p.expectRowsOnBoth("0")
 		})

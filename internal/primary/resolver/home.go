@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,13 +14,8 @@ import (
 // decision is a home's final word.
 type decision struct {
 	GID       string
-	Timestamp *int64   // nil if it is refused
-	After     *int64   // the clock that the client passed to the home; nil if it is refused
-	Deciders  []string // the login that committed, and its role at that moment; none for a superuser
-	Rivals    []int64  // the clocks of other transactions with this identifier, which the home has refused
-
-	// madeBy is a moment, on our own clock, by which the home had certainly committed. It is zero if none is known.
-	madeBy time.Time
+	Timestamp *int64  // nil if it is refused
+	Parts     []int64 // the numbers of the parts that it commits
 }
 
 // home is the node that decides some transactions.
@@ -84,8 +78,7 @@ func askLeader[T any](ctx context.Context, h *home, question func(context.Contex
 	return rows, nil
 }
 
-// ask has the home decide, and then reads the decisions. The first reply comes only once they are durable. The wait for that
-// would blur their ages, so those are not a part of it.
+// ask has the home decide, and then reads the decisions. The first reply comes only once they are durable.
 func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
 	if _, err := conn.Exec(ctx, `SELECT tidemark.peer_resolve(gid) FROM unnest($1::text[]) gid`, pgx.QueryExecModeExec, gids); err != nil {
 		return nil, err
@@ -95,15 +88,8 @@ func ask(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error)
 
 // readDecisions gives those that the home has made so far.
 func readDecisions(ctx context.Context, conn *pgx.Conn, gids []string) ([]decision, error) {
-	rows, _ := conn.Query(ctx, `SELECT gid, ts, after, deciders, age, rivals FROM unnest($1::text[]) gid, tidemark.peer_decision(gid)`, pgx.QueryExecModeExec, gids)
-	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (d decision, err error) {
-		var age *int64
-		err = row.Scan(&d.GID, &d.Timestamp, &d.After, &d.Deciders, &age, &d.Rivals)
-		if age != nil {
-			d.madeBy = time.Now().Add(-time.Duration(*age) * time.Microsecond)
-		}
-		return d, err
-	})
+	rows, _ := conn.Query(ctx, `SELECT gid, ts, parts FROM unnest($1::text[]) gid, tidemark.peer_decision(gid)`, pgx.QueryExecModeExec, gids)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[decision])
 }
 
 func (h *home) close() {

@@ -3,8 +3,6 @@
 // A prepared transaction holds back its node's marks, and so every sync point. The resolver never decides anything: it
 // asks the transaction's home, which either has committed it or now refuses to for good. So it is safe to ask too early,
 // twice, or beside a client that is only slow. That client is told to retry.
-//
-// It also tells a home who may decide a transaction, before a part of it is prepared here.
 package resolver
 
 import (
@@ -32,8 +30,7 @@ const (
 	listEvery, drainEvery = 200 * time.Millisecond, 5 * time.Millisecond
 	// ForgetEvery is how often old decisions are dropped. Each time, every primary node reads the head from etcd.
 	ForgetEvery = 5 * time.Second
-	// A decision outlasts its sync point by this much. If a client chose a timestamp from before its PREPARE, the sync point
-	// is published while the other part is still prepared, and that part must not be rolled back for want of the decision.
+	// A decision outlasts its sync point by this much, so that a client which uses its identifier again so soon is refused.
 	keepDecisionsFor = 10 * time.Second
 	// A home that says nothing for this long is given up, and its other servers are tried.
 	answerTimeout = 2 * time.Second
@@ -61,7 +58,6 @@ type Env struct {
 func Run(ctx context.Context, env Env) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return supervise.Retry(ctx, env.Log, "the resolver", env.watch) })
-	group.Go(func() error { return supervise.Retry(ctx, env.Log, "announcing transactions", env.announce) })
 	group.Go(func() error { return supervise.Retry(ctx, env.Log, "forgetting old decisions", env.forget) })
 	return group.Wait()
 }

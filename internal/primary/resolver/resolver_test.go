@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -30,33 +31,27 @@ func abandon(t *testing.T) (cluster config.Cluster, local, home *pgtest.Server) 
 		return s
 	}
 	local, home = start("n0"), start("n1")
-	prepare := func(name, gid string) {
-		local.Exec(fmt.Sprintf(`SET ROLE app; BEGIN; INSERT INTO t VALUES ('%s'); PREPARE TRANSACTION '%s'`, name, gid))
+	conn := local.Connect("app")
+	prepare := func(name, gid string) (ticket string) {
+		_, err := conn.Exec(t.Context(), fmt.Sprintf(`BEGIN; INSERT INTO t VALUES ('%s'); PREPARE TRANSACTION '%s'`, name, gid))
+		pgtest.Must(t, err)
+		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.ticket()`).Scan(&ticket))
+		return ticket
 	}
-	conn := local.Connect("postgres")
-	clock := func() (now int64) {
-		pgtest.Must(t, conn.QueryRow(t.Context(), `SELECT tidemark.clock()`).Scan(&now))
-		return now
+	decide := func(login, gid string, tickets ...string) {
+		_, err := home.Connect(login).Exec(t.Context(), `SELECT tidemark.decide($1, VARIADIC $2::text[])`, gid, tickets)
+		pgtest.Must(t, err)
 	}
 	prepare("undecided", `tidemark:n1:it''s a \`)
 	prepare("stray", "tidemark:nosuch:x")
 	for name, decider := range map[string]string{"superuser!": "postgres", "own!": "app", "member!": "service"} {
-		prepare(name, "tidemark:n1:"+name)
-		_, err := home.Connect(decider).Exec(t.Context(), `SELECT tidemark.decide($1, $2)`, "tidemark:n1:"+name, clock())
-		pgtest.Must(t, err)
+		gid := "tidemark:n1:" + name
+		decide(decider, gid, pgserver.MadeUpTicket(gid, 1, 1), prepare(name, gid))
 	}
-	prepare("forged", "tidemark:n1:forged:login=app")
-	_, refusal := home.Connect("intruder").Exec(t.Context(), `SELECT tidemark.decide('tidemark:n1:forged:login=app', $1)`, clock())
-	if database.ServerError(refusal).Code != "42501" {
-		t.Errorf("a stranger's decision gave %v", refusal)
-	}
-	var early int64
-	decider := home.Connect("postgres")
-	_, err := decider.Exec(t.Context(), `SET ROLE app; SELECT tidemark.decide('tidemark:n1:early', 1)`)
-	pgtest.Must(t, err)
-	pgtest.Must(t, decider.QueryRow(t.Context(), `SELECT tidemark.last_commit_ts()`).Scan(&early))
-	local.Exec(`SELECT tidemark.observe($1)`, early)
-	prepare("early!", "tidemark:n1:early")
+	prepare("forged", "tidemark:n1:forged")
+	decide("intruder", "tidemark:n1:forged", pgserver.MadeUpTicket("tidemark:n1:forged", 1, 1))
+	decide("postgres", "tidemark:n1:early", pgserver.MadeUpTicket("tidemark:n1:early", 1, 1))
+	prepare("early", "tidemark:n1:early")
 	return cluster, local, home
 }
 
@@ -69,7 +64,7 @@ func expectOutcomes(t *testing.T, local *pgtest.Server) {
 		return none
 	})
 	rows, _ := conn.Query(t.Context(), `SELECT a FROM t ORDER BY 1`)
-	if got, err := pgx.CollectRows(rows, pgx.RowTo[string]); !slices.Equal(got, []string{"early!", "member!", "own!", "superuser!"}) {
+	if got, err := pgx.CollectRows(rows, pgx.RowTo[string]); !slices.Equal(got, []string{"member!", "own!", "superuser!"}) {
 		t.Errorf("committed: %q (%v)", got, err)
 	}
 }

@@ -1,0 +1,157 @@
+/*
+ * ticket.c
+ *		Lets a decision name the very parts that its client prepared.
+ *
+ * An identifier cannot do that: any role can read it in pg_prepared_xacts, and a
+ * client can use it twice.  So PREPARE draws a random code, and tells it only to
+ * its own connection, in a ticket:
+ *
+ *	t1:<node>:<epoch>:<floor>:<code>:<check>
+ *
+ * The SHA-256 of the identifier and of all before the check gives two values.
+ * One is the check, by which the home refuses a ticket that is damaged or was
+ * made for another identifier.  The other is the part's number.  The participant
+ * keeps it with the prepared transaction, the home stores it in the decision, and
+ * an agent commits the part only if the two are equal.
+ *
+ * The number is no secret, since a ticket cannot be worked out from it.  So no
+ * server stores anything that a stranger could use, and no key must follow a
+ * node's leader.
+ */
+#include "postgres.h"
+
+#include "access/twophase.h"
+#include "fmgr.h"
+#include "mb/pg_wchar.h"
+#include "port/pg_bswap.h"
+#include "utils/builtins.h"
+
+#include "commit/commit.h"
+#include "compat.h"
+#include "node/node.h"
+
+#define TICKET_FORMAT	"t1:"
+#define CODE_BYTES		16
+#define CHECK_BYTES		4
+#define CHECK_LENGTH	(2 * CHECK_BYTES)
+
+/* Of the part that this connection has prepared last, or empty. */
+static char last_ticket[TM_TICKET_SIZE];
+
+/* Writes the check for all that comes before it in a ticket, and returns the part's number, which is never 0. */
+static int64
+digest(const char *gid, const char *body, int length, char check[CHECK_LENGTH + 1])
+{
+	/* Two nodes need not have the same encoding.  No identifier holds an at sign. */
+	char	   *input = psprintf("%s@%.*s", pg_server_to_any(gid, strlen(gid), PG_UTF8), length, body);
+	const char *hash = VARDATA_ANY(DatumGetByteaPP(DirectFunctionCall1(sha256_bytea, CStringGetTextDatum(input))));
+	uint64		part;
+
+	check[hex_encode(hash, CHECK_BYTES, check)] = '\0';
+	memcpy(&part, hash + CHECK_BYTES, sizeof(part));
+	return (int64) (pg_ntoh64(part) | 1);
+}
+
+/* Makes the ticket of the part that is being prepared, and returns the part's number. */
+int64
+tm_ticket_issue(const char *gid, int64 floor)
+{
+	char		code[CODE_BYTES];
+	char		hex[2 * CODE_BYTES + 1];
+	int			length;
+
+	if (!pg_strong_random(code, sizeof(code)))
+		elog(ERROR, "could not generate a random number");
+	hex[hex_encode(code, sizeof(code), hex)] = '\0';
+	LWLockAcquire(tm_shared->lock, LW_SHARED);
+	length = snprintf(last_ticket, sizeof(last_ticket), TICKET_FORMAT "%s:" INT64_FORMAT ":" INT64_FORMAT ":%s:",
+					  tm_shared->name, tm_mode() == TM_ARMED ? tm_get(&tm_shared->epoch) : 0, floor, hex);
+	LWLockRelease(tm_shared->lock);
+	Assert(length + CHECK_LENGTH < sizeof(last_ticket));
+	return digest(gid, last_ticket, length, last_ticket + length);
+}
+
+void
+tm_ticket_forget(void)
+{
+	last_ticket[0] = '\0';
+}
+
+const char *
+tm_ticket_last(void)
+{
+	return last_ticket;
+}
+
+PG_FUNCTION_INFO_V1(tm_ticket);
+Datum
+tm_ticket(PG_FUNCTION_ARGS)
+{
+	if (last_ticket[0] == '\0')
+		ereport(ERROR,
+				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+				 errmsg("this connection has no prepared part to give a ticket for"),
+				 errhint("Send \"PREPARE TRANSACTION '...'; SELECT tidemark.ticket()\" as one message, so that a pooler keeps them together.")));
+	PG_RETURN_TEXT_P(cstring_to_text(last_ticket));
+}
+
+void
+tm_ticket_refuse_clock(void)
+{
+	ereport(ERROR,
+			(errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+			 errmsg("a transaction across nodes is decided with tickets, not with a clock"),
+			 errdetail("Nothing was committed."),
+			 errhint("After each PREPARE TRANSACTION, call tidemark.ticket() in place of tidemark.clock(). Pass all the tickets to tidemark.decide(gid, ticket, ...).")));
+}
+
+/* Reads a number and the colon after it.  Returns what follows, or NULL. */
+static const char *
+read_number(const char *text, int64 *number)
+{
+	size_t		digits = strspn(text, "0123456789");
+
+	if (digits == 0 || digits > 18 || text[digits] != ':')
+		return NULL;
+	*number = strtoll(text, NULL, 10);
+	return text + digits + 1;
+}
+
+static bool
+parse(const char *text, TmTicket *ticket)
+{
+	const char *node = text + strlen(TICKET_FORMAT);
+	const char *rest;
+
+	if (strncmp(text, TICKET_FORMAT, strlen(TICKET_FORMAT)) != 0 || (rest = strchr(node, ':')) == NULL)
+		return false;
+	ticket->node = pnstrdup(node, rest - node);
+	return (rest = read_number(rest + 1, &ticket->epoch)) != NULL &&
+		(rest = read_number(rest, &ticket->floor)) != NULL &&
+		strlen(rest) == 2 * CODE_BYTES + 1 + CHECK_LENGTH;
+}
+
+/* On the home.  An error never quotes the ticket, which may be another client's. */
+TmTicket *
+tm_ticket_read(const char *gid, const char *text)
+{
+	TmTicket   *ticket = palloc(sizeof(TmTicket));
+	int			length = strlen(text);
+	char		check[CHECK_LENGTH + 1];
+
+	/* A driver that declares no types sends a clock as text. */
+	if (length > 0 && strspn(text, "0123456789") == length)
+		tm_ticket_refuse_clock();
+	if (!parse(text, ticket))
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot decide \"%s\": an argument is not a ticket", gid),
+				 errhint("Pass what tidemark.ticket() gave on each of the other nodes, each as an argument of its own.")));
+	ticket->part = digest(gid, text, length - CHECK_LENGTH, check);
+	if (strcmp(check, text + length - CHECK_LENGTH) != 0)
+		ereport(ERROR,
+				(errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+				 errmsg("cannot decide \"%s\": a ticket is damaged, or belongs to another transaction", gid),
+				 errhint("Send \"PREPARE TRANSACTION '...'; SELECT tidemark.ticket()\" as one message, so that a pooler keeps them together.")));
+	return ticket;
+}

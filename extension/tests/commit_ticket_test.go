@@ -1,0 +1,91 @@
+package extension_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+)
+
+// commitIsNamed asks whether the decision of tidemark:n0:a names the part that is prepared on the same server, and no other.
+const commitIsNamed = `SELECT parts = ARRAY[number] FROM tidemark.decisions, tidemark.prepared_part(gid) WHERE gid = 'tidemark:n0:a'`
+
+func commitTickets(gid string, epoch int64) []string {
+	return []string{pgserver.MadeUpTicket(gid, epoch, 1)}
+}
+
+// commitDecide gives a statement that makes a transaction the home of one that has no other part.
+func commitDecide(gid string) string {
+	return fmt.Sprintf(`SELECT tidemark.decide('%s', '%s')`, gid, commitTickets(gid, 0)[0])
+}
+
+func commitPrepare(gid string) string {
+	return `BEGIN; PREPARE TRANSACTION '` + gid + `'; SELECT tidemark.ticket()`
+}
+
+func TestAConnectionHasATicketOnlyForThePartThatItLastPrepared(t *testing.T) {
+	s, _, app := commitPrimary(t)
+	const ask = `SELECT tidemark.ticket()`
+	commitExpect(t, app, ask, "55000")
+	first := commitAsk(t, app, commitPrepare("tidemark:n0:a"))
+	commitExpect(t, s.Connect("app"), ask, "55000")
+	commitExpect(t, app, `BEGIN; `+ask, first, `ROLLBACK`, "",
+		commitPrepare("tidemark:n0:a"), "42710", ask, "55000", `ROLLBACK PREPARED 'tidemark:n0:a'`, "")
+	if second := commitAsk(t, app, commitPrepare("tidemark:n0:a")); second == first || !strings.HasPrefix(second, "t1:n0:1:") {
+		t.Errorf("the ticket %q was followed by %q", first, second)
+	}
+	commitExpect(t, app, `BEGIN; SELECT 1 / 0`, "22012", `PREPARE TRANSACTION 'tidemark:n0:b'`, "25P02", `ROLLBACK`, "", ask, "55000")
+	commitAsk(t, app, commitPrepare("tidemark:n0:b"))
+	commitExpect(t, app, `ROLLBACK PREPARED 'tidemark:n0:b'`, "", ask, "55000")
+}
+
+func TestTheHomeCommitsNothingOnWhatIsNotATicketOfItsTransaction(t *testing.T) {
+	_, admin, app := commitPrimary(t)
+	const gid = "tidemark:n0:a"
+	earlier := commitAsk(t, app, commitPrepare(gid))
+	commitExpect(t, app, `ROLLBACK PREPARED '`+gid+`'`, "")
+	ticket, others := commitAsk(t, app, commitPrepare(gid)), commitAsk(t, app, commitPrepare("tidemark:n0:b"))
+	wrong := map[string]string{
+		`tidemark.clock()`: "0A000", `1, 1`: "0A000", `'1799051496000123'`: "0A000",
+		`NULL::text`: "22004", `'` + ticket + `', NULL`: "22004", `VARIADIC '{}'::text[]`: "22004",
+		`''`: "22023", `'t1:'`: "22023", `'` + others + `'`: "22023", `'` + ticket + ` '`: "22023", `'t2` + ticket[2:] + `'`: "22023",
+		`'` + ticket + `', '` + others + `'`: "22023", `'` + ticket + `', '` + ticket + `'`: "22023", `'` + ticket + `', '` + earlier + `'`: "22023",
+		`'` + pgserver.MadeUpTicket(gid, 2, 1) + `'`: "25006", `'` + pgserver.MadeUpTicket(gid, 1, 4102444800000000) + `'`: "22008",
+	}
+	for i := range ticket {
+		wrong[`'`+ticket[:i]+`'`] = "22023"
+		wrong[`'`+ticket[:i]+string(ticket[i]^1)+ticket[i+1:]+`'`] = "22023"
+	}
+	decide := func(arguments string) string { return `SELECT tidemark.decide('` + gid + `', ` + arguments + `); ` }
+	for arguments, code := range wrong {
+		commitExpect(t, app, `BEGIN; INSERT INTO t VALUES (1); `+decide(arguments)+`COMMIT`, code, `COMMIT`, "")
+	}
+	_, err := app.PgConn().ExecParams(t.Context(), `SELECT tidemark.decide($1, $2)`, [][]byte{[]byte(gid), []byte("1799051496000123")}, nil, nil, nil).Close()
+	if hint := database.ServerError(err).Hint; !strings.Contains(hint, "tidemark.ticket()") {
+		t.Errorf("a clock with no type gave %v, and the hint %q", err, hint)
+	}
+	commitExpect(t, admin, `SELECT (SELECT count(*) FROM t) + count(*) FROM tidemark.decisions`, "0")
+
+	// None of that has used the identifier up. A second call may repeat a ticket, and one that is rolled back leaves none.
+	commitExpect(t, app, `BEGIN; SAVEPOINT s; `+decide(`'`+earlier+`'`)+`ROLLBACK TO s; `+decide(`'`+ticket+`'`)+decide(`'`+ticket+`'`)+`COMMIT`, "")
+	commitExpect(t, admin, commitIsNamed, "t")
+}
+
+func TestATicketDecidesOnlyOnceEvenAfterItsDecisionIsDropped(t *testing.T) {
+	s, admin, app := commitPrimary(t)
+	decide := fmt.Sprintf(`BEGIN; INSERT INTO t VALUES (1); SELECT tidemark.decide('tidemark:n0:a', '%s'); COMMIT; SELECT tidemark.last_commit_ts()`,
+		commitAsk(t, app, commitPrepare("tidemark:n0:a")))
+	ts := commitAsk(t, app, decide)
+	commitExpect(t, app, `COMMIT PREPARED 'tidemark:n0:a@`+ts+`'`, "", decide, "40001")
+
+	early := s.Connect("app")
+	commitExpect(t, early, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t`, "1")
+	commitExpect(t, admin, `SELECT tidemark.forget_decisions(`+ts+`); SELECT count(*) FROM tidemark.decisions`, "0")
+	commitExpect(t, early, decide, "40001")
+	s.Crash()
+	s.Boot()
+	s.Exec(fmt.Sprintf(commitGrant, 1, 600_000))
+	commitExpect(t, s.Connect("app"), decide, "40001", `SELECT count(*) FROM t`, "1")
+}
