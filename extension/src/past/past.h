@@ -72,4 +72,7 @@ extern void tm_check_former_rights(Oid relid, int64 u);
 extern void tm_note_rights_before(Node *tree, int64 u);
 extern void tm_note_rights_after(Node *tree, int64 u);
 
+/* whole.c */
+extern void tm_whole_init(void);
+
 #endif							/* TIDEMARK_PAST_H */

@@ -243,6 +243,8 @@ replace_call(Query *query, int number, FuncExpr *call, int *sites)
 		Query	   *live = rt_fetch(1, both->rtable)->subquery;
 		Query	   *removed = rt_fetch(2, both->rtable)->subquery;
 
+		/* This scan is right with any snapshot, so it need not wait for a whole one; see whole.c. */
+		rt_fetch(1, live->rtable)->inFromCl = false;
 		pass_arguments(live, live->jointree->quals, lsecond(call->args), key);
 		pass_arguments(removed, linitial_node(RangeTblFunction, rt_fetch(1, removed->rtable)->functions)->funcexpr,
 					   lsecond(call->args), key);

@@ -73,10 +73,10 @@ tm_has_registry(void)
 
 /* A column of one of our tables that has at most one row.  False if NULL. */
 bool
-tm_only_row_column(const char *table, const char *name, Datum *value)
+tm_only_row_column_in(Snapshot snapshot, const char *table, const char *name, Datum *value)
 {
 	Relation	rel = open_own_table(table, AccessShareLock);
-	SysScanDesc scan = systable_beginscan(rel, InvalidOid, false, NULL, 0, NULL);
+	SysScanDesc scan = systable_beginscan(rel, InvalidOid, false, snapshot, 0, NULL);
 	HeapTuple	tuple = systable_getnext(scan);
 	bool		isnull = true;
 
@@ -86,6 +86,12 @@ tm_only_row_column(const char *table, const char *name, Datum *value)
 	systable_endscan(scan);
 	table_close(rel, AccessShareLock);
 	return !isnull;
+}
+
+bool
+tm_only_row_column(const char *table, const char *name, Datum *value)
+{
+	return tm_only_row_column_in(NULL, table, name, value);
 }
 
 bool

@@ -84,6 +84,7 @@ extern Oid	tm_own_relid(const char *name);
 /* A column of tidemark.node as it is now.  False if not enrolled. */
 extern bool tm_node_column(const char *name, Datum *value);
 extern bool tm_only_row_column(const char *table, const char *name, Datum *value);
+extern bool tm_only_row_column_in(Snapshot snapshot, const char *table, const char *name, Datum *value);
 
 /* These read the latest rows, or the historic ones while decoding. */
 extern TmIdentity *tm_identity_of(Oid relid);

@@ -1,0 +1,29 @@
+# A plain read on the standby saw half a transaction
+
+**The problem.** A large batch is applied by several lanes, in several chunks, and each commits by itself. One transaction that moved 1 from each of 50,000
+rows to another table was seen half done by a single `SELECT`. A physical standby never shows that, and the documents only warned of it.
+
+**The options.** Only the last was built; the others were reasoned about.
+
+| Option | Why not |
+|---|---|
+| One transaction for each batch | One backend applies about a quarter of what the lanes do, which is the point of having them. |
+| Commit the lanes together, under a lock that snapshots take | A batch has many chunks, and a later chunk updates rows that an earlier one stored, on another lane. They must see each other, so they must have committed. |
+| Hold a snapshot from between batches, and lend it to readers | It is not MVCC-safe across a rewrite or `TRUNCATE`, holds up concurrent builds and vacuum, dies with the agent, and does not exist on the node's replicas. |
+| Leave the lanes' transactions out of a reader's snapshot | The rows that they replaced may be pruned by then, unless a snapshot is held as above. |
+| Let the reader find out that its snapshot is torn, and wait | Chosen. |
+
+**Why it is cheap.** History is written with each delta, and the batch's row last. So "is this snapshot torn?" is two index probes under that same snapshot,
+with no shared state. It is right after a crash, in the middle of an undo, and on a replica. Apply does nothing new, and so age cannot change.
+
+**What was awkward.** PostgreSQL has no hook where a snapshot is taken. The snapshot is therefore changed in place as the executor starts. Its `xmin` is left
+alone, because registered snapshots are kept in a heap by it.
+
+**Wrong guesses.**
+- That a waiting reader harms nobody. It holds its locks, and the rest of the batch may be `ALTER TABLE`, so the two waited for each other until the reader was ended
+  2 s later. The reader now gives up as soon as anybody waits for one of its tables.
+- That `LockHasWaiters` could tell it so. That function follows pointers which a fast-path lock does not have.
+- That a copy is finished when it has a `ready_at`. A request for a copy, or a salvage, leaves a finished row without one.
+
+**The cost.** A reader waits for as long as the largest transaction takes to apply, and gets `40001` after 30 s. Reads at a sync point never wait here.
+The same test found a second case of half a transaction: a node that is being copied answered plain reads from tables that were partly filled. It now refuses them.
