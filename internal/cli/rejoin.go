@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
 	"github.com/tidemark-db/tidemark/internal/lease"
@@ -362,28 +363,28 @@ func (o *options) saveLostWrites(file string, write func(io.Writer) (int, error)
 	if file == "" {
 		return write(io.Discard)
 	}
-	partial, err := os.OpenFile(file+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // it holds customers' rows
+	partial, err := durable.Create(file, 0o600) // it holds customers' rows
 	if err != nil {
 		return 0, problem.New(problem.BadConfig, "cannot write the lost writes: %w", err).WithHint("Run this again with another file. The nodes keep the report.")
 	}
-	defer os.Remove(partial.Name())
+	defer partial.Cleanup()
 	count, err := write(partial)
-	if err = errors.Join(err, partial.Sync(), partial.Close()); err != nil {
+	if err != nil {
 		return 0, err
 	}
-	return count, o.putInPlace(partial.Name(), file)
+	return count, o.putInPlace(partial, file)
 }
 
 // putInPlace gives a finished report its name.
-func (o *options) putInPlace(partial, file string) error {
-	aside, err := setAside(file, partial)
+func (o *options) putInPlace(partial durable.File, file string) error {
+	aside, err := setAside(file, partial.Name())
 	if err != nil {
 		return problem.New(problem.BadConfig, "cannot keep what %s holds now: %w", file, err).WithHint("Run this again with another file. The nodes keep the report.")
 	}
 	if aside != "" {
 		fmt.Fprintf(o.commentary(), "%s held another report, which is now %s.\n", file, aside)
 	}
-	return os.Rename(partial, file)
+	return partial.Commit()
 }
 
 // admittedNodes gives the members of one cluster, each with only its admitted leader.

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
@@ -97,22 +97,18 @@ func (o *options) collectUnapplied(ctx context.Context, d *deployment, cluster f
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(result.File+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	file, err := durable.Create(result.File, 0o600)
 	if err != nil {
 		return problem.New(problem.BadConfig, "cannot write the report: %w", err).WithHint("Give another file with --out.")
 	}
-	defer os.Remove(file.Name())
-	defer file.Close()
+	defer file.Cleanup()
 	var failures []error
 	for _, node := range d.config.Cluster(cluster).Nodes {
 		if slices.Contains(role.Nodes, node.Name) {
-			failures = append(failures, d.copyUnapplied(ctx, node, result, file))
+			failures = append(failures, d.copyUnapplied(ctx, node, result, file.File))
 		}
 	}
-	if err := file.Close(); err != nil {
-		return err
-	}
-	if err := o.putInPlace(file.Name(), result.File); err != nil {
+	if err := o.putInPlace(file, result.File); err != nil {
 		return err
 	}
 	if err := errors.Join(failures...); err != nil {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+
+	"github.com/tidemark-db/tidemark/internal/durable"
 )
 
 // pulses is how a member's disk is dated. Raft cannot tell that a member has forgotten a vote or an entry, and the member
@@ -108,22 +110,7 @@ func (p *pulses) change(edit func(*counts)) error {
 	if err := os.MkdirAll(filepath.Dir(p.path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.Create(p.path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), p.path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(p.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.WriteFile(p.path, text, 0o600)
 }
 
 // verdict is what the peers' answers say of a member's disk.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidemark-db/tidemark/internal/archive"
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -27,7 +28,7 @@ func (s *shift) requireSameArchive(ctx context.Context) error {
 		if err := s.beginToUse(ctx, address); err != nil {
 			return err
 		}
-		return os.WriteFile(note, []byte(address), 0o600)
+		return durable.WriteFile(note, []byte(address), 0o600)
 	}
 	return s.requireSignpost(ctx)
 }

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tidemark-db/tidemark/internal/durable"
 )
 
 const (
@@ -84,7 +86,7 @@ func (f folder) put(key string, content io.Reader) error {
 	if err := os.Link(file.Name(), f.path(key)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return f.sync(dir)
+	return durable.SyncFolder(f.path(dir))
 }
 
 func (f folder) makeFolder(dir string) error {
@@ -98,15 +100,7 @@ func (f folder) makeFolder(dir string) error {
 	if err := os.Mkdir(f.path(dir), 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return f.sync(path.Dir(dir))
-}
-
-func (f folder) sync(dir string) error {
-	file, err := os.Open(f.path(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.SyncFolder(f.path(path.Dir(dir)))
 }
 
 func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
@@ -66,5 +67,5 @@ func generate(path string) error {
 		return err
 	}
 	return errors.Join(pem.Encode(f, &pem.Block{Type: "PRIVATE KEY", Bytes: privateDER}), f.Sync(), f.Close(),
-		os.WriteFile(PublicPath(path), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: publicDER}), 0o644))
+		durable.WriteFile(PublicPath(path), pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: publicDER}), 0o644))
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidemark-db/tidemark/internal/archive"
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/store"
@@ -236,7 +237,7 @@ func (r *recentPoints) open(path string) (err error) {
 	if _, err := r.file.WriteAt(text, 0); err != nil {
 		return err
 	}
-	return errors.Join(r.file.Sync(), syncFolder(filepath.Dir(path)))
+	return errors.Join(r.file.Sync(), durable.SyncFolder(filepath.Dir(path)))
 }
 
 // parseSlots gives the markers in the order in which they were written, and the last serial number. It passes over damaged slots.
@@ -290,15 +291,7 @@ func (r *recentPoints) giveUpFile(cause error) {
 			return
 		}
 	}
-	if !removed || syncFolder(r.dir) == nil {
+	if !removed || durable.SyncFolder(r.dir) == nil {
 		r.onDisk.Store(false)
 	}
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

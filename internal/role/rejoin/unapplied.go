@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/change"
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/problem"
@@ -99,23 +100,21 @@ func ReportUnapplied(ctx context.Context, cfg *config.Config, server config.Serv
 
 // writeDurably makes a file appear whole or not at all.
 func writeDurably(path string, write func(*bufio.Writer) error) error {
-	file, err := os.OpenFile(path+".partial", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	// The report is several times the size of the spool, so what an agent left when it was killed must go.
+	left, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"*"))
+	for _, name := range left {
+		_ = os.Remove(name)
+	}
+	file, err := durable.Create(path, 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name()) // after a failure: the report is several times the size of the spool
+	defer file.Cleanup()
 	out := bufio.NewWriter(file)
-	if err := errors.Join(write(out), out.Flush(), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(write(out), out.Flush()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return file.Commit()
 }
 
 // unappliedWriter writes a line for each transaction, in the order of the primary's log and in the form of WriteReport. It

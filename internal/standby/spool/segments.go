@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark-db/tidemark/internal/durable"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
@@ -186,11 +187,7 @@ func scanRecord(in *bufio.Reader, message proto.Message) int {
 // syncFolder makes the creation and removal of a spool's files durable, and that of the two folders above them.
 func syncFolder(dir string) error {
 	for range 3 {
-		folder, err := os.Open(dir)
-		if err == nil {
-			err = errors.Join(folder.Sync(), folder.Close())
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := durable.SyncFolder(dir); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		dir = filepath.Dir(dir)
