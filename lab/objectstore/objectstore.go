@@ -53,6 +53,9 @@ func Start(t testing.TB) *Server {
 		case !s.permits(r):
 			w.WriteHeader(http.StatusForbidden)
 			_, _ = io.WriteString(w, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+		case r.URL.Query().Has("uploadId") && r.Method == http.MethodPost && r.Header.Get("If-None-Match") == "*" && exists(backend, r):
+			// S3 refuses to join parts into an object that exists. The library behind this server checks that only for one in a single piece.
+			w.WriteHeader(http.StatusPreconditionFailed)
 		default:
 			store.ServeHTTP(w, r)
 		}
@@ -63,6 +66,11 @@ func Start(t testing.TB) *Server {
 	})
 	s.URL = "s3://archive/some/prefix?region=loopback&endpoint=" + listener.URL
 	return s
+}
+
+func exists(backend gofakes3.Backend, r *http.Request) bool {
+	_, err := backend.HeadObject("archive", strings.TrimPrefix(r.URL.Path, "/archive/"))
+	return err == nil
 }
 
 // Set holds until it is called again.

@@ -39,6 +39,7 @@ func TestAFolderAndAStoreBehaveAlike(t *testing.T) {
 			}
 			large := bytes.Repeat([]byte("more than one part"), 1<<20)
 			put("d/large", large)
+			put("d/large", bytes.ToUpper(large))
 			put("d/empty", nil)
 			put("d/once", []byte("first"))
 			put("d/once", []byte("second"))

@@ -42,13 +42,30 @@ func openS3(u *url.URL, timeout time.Duration) (Bucket, error) {
 	if !query.Has("endpoint") { // only Amazon's own store knows the role of one of its machines
 		providers = append(providers, &credentials.IAM{})
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Creds: credentials.NewChainCredentials(providers), MaxRetries: s3Attempts,
+		Transport: completeOnce{transport},
+		Secure:    endpoint.Scheme == "https", Region: query.Get("region"), Creds: credentials.NewChainCredentials(providers), MaxRetries: s3Attempts,
 	})
 	if err != nil {
 		return nil, badURL().WithDetail("%v", err)
 	}
 	return s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/"), timeout}, nil
+}
+
+// completeOnce keeps a large object from replacing another. One of over 16 MiB is sent in parts, and S3 looks at the
+// condition only in the request that joins them, from which the library leaves it out. The header need not be signed.
+type completeOnce struct{ http.RoundTripper }
+
+func (c completeOnce) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost && request.URL.Query().Has("uploadId") {
+		request = request.Clone(request.Context())
+		request.Header.Set("If-None-Match", "*")
+	}
+	return c.RoundTripper.RoundTrip(request)
 }
 
 func (s s3) Put(ctx context.Context, key string, content io.ReadSeeker, size int64) error {
