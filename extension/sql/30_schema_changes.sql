@@ -2,17 +2,29 @@
 CREATE FUNCTION tidemark.apply_schema_change(term bigint, u bigint, step int, change bytea) RETURNS void
     LANGUAGE c AS 'MODULE_PATHNAME', 'tidemark_apply_schema_change';
 
--- Ends the sessions that have kept a backend waiting for a lock for longer than the patience, and counts them.
+-- Ends the processes that have kept a backend waiting for a lock for longer than the patience, and counts them. They may be sessions,
+-- WAL senders or another extension's workers. Tidemark's own sessions are ended only for a table or an object, and not at all with spares_own.
 --
 -- Two kinds get no patience. The archive's dump is thrown away if the schema changes. Autovacuum would give way when the
--- waiter looks for a deadlock, which the applier puts off; one that prevents wraparound never gives way.
-CREATE FUNCTION tidemark.end_blockers(pid int, patience interval) RETURNS bigint
+-- waiter looks for a deadlock, which the applier puts off.
+--
+-- A vacuum that prevents wraparound never gives way by itself, and the standby runs those at other times than the primary. It starts again once
+-- it has been ended, and skips the pages that it had frozen. It is left alone only when wraparound is near, and then it runs at full speed.
+CREATE FUNCTION tidemark.end_blockers(pid int, patience interval, spares_own boolean DEFAULT false) RETURNS bigint
     LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $$
     SELECT count(*) FILTER (WHERE pg_terminate_backend(a.pid))
-    FROM pg_locks l JOIN pg_stat_activity a ON a.pid = ANY (pg_blocking_pids($1))
-    WHERE l.pid = $1 AND NOT l.granted AND l.locktype IN ('relation', 'object') AND CASE a.backend_type
-        WHEN 'client backend' THEN l.waitstart < clock_timestamp() - patience OR a.application_name = 'tidemark archive dump'
-        WHEN 'autovacuum worker' THEN a.query NOT LIKE '%(to prevent wraparound)'
+    FROM pg_locks l JOIN pg_stat_activity a ON a.pid = ANY (pg_blocking_pids($1)),
+         LATERAL (SELECT l.waitstart < clock_timestamp() - patience) waited (too_long)
+    WHERE l.pid = $1 AND NOT l.granted AND CASE
+        WHEN a.backend_type LIKE 'tidemark %' THEN false
+        WHEN a.backend_type = 'autovacuum worker' THEN a.query NOT LIKE '%(to prevent wraparound)' OR too_long AND (
+            SELECT age(datfrozenxid) < current_setting('vacuum_failsafe_age')::int
+               AND mxid_age(datminmxid) < current_setting('vacuum_multixact_failsafe_age')::int
+            FROM pg_database WHERE datname = current_database())
+        WHEN a.application_name = 'tidemark archive dump' AND NOT spares_own THEN true
+        WHEN a.application_name LIKE 'tidemark %' AND a.usename = session_user THEN
+            too_long AND NOT spares_own AND a.backend_type = 'client backend' AND l.locktype IN ('relation', 'object')
+        ELSE too_long
     END
 $$;
 

@@ -3,10 +3,12 @@ package extension_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/lab/migrate"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
@@ -209,4 +211,43 @@ func TestSchemaRandomStatementsFromSeveralSessions(t *testing.T) {
 	sessions.Wait()
 	pgtest.Must(t, migrate.FinishDetaches(t.Context(), w.app))
 	w.replicates()
+}
+
+func TestSchemaChangeEndsAVacuumAgainstWraparoundAndAWALSender(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates(`CREATE TABLE sent ();
+		CREATE TABLE old (n int) WITH (fillfactor = 10, autovacuum_enabled = off, autovacuum_freeze_max_age = 100000,
+			autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+		INSERT INTO old SELECT generate_series(1, 50000)`)
+	sender, err := pgconn.Connect(t.Context(), w.standby.Conninfo("postgres")+" replication=database")
+	pgtest.Must(t, err)
+	defer sender.Close(t.Context())
+	pgtest.Must(t, sender.Exec(t.Context(), "BEGIN; SELECT FROM s.sent").Close())
+	for _, sql := range []string{
+		"DO $$ BEGIN FOR i IN 1..101000 LOOP PERFORM txid_current(); ROLLBACK; END LOOP; END $$",
+		"ALTER SYSTEM SET autovacuum = on", "ALTER SYSTEM SET autovacuum_naptime = 1", "SELECT pg_reload_conf()",
+	} {
+		w.exec(w.reader, sql)
+	}
+	pgtest.Eventually(t, "autovacuum has the table", func() bool {
+		return w.text(w.reader, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'autovacuum:%old (to prevent wraparound)'") == "1"
+	})
+	w.exec(w.app, "DROP TABLE old, sent")
+	w.read()
+	applier, prepared := w.applier.PgConn().PID(), make(chan error, 1)
+	go func() { prepared <- w.prepare() }()
+	pgtest.Eventually(t, "the change is replayed", func() bool {
+		w.expect(w.reader, fmt.Sprintf("SELECT tidemark.end_blockers(%d, '1 hour')", applier), "0")
+		w.text(w.reader, fmt.Sprintf("SELECT tidemark.end_blockers(%d, '50 ms')", applier))
+		return len(prepared) > 0
+	})
+	pgtest.Must(t, <-prepared)
+}
+
+func TestSchemaChangeIsReplayedPastLimitsThatItsSessionHadLifted(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.replicates("CREATE TABLE a (n int); CREATE VIEW v AS TABLE a")
+	w.exec(w.applier, "SET max_stack_depth = '100kB'; SET restrict_nonsystem_relation_kind = 'view'")
+	w.replicates("ALTER TABLE a ADD CHECK (n" + strings.Repeat(" + 1", 1000) + " > 0)")
+	w.replicates("CREATE MATERIALIZED VIEW m AS TABLE v")
 }

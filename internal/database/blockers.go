@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// EndBlockers ends the sessions of the standby's own users whose locks keep apply, a copy or a promotion waiting, until ctx ends.
+// EndBlockers ends the standby's other sessions and workers whose locks keep apply, a copy or a promotion waiting, until ctx ends.
 // In a handoff nobody can write until the standby has caught up and opened, and during a copy the whole fleet has no sync point.
 // Either outweighs any report that is running there.
 func EndBlockers(ctx context.Context, server config.Server, timeout time.Duration) error {
@@ -20,13 +20,9 @@ func EndBlockers(ctx context.Context, server config.Server, timeout time.Duratio
 	defer Close(conn)
 	return supervise.Every(ctx, 250*time.Millisecond, func(ctx context.Context) error {
 		_, err := conn.Exec(ctx, `
-			SELECT pg_terminate_backend(blocker.pid)
-			FROM pg_stat_activity waiter JOIN pg_locks l ON l.pid = waiter.pid AND NOT l.granted
-			JOIN pg_stat_activity blocker ON blocker.pid = ANY (pg_blocking_pids(waiter.pid))
-			WHERE waiter.wait_event_type = 'Lock' AND waiter.usename = session_user
-			  AND waiter.application_name IN ('tidemark seal', 'tidemark apply', 'tidemark agent', 'tidemark restore', 'tidemark copy')
-			  AND l.waitstart < clock_timestamp() - $1::interval AND blocker.backend_type = 'client backend'
-			  AND NOT (blocker.usename = session_user AND blocker.application_name LIKE 'tidemark %')`, timeout)
+			SELECT tidemark.end_blockers(pid, $1, spares_own => true) FROM pg_stat_activity
+			WHERE wait_event_type = 'Lock' AND usename = session_user
+			  AND application_name IN ('tidemark seal', 'tidemark apply', 'tidemark agent', 'tidemark restore', 'tidemark copy')`, timeout)
 		return err
 	})
 }

@@ -42,6 +42,10 @@ func bulkScenarios() []Scenario {
 		},
 		Play: hugeRow,
 	}, {
+		Name: "plain-reads", Summary: "ordinary queries on the standby see large transactions whole, while its agent is killed amid them",
+		Full: Extent{For: time.Minute}, Short: Extent{Faults: 6},
+		Play: plainReads,
+	}, {
 		Name: "standby-away", Summary: "the standby's region is cut off for ten minutes, and the primary carries on",
 		Full: Extent{For: 10 * time.Minute}, Short: Extent{For: 5 * time.Second},
 		Play: standbyAway,

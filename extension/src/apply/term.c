@@ -20,6 +20,8 @@
 #include "miscadmin.h"
 #include "storage/proc.h"
 #include "storage/sinvaladt.h"
+#include "tcop/tcopprot.h"
+#include "utils/guc.h"
 #include "utils/wait_event.h"
 
 #include "apply/apply.h"
@@ -29,6 +31,9 @@
 #define LOCK_HOLD	2
 
 #define POLL_MS		1
+
+/* For a system that sets no limit. */
+#define MOST_STACK	(64L * 1024 * 1024)
 
 /* How long an earlier take_term may keep the gate shut. */
 #define GATE_PATIENCE_POLLS 1000
@@ -54,6 +59,25 @@ not_enrolled(void)
 			 errhint("Run \"tidemark init\".")));
 }
 
+/*
+ * What the primary has committed must not fail here for a limit that its
+ * session had lifted, or that it just kept.  A connection lifts most of them as
+ * it starts.  These two it cannot: the first depends on the operating system,
+ * and the second came with a minor release.
+ */
+static void
+lift_limits(void)
+{
+	long		rlimit = get_stack_depth_rlimit();
+	long		kilobytes = (Min(rlimit, MOST_STACK) - STACK_DEPTH_SLOP) / 1024;
+	const char *restricted = GetConfigOption("restrict_nonsystem_relation_kind", true, false);
+
+	if (rlimit > 0 && kilobytes > max_stack_depth)
+		(void) set_config_option("max_stack_depth", psprintf("%ld", kilobytes), PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SET, true, 0, false);
+	if (restricted != NULL && restricted[0] != '\0')
+		(void) set_config_option("restrict_nonsystem_relation_kind", "", PGC_SUSET, PGC_S_SESSION, GUC_ACTION_SET, true, 0, false);
+}
+
 void
 tm_hold_term(int64 term)
 {
@@ -61,6 +85,7 @@ tm_hold_term(int64 term)
 	LOCKTAG		hold = term_lock(LOCK_HOLD);
 	Datum		current;
 
+	lift_limits();
 	(void) LockAcquire(&gate, ShareLock, false, false);
 	(void) LockAcquire(&hold, ShareLock, false, false);
 	LockRelease(&gate, ShareLock, false);
