@@ -460,3 +460,6 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N82: a rebuild just after a leader move refuses the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
 - [N83b: `restore --shard` drops what the shard's own types and views use of another shard](N83b-a-shards-own-type-uses-another-shard.md)
+- [Y1: a plain read on the standby saw half a transaction](Y1-whole-transactions-on-the-standby.md)
+- [Q6, Q1: the standby's own vacuum and limits stopped the stream](Q6-the-standbys-own-vacuum.md)
+- [Files that could be lost, and objects that could be replaced](files-that-are-written-once.md)
