@@ -29,6 +29,7 @@
 #include "access/parallel.h"
 #include "access/table.h"
 #include "access/xact.h"
+#include "access/xlog.h"
 #include "catalog/namespace.h"
 #include "executor/executor.h"
 #include "miscadmin.h"
@@ -63,11 +64,12 @@ is_reader_on_standby(void)
 {
 	Datum		side;
 
-	if (IsBinaryUpgrade || (tm_node_is_loaded() && tm_mode() != TM_STANDBY))
+	if (tm_internal || tm_in_gate() || IsParallelWorker() || am_walsender)
 		return false;
-	if (tm_internal || tm_in_gate() || IsParallelWorker() || am_walsender || !OidIsValid(tm_own_schema()) || !tm_has_registry())
-		return false;
-	return tm_node_column("side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
+	if (!RecoveryInProgress())
+		return tm_node_here() && tm_mode() == TM_STANDBY;
+	/* A replica has no keeper to load the node. */
+	return OidIsValid(tm_own_schema()) && tm_node_column("side", &side) && strcmp(TextDatumGetCString(side), "standby") == 0;
 }
 
 /* The highest u in history or in batches, which both begin with that column.  0 if there is none. */
