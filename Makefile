@@ -12,7 +12,7 @@ export PG_CONFIG
 build: extension programs bin/wallclock.so
 
 programs:
-	go build -ldflags '-X main.version=$(VERSION) -X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
+	go build -ldflags '-X github.com/tidemark-db/tidemark/internal/release.version=$(VERSION)' -o bin/ ./cmd/...
 
 # The same programs with the race detector, for the scenarios that watch the agents and coordinators with it.
 race: build

@@ -4,10 +4,8 @@ package main
 import (
 	"os"
 
+	"github.com/tidemark-db/tidemark/internal/release"
 	"github.com/tidemark-db/tidemark/lab/cli"
 )
 
-// version is set by the build.
-var version = "unknown"
-
-func main() { os.Exit(cli.Main(version)) }
+func main() { os.Exit(cli.Main(release.Version())) }
