@@ -1,6 +1,9 @@
 # One file describes a whole deployment. Give the same file to every process and every operator.
 # Keys marked "optional" show their default. An unknown key is an error.
 
+# Optional. "tidemark upgrade" writes the format that it has raised the deployment to. The programs of an earlier release stop at this key.
+format: 0
+
 # Names the deployment in etcd, in its certificates and in its databases, so that two deployments cannot be mixed up.
 deployment: payments
 

@@ -25,6 +25,8 @@ PG_MODULE_MAGIC;
 
 void		_PG_init(void);
 
+static int	format;
+
 /*
  * Every part that installs a hook or a callback, in the order of installing,
  * with what it installs.  PostgreSQL runs the hook that was installed last
@@ -107,6 +109,11 @@ _PG_init(void)
 	for (int i = 0; i < lengthof(parts); i++)
 		parts[i] ();
 	tm_register_workers();
+
+	/* The extension's version speaks for the catalog.  This speaks for the library, which changes only with a restart. */
+	DefineCustomIntVariable("tidemark.format", "The format in which the loaded library stores things.",
+							NULL, &format, TM_FORMAT, TM_FORMAT, TM_FORMAT,
+							PGC_INTERNAL, GUC_NOT_IN_SAMPLE | GUC_DISALLOW_IN_FILE, NULL, NULL, NULL);
 
 	MarkGUCPrefixReserved("tidemark");
 }

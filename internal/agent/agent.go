@@ -4,6 +4,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -24,6 +25,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/primary/gossip"
 	"github.com/tidemark-db/tidemark/internal/primary/resolver"
 	"github.com/tidemark-db/tidemark/internal/primary/ship"
+	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
 	"github.com/tidemark-db/tidemark/internal/standby/session"
@@ -81,7 +83,7 @@ func New(cfg *config.Config, server config.Server, s *store.Store, t *transport.
 	return a
 }
 
-// Run returns when ctx ends, or if the agent cannot listen. It waits out everything else.
+// Run returns when ctx ends, if the agent cannot listen, or if its spool or its server has another format. It waits out everything else.
 func (a *Agent) Run(ctx context.Context) error {
 	// The rest of the budget is for what the collector does not count, and for its overshoot.
 	debug.SetMemoryLimit(int64(a.config.Agent.MemoryMiB) << 20 * 3 / 4)
@@ -111,7 +113,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	status.Register(server)
 	metrics.MountAgent(pages, a.config.Deployment, a.server, status)
 
-	group, ctx := errgroup.WithContext(ctx)
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	group, ctx := errgroup.WithContext(running)
 	group.Go(func() error { return status.Run(ctx, a.store) })
 	group.Go(func() error { return primaryPage.letShutDown(ctx) })
 	group.Go(func() error { return a.time.Run(ctx) })
@@ -141,6 +145,9 @@ func (a *Agent) Run(ctx context.Context) error {
 			a.heardReign = role.Reign
 			return supervise.Retry(ctx, a.log, "the duty", func(ctx context.Context) error {
 				err := a.serve(ctx, life, role)
+				if problem.Has(err, problem.WrongFormat) {
+					stop(err)
+				}
 				if ctx.Err() == nil {
 					a.tenure.End()
 					a.admitted = store.Leader{}
@@ -150,7 +157,8 @@ func (a *Agent) Run(ctx context.Context) error {
 			})
 		})
 	})
-	return group.Wait()
+	err = group.Wait()
+	return cmp.Or(context.Cause(running), err)
 }
 
 // backUpResolvers stands in for the agents of the node's other servers, under one role record.

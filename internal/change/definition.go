@@ -3,6 +3,9 @@ package change
 import (
 	"encoding/json"
 	"strconv"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // TableID identifies a table or a sequence on both twins, across renames. In JSON it is a decimal string.
@@ -75,12 +78,15 @@ func SchemaChangeLocks(text []byte) uint32 {
 // ParseSchemaChange reads a schema change's JSON. The result does not point into text.
 func ParseSchemaChange(text []byte) (SchemaChange, error) {
 	var raw struct {
+		Format  int               `json:"format"` // absent in format 1
 		SQL     string            `json:"sql"`
 		Defined []json.RawMessage `json:"defined"`
 		Dropped []TableID         `json:"dropped"`
 		Emptied []TableID         `json:"emptied"`
 	}
-	if err := json.Unmarshal(text, &raw); err != nil {
+	if err := json.Unmarshal(text, &raw); raw.Format > release.Format {
+		return SchemaChange{}, problem.Newer("a schema change").WithDetail("It has format %d, and this release has %d.", raw.Format, release.Format)
+	} else if err != nil {
 		return SchemaChange{}, malformed("schema change", len(text))
 	}
 	s := SchemaChange{SQL: raw.SQL, Dropped: raw.Dropped, Emptied: raw.Emptied}

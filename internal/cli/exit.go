@@ -32,7 +32,7 @@ const exitCodesHelp = `Exit codes:
 // exitCode groups errors by what a script should do next.
 func exitCode(code problem.Code) int {
 	switch code {
-	case problem.BadConfig, problem.WrongPeer, problem.Incompatible:
+	case problem.BadConfig, problem.WrongPeer, problem.Incompatible, problem.WrongFormat:
 		return 2
 	case problem.Unreachable, archive.Unavailable, archive.NotYet:
 		return 3

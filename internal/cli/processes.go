@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/lease"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/statedir"
 	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/syncpoint/coordinator"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -32,6 +35,11 @@ func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.
 		if err != nil {
 			return err
 		}
+		if isProcess(cfg, *name) {
+			if err := statedir.Enter(filepath.Join(cfg.StateDir, *name), cfg.Format != 0); err != nil {
+				return err
+			}
+		}
 		if err := run(cmd.Context(), cfg, *name); cmd.Context().Err() == nil {
 			return err
 		}
@@ -39,6 +47,16 @@ func (o *options) process(cmd *cobra.Command, flag string, run func(ctx context.
 	}
 	return cmd
 }
+
+func isProcess(cfg *config.Config, name string) bool {
+	_, noServer := cfg.Server(fleet.ServerName(name))
+	_, noCoordinator := cfg.Coordinator(name)
+	_, noMember := cfg.EtcdMember(name)
+	return noServer == nil || noCoordinator == nil || noMember == nil
+}
+
+// firstCause prefers the reason for which ctx has ended to the error with which some work has noticed that.
+func firstCause(ctx context.Context, err error) error { return cmp.Or(context.Cause(ctx), err) }
 
 // restartOnRebuild starts the program again, under the same process id, once etcd has been rebuilt. Agents and coordinators
 // compare etcd's revisions in many places, and none that they remember means anything afterwards. Both may be killed at any
@@ -88,7 +106,8 @@ func agentCommand(o *options) *cobra.Command {
 		}
 		defer d.close()
 		o.restartOnRebuild(ctx, d.store)
-		return agent.New(cfg, server, d.store, d.transport, o.log).Run(ctx)
+		ctx = d.store.WhileFormatHolds(ctx)
+		return firstCause(ctx, agent.New(cfg, server, d.store, d.transport, o.log).Run(ctx))
 	})
 }
 
@@ -122,7 +141,8 @@ func coordinatorCommand(o *options) *cobra.Command {
 		server := d.transport.NewServer()
 		truetime.Register(server)
 		c.Register(server)
-		group, ctx := errgroup.WithContext(ctx)
+		formatHolds := d.store.WhileFormatHolds(ctx)
+		group, ctx := errgroup.WithContext(formatHolds)
 		recalled := d.showCoordinator(ctx, group, server, self, c, clock, o.log)
 		group.Go(func() error { return transport.Serve(ctx, server, self.Listen) })
 		group.Go(func() error { return clock.Run(ctx) })
@@ -139,7 +159,7 @@ func coordinatorCommand(o *options) *cobra.Command {
 		leases := lease.Env{Config: cfg, Store: d.store, Time: clock, Transport: d.transport, Log: o.log, Memory: new(lease.Memory)}
 		group.Go(func() error { return lease.BackUp(ctx, leases, lease.WardsOfCoordinator) })
 		group.Go(func() error { return lease.KeepVigil(ctx, leases, name) })
-		return group.Wait()
+		return firstCause(formatHolds, group.Wait())
 	})
 }
 

@@ -101,7 +101,7 @@ func newRoot(o *options) *cobra.Command {
 	group("After a disaster", rebuildCommand(o), unfenceCommand(o))
 	group("Proving and mending", verifyCommand(o), repairCommand(o), replaceCommand(o), recopyCommand(o), proofCommand(o))
 	group("Going back", restoreCommand(o), archiveCommand(o), holdCommand(o))
-	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
+	group("Setting up", certsCommand(o), doctorCommand(o), initCommand(o), upgradeCommand(o), retireCommand(o), removeCommand(o), releaseCloneCommand(o))
 	group("Processes", agentCommand(o), coordinatorCommand(o), witnessCommand(o))
 	o.completeNames(root)
 	return root

@@ -13,6 +13,9 @@ import (
 
 // Config is a deployment. tidemark.example.yaml explains each key.
 type Config struct {
+	// Format is written by "tidemark upgrade". The programs of format 1 refuse the key, and so stop before they open anything.
+	Format int `yaml:"format,omitempty"`
+
 	Deployment     string        `yaml:"deployment"`
 	Shards         string        `yaml:"shards,omitempty"`
 	ExcludeSchemas []string      `yaml:"exclude_schemas,omitempty"`

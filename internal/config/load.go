@@ -16,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/release"
 )
 
 // Load reads and checks a configuration file, and fills in the defaults.
@@ -27,6 +28,9 @@ func Load(path string) (*Config, error) {
 	}
 	c, err := Parse(text)
 	if err != nil {
+		if found := formatOf(text); found > release.Format {
+			return nil, problem.Newer(path).WithDetail("It has format %d, and this release has %d.", found, release.Format)
+		}
 		return nil, problem.New(problem.BadConfig, "cannot use the configuration in %s", path).
 			WithDetail("%v", err).WithHint("Compare it with tidemark.example.yaml.")
 	}
@@ -131,6 +135,7 @@ func (k *checker) address(owner, address string) {
 
 func (c *Config) check() error {
 	k := checker{seen: map[string]bool{}}
+	k.require(c.Format == 0 || c.Format == release.Format, "format must be 0 or %d, not %d", release.Format, c.Format)
 	k.name("deployment", c.Deployment)
 	k.require(c.Interval >= time.Millisecond && c.Interval <= 10*time.Second && c.Interval%time.Millisecond == 0,
 		"interval must be whole milliseconds from 1ms to 10s, not %v", c.Interval)

@@ -2,10 +2,7 @@ package database
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -40,11 +37,16 @@ func ReadState(ctx context.Context, q Querier) (s State, err error) {
 	return s, err
 }
 
-// CheckIdentity fails unless the database is enrolled as the node that the configuration takes it for.
+// CheckIdentity fails unless the database has this release's format, and is enrolled as the node that the configuration takes it for.
 func CheckIdentity(ctx context.Context, q Querier, deployment string, server config.Server) error {
 	var is string
-	err := q.QueryRow(ctx, `SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node`).Scan(&is)
-	if err != nil && !errors.Is(err, pgx.ErrNoRows) && ServerError(err).Code != "42P01" {
+	var f Formats
+	err := q.QueryRow(ctx, `SELECT coalesce((SELECT concat_ws('/', deployment, cluster, name) FROM tidemark.node), ''), `+formatsSQL).
+		Scan(&is, &f.Library, &f.Catalog)
+	if err != nil && ServerError(err).Code != "42P01" {
+		return err
+	}
+	if err := f.Check(server); err != nil {
 		return err
 	}
 	return RequireIdentity(is, deployment, server)

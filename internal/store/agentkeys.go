@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -93,18 +92,18 @@ func epochOfKey(name string) (fleet.Epoch, bool) {
 func isEmpty(_ Agent, _ fleet.Role, value []byte) bool { return len(value) == 0 }
 
 func parses[T any](_ Agent, _ fleet.Role, value []byte) bool {
-	return json.Unmarshal(value, new(T)) == nil
+	return decode(nil, value, new(T)) == nil
 }
 
 // namesOwnServer matters because commands and the twin turn to whichever server is named as a node's leader.
 func namesOwnServer(a Agent, _ fleet.Role, value []byte) bool {
 	var l Leader
-	return json.Unmarshal(value, &l) == nil && (l.Server == "" || slices.Contains(a.Servers, l.Server))
+	return decode(nil, value, &l) == nil && (l.Server == "" || slices.Contains(a.Servers, l.Server))
 }
 
 func isObstacle(_ Agent, _ fleet.Role, value []byte) bool {
 	var r Report
-	return json.Unmarshal(value, &r) == nil && r.Obstacle != nil
+	return decode(nil, value, &r) == nil && r.Obstacle != nil
 }
 
 // isLastPointOfRetiredNode keeps an agent from writing the note in advance. The first note stands for good.
@@ -115,5 +114,5 @@ func isLastPointOfRetiredNode(a Agent, role fleet.Role, value []byte) bool {
 
 func listsOwnTables(a Agent, _ fleet.Role, value []byte) bool {
 	var tables []DamagedTable
-	return json.Unmarshal(value, &tables) == nil && !slices.ContainsFunc(tables, func(d DamagedTable) bool { return d.Node != a.Node })
+	return decode(nil, value, &tables) == nil && !slices.ContainsFunc(tables, func(d DamagedTable) bool { return d.Node != a.Node })
 }

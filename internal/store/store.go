@@ -7,7 +7,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -218,20 +217,8 @@ func decodeReply(reply *clientv3.TxnResponse, i int, value any) (int64, error) {
 	return found[0].ModRevision, decode(found[0].Key, found[0].Value, value)
 }
 
-func decode(key, text []byte, value any) error {
-	if err := json.Unmarshal(text, value); err != nil {
-		return problem.New(problem.Corrupt, "cannot parse %s in etcd: %w", key, err).
-			WithHint("Only Tidemark may write these keys. Check that every process runs a compatible release.")
-	}
-	return nil
-}
-
 func put(key string, value any, options ...clientv3.OpOption) clientv3.Op {
-	text, err := json.Marshal(value)
-	if err != nil {
-		panic(err) // our own types always encode
-	}
-	return clientv3.OpPut(key, string(text), options...)
+	return clientv3.OpPut(key, encode(value), options...)
 }
 
 func unchanged(key string, revision int64) clientv3.Cmp {

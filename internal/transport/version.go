@@ -17,7 +17,7 @@ const versionHeader = "tidemark-protocol"
 // follows only in a later release, so processes can be upgraded one at a time.
 type versions struct{ oldest, newest int }
 
-var spoken = versions{oldest: 1, newest: 1}
+var spoken = versions{oldest: 2, newest: 2}
 
 // GetRequestMetadata sends the range with every call. It implements credentials.PerRPCCredentials.
 func (v versions) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {

@@ -304,8 +304,10 @@ type SegmentHeader struct {
 	// Earlier files hold nothing above this timestamp.
 	Floor int64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The number of the file before, and how many of its bytes count.
-	Previous      uint64 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"`
-	PreviousSize  int64  `protobuf:"varint,6,opt,name=previous_size,json=previousSize,proto3" json:"previous_size,omitempty"`
+	Previous     uint64 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	PreviousSize int64  `protobuf:"varint,6,opt,name=previous_size,json=previousSize,proto3" json:"previous_size,omitempty"`
+	// The format of this file. It is 0 in those of format 1.
+	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *SegmentHeader) GetPreviousSize() int64 {
 	return 0
 }
 
+func (x *SegmentHeader) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 var File_internal_wire_spool_proto protoreflect.FileDescriptor
 
 const file_internal_wire_spool_proto_rawDesc = "" +
@@ -402,14 +411,15 @@ const file_internal_wire_spool_proto_rawDesc = "" +
 	"\x10UnappliedRequest\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x04R\x05reign\"#\n" +
 	"\rUnappliedPart\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\"\xe4\x01\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\"\xfc\x01\n" +
 	"\rSegmentHeader\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.tidemark.v1.LineageR\alineage\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.tidemark.v1.PositionR\x04from\x12!\n" +
 	"\fopens_stream\x18\x03 \x01(\bR\vopensStream\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x03R\x05floor\x12\x1a\n" +
 	"\bprevious\x18\x05 \x01(\x04R\bprevious\x12#\n" +
-	"\rprevious_size\x18\x06 \x01(\x03R\fpreviousSize2\xbf\x01\n" +
+	"\rprevious_size\x18\x06 \x01(\x03R\fpreviousSize\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06format2\xbf\x01\n" +
 	"\x05Spool\x125\n" +
 	"\aCompare\x12\x14.tidemark.v1.Holding\x1a\x14.tidemark.v1.Holding\x125\n" +
 	"\x05Relay\x12\x16.tidemark.v1.RelayOpen\x1a\x12.tidemark.v1.Frame0\x01\x12H\n" +

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -144,7 +143,7 @@ func (g guard) readRole(ctx context.Context, mayBeStale bool) (role fleet.Role, 
 	if err != nil || len(reply.Kvs) == 0 {
 		return role, err
 	}
-	return role, json.Unmarshal(reply.Kvs[0].Value, &role)
+	return store.ParseRole(reply.Kvs[0].Value)
 }
 
 // change is one write that a request may make.

@@ -29,6 +29,7 @@ func Main(version string) int {
 		demoCommand(),
 		upCommand(),
 		downCommand(),
+		upgradeCommand(),
 		psCommand(),
 		loadCommand(),
 		faultCommand(),

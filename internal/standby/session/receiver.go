@@ -65,6 +65,9 @@ func NewReceiver(cfg *config.Config, server config.Server, s *store.Store, t *tr
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Format != 0 {
+		frames.BarFormerAgents()
+	}
 	r := &Receiver{config: cfg, server: server, store: s, transport: t, log: log, monitor: monitor, spool: frames, hangUp: func() {}}
 	monitor.receiver = r
 	return r, nil

@@ -14,6 +14,7 @@ import (
 
 // Open takes up what an earlier process has left in dir, which need not exist. limit is about how many bytes the spool may
 // take. Open reads every file. Whatever is torn, damaged or missing becomes a hole or, at the end, is left out.
+// If a later release has written one of the files, Open fails and changes none.
 func Open(dir string, limit int64) (*Spool, error) {
 	s := &Spool{dir: dir, allowed: limit, limit: limit, freeRoom: freeRoom, maxEntries: maxEntries, changed: make(chan struct{}), cursors: map[*cursor]bool{}}
 	names, err := os.ReadDir(dir) // sorted
@@ -23,7 +24,7 @@ func Open(dir string, limit int64) (*Spool, error) {
 	var headers []*wire.SegmentHeader // nil for a file that has none, or is of an earlier lineage
 	for _, name := range names {
 		number, err := strconv.ParseUint(strings.TrimSuffix(name.Name(), ".spool"), 10, 64)
-		if err != nil {
+		if err != nil || name.Name() == barrierName {
 			continue
 		}
 		file, err := os.OpenFile(filepath.Join(dir, name.Name()), os.O_RDWR, 0)
@@ -33,11 +34,13 @@ func Open(dir string, limit int64) (*Spool, error) {
 		}
 		// The process before may have died with its writes in the kernel's cache, so they do not count until they are synced.
 		found := &segment{number: number, file: file, full: true, dirty: true}
-		header := &wire.SegmentHeader{}
-		found.end = int64(scanRecord(found.readFrom(0, math.MaxInt64), header))
-		if found.end == 0 {
-			header = nil
-		} else if lineage := LineageOf(header.Lineage); lineage != s.lineage {
+		header, err := found.readHeader()
+		if err != nil {
+			file.Close()
+			s.Close()
+			return nil, err
+		}
+		if lineage := LineageOf(header.GetLineage()); header != nil && lineage != s.lineage {
 			clear(headers)
 			s.lineage = lineage
 		}

@@ -1,0 +1,135 @@
+// Package upgrade_test takes deployments and files of the former release to this one.
+package upgrade_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// formerCommit is the last of format 1.
+const formerCommit = "d7e65c0c"
+
+// formerPrograms builds that commit from the repository's history, once for each machine and PostgreSQL, and gives its bin/.
+func formerPrograms(t *testing.T) string {
+	cache, err := os.UserCacheDir()
+	pgtest.Must(t, err)
+	dir := filepath.Join(cache, "tidemark", fmt.Sprintf("%s-%.4x", formerCommit, sha256.Sum256([]byte(os.Getenv("PG_CONFIG")))))
+	pgtest.Must(t, os.MkdirAll(dir, 0o755))
+	lock, err := os.Open(dir)
+	pgtest.Must(t, err)
+	defer lock.Close()
+	pgtest.Must(t, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	programs := filepath.Join(dir, "bin")
+	if _, err := os.Stat(programs); err == nil {
+		return programs
+	}
+	needHistory(t)
+	build := exec.Command("sh", "-ec", `git archive "$1" | tar -xC "$2"; make -C "$2" -j4 build VERSION="$1"; mv "$2/bin" "$3.new"; mv "$3.new" "$3"`,
+		"sh", formerCommit, t.TempDir(), programs)
+	build.Dir = "../.."
+	pgtest.Must(t, os.RemoveAll(programs+".new"))
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("could not build %s: %v\n%s", formerCommit, err, out)
+	}
+	return programs
+}
+
+// site is a lab that the former release has started.
+type site struct {
+	*testing.T
+	lab *rig.Lab
+	// The two releases' folders of programs.
+	former, present string
+}
+
+func startFormer(t *testing.T, args ...string) *site {
+	labtest.TakeTurn(t)
+	s := &site{T: t, former: formerPrograms(t), present: pgtest.BinDir()}
+	dir := labtest.Dir(t)
+	s.must(s.command(s.former, "tidemark-lab", append([]string{"up", "--dir", dir, "--shards", "4", "--accounts", "200", "--rtt", "10ms"}, args...)...))
+	var err error
+	s.lab, err = rig.Open(dir)
+	pgtest.Must(t, err)
+	labtest.Adopt(t, s.lab)
+	return s
+}
+
+func (s *site) command(programs, name string, args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(s.Context(), 3*pgtest.Patience)
+	s.Cleanup(cancel)
+	return exec.CommandContext(ctx, filepath.Join(programs, name), args...)
+}
+
+func (s *site) tidemark(programs string, args ...string) *exec.Cmd {
+	return s.command(programs, "tidemark", append([]string{"-c", s.lab.ConfigPath()}, args...)...)
+}
+
+func (s *site) labTool(programs string, args ...string) *exec.Cmd {
+	return s.command(programs, "tidemark-lab", append(args, "--dir", s.lab.Dir)...)
+}
+
+// must gives what a command prints, unless it fails.
+func (s *site) must(cmd *exec.Cmd) string {
+	s.Helper()
+	var complaint bytes.Buffer
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		s.Fatalf("%v: %v\n%s%s", cmd.Args, err, out, &complaint)
+	}
+	return string(out)
+}
+
+// refuses expects a command to end by itself with a failure, and to say these words.
+func (s *site) refuses(cmd *exec.Cmd, words string) {
+	s.Helper()
+	if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() <= 0 || !strings.Contains(string(out), words) {
+		s.Fatalf("%v ended with %v, and should have failed with %q:\n%s", cmd.Args, cmd.ProcessState, words, out)
+	}
+}
+
+// point is a line of "tidemark points".
+type point struct {
+	Number, Epoch, Skipped uint64
+}
+
+func (s *site) head(programs string) (p point) {
+	s.Helper()
+	pgtest.Must(s, json.Unmarshal([]byte(s.must(s.tidemark(programs, "points", "--last", "1", "--json"))), &p))
+	return p
+}
+
+// as runs statements on a cluster's first node, as the application.
+func (s *site) as(cluster string, statements ...string) error {
+	return trial.Exec(s.Context(), s.lab.Leaders(cluster)[0].Conninfo, statements...)
+}
+
+// fingerprint describes every name and byte below a folder.
+func (s *site) fingerprint(dir string) string {
+	var all strings.Builder
+	pgtest.Must(s, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && !entry.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		fmt.Fprintf(&all, "%s %.8x\n", path, sha256.Sum256(content))
+		return err
+	}))
+	return all.String()
+}

@@ -1,0 +1,178 @@
+package upgrade_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// legacy is what a deployment had before its upgrade.
+type legacy struct {
+	primary, standby string
+	point            uint64
+	proof, transfers string
+	// awaitLoad returns once the former release's load has ended.
+	awaitLoad func()
+}
+
+// use gives the deployment transactions across nodes, a migration and a proof, and leaves the load running.
+func (s *site) use(primary, standby string) legacy {
+	l := legacy{primary: primary, standby: standby, proof: filepath.Join(s.TempDir(), "proof.json"), transfers: filepath.Join(s.TempDir(), "transfers")}
+	load := s.labTool(s.former, "load", "--rate", "100", "--for", "20s", "--record", l.transfers)
+	pgtest.Must(s, load.Start())
+	l.awaitLoad = func() { pgtest.Must(s, load.Wait()) }
+	pgtest.Eventually(s, "transfers have been made", func() bool {
+		made, _ := trial.Ask[int](s.Context(), s.lab.Leaders(primary)[0].Conninfo, `SELECT count(*) FROM shard_0000.ledger`)
+		return made > 20
+	})
+	pgtest.Must(s, s.as(primary, `ALTER TABLE shard_0000.accounts ADD tier int NOT NULL DEFAULT 7`,
+		`CREATE TABLE shard_0000.notes (id serial PRIMARY KEY, note text)`, `INSERT INTO shard_0000.notes (note) VALUES ('before')`))
+	pgtest.Must(s, trial.Exec(s.Context(), s.lab.Leaders(primary)[0].AdminConninfo, `CREATE ROLE clerk LOGIN PASSWORD 'hush'`))
+	s.awaitNote(standby, "before")
+	migrated := s.head(s.former).Number + 2
+	pgtest.Eventually(s, "a sync point holds the migration", func() bool { return s.head(s.former).Number > migrated })
+	l.point = s.head(s.former).Number
+	s.must(s.tidemark(s.former, "proof", "--point", fmt.Sprint(l.point), "--out", l.proof))
+	return l
+}
+
+func (s *site) awaitNote(cluster, note string) {
+	pgtest.Eventually(s, cluster+" has the note "+note, func() bool {
+		has, _ := trial.Ask[bool](s.Context(), s.lab.Leaders(cluster)[0].AdminConninfo, `SELECT EXISTS (SELECT FROM shard_0000.notes WHERE note = $1)`, note)
+		return has
+	})
+}
+
+// checkUpgraded holds the deployment to all that the runbook promises.
+func (s *site) checkUpgraded(l legacy) {
+	l.awaitLoad()
+	// No acknowledged transfer is lost, and none is there by half.
+	s.must(s.labTool(s.former, "reconcile", "--cluster", l.primary, l.transfers))
+
+	s.must(s.labTool(s.present, "load", "--rate", "100", "--for", "2s"))
+	pgtest.Must(s, s.as(l.primary, `ALTER TABLE shard_0000.notes ADD later int`, `INSERT INTO shard_0000.notes (note) VALUES ('after')`))
+	s.awaitNote(l.standby, "after")
+	s.must(s.tidemark(s.present, "verify", "--deep"))
+	s.must(s.tidemark(s.present, "verify", "--point", fmt.Sprint(l.point))) // by the history of format 1, so nothing was copied again
+	s.must(s.tidemark(s.present, "archive", "check", "--from", fmt.Sprint(l.point)))
+	s.must(s.tidemark(s.present, "proof", "check", l.proof))
+	s.checkLedger(l.point)
+
+	// The later one replays what both releases have archived.
+	for name, number := range map[string]uint64{"before": l.point, "after": s.head(s.present).Number} {
+		into := strings.TrimSpace(s.must(s.labTool(s.present, "spare", name)))
+		s.must(s.tidemark(s.present, "restore", "--point", fmt.Sprint(number), "--into", into))
+	}
+
+	pgtest.Eventually(s, "status passes", func() bool { return s.tidemark(s.present, "status", "--check").Run() == nil })
+	s.must(s.tidemark(s.present, "doctor"))
+	pgtest.Must(s, s.lab.Kill(s.Context(), l.primary))
+	s.must(s.tidemark(s.present, "failover", "--to", l.standby, "--yes"))
+	pgtest.Must(s, s.as(l.standby, `INSERT INTO shard_0000.notes (note) VALUES ('promoted')`))
+	s.awaitNote(l.standby, "after")
+}
+
+// checkLedger expects every number from a sync point of the former release on, across the change of epoch.
+func (s *site) checkLedger(from uint64) {
+	head := s.head(s.present)
+	var last point
+	for line := range strings.Lines(s.must(s.tidemark(s.present, "points", "--last", fmt.Sprint(head.Number-from+1000), "--json"))) {
+		var p point
+		pgtest.Must(s, json.Unmarshal([]byte(line), &p))
+		if last.Number == 0 && p.Number > from || last.Number != 0 && p.Number != last.Number+1 || p.Skipped != 0 {
+			s.Fatalf("the ledger has %+v after %+v", p, last)
+		}
+		last = p
+	}
+	if last.Number < head.Number {
+		s.Fatalf("the ledger ends at %+v, before %+v", last, head)
+	}
+}
+
+func TestADeploymentIsUpgradedUnderLoad(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t, "--replicas", "1")
+	l := s.use("east", "west")
+	s.must(s.labTool(s.present, "upgrade"))
+	if out := s.must(s.tidemark(s.present, "upgrade", "--yes", "--json")); strings.TrimSpace(out) != `{"format":2}` {
+		t.Errorf("a repeat says %s", out)
+	}
+	s.checkUpgraded(l)
+}
+
+// Each run is killed as soon as it announces a step that no earlier one has reached, and the next run begins again.
+func TestAnUpgradeIsKilledAtEachStep(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t)
+	s.must(s.tidemark(s.former, "switchover", "--to", "west", "--yes"))
+	l := s.use("west", "east")
+	reached := map[string]bool{}
+	for done := false; !done; {
+		cmd := s.labTool(s.present, "upgrade")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		progress, err := cmd.StderrPipe()
+		pgtest.Must(t, err)
+		pgtest.Must(t, cmd.Start())
+		var said []string
+		killed := false
+		for lines := bufio.NewScanner(progress); !killed && lines.Scan(); {
+			said = append(said, lines.Text())
+			_, step, isStep := strings.Cut(lines.Text(), "s  ")
+			if strings.HasPrefix(step, "tidemark upgrade") && reached["restarting PostgreSQL"] {
+				step += ", after the restart"
+			}
+			if done = step == "upgraded"; isStep && !done && !reached[step] {
+				reached[step], killed = true, true
+				pgtest.Must(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL))
+			}
+		}
+		if err := cmd.Wait(); !killed && (err != nil || !done) {
+			t.Fatalf("after %d kills: %v\n%s", len(reached), err, strings.Join(said, "\n"))
+		}
+	}
+	if len(reached) < 15 {
+		t.Errorf("it was killed at only these steps: %v", reached)
+	}
+	s.checkUpgraded(l)
+}
+
+func TestTheFormerProgramsStopAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	s := startFormer(t)
+	stale := filepath.Join(t.TempDir(), "stale.yaml")
+	text, err := os.ReadFile(s.lab.ConfigPath())
+	pgtest.Must(t, err)
+	pgtest.Must(t, os.WriteFile(stale, text, 0o600))
+	s.must(s.labTool(s.present, "upgrade"))
+	epoch := s.head(s.present).Epoch
+
+	// Even with a copy of the configuration from before.
+	for _, args := range [][]string{{"failover", "--to", "west", "--yes"}, {"switchover", "--to", "west", "--yes"}, {"init", "--primary", "east"},
+		{"rebuild", "--yes"}, {"remove", "--yes"}, {"rejoin", "--yes"}} {
+		s.refuses(s.command(s.former, "tidemark", append([]string{"-c", stale}, args...)...), "cannot parse /tidemark/")
+	}
+	if now := s.head(s.present).Epoch; now != epoch || s.as("east", `CREATE TABLE shard_0000.still (a int)`) != nil {
+		t.Fatalf("the deployment went from epoch %d to %d, or takes no writes", epoch, now)
+	}
+
+	pgtest.Must(t, s.lab.Kill(t.Context(), "agent:all", "coordinator:all", "etcd:all"))
+	state := filepath.Join(s.lab.Dir, "state")
+	before := s.fingerprint(state)
+	for _, args := range [][]string{{"agent", "--server", "west-n0-a"}, {"coordinator", "--name", "west-c0"}, {"witness", "--name", "witness"}, {"archive", "check"}} {
+		s.refuses(s.tidemark(s.former, args...), "field format not found")
+	}
+	for _, server := range []string{"west-n0-a", "east-n0-a"} {
+		s.refuses(s.command(s.former, "tidemark", "-c", stale, "agent", "--server", server), "is a directory")
+	}
+	if after := s.fingerprint(state); after != before {
+		t.Errorf("the state folders were\n%s\nand are\n%s", before, after)
+	}
+}
