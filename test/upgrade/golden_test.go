@@ -1,0 +1,68 @@
+package upgrade_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// The files were made by testdata/record with the programs of each format. They must never be changed to suit a later build.
+func TestTheFilesOfEveryFormatAreRead(t *testing.T) {
+	t.Parallel()
+	formats, _ := filepath.Glob("testdata/format-*")
+	if len(formats) == 0 {
+		t.Fatal("there are no files")
+	}
+	for _, golden := range formats {
+		s := &site{T: t, present: pgtest.BinDir()}
+		dir := t.TempDir()
+		pgtest.Must(t, os.CopyFS(dir, os.DirFS(golden)))
+		file := func(name string) string { return filepath.Join(dir, name) }
+		read := func(name string) string {
+			text, err := os.ReadFile(file(name))
+			pgtest.Must(t, err)
+			return string(text)
+		}
+		// No process listens, and without a certificate none is asked.
+		cluster := `{name: %[1]s, coordinators: [{name: %[1]s-c, address: "127.0.0.1:%[2]d"}], nodes: [{name: n0, servers: [{name: %[1]s-a, conninfo: "host=127.0.0.1 port=%[2]d", address: "127.0.0.1:%[2]d"}]}]}`
+		port := pgtest.FreePort(t)
+		pgtest.Must(t, os.WriteFile(file("tidemark.yaml"), fmt.Appendf(nil,
+			`{deployment: lab, state_dir: %[1]s, tls: {dir: %[1]s}, archive: {url: "file://%[1]s/archive"}, etcd: [{name: e, client: "127.0.0.1:%d"}], clusters: [%s, %s]}`,
+			dir, port, fmt.Sprintf(cluster, "east", port), fmt.Sprintf(cluster, "west", port)), 0o600))
+		tidemark := func(args ...string) string {
+			return s.must(s.command(s.present, "tidemark", append([]string{"-c", file("tidemark.yaml")}, args...)...))
+		}
+
+		var last fleet.Marker
+		for line := range strings.Lines(read("ledger.jsonl")) {
+			var m fleet.Marker
+			if pgtest.Must(t, json.Unmarshal([]byte(line), &m)); !m.Follows(last) {
+				t.Fatalf("%s: sync point %d does not follow %d", golden, m.Number, last.Number)
+			}
+			last = m
+		}
+		if out := tidemark("proof", "check", file("proof.json"), "--public-key", file("proof.key.pub"), "--json"); !strings.Contains(out, last.Checksum.String()) {
+			t.Errorf("%s: the proof is not that of sync point %d: %s", golden, last.Number, out)
+		}
+		tidemark("archive", "check", "--from", "1", "--through", fmt.Sprint(last.Number), "--hold", "golden")
+
+		for line := range strings.Lines(read("rows.txt")) {
+			point, want, _ := strings.Cut(strings.TrimSpace(line), " ")
+			target := pgtest.Start(t).Conninfo(pgserver.Superuser)
+			pgtest.Must(t, os.WriteFile(file("target.yaml"), fmt.Appendf(nil, `clusters: [{nodes: [{name: n0, servers: [{conninfo: %q}]}]}]`, target), 0o600))
+			tidemark("restore", "--point", point, "--into", file("target.yaml"))
+			got, err := trial.Ask[string](t.Context(), target, `SELECT string_agg(p::text, ' ' ORDER BY id) FROM shard_a.payments p`)
+			if err != nil || got != want {
+				t.Errorf("%s: sync point %s has %s (%v), not %s", golden, point, got, err, want)
+			}
+		}
+	}
+}
