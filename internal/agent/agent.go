@@ -113,6 +113,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	status.Register(server)
 	metrics.MountAgent(pages, a.config.Deployment, a.server, status)
 
+	if err := a.store.KeepReceipt(ctx, server, filepath.Join(a.config.StateDir, string(a.server.Name)), a.log); err != nil {
+		return err
+	}
+
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	group, ctx := errgroup.WithContext(running)

@@ -141,6 +141,9 @@ func coordinatorCommand(o *options) *cobra.Command {
 		server := d.transport.NewServer()
 		truetime.Register(server)
 		c.Register(server)
+		if err := d.store.KeepReceipt(ctx, server, filepath.Join(cfg.StateDir, name), o.log); err != nil {
+			return err
+		}
 		formatHolds := d.store.WhileFormatHolds(ctx)
 		group, ctx := errgroup.WithContext(formatHolds)
 		recalled := d.showCoordinator(ctx, group, server, self, c, clock, o.log)

@@ -20,6 +20,9 @@ const identityEvery = time.Second
 
 func (s *Store) identityKey() string { return s.prefix + "identity" }
 
+// IdentityKey is where a deployment's identity is kept.
+func IdentityKey(deployment string) string { return keyPrefix(deployment) + "identity" }
+
 // roleIs holds while the role record is this very one. The revision alone could belong to another record in a rebuilt etcd.
 func (s *Store) roleIs(role fleet.Role) []clientv3.Cmp {
 	when := []clientv3.Cmp{unchanged(s.roleKey(), role.Revision)}
@@ -48,6 +51,13 @@ func (b *binding) accepts(cluster uint64) bool {
 	if b.cluster == 0 {
 		b.cluster = cluster
 	}
+	return b.cluster == cluster
+}
+
+// keepsTo is accepts that binds to nothing.
+func (b *binding) keepsTo(cluster uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.cluster == cluster
 }
 

@@ -88,9 +88,21 @@ type MemberHealth struct {
 // ErrMemberLostDisk is the answer of a member whose disk is old or empty. It waits for a quorum of the others to take it in again.
 var ErrMemberLostDisk = status.Error(codes.Unavailable, "this member of etcd has an old or empty disk, and has not joined the others yet")
 
-// LostDisk reports whether the member has given that answer.
-func (m MemberHealth) LostDisk() bool {
-	return m.Err != nil && status.Convert(m.Err).Message() == status.Convert(ErrMemberLostDisk).Message()
+// ErrMemberBehind is the answer of a member that lacks something which etcd has confirmed, as do all its peers that answer. It waits
+// for the others.
+var ErrMemberBehind = status.Error(codes.Unavailable, "this member of etcd lacks writes that were confirmed, and waits for a peer that has them")
+
+// WentBack is what a member finds if every peer answers, and they all lack it. ErrWentBack is its answer then.
+const WentBack = "every member of etcd lacks writes that it has confirmed to an agent or a coordinator"
+
+// ErrWentBack lasts until etcd is rebuilt, or a member is given its latest disk again.
+var ErrWentBack = status.Error(codes.Unavailable, WentBack)
+
+// Says reports whether the member has given one of these answers.
+func (m MemberHealth) Says(answer error) bool { return isAnswer(m.Err, answer) }
+
+func isAnswer(err, answer error) bool {
+	return err != nil && status.Convert(err).Message() == status.Convert(answer).Message()
 }
 
 // Members asks every member by itself, and waits for all of them.

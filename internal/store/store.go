@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/transport"
@@ -37,13 +38,14 @@ const (
 
 // Store is a deployment's keys in etcd. It is safe for concurrent use.
 type Store struct {
-	prefix  string
-	members []member // nearest first
-	feeds   feeds
-	bound   binding
-	end     context.CancelFunc
-	detour  atomic.Pointer[detour]
-	counted atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
+	prefix   string
+	members  []member // nearest first
+	feeds    feeds
+	bound    binding
+	receipts receipts
+	end      context.CancelFunc
+	detour   atomic.Pointer[detour]
+	counted  atomic.Pointer[raftTerm] // the last term in which etcd was seen to have enough members
 }
 
 type member struct {
@@ -62,6 +64,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 	s := &Store{prefix: keyPrefix(cfg.Deployment)}
 	s.feeds = feeds{source: s.watchMembers, mayGoBack: s.namesAProcess, byKey: map[string]*feed{}}
 	s.bound.replaced = make(chan struct{})
+	s.receipts.changed = make(chan struct{}, 1)
 	s.feeds.life, s.end = context.WithCancel(context.Background())
 	for _, m := range cfg.Etcd {
 		security, err := t.EtcdCredentials(m)
@@ -76,7 +79,7 @@ func Open(cfg *config.Config, site fleet.ClusterName, t *transport.Transport) (*
 			DialOptions: []grpc.DialOption{
 				grpc.WithTransportCredentials(security), // these options come last, and so replace the client's own
 				transport.Reconnect(), grpc.WithStaticStreamWindowSize(transport.SmallWindow), grpc.WithStaticConnWindowSize(transport.SmallWindow),
-				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.bound.intercept), grpc.WithStatsHandler(connected),
+				t.FollowEtcdMember(m), grpc.WithChainUnaryInterceptor(s.collectReceipt, s.bound.intercept), grpc.WithStatsHandler(connected),
 			},
 		})
 		if err != nil {
@@ -128,6 +131,7 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 	}
 	answers := make(chan answer)
 	var lastErr error
+	wentBack := map[int]bool{} // the members that say so
 	for turn, patience := first, hedgeAfter; ; turn++ {
 		// Once every member has been asked, silence may mean overload, and each copy adds to it.
 		if turn-first >= len(s.members) {
@@ -151,6 +155,12 @@ func ask[T any](ctx context.Context, s *Store, request func(context.Context, *cl
 				}
 				if refusal := refused(a.err); refusal != nil {
 					return a.value, refusal
+				}
+				if isAnswer(a.err, ErrWentBack) {
+					wentBack[a.member] = true
+				}
+				if 2*len(wentBack) > len(s.members) {
+					return a.value, problem.New(database.StaleEtcd, "could not use etcd: %s", WentBack).WithHint(database.RebuildHint)
 				}
 				lastErr, patience, next = a.err, hedgeAfter, time.After(hedgeAfter/8)
 			case <-next:

@@ -40,7 +40,7 @@ const (
 // audienceOf keeps whatever carries rows between twins. A method that is not named here is for operators alone.
 func audienceOf(method string) audience {
 	switch service, call, _ := strings.Cut(strings.TrimPrefix(method, "/tidemark.v1."), "/"); {
-	case service == "Status", service == "Clock":
+	case service == "Status", service == "Clock", service == "Receipts":
 		return everyone
 	case service == "Barrier", service == "Gossip":
 		return agents

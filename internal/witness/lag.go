@@ -15,8 +15,11 @@ import (
 // those logs, it deals only with peers that are. That one is always among them, so this costs no quorum.
 type lag struct {
 	own   position
+	seen  position            // by the clients, which is waited for even if the peer that had it gives up its log
 	found map[string]position // at the start
 	now   map[string]answer
+	// unheard says that some peer did not answer at the start.
+	unheard bool
 }
 
 func newLag(own position, answers map[string]answer) lag {
@@ -39,10 +42,21 @@ func (l *lag) update(own position, answers map[string]answer) {
 	}
 }
 
+// reaches reports whether this member's log or that of a peer goes as far as a position.
+func (l lag) reaches(seen position) bool {
+	for _, found := range l.found {
+		if !found.before(seen) {
+			return true
+		}
+	}
+	return !l.own.before(seen)
+}
+
 // goal is the longest log that was found, and who had it.
 func (l lag) goal() (end position, holder string) {
+	end = l.seen
 	for name, found := range l.found {
-		if end.before(found) {
+		if !found.before(end) {
 			end, holder = found, name
 		}
 	}

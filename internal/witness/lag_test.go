@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -36,6 +37,7 @@ type trio struct {
 func newTrio(t *testing.T) *trio {
 	r := &trio{T: t, cfg: newConfig(t)}
 	r.cfg.TLS.Disabled = true
+	r.cfg.Clusters[0].Coordinators[0].Address = fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))
 	for i, member := range r.cfg.Etcd {
 		client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.Client}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{transport.Reconnect()}})
 		pgtest.Must(t, err)

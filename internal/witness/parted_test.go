@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -53,7 +54,7 @@ func TestMembersThatHaveLostTheirDisksSaySo(t *testing.T) {
 	pgtest.Eventually(t, "just those two say so", func() bool {
 		lost := map[string]bool{}
 		for _, m := range etcd.Members(r.within(callPatience)) {
-			lost[m.Name] = m.LostDisk()
+			lost[m.Name] = m.Says(store.ErrMemberLostDisk)
 		}
 		return lost[r.cfg.Etcd[0].Name] && lost[r.cfg.Etcd[1].Name] && !lost[r.cfg.Etcd[2].Name]
 	})

@@ -135,20 +135,22 @@ func (p *peers) survey(ctx context.Context, own founding) map[string]answer {
 	return answers
 }
 
-// judge asks until the peers' answers settle whether a disk with these counts and this log is the member's latest. If it is,
-// judge also gives the etcd that the member is to run.
-func (p *peers) judge(ctx context.Context, disk counts, end position, waitForAll bool) (verdict, founding, map[string]answer, error) {
+// judge asks until the answers settle whether a disk with these counts and this log is the member's latest, and the gate has opened for
+// it. If so, judge also gives the etcd that the member is to run, and how far the member has yet to catch up.
+func (p *peers) judge(ctx context.Context, g *gate, disk counts, end position, waitForAll bool) (verdict, founding, lag, error) {
 	for round, began := 1, time.Now(); ; round++ {
-		answers := p.survey(ctx, disk.Founding)
+		answers, seenEarlier := g.survey(ctx, p, disk.Founding)
+		l := newLag(end, answers)
+		l.seen = g.seen()
 		latest := p.latest()
 		if latest.after(disk.Founding) && (disk.Founding.Token != "" || latest.Forced) || p.moved.Load() {
-			return outdated, latest, answers, nil
+			return outdated, latest, l, nil
 		}
 		var heard []uint64
 		plainEtcd := false
 		for _, a := range answers {
 			if end.lacks(a.log) {
-				return outdated, latest, answers, nil
+				return outdated, latest, l, nil
 			}
 			heard = append(heard, a.heard)
 			plainEtcd = plainEtcd || a.log == nil
@@ -156,21 +158,23 @@ func (p *peers) judge(ctx context.Context, disk counts, end position, waitForAll
 		patienceOver := (!waitForAll || disk.Alone) && time.Since(began) >= callPatience
 		switch v := judgeDisk(disk.Own, heard, len(p.conns), patienceOver, disk.Alone); {
 		case v == undecided:
+			g.shut.Store(nil) // too few peers answer to tell
+		case v == current && !g.opens(l, len(answers) == len(p.conns), seenEarlier):
 		case v == outdated || disk.Founding.Token != "" || plainEtcd:
-			return v, disk.Founding, answers, nil
+			return v, disk.Founding, l, nil
 		case latest.Token != "":
-			return v, latest, answers, nil
+			return v, latest, l, nil
 		case !slices.ContainsFunc(p.members, func(m config.EtcdMember) bool { return m.Name < p.self }):
 			// Every disk is empty. The member with the first name draws the token, and the others wait for that.
-			return v, newFounding(founding{}, false), answers, nil
+			return v, newFounding(founding{}, false), l, nil
 		case disk.Own > 0:
-			return v, disk.Founding, answers, nil
+			return v, disk.Founding, l, nil
 		}
-		if round%10 == 2 {
+		if round%10 == 2 && g.shut.Load() == nil {
 			p.log.Warn("waiting for the other members to confirm that this disk is not an old one", "answered", len(heard), "of", len(p.conns))
 		}
 		if err := supervise.Pause(ctx, pulseEvery); err != nil {
-			return undecided, founding{}, nil, err
+			return undecided, founding{}, lag{}, err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -25,6 +26,7 @@ const seatKey = "/tidemark/d/coordinators/east"
 func newSolo(t *testing.T) *trio {
 	r := &trio{T: t, cfg: newConfig(t)}
 	r.cfg.TLS.Disabled = true
+	r.cfg.Clusters[0].Coordinators[0].Address = fmt.Sprint("127.0.0.1:", pgtest.FreePort(t))
 	r.cfg.Etcd = r.cfg.Etcd[:1]
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{r.cfg.Etcd[0].Client}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{transport.Reconnect()}})
 	pgtest.Must(t, err)
@@ -38,6 +40,12 @@ func newSolo(t *testing.T) *trio {
 // exchangeDisk restarts the first member with the folder at a path, which then holds the one that the member had. If there is none
 // at that path, it gets a copy.
 func (r *trio) exchangeDisk(path string) {
+	r.startFrom(path)
+	r.put(0, "restarted")
+}
+
+// startFrom is exchangeDisk that does not wait for the member.
+func (r *trio) startFrom(path string) {
 	r.stops[0]()
 	if _, err := os.Stat(path); err != nil {
 		pgtest.Must(r, os.CopyFS(path, os.DirFS(r.dir(0))))
@@ -46,7 +54,6 @@ func (r *trio) exchangeDisk(path string) {
 	pgtest.Must(r, os.Rename(path, r.dir(0)))
 	pgtest.Must(r, os.Rename(path+".taken", path))
 	r.start(0)
-	r.put(0, "restarted")
 }
 
 // write stores a key a number of times, and gives the last revision.

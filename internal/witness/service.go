@@ -39,6 +39,9 @@ var errStarting = status.Error(codes.Unavailable, "this member of etcd has not j
 
 // turnAway is the answer of a member that does not serve yet. If it has no data that counts, "tidemark status" is to know.
 func (m *process) turnAway() error {
+	if refusal := m.gate.shut.Load(); refusal != nil {
+		return *refusal
+	}
 	if _, err := os.Stat(filepath.Join(m.dir, "member")); errors.Is(err, fs.ErrNotExist) || m.outdated.Load() || m.readmitted.Load() {
 		return store.ErrMemberLostDisk
 	}

@@ -39,7 +39,8 @@ import (
 // Run serves as a member until ctx ends.
 //
 // etcd is not started before the other members have confirmed that its disk is the latest. If it is not, the member is
-// replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright.
+// replaced by a new one, which votes and answers only once it has caught up. replace asks for that outright. Nor is it started
+// while its clients have seen more than any member that answers has: see gate.
 func Run(ctx context.Context, cfg *config.Config, member config.EtcdMember, replace bool, log *slog.Logger) error {
 	for outdated := false; ; {
 		err := live(ctx, cfg, member, replace, outdated, log)
@@ -86,6 +87,7 @@ func live(ctx context.Context, cfg *config.Config, member config.EtcdMember, rep
 	}
 	m := &process{service: service{config: cfg, pulses: disk, dir: settings.Dir, outdated: new(atomic.Bool), log: log}, member: member, settings: settings, others: others, options: options, replace: replace || outdated}
 	m.serving = serving
+	m.gate = &gate{config: cfg, transport: t, log: log}
 	m.keys = t.Keyring()
 	group, groupCtx := errgroup.WithContext(ctx)
 	began := disk.read()
@@ -107,6 +109,7 @@ type process struct {
 	member   config.EtcdMember
 	settings *embed.Config
 	others   *peers
+	gate     *gate
 	keys     *identity.Keyring // nil in plain text
 	options  []grpc.ServerOption
 	replace  bool
@@ -132,6 +135,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	if err != nil {
 		return err
 	}
+	m.log.Info("starting etcd")
 	cannotStart := func(err error) error {
 		return problem.New(problem.BadConfig, "cannot start etcd member %q: %w", m.member.Name, err).
 			WithHint("Check that its addresses are free, and that %s can be written.", m.settings.Dir)
@@ -176,6 +180,11 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	running.etcd = etcd.Server
 	// First of all, since an election takes only two round trips and a synced write.
 	cut := m.shun(running, lag)
+	if lag.unheard {
+		if err := outvote(ctx, etcd.Server, lag); err != nil {
+			return err
+		}
+	}
 	var revocations int
 	if m.keys != nil {
 		revocations = m.keys.Revocations()
@@ -213,7 +222,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 
 	m.serving.Store(etcd.Server)
 	beside(func(ctx context.Context) error { return m.watchHistory(ctx, etcd.Server) })
-	clients := v3rpc.Server(etcd.Server, nil, nil, m.options...)
+	clients := v3rpc.Server(etcd.Server, nil, nil, append(slices.Clone(m.options), m.giveReceipts(etcd.Server))...)
 	wire.RegisterWitnessServer(clients, running)
 	truetime.Register(clients)
 	lobby.Stop()
@@ -243,11 +252,13 @@ func (m *process) checkDisk(ctx context.Context) (lag, error) {
 		if err != nil {
 			return lag{}, err
 		}
-		v, f, answers, err := m.others.judge(ctx, disk, end, m.member.WaitForAll)
+		v, f, l, err := m.others.judge(ctx, m.gate, disk, end, m.member.WaitForAll)
+		m.gate.shut.Store(nil)
 		if err != nil {
 			return lag{}, err
 		} else if v != outdated {
-			return newLag(end, answers), m.adopt(f)
+			l.unheard = len(l.found) < len(m.others.conns) && !disk.Alone
+			return l, m.adopt(f)
 		}
 	}
 	m.log.Warn("this member's disk is old or empty, or the member has moved, so it will be removed from etcd and added again",

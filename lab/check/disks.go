@@ -58,6 +58,7 @@ func diskFaults() []Fault {
 	return []Fault{
 		either("standby-disk", unlessReplicas(standbyDisk)), either("primary-disk", unlessReplicas(primaryDisk)),
 		either("agent-disk", agentDisk), either("etcd-disk", etcdDisk),
+		{Name: "forgetful-member", Weight: 1, Alone: true, Inject: forgetfulMember},
 		{Name: "drop-slot", Weight: 1, Alone: true, Inject: dropSlot((*Run).Primary)},
 		{Name: "overflow-slot", Weight: 1, Alone: true, Inject: overflowSlot},
 	}

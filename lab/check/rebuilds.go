@@ -41,6 +41,14 @@ func rebuildScenarios() []Scenario {
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: probed,
 		Play: repeat(copying(nothing, etcdSomePointsOld)),
 	}, {
+		Name: "restored-etcd", Summary: "etcd is restored from a snapshot, hears from its clients what it has forgotten, and answers nothing until it is rebuilt",
+		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: probed,
+		Play: repeat(copying(nothing, restoredEtcd)),
+	}, {
+		Name: "forgetful-member", Summary: "a member of etcd starts with an old disk while the only peer that knows better is down, and waits for it",
+		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: fewShards,
+		Play: repeat(forgetfulMember),
+	}, {
 		Name: "etcd-before-failover", Summary: "etcd is restored from before a failover, and the deposed primary returns to it and stays fenced",
 		Full: Extent{Faults: 8}, Short: Extent{Faults: 1}, Setup: probed,
 		Play: repeat(copying(nothing, etcdBeforeFailover)),
@@ -202,8 +210,8 @@ func etcdSomePointsOld(ctx context.Context, r *Run) error {
 	if err := r.keepPublishing(ctx, 2*time.Second); err != nil {
 		return err
 	}
-	r.Fault("roll-back-etcd", "")
-	if err := r.Lab.RollBackEtcd(ctx); err != nil {
+	r.Fault("roll-back-etcd", "unseen")
+	if err := r.Lab.RollBackEtcdUnseen(ctx); err != nil {
 		return err
 	}
 	// Processes that start afresh, and coordinators with empty disks, remember nothing that could warn them.
@@ -253,7 +261,7 @@ func etcdBeforeFailover(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.Fault("roll-back-etcd", "to before the failover from "+old)
-	if err := errors.Join(r.Lab.Partition(ctx, old, r.Primary()), r.Lab.RollBackEtcd(ctx), r.Lab.Start(ctx, old)); err != nil {
+	if err := errors.Join(r.Lab.Partition(ctx, old, r.Primary()), r.Lab.RollBackEtcdUnseen(ctx), r.Lab.Start(ctx, old)); err != nil {
 		return err
 	}
 	if err := r.awaitAdvice(ctx, old, "unfence"); err != nil {

@@ -77,6 +77,8 @@ func faultCommand() *cobra.Command {
 		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.SnapshotEtcd(ctx) })
 	f.add("roll-back-etcd", "Restart every member of etcd from that snapshot", cobra.NoArgs,
 		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.RollBackEtcd(ctx) })
+	f.add("roll-back-etcd-unseen", "The same, while no agent or coordinator can tell the members, so that they run", cobra.NoArgs,
+		func(lab *rig.Lab, ctx context.Context, _ ...string) error { return lab.RollBackEtcdUnseen(ctx) })
 	f.addPartition()
 	f.addSlowLink()
 	f.addClock()

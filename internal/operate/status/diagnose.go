@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
 	"github.com/tidemark-db/tidemark/internal/role/promote"
 	"github.com/tidemark-db/tidemark/internal/role/rejoin"
+	"github.com/tidemark-db/tidemark/internal/store"
 	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
@@ -207,9 +208,13 @@ func (d *diagnosis) commonHoldup() (Holdup, bool) {
 		if p := problem.From(d.EtcdErr); p != nil && p.Code != problem.Unreachable {
 			return publish("etcd", string(p.Code), p.Error(), p.Hint)
 		}
-		if lost := d.lostDisks(); 2*len(lost) >= len(d.Etcd) && len(lost) > 0 && d.Role.Epoch != 0 {
+		if lost := d.membersThatSay(store.ErrMemberLostDisk); 2*len(lost) >= len(d.Etcd) && len(lost) > 0 && d.Role.Epoch != 0 {
 			return publish("etcd", "no_quorum", "etcd has no quorum, and its members "+strings.Join(lost, " and ")+" have old or empty disks",
 				`No quorum is left that could take them in again. Unless you can give them their own disks back, run "tidemark rebuild".`)
+		}
+		if behind := d.membersThatSay(store.ErrMemberBehind); len(behind) > 0 {
+			return publish("etcd", "no_quorum", "etcd has no quorum, and writes that it has confirmed are missing on "+strings.Join(behind, " and "),
+				`Bring back the members that do not answer, since one of them has those writes. If their disks are gone for good, run "tidemark rebuild".`)
 		}
 		return publish("etcd", "no_quorum", "etcd has no quorum that can be reached from here",
 			"Ask again from another site: the others may have a quorum. If not, bring a majority of etcd's members back in touch. Writes stop when the leases run out. If a majority is gone for good, see docs/runbooks/lost-etcd.md.")

@@ -22,6 +22,9 @@ func (s *Survey) contradiction() string {
 	if s.EtcdErr != nil && s.etcdIsAnother() {
 		return "a majority of etcd's members now form another cluster than the one that this process has used"
 	}
+	if len(s.membersThatSay(store.ErrWentBack)) > 0 {
+		return store.WentBack
+	}
 	if s.EtcdErr != nil || s.Removed {
 		return ""
 	}
@@ -82,10 +85,10 @@ func (s *Survey) etcdIsAnother() bool {
 	return foreign > len(s.Etcd)/2
 }
 
-// lostDisks names the members of etcd that say that their disks are old or empty.
-func (s *Survey) lostDisks() (names []string) {
+// membersThatSay names the members of etcd that turn clients away with this answer.
+func (s *Survey) membersThatSay(answer error) (names []string) {
 	for _, member := range s.Etcd {
-		if member.LostDisk() {
+		if member.Says(answer) {
 			names = append(names, member.Name)
 		}
 	}

@@ -63,7 +63,7 @@ func TestNoFailoverBeginsInAnEtcdThatWasRestoredSinceItsPlan(t *testing.T) {
 				}
 				if !restored {
 					restored = true
-					pgtest.Must(t, o.RollBackEtcd(ctx))
+					pgtest.Must(t, o.RollBackEtcdUnseen(ctx))
 					awaitEtcd()
 				}
 			})
@@ -82,7 +82,7 @@ func (o operator) restoreWithoutDisk() {
 	t, ctx := o.t, o.t.Context()
 	pgtest.Must(t, o.Kill(ctx, "agent:west-n1", "coordinator:west"))
 	pgtest.Must(t, o.EmptyDisk(ctx, "server:west-n1"))
-	pgtest.Must(t, o.RollBackEtcd(ctx))
+	pgtest.Must(t, o.RollBackEtcdUnseen(ctx))
 	pgtest.Must(t, o.Start(ctx, "coordinator:west"))
 	pgtest.Must(t, o.Start(ctx, "agent:west-n1"))
 	o.awaitQuorum()
@@ -156,7 +156,7 @@ func TestAnEmptyNodeDoesNotOpenAgainInARestoredEtcd(t *testing.T) {
 
 	// Now the coordinators answer, and know no more than etcd. The second restore takes the node's report away again.
 	pgtest.Must(t, o.Kill(ctx, "agent:west-n1"))
-	pgtest.Must(t, o.RollBackEtcd(ctx))
+	pgtest.Must(t, o.RollBackEtcdUnseen(ctx))
 	pgtest.Must(t, o.RollBackDisk(ctx, "coordinator:west"))
 	o.awaitQuorum()
 	pgtest.Eventually(t, "a coordinator answers", func() bool {

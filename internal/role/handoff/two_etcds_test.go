@@ -40,7 +40,7 @@ func TestAnEtcdRestoredJustAfterAFailoverRevivesNobody(t *testing.T) {
 	pgtest.Must(t, lab.Kill(ctx, "etcd:all"))
 	pgtest.Must(t, lab.Heal(ctx))
 	pgtest.Must(t, lab.Partition(ctx, "east", "west"))
-	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.RollBackEtcdUnseen(ctx))
 	renewers, err := lab.Select("agent:east", "coordinator:east")
 	pgtest.Must(t, err)
 	pgtest.Eventually(t, "all who could renew east's lease refuse to", func() bool {
@@ -152,7 +152,7 @@ func TestThePrimaryAloneCanTellThatEtcdHasGoneBack(t *testing.T) {
 	})
 
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
-	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.RollBackEtcdUnseen(ctx))
 	pgtest.Must(t, lab.Start(ctx, "agent:east"))
 	pgtest.Eventually(t, "status advises a rebuild on the word of that agent's disk", func() bool {
 		said, _ := lab.Output(ctx, "status")
@@ -191,7 +191,7 @@ func TestAPrimaryThatWasSilentIsAskedAgainWhetherEtcdHasGoneBack(t *testing.T) {
 	})
 
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "agent:east", "coordinator:all"))
-	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.RollBackEtcdUnseen(ctx))
 	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:all"))
 	pgtest.Eventually(t, "a coordinator has taken etcd's word, and runs the barrier", func() bool {
 		return slices.ContainsFunc(cfg.Cluster("west").Coordinators, func(c config.Coordinator) bool {
@@ -236,7 +236,7 @@ func TestARestoredEtcdRepeatsNoNumberBesideAnEmptyStandby(t *testing.T) {
 		return err == nil
 	})
 	pgtest.Must(t, lab.Kill(ctx, "agent:west", "coordinator:all"))
-	pgtest.Must(t, lab.RollBackEtcd(ctx))
+	pgtest.Must(t, lab.RollBackEtcdUnseen(ctx))
 	pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:west"))
 	pgtest.Must(t, lab.Start(ctx, "agent:west"))
 	coordinators, err := lab.Select("coordinator:west")

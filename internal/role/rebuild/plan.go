@@ -134,6 +134,8 @@ func (e evidence) anyOpened(reign fleet.Epoch) bool {
 
 func (e evidence) finding() string {
 	switch {
+	case e.wentBack:
+		return store.WentBack
 	case !e.quorum:
 		return "etcd has no quorum"
 	case e.etcd.Role.Epoch == 0:

@@ -37,6 +37,8 @@ type evidence struct {
 	servers []record
 	etcd    store.Overview // as it is now: empty, old or current
 	quorum  bool
+	// wentBack says that etcd has no quorum because its members refuse to run from the disks that they have.
+	wentBack bool
 	// others are markers from etcd and the archive.
 	others []fleet.Marker
 	// coordinators has an entry for each that is configured. Their markers may have holes, so they only continue what the rest has.
@@ -149,7 +151,8 @@ func (b Rebuilder) askCoordinators(ctx context.Context) []recollection {
 }
 
 func (e *evidence) readEtcd(ctx context.Context, s *store.Store) (err error) {
-	if e.etcd, err = s.Overview(ctx); problem.Has(err, problem.Unreachable) {
+	if e.etcd, err = s.Overview(ctx); problem.Has(err, problem.Unreachable) || problem.Has(err, database.StaleEtcd) {
+		e.wentBack = problem.Has(err, database.StaleEtcd)
 		return nil
 	} else if err != nil {
 		return err
