@@ -1,21 +1,23 @@
-# F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw
+# F20d: a rebuild that lacked one node's batch left out the last sync points that a follower saw
 
-2027-01-06
+**How it showed.** The standby and the primary's agents crash, and etcd and the coordinators lose their disks. The rebuild does without one of two standby nodes. The sync points that no node had stored as a marker yet fell into the gap, although the other node
+had [their proposals](F20b-the-nodes-store-each-proposal.md).
 
-**Open.** The case in `test/known-bugs` crashes the standby and the primary's agents, and takes the disks of etcd and the coordinators. The rebuild does without one of two standby nodes, and without those agents.
-Sync points that a follower of the ledger had seen fall into the rebuild's gap. Their changes are in the next one. They are those that no node had stored as a marker yet, as a rule up to two. The case holds a lock to make them more.
+**The wrong proof.** The rebuild cannot tell whether the proposal was published, or whether the absent node has since taken its batch back. We had written that adopting it then publishes what a node has not applied, and that a failover could not reach it.
+But every node had sealed it, or it would not have been proposed. And a node that is behind the head already applies each sync point that it has missed, from its spool or its twin, since frames are freed only at publication. Adopting costs that node a batch.
 
-[F20](F20-points-lost-with-the-coordinators.md) and [F20b](F20b-the-nodes-store-each-proposal.md) mended the cases in which every node answers with its batch.
-[F20e](F20e-a-rebuild-beside-an-emptied-node.md) mended those in which a node answers with an empty disk, or the agents of two nodes have seen the sync point.
+| Option | Verdict |
+|---|---|
+| Erase a retracted proposal from the first five nodes before any node undoes its batch | One dead node would then hold up every undo, and so a failover. |
+| Have the coordinator sign each proposal | It would let one node's word count. But where it is the only node of the standby that answers, its markers are believed already, so a thief gains nothing new. |
+| **A node that is away has no say** | Chosen. It is the rule that [an emptied node](F20e-a-rebuild-beside-an-emptied-node.md) had, and now covers one that is being copied again too. |
 
-**What is shown impossible.** Suppose that a node is away, and that at most one machine which answers has seen the sync point in etcd. Take two runs. In the first, etcd published the proposal. In the second it never got there,
-the next coordinator had that node take its batch back before everything crashed, and that one machine, if there is one, is stolen and lies. The rebuild hears the same in both. To leave the proposal out loses a sync point in the first.
-To adopt it publishes one that a node has not applied in the second, and a failover could then not reach the last sync point. So no rule keeps both promises in both runs. The rebuild asks for that node first, unless it is named in `--without`.
+A node that answers, and has gone back to the head before, still shows that the proposal was never published. A lone node's proposal is bounded in time and number as its markers are.
 
-A node counts as away if its leader is empty and one of its other servers is silent or has data, since its batches may come back from there.
+**The tests.** `TestAStoredProposalOutlivesTheDiskOfANode`. Three of its cases had required the loss, and now require the sync point. The former case of the known bug holds.
 
-**What is not shown impossible.** The sync points are also left out in these cases, for which no fix was built. None of them was run in a lab.
+**The cost.** If the absent node has taken the batch back, and the primary is lost before that node has applied it again, a failover must go to the sync point before. A node that answers with an old disk may hold a retracted proposal whose number was
+then published for another; with the other four away, nothing contradicts it. Neither was run in a lab.
 
-- The node had lost its disk, and its agent has enrolled it again before the rebuild. That needs an etcd that still has a role record, such as a restored one. The rebuild does not tell such a node from one that is being copied again on purpose.
-- The first five nodes, which alone store proposals, have all lost their disks. A follower's own copy of the marker is then the only one, and the command has no way to be given it.
-- Only one of the first five has its disk, others confirm the head, and only its proposals go further. They are adopted with `--believe`, but the command does not ask for that.
+**What no rule can do.** If the first five nodes lose their disks together with etcd and the coordinators, and no agent of the primary has the marker, the follower's copy is the only one. The case in `test/known-bugs` shows that.
+Storing each proposal on more nodes would only move that line. With one of the five left and other nodes answering, the proposal still needs `--believe`, and the command does not ask for that.

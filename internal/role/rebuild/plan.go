@@ -298,14 +298,24 @@ func (e evidence) onlyProposalAfter(role fleet.Role, m fleet.Marker) (only fleet
 // has stored it in place of any earlier one of its number. So if they all have the same, no other can have been published. A rival
 // that a coordinator remembers stops this all the same, since those nodes may have come back with old disks.
 //
-// A node that has lost all its disks has no say. It may have taken its batch back, but it now lacks m just as much, and is filled
-// again in either case. A node that is only away may return without the batch, so that case is left to witnessedAfter.
+// A node that has gone back to m shows that etcd never took the proposal, so the nodes that answer must all hold its batch. Those that
+// are away or have lost their disks have no say. They had sealed the batch, or it would not have been proposed. If one has taken it
+// back since, it applies it again when it returns, as it does any sync point that it has missed.
 func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, bool) {
-	intact := role
-	intact.Nodes = slices.DeleteFunc(slices.Clone(role.Nodes), func(node fleet.NodeName) bool { return e.isEmptied(role.Standby, node) })
-	nodes := e.standbyLeaders(intact)
+	heard, answering := role, 0
+	heard.Nodes = nil
+	for _, node := range role.Nodes {
+		r, found := e.leaderOf(role.Standby, node)
+		if r.enrolled && !r.isCopiedSince(m) {
+			heard.Nodes = append(heard.Nodes, node)
+		}
+		if found {
+			answering++
+		}
+	}
+	nodes := e.standbyLeaders(heard)
 	listeners := slices.DeleteFunc(slices.Clone(nodes), func(r record) bool { return !slices.Contains(coordinator.Listeners(role), r.Node) })
-	if len(listeners) == 0 {
+	if len(listeners) == 0 || answering < len(role.Nodes) && e.needsNewReign(role, m) {
 		return fleet.Marker{}, false
 	}
 	i := slices.IndexFunc(listeners[0].noted, func(noted fleet.Marker) bool {
@@ -320,6 +330,9 @@ func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, boo
 	rival := func(other fleet.Marker) bool { return other.Predecessor() == m.Number && other.Hash() != hash }
 	sent := slices.ContainsFunc(e.coordinators, func(c recollection) bool { return slices.ContainsFunc(c.proposed, same) })
 	lone := len(listeners) == 1 && len(role.Nodes) > 1 && !sent
+	if lone && answering == 1 { // its markers are believed then, within the same bounds; see confirmsHead
+		lone = next.U > fleet.TimestampAt(e.now.Add(leapOfTime)) || next.Number > max(m.Number+1, role.FirstNumber)+leapOfNumbers
+	}
 	switch {
 	case lone && !e.isBelieved(listeners[0].Node): // one stolen machine could have forged it
 	case len(role.Nodes) != next.Nodes || slices.ContainsFunc(nodes, func(r record) bool { return !r.holds(next.U) }):
@@ -330,6 +343,12 @@ func (e evidence) notedAfter(role fleet.Role, m fleet.Marker) (fleet.Marker, boo
 		return next, true
 	}
 	return fleet.Marker{}, false
+}
+
+// isCopiedSince reports whether a standby's server has been emptied or copied anew since a sync point, and so knows nothing of the next.
+func (r record) isCopiedSince(m fleet.Marker) bool {
+	noted := slices.ContainsFunc(r.noted, func(noted fleet.Marker) bool { return noted.Number > m.Number && r.holds(noted.U) })
+	return r.state.Side == fleet.Standby && (len(r.sealed) == 0 || r.readyAt > m.U) && !noted
 }
 
 // witnessedAfter gives the stored proposal after m if the agents of two nodes have seen it in etcd, or a later marker whose chain

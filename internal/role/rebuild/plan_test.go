@@ -344,13 +344,28 @@ func TestAStoredProposalOutlivesTheDiskOfANode(t *testing.T) {
 			change: func(_ *evidence, last *record) { delete(last.sealed, line(11)) }},
 		"one that is no listener has taken its batch back": {nodes: 7, emptied: 1, head: 10,
 			change: func(_ *evidence, last *record) { delete(last.sealed, line(11)) }},
-		"the node is only away": {nodes: 3, emptied: 1, head: 10,
+		"the node is only away": {nodes: 3, emptied: 1, head: 11,
 			change: func(e *evidence, _ *record) { e.silence(3) }},
-		"its replica is away": {nodes: 3, emptied: 1, head: 10,
+		"the other of two is away": {nodes: 2, emptied: 1, head: 11,
+			change: func(e *evidence, _ *record) { e.silence(2) }},
+		"the other of two is away, and the proposal lies in the future": {nodes: 2, emptied: 1, head: 10,
+			change: func(e *evidence, last *record) {
+				e.silence(2)
+				last.noted[0].U = fleet.TimestampAt(e.now.Add(time.Hour))
+				last.sealed[last.noted[0].U] = fleet.Digest{}
+			}},
+		"one is away, and one has taken its batch back": {nodes: 4, emptied: 1, head: 10,
+			change: func(e *evidence, last *record) {
+				e.silence(4)
+				delete(last.sealed, line(11))
+			}},
+		"one has been enrolled again": {nodes: 3, head: 11,
+			change: func(_ *evidence, last *record) { last.sealed, last.noted, last.markers = nil, nil, nil }},
+		"its replica is away": {nodes: 3, emptied: 1, head: 11,
 			change: func(e *evidence, _ *record) {
 				e.servers = append(e.servers, record{Server: replica, err: errors.New("no answer")})
 			}},
-		"its replica has a disk": {nodes: 3, emptied: 1, head: 10,
+		"its replica has a disk": {nodes: 3, emptied: 1, head: 11,
 			change: func(e *evidence, _ *record) { e.servers = append(e.servers, record{Server: replica, enrolled: true}) }},
 	} {
 		e := lostFleet(c.nodes)
