@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/stats"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/wire"
 )
 
 // Nothing that etcd stores can show that it has not been restored, because a snapshot holds all of that too. But a member has to
@@ -111,6 +112,34 @@ func (s *Store) votersIfUnbroken(ctx context.Context, m member, role fleet.Role,
 		return 0
 	}
 	return voters
+}
+
+// HasRunFor reports whether a majority of etcd's members are known to have run for a time without a restart. Unlike Unbroken it also
+// takes a member's own word, so that a process which has just started can tell too. An etcd of your own gives none.
+func (s *Store) HasRunFor(ctx context.Context, length time.Duration) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	since := time.Now().Add(-length)
+	answers := make(chan bool, len(s.members))
+	for _, m := range s.members {
+		go func() {
+			uptime, err := wire.NewWitnessClient(m.client.ActiveConnection()).Uptime(ctx, &wire.UptimeRequest{})
+			if err != nil {
+				_, err = m.client.Get(ctx, s.identityKey(), clientv3.WithSerializable()) // is the connection still open?
+			}
+			answers <- err == nil && (m.connected.allBefore(since) || uptime.GetMs() > time.Since(since).Milliseconds())
+		}()
+	}
+	have := 0
+	for range s.members {
+		if <-answers {
+			have++
+		}
+		if 2*have > len(s.members) {
+			return true
+		}
+	}
+	return false
 }
 
 // ConnectedSince reports whether this Store has made a connection to some member at or after a time.

@@ -147,7 +147,9 @@ type Report struct {
 	// In the first report: the node stores each proposal that it is sent, and answers with noted.
 	NotesProposals bool `protobuf:"varint,40,opt,name=notes_proposals,json=notesProposals,proto3" json:"notes_proposals,omitempty"`
 	// The hash of the newest proposal that the node has stored durably, if that is news.
-	Noted         []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
+	Noted []byte `protobuf:"bytes,41,opt,name=noted,proto3" json:"noted,omitempty"`
+	// The node has not stored the proposal of the ledger's head, as after it has lost its disk. It is given with earliest.
+	LacksHead     bool `protobuf:"varint,42,opt,name=lacks_head,json=lacksHead,proto3" json:"lacks_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *Report) GetNoted() []byte {
 		return x.Noted
 	}
 	return nil
+}
+
+func (x *Report) GetLacksHead() bool {
+	if x != nil {
+		return x.LacksHead
+	}
+	return false
 }
 
 type Seal struct {
@@ -525,7 +534,7 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x1a\n" +
 	"\bearliest\x18\x03 \x01(\x03R\bearliest\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x03R\athrough\"\r\n" +
-	"\vSecureReply\"\xdd\x02\n" +
+	"\vSecureReply\"\xfc\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x03R\x04term\x12\x1a\n" +
@@ -538,7 +547,9 @@ const file_internal_wire_barrier_proto_rawDesc = "" +
 	"\x05seals\x18\a \x03(\v2\x11.tidemark.v1.SealR\x05seals\x12#\n" +
 	"\rstored_marker\x18\b \x01(\x04R\fstoredMarker\x12'\n" +
 	"\x0fnotes_proposals\x18( \x01(\bR\x0enotesProposals\x12\x14\n" +
-	"\x05noted\x18) \x01(\fR\x05noted\"S\n" +
+	"\x05noted\x18) \x01(\fR\x05noted\x12\x1d\n" +
+	"\n" +
+	"lacks_head\x18* \x01(\bR\tlacksHead\"S\n" +
 	"\x04Seal\x12\f\n" +
 	"\x01u\x18\x01 \x01(\x03R\x01u\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +

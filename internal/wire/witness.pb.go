@@ -308,6 +308,87 @@ func (*FoundReply) Descriptor() ([]byte, []int) {
 	return file_internal_wire_witness_proto_rawDescGZIP(), []int{4}
 }
 
+type UptimeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UptimeRequest) Reset() {
+	*x = UptimeRequest{}
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UptimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UptimeRequest) ProtoMessage() {}
+
+func (x *UptimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UptimeRequest.ProtoReflect.Descriptor instead.
+func (*UptimeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
+}
+
+type UptimeReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the member has run etcd. It is 0 if it does not yet.
+	Ms            int64 `protobuf:"varint,1,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UptimeReply) Reset() {
+	*x = UptimeReply{}
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UptimeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UptimeReply) ProtoMessage() {}
+
+func (x *UptimeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UptimeReply.ProtoReflect.Descriptor instead.
+func (*UptimeReply) Descriptor() ([]byte, []int) {
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UptimeReply) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -317,7 +398,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +410,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[5]
+	mi := &file_internal_wire_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +423,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogRequest) GetMember() string {
@@ -366,7 +447,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +459,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[6]
+	mi := &file_internal_wire_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +472,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogReply) GetTerm() uint64 {
@@ -435,7 +516,7 @@ type ReadmitRequest struct {
 
 func (x *ReadmitRequest) Reset() {
 	*x = ReadmitRequest{}
-	mi := &file_internal_wire_witness_proto_msgTypes[7]
+	mi := &file_internal_wire_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +528,7 @@ func (x *ReadmitRequest) String() string {
 func (*ReadmitRequest) ProtoMessage() {}
 
 func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[7]
+	mi := &file_internal_wire_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +541,7 @@ func (x *ReadmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitRequest.ProtoReflect.Descriptor instead.
 func (*ReadmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadmitRequest) GetMember() string {
@@ -494,7 +575,7 @@ type ReadmitReply struct {
 
 func (x *ReadmitReply) Reset() {
 	*x = ReadmitReply{}
-	mi := &file_internal_wire_witness_proto_msgTypes[8]
+	mi := &file_internal_wire_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +587,7 @@ func (x *ReadmitReply) String() string {
 func (*ReadmitReply) ProtoMessage() {}
 
 func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_witness_proto_msgTypes[8]
+	mi := &file_internal_wire_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +600,7 @@ func (x *ReadmitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadmitReply.ProtoReflect.Descriptor instead.
 func (*ReadmitReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_witness_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadmitReply) GetPeers() []string {
@@ -552,7 +633,10 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\x06parted\x18\x02 \x01(\bR\x06parted\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x03R\x05after\"\f\n" +
 	"\n" +
-	"FoundReply\"$\n" +
+	"FoundReply\"\x0f\n" +
+	"\rUptimeRequest\"\x1d\n" +
+	"\vUptimeReply\x12\x0e\n" +
+	"\x02ms\x18\x01 \x01(\x03R\x02ms\"$\n" +
 	"\n" +
 	"LogRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\"{\n" +
@@ -566,12 +650,13 @@ const file_internal_wire_witness_proto_rawDesc = "" +
 	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\x12\x19\n" +
 	"\bpeer_url\x18\x03 \x01(\tR\apeerUrl\"$\n" +
 	"\fReadmitReply\x12\x14\n" +
-	"\x05peers\x18\x01 \x03(\tR\x05peers2\xfd\x01\n" +
+	"\x05peers\x18\x01 \x03(\tR\x05peers2\xbd\x02\n" +
 	"\aWitness\x12;\n" +
 	"\x05Pulse\x12\x19.tidemark.v1.PulseRequest\x1a\x17.tidemark.v1.PulseReply\x125\n" +
 	"\x03Log\x12\x17.tidemark.v1.LogRequest\x1a\x15.tidemark.v1.LogReply\x12A\n" +
 	"\aReadmit\x12\x1b.tidemark.v1.ReadmitRequest\x1a\x19.tidemark.v1.ReadmitReply\x12;\n" +
-	"\x05Found\x12\x19.tidemark.v1.FoundRequest\x1a\x17.tidemark.v1.FoundReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
+	"\x05Found\x12\x19.tidemark.v1.FoundRequest\x1a\x17.tidemark.v1.FoundReply\x12>\n" +
+	"\x06Uptime\x12\x1a.tidemark.v1.UptimeRequest\x1a\x18.tidemark.v1.UptimeReplyB/Z-github.com/tidemark-db/tidemark/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_witness_proto_rawDescOnce sync.Once
@@ -585,33 +670,37 @@ func file_internal_wire_witness_proto_rawDescGZIP() []byte {
 	return file_internal_wire_witness_proto_rawDescData
 }
 
-var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_witness_proto_goTypes = []any{
 	(*PulseRequest)(nil),   // 0: tidemark.v1.PulseRequest
 	(*PulseReply)(nil),     // 1: tidemark.v1.PulseReply
 	(*Founding)(nil),       // 2: tidemark.v1.Founding
 	(*FoundRequest)(nil),   // 3: tidemark.v1.FoundRequest
 	(*FoundReply)(nil),     // 4: tidemark.v1.FoundReply
-	(*LogRequest)(nil),     // 5: tidemark.v1.LogRequest
-	(*LogReply)(nil),       // 6: tidemark.v1.LogReply
-	(*ReadmitRequest)(nil), // 7: tidemark.v1.ReadmitRequest
-	(*ReadmitReply)(nil),   // 8: tidemark.v1.ReadmitReply
+	(*UptimeRequest)(nil),  // 5: tidemark.v1.UptimeRequest
+	(*UptimeReply)(nil),    // 6: tidemark.v1.UptimeReply
+	(*LogRequest)(nil),     // 7: tidemark.v1.LogRequest
+	(*LogReply)(nil),       // 8: tidemark.v1.LogReply
+	(*ReadmitRequest)(nil), // 9: tidemark.v1.ReadmitRequest
+	(*ReadmitReply)(nil),   // 10: tidemark.v1.ReadmitReply
 }
 var file_internal_wire_witness_proto_depIdxs = []int32{
-	2, // 0: tidemark.v1.PulseReply.founding:type_name -> tidemark.v1.Founding
-	0, // 1: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
-	5, // 2: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
-	7, // 3: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
-	3, // 4: tidemark.v1.Witness.Found:input_type -> tidemark.v1.FoundRequest
-	1, // 5: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
-	6, // 6: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
-	8, // 7: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
-	4, // 8: tidemark.v1.Witness.Found:output_type -> tidemark.v1.FoundReply
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2,  // 0: tidemark.v1.PulseReply.founding:type_name -> tidemark.v1.Founding
+	0,  // 1: tidemark.v1.Witness.Pulse:input_type -> tidemark.v1.PulseRequest
+	7,  // 2: tidemark.v1.Witness.Log:input_type -> tidemark.v1.LogRequest
+	9,  // 3: tidemark.v1.Witness.Readmit:input_type -> tidemark.v1.ReadmitRequest
+	3,  // 4: tidemark.v1.Witness.Found:input_type -> tidemark.v1.FoundRequest
+	5,  // 5: tidemark.v1.Witness.Uptime:input_type -> tidemark.v1.UptimeRequest
+	1,  // 6: tidemark.v1.Witness.Pulse:output_type -> tidemark.v1.PulseReply
+	8,  // 7: tidemark.v1.Witness.Log:output_type -> tidemark.v1.LogReply
+	10, // 8: tidemark.v1.Witness.Readmit:output_type -> tidemark.v1.ReadmitReply
+	4,  // 9: tidemark.v1.Witness.Found:output_type -> tidemark.v1.FoundReply
+	6,  // 10: tidemark.v1.Witness.Uptime:output_type -> tidemark.v1.UptimeReply
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_witness_proto_init() }
@@ -625,7 +714,7 @@ func file_internal_wire_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_witness_proto_rawDesc), len(file_internal_wire_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Witness_Log_FullMethodName     = "/tidemark.v1.Witness/Log"
 	Witness_Readmit_FullMethodName = "/tidemark.v1.Witness/Readmit"
 	Witness_Found_FullMethodName   = "/tidemark.v1.Witness/Found"
+	Witness_Uptime_FullMethodName  = "/tidemark.v1.Witness/Uptime"
 )
 
 // WitnessClient is the client API for Witness service.
@@ -39,6 +40,8 @@ type WitnessClient interface {
 	Readmit(ctx context.Context, in *ReadmitRequest, opts ...grpc.CallOption) (*ReadmitReply, error)
 	// Found is for an operator. A member that has no quorum sets its data aside, and starts a new etcd by itself.
 	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReply, error)
+	// Uptime is for anybody. A member must be started again to be given other data.
+	Uptime(ctx context.Context, in *UptimeRequest, opts ...grpc.CallOption) (*UptimeReply, error)
 }
 
 type witnessClient struct {
@@ -89,6 +92,16 @@ func (c *witnessClient) Found(ctx context.Context, in *FoundRequest, opts ...grp
 	return out, nil
 }
 
+func (c *witnessClient) Uptime(ctx context.Context, in *UptimeRequest, opts ...grpc.CallOption) (*UptimeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UptimeReply)
+	err := c.cc.Invoke(ctx, Witness_Uptime_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // WitnessServer is the server API for Witness service.
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
@@ -103,6 +116,8 @@ type WitnessServer interface {
 	Readmit(context.Context, *ReadmitRequest) (*ReadmitReply, error)
 	// Found is for an operator. A member that has no quorum sets its data aside, and starts a new etcd by itself.
 	Found(context.Context, *FoundRequest) (*FoundReply, error)
+	// Uptime is for anybody. A member must be started again to be given other data.
+	Uptime(context.Context, *UptimeRequest) (*UptimeReply, error)
 	mustEmbedUnimplementedWitnessServer()
 }
 
@@ -124,6 +139,9 @@ func (UnimplementedWitnessServer) Readmit(context.Context, *ReadmitRequest) (*Re
 }
 func (UnimplementedWitnessServer) Found(context.Context, *FoundRequest) (*FoundReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
+}
+func (UnimplementedWitnessServer) Uptime(context.Context, *UptimeRequest) (*UptimeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Uptime not implemented")
 }
 func (UnimplementedWitnessServer) mustEmbedUnimplementedWitnessServer() {}
 func (UnimplementedWitnessServer) testEmbeddedByValue()                 {}
@@ -218,6 +236,24 @@ func _Witness_Found_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Witness_Uptime_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UptimeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Uptime(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Uptime_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Uptime(ctx, req.(*UptimeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +276,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Found",
 			Handler:    _Witness_Found_Handler,
+		},
+		{
+			MethodName: "Uptime",
+			Handler:    _Witness_Uptime_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -98,7 +98,7 @@ func (g guard) allows(ctx context.Context, caller identity.Identity, method stri
 		return true, nil
 	}
 	switch method {
-	case "KV/Range", "Watch/Watch", "Maintenance/Status", "Cluster/MemberList", "/grpc.health.v1.Health/Check", wire.Clock_Read_FullMethodName:
+	case "KV/Range", "Watch/Watch", "Maintenance/Status", "Cluster/MemberList", "/grpc.health.v1.Health/Check", wire.Clock_Read_FullMethodName, wire.Witness_Uptime_FullMethodName:
 		return true, nil
 	case "KV/Txn", "KV/Put", "KV/DeleteRange":
 		if caller.Role == identity.Agent && len(changes) > 0 {

@@ -32,6 +32,7 @@ type service struct {
 	outdated *atomic.Bool
 	log      *slog.Logger
 	etcd     *etcdserver.EtcdServer // nil until this member has a quorum
+	began    time.Time              // when etcd was started
 }
 
 // errStarting makes a client try another member.
@@ -109,6 +110,14 @@ func (s service) Log(_ context.Context, r *wire.LogRequest) (*wire.LogReply, err
 		reply.LeadingTerm, reply.Acknowledged = acknowledgedBy(s.etcd, s.find(member))
 	}
 	return reply, err
+}
+
+// Uptime implements wire.WitnessServer.
+func (s service) Uptime(context.Context, *wire.UptimeRequest) (*wire.UptimeReply, error) {
+	if s.etcd == nil {
+		return &wire.UptimeReply{}, nil
+	}
+	return &wire.UptimeReply{Ms: time.Since(s.began).Milliseconds()}, nil
 }
 
 // Readmit implements wire.WitnessServer. The new member has a new id, so nobody counts on what the old one promised. It is

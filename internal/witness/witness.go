@@ -177,7 +177,7 @@ func (m *process) run(ctx context.Context, group *errgroup.Group) error {
 	}
 	m.started.Store(true)
 	running := m.service
-	running.etcd = etcd.Server
+	running.etcd, running.began = etcd.Server, time.Now()
 	// First of all, since an election takes only two round trips and a synced write.
 	cut := m.shun(running, lag)
 	if lag.unheard {

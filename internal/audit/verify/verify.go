@@ -76,7 +76,7 @@ func (f Fleet) Point(ctx context.Context, role fleet.Role, number uint64, each f
 	}
 	err = ledger.NewCursor(f.Store, ledger.NewOlder(f.Config), number).ReadThrough(ctx, head, func(m fleet.Marker) error {
 		if m.Predecessor() < number && number < m.Number {
-			return problem.New(problem.NoSuchPoint, "cannot find sync point %d: its number was skipped when etcd was rebuilt", number).
+			return problem.New(problem.NoSuchPoint, "cannot find sync point %d: its number was skipped when etcd was rebuilt or restored", number).
 				WithHint("The ledger goes from sync point %d to %d. Ask for one of those.", m.Predecessor(), m.Number)
 		}
 		if m.Number == number {

@@ -279,3 +279,35 @@ func TestAMemberOfEtcdThatRestartsWithinALeaseNeedsNoOperator(t *testing.T) {
 		return fresh
 	})
 }
+
+// Every process that had seen the lost sync points comes back with an empty disk, and there is no archive.
+func TestNoNumberIsRepeatedThoughNobodyRemembersTheLedger(t *testing.T) {
+	t.Parallel()
+	lab, ctx := labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Tune: func(c *config.Config) { c.Archive.URL = "" }}), t.Context()
+	// loseStandby gives the first marker that the new disk stores.
+	loseStandby := func(statement string) (first, skipped int64) {
+		pgtest.Must(t, lab.EmptyDisk(ctx, "server:west", "coordinator:all", "agent:all"))
+		west := lab.Leaders("west")[0].AdminConninfo
+		pgtest.Eventually(t, "the standby has a sync point again", func() bool {
+			first, _ = trial.Ask[int64](ctx, west, `SELECT min(number) FROM tidemark.markers WHERE u >= (SELECT ready_at FROM tidemark.copy)`)
+			return first > 0
+		})
+		pointAfter(t, lab, statement)
+		skipped, err := trial.Ask[int64](ctx, west, `SELECT sum(skipped)::bigint FROM tidemark.markers`)
+		pgtest.Must(t, err)
+		return first, skipped
+	}
+	pointAfter(t, lab, "CREATE TABLE public.t (id int PRIMARY KEY)")
+	if _, skipped := loseStandby("INSERT INTO public.t VALUES (1)"); skipped != 0 {
+		t.Fatalf("%d numbers were skipped, although etcd had not restarted", skipped)
+	}
+
+	pgtest.Must(t, lab.SnapshotEtcd(ctx))
+	pointAfter(t, lab, "INSERT INTO public.t VALUES (2)")
+	lost := pointAfter(t, lab, "INSERT INTO public.t VALUES (3)")
+	pgtest.Must(t, lab.Kill(ctx, "agent:all", "coordinator:all"))
+	pgtest.Must(t, lab.RollBackEtcdUnseen(ctx))
+	if first, _ := loseStandby("INSERT INTO public.t VALUES (4)"); first <= lost {
+		t.Fatalf("the ledger goes on at %d, and %d had been published", first, lost)
+	}
+}

@@ -3,9 +3,11 @@ package session
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/history"
 	"github.com/tidemark-db/tidemark/internal/standby/apply"
 	"github.com/tidemark-db/tidemark/internal/standby/spool"
 	"github.com/tidemark-db/tidemark/internal/wire"
@@ -39,7 +41,13 @@ func (s *session) applyAll(ctx context.Context, applier *apply.Applier, frames *
 		}
 	}
 	earliest := s.role.Grid.Ceil(max(applier.Position().U, s.head.U) + 1)
-	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest = true, int64(earliest) })
+	proposals, err := history.Proposals(ctx, s.conn)
+	if err != nil {
+		return err
+	}
+	headHash := s.head.Hash()
+	lacksHead := !slices.ContainsFunc(proposals, func(m fleet.Marker) bool { return m.Hash() == headHash })
+	seat.tell(func(r *wire.Report) { r.Copied, r.Earliest, r.LacksHead = true, int64(earliest), lacksHead })
 	for {
 		var target fleet.Timestamp
 		select {

@@ -157,7 +157,7 @@ func (t *seat) speak(ctx context.Context) error {
 		}
 		t.mu.Lock()
 		report, assigned := t.report, t.assigned
-		t.report = &wire.Report{Copied: report.Copied, Earliest: report.Earliest, StoredMarker: report.StoredMarker}
+		t.report = &wire.Report{Copied: report.Copied, Earliest: report.Earliest, LacksHead: report.LacksHead, StoredMarker: report.StoredMarker}
 		t.mu.Unlock()
 		offer, received := t.frames.Offer(assigned, batchBytes)
 		t.amend(func(*wire.Report) { t.offered = offer })

@@ -57,6 +57,14 @@ func New(self config.Coordinator, s *store.Store, log *slog.Logger) *Coordinator
 	return &Coordinator{OnPublish: func(fleet.Marker) {}, OnPropose: func(fleet.Marker) error { return nil }, Now: time.Now, self: self, store: s, log: log}
 }
 
+// currentConfig reads the file again, since a node or a server may have been added.
+func (c *Coordinator) currentConfig() *config.Config {
+	if fresh, err := c.Config.Reload(); err == nil {
+		return fresh
+	}
+	return c.Config
+}
+
 // Register adds the Barrier service to a gRPC server.
 func (c *Coordinator) Register(server *grpc.Server) { wire.RegisterBarrierServer(server, c) }
 

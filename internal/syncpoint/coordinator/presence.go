@@ -26,10 +26,7 @@ func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, presenceTimeout)
 	defer cancel()
-	cfg, err := c.Config.Reload() // the node or its leader may be new
-	if err != nil {
-		cfg = c.Config
-	}
+	cfg := c.currentConfig()
 	type answer struct {
 		present, leader bool
 		err             error
@@ -58,7 +55,7 @@ func (c *Coordinator) requirePresence(ctx context.Context, name fleet.NodeName, 
 		denied = denied || a.err == nil && a.leader
 		failures = append(failures, a.err)
 	}
-	err = errors.Join(failures...)
+	err := errors.Join(failures...)
 	if !denied && err != nil {
 		return problem.New(problem.Unreachable, "cannot accept reports for node %q: its leader cannot be asked who sends them: %w", name, err).
 			WithHint("This passes by itself after a restart. If it does not, let coordinator %q log in to that node's servers as %s.", c.self.Name, database.LeaseLogin)

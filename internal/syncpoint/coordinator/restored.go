@@ -73,14 +73,16 @@ func AskOverheard(ctx context.Context, t *transport.Transport, coordinators []co
 
 func agentName(server config.Server) string { return fmt.Sprintf("the agent of %q", server.Name) }
 
-// lacksListener reports whether no agent of some listening node of the primary has answered.
+// lacksListener reports whether no agent of some listening node of the primary has answered. A node that the configuration does not
+// list cannot be asked, so waiting for it would be in vain.
 func (o Overheard) lacksListener(cfg *config.Config, role fleet.Role) bool {
 	answered := func(server config.Server) bool {
 		_, found := o[agentName(server)]
 		return found
 	}
 	return slices.ContainsFunc(Listeners(role), func(node fleet.NodeName) bool {
-		return !slices.ContainsFunc(cfg.Cluster(role.Primary).Node(node).Servers, answered)
+		servers := cfg.Cluster(role.Primary).Node(node).Servers
+		return len(servers) > 0 && !slices.ContainsFunc(servers, answered)
 	})
 }
 
@@ -116,8 +118,9 @@ func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority
 		return head, err
 	}
 	asked := time.Now()
-	servers := listeningServers(c.Config, authority.Role)
-	overheard := AskOverheard(ctx, c.Transport, slices.Concat(c.Config.Clusters[0].Coordinators, c.Config.Clusters[1].Coordinators), servers)
+	cfg := c.currentConfig()
+	servers := listeningServers(cfg, authority.Role)
+	overheard := AskOverheard(ctx, c.Transport, slices.Concat(cfg.Clusters[0].Coordinators, cfg.Clusters[1].Coordinators), servers)
 	if overheard.Check(authority.Role, head) != nil { // a successor may have published it just now
 		if head, err = c.store.HeadUnder(ctx, authority); err != nil {
 			return head, err
@@ -126,7 +129,7 @@ func (c *Coordinator) checkedHead(ctx context.Context, authority store.Authority
 	if err := overheard.Check(authority.Role, head); err != nil {
 		return head, err
 	}
-	if len(servers) > 0 && overheard.lacksListener(c.Config, authority.Role) {
+	if len(servers) > 0 && overheard.lacksListener(cfg, authority.Role) {
 		c.unheardAt.Store(int64(fleet.TimestampAt(c.Now())))
 	}
 	if ctx.Err() == nil {
@@ -143,11 +146,12 @@ func (c *Coordinator) askUnheard(ctx context.Context, role fleet.Role, head, nex
 		return nil
 	}
 	for giveUp := time.Now().Add(unheardPatience); ; {
-		overheard := AskOverheard(ctx, c.Transport, nil, listeningServers(c.Config, role))
+		cfg := c.currentConfig()
+		overheard := AskOverheard(ctx, c.Transport, nil, listeningServers(cfg, role))
 		if err := cmp.Or(overheard.Check(role, head), context.Cause(ctx)); err != nil {
 			return err
 		}
-		if !overheard.lacksListener(c.Config, role) || time.Now().After(giveUp) {
+		if !overheard.lacksListener(cfg, role) || time.Now().After(giveUp) {
 			c.unheardAt.CompareAndSwap(unheardAt, 0)
 			return nil
 		}

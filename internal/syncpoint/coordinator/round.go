@@ -60,6 +60,10 @@ type round struct {
 	newsDue   <-chan time.Time // nil while there is none
 	attendees map[fleet.NodeName]*attendee
 	stored    map[fleet.NodeName]uint64
+	lacksHead map[fleet.NodeName]bool
+	// etcdRanFor is Store.HasRunFor, and opening is the number of the head with which the round began. See gap.go.
+	etcdRanFor func(context.Context, time.Duration) bool
+	opening    uint64
 }
 
 // attendee is one session of one node.
@@ -77,6 +81,7 @@ func newRound(ctx context.Context, s *store.Store, log *slog.Logger, authority s
 		barrier: barrier.New(authority.Role.Nodes, head.U, depth), head: head, tail: head, sent: head,
 		proposals: make(chan fleet.Marker, barrier.MaxTargets),
 		attendees: map[fleet.NodeName]*attendee{}, stored: map[fleet.NodeName]uint64{},
+		lacksHead: map[fleet.NodeName]bool{}, etcdRanFor: s.HasRunFor, opening: head.Number,
 	}
 	r.barrier.Limit(authority.Role.Aim.Through)
 	r.proposed.Store(int64(head.U))
@@ -137,7 +142,7 @@ func (r *round) report(a *attendee, m *wire.Report) {
 		a.end(errors.New("the node says that it can apply only up to a time that lies in the future"))
 		return
 	}
-	r.stored[a.node] = m.StoredMarker
+	r.stored[a.node], r.lacksHead[a.node] = m.StoredMarker, m.LacksHead
 	if len(m.Noted) > 0 {
 		r.noted(a.node, fleet.DigestFrom(m.Noted))
 	}
@@ -169,7 +174,7 @@ func (r *round) step(event barrier.Event) {
 	}
 	if p := out.Publish; p != nil {
 		role := r.authority.Role
-		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(role.FirstNumber)
+		r.tail = r.tail.Next(role.Epoch, p.U, len(role.Nodes), p.Checksum, r.now()).NumberedFrom(r.firstNumber(p.U))
 		r.propose(r.tail)
 	}
 }
