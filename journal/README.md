@@ -131,7 +131,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [U1b: sync points are lost with a node's disk if the archive is away or far behind, or the primary is lost too](U1b-a-lost-disk-and-an-archive-that-is-away.md)
 - [F20b: the last sync points fell into the rebuild's gap when etcd and the coordinators lost their disks together](F20b-the-nodes-store-each-proposal.md)
 - [F10d: numbers were published twice if the primary's agents were silent just when a coordinator asked them](F10d-a-primary-that-was-silent.md)
-- [F10e: a restored etcd repeats numbers if nobody who has seen the later ones can say so](F10e-nobody-remembers-the-ledger.md)
+- [F10e: a restored etcd repeated numbers if nobody who had seen the later ones could say so](F10e-nobody-remembers-the-ledger.md)
 - [F10f: a rebuild published the proposals that the coordinator had refused, and so used their numbers twice](F10f-a-rebuild-adopted-refused-proposals.md)
 - [F10c: numbers were published twice when etcd went back while the standby and every coordinator lost their disks](F10c-the-primary-remembers-the-ledger.md)
 - [F20c: after a hung disk, a coordinator's list of proposals could look complete and lack the one that was published](F20c-a-list-with-a-hole.md)
@@ -416,7 +416,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [D4l: a refilled node that had fallen behind keeps its secrets by name](D4l-a-swap-that-an-old-disk-missed.md)
 - [D4m: a secret in an option that is not named like one reaches the archive](D4m-a-secret-that-is-not-named-like-one.md)
 - [D33b: a value whose type looks up a deleted row cannot be copied or restored](D33b-a-type-that-looks-up-a-row.md)
-- [F20d: a rebuild that lacks one node's batch leaves out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
+- [F20d: a rebuild that lacked one node's batch left out the last sync points that a follower saw](F20d-a-rebuild-without-one-nodes-batch.md)
 - [N50: one node that lags holds back every sync point](N50-one-node-holds-back-every-point.md)
 - [N51: after a handoff, neither cluster can be read at an earlier sync point](N51-a-point-from-before-a-handoff.md)
 - [N52: a forced failover from a primary that is only cut off makes two writable sides](N52-a-forced-failover-on-a-false-word.md)
@@ -429,7 +429,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N58c: a region that woke after a forced failover renewed its leases, although its wall clocks showed the pause](N58c-a-lapse-that-only-the-wall-clock-shows.md)
 - [N58d: a region whose clocks were all frozen renews its leases after a forced failover](N58d-frozen-clocks-hide-a-forced-failover.md)
 - [N58e: a deposed server whose lease was in doubt still reported that it takes writes](N58e-a-lease-in-doubt-is-reported-as-writable.md)
-- [N59: a member of etcd with an old disk votes, if the only peer that knows better is down](N59-a-member-of-etcd-with-an-old-disk.md)
+- [N59: a member of etcd with an old disk voted, if the only peer that knew better was down](N59-a-member-of-etcd-with-an-old-disk.md)
 - [N70: a rebuild that woke after another had finished took published rows off the primary](N70-a-woken-rebuild-undid-rows.md)
 - [N71: a `retire` that was frozen kept its node's lock on schema changes](N71-a-frozen-retirement.md)
 - [N72: no coordinator was elected after etcd was restored from before an election](N72-no-coordinator-after-a-restored-etcd.md)
@@ -460,6 +460,7 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N82: a rebuild just after a leader move refuses the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
 - [N83b: `restore --shard` drops what the shard's own types and views use of another shard](N83b-a-shards-own-type-uses-another-shard.md)
+- [Y6: adding a node held every sync point for 20 s](Y6-an-added-node-stalled-sync-points.md)
 - [Y1: a plain read on the standby saw half a transaction](Y1-whole-transactions-on-the-standby.md)
 - [Q6, Q1: the standby's own vacuum and limits stopped the stream](Q6-the-standbys-own-vacuum.md)
 - [Files that could be lost, and objects that could be replaced](files-that-are-written-once.md)
