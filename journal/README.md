@@ -67,6 +67,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [Which clock to believe](agreed-time.md)
 - [Checks that passed on what was not there](checks-that-passed.md)
 - [PostgreSQL 16 to 18, and what they showed of 15](newer-versions.md)
+- [Formats, and the first upgrade](upgrade.md)
 
 ## Measuring, and growing
 
