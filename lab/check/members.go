@@ -61,7 +61,12 @@ func restoredEtcd(ctx context.Context, r *Run) error {
 		return err
 	}
 	r.Fault("roll-back-etcd", "")
-	if err := errors.Join(r.Lab.RollBackEtcd(ctx), r.expectNoLedger(ctx), r.expectFenced(ctx, r.Primary(), time.Second)); err != nil {
+	if err := r.Lab.RollBackEtcd(ctx); err != nil {
+		return err
+	}
+	// The leases from before the restore are still good. No other may follow them.
+	leasesEnd := time.Now().Add(defaultLease)
+	if err := errors.Join(r.expectNoLedger(ctx), trial.Sleep(ctx, time.Until(leasesEnd)), r.expectFenced(ctx, r.Primary(), time.Second)); err != nil {
 		return err
 	}
 	return errors.Join(r.noticeAndRebuild(ctx), r.awaitWholeEtcd(ctx))
