@@ -38,7 +38,10 @@ retention:
   history: 1h   # in SQL on the standby, with tidemark.at
   archive: 840h # with "tidemark restore"
 
-# Optional. Where sync points are kept for "tidemark restore". By default there is no archive.
+# Optional. The safeguards that "tidemark init" is to do without: narrow_roles, archive, wal_bound, outside_settings. By default none.
+waive: []
+
+# Where sync points are kept for "tidemark restore".
 archive:
   # A folder that the agents of both clusters share, or s3://bucket/prefix?endpoint=https://host&region=name, with
   # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment. The folder or the bucket must exist.

@@ -150,15 +150,17 @@ tm_shared_init(void)
 							   NULL, &tm_database, "postgres",
 							   PGC_POSTMASTER, 0, NULL, NULL, NULL);
 
-	/*
-	 * On, this keeps a server fenced that has lost its enrolment with its disk or its database; it was not measured.
-	 * It is off because loading the library would otherwise stop all writes until "tidemark init" had finished. Turn
-	 * it on everywhere as soon as that has. See journal/lost-enrolment.md.
-	 */
 	DefineCustomBoolVariable("tidemark.require_enrolment",
 							 "Refuses writes unless this server is enrolled and holds a lease.",
-							 "Set it outside the data directory, so that it outlives a restore or an empty disk.",
-							 &tm_require_enrolment, false,
+							 "To install the library without stopping writes, turn it off with ALTER SYSTEM. The agent turns it on again.",
+							 &tm_require_enrolment, true,
+							 PGC_SIGHUP, 0, NULL, NULL, NULL);
+
+	/* It is no switch for an operator: the server cannot know that it has replicas, so init and its agent tell it. */
+	DefineCustomBoolVariable("tidemark.require_replica",
+							 "Refuses writes unless synchronous_standby_names names a replica.",
+							 "The agent sets it, by whether the configuration lists several servers for this node.",
+							 &tm_require_replica, false,
 							 PGC_SIGHUP, 0, NULL, NULL, NULL);
 
 	/*

@@ -67,6 +67,7 @@ static void (*const parts[]) (void) = {
 	/* The fence, which sees a statement before its capture does, and the commit's timestamp. */
 	tm_shared_init,				/* shmem_request, shmem_startup, settings */
 	tm_statement_init,			/* ExecutorStart, ProcessUtility, object_access, Xact, settings */
+	tm_absent_init,				/* Xact */
 	tm_nextval_init,			/* ExecutorRun */
 	tm_stamp_init,				/* Xact */
 	tm_durable_init,			/* emit_log */
@@ -101,10 +102,10 @@ void
 _PG_init(void)
 {
 	if (!process_shared_preload_libraries_in_progress)
-		ereport(ERROR,
-				(errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
-				 errmsg("tidemark must be loaded when the server starts"),
-				 errhint("Add tidemark to shared_preload_libraries and restart the server.")));
+	{
+		tm_absent_load_late();
+		return;
+	}
 
 	for (int i = 0; i < lengthof(parts); i++)
 		parts[i] ();

@@ -6,14 +6,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
 func TestAServerThatHasLostItsEnrolmentRefusesWrites(t *testing.T) {
 	t.Parallel()
 	s := pgtest.New(t)
-	pgtest.Must(t, s.Init())
-	pgtest.Must(t, s.Configure(append(s.Install.Settings, "shared_buffers = 32MB", "fsync = off", "tidemark.database = 'payments'")...))
+	pgtest.Must(t, s.Server.Init())
+	pgtest.Must(t, s.AlterSystem(pgserver.Waiver))
+	pgtest.Must(t, s.Configure(append(s.Install.Settings, "shared_buffers = 32MB", "tidemark.database = 'payments'")...))
 	s.Boot()
 	connect := func(options string) (*pgx.Conn, error) {
 		conn, err := pgx.Connect(t.Context(), s.Conninfo("postgres")+" dbname=payments "+options)
@@ -47,7 +49,7 @@ func TestAServerThatHasLostItsEnrolmentRefusesWrites(t *testing.T) {
 	s.Exec("CREATE DATABASE payments")
 	commitExpect(t, session(""), write, "") // installing stops nothing
 	open()
-	pgtest.Must(t, s.Configure("tidemark.require_enrolment = on"))
+	s.Exec("ALTER SYSTEM RESET tidemark.require_enrolment") // as with a new disk: the default is all that is left
 	s.Exec("SELECT pg_reload_conf()")
 	commitAwait(t, session(own), "tidemark.enrolment_required()")
 	commitExpect(t, session(""), write, "")

@@ -70,7 +70,7 @@ func TestPrepareRefusesAnIdentifierThatAgentsCouldNotRead(t *testing.T) {
 			s := pgtest.New(t)
 			pgtest.Must(t, s.Init("-E", encoding))
 			pgtest.Must(t, s.Configure(s.Install.Settings...))
-			pgtest.Must(t, s.Configure("shared_buffers = 32MB", "fsync = off"))
+			pgtest.Must(t, s.Configure("shared_buffers = 32MB"))
 			s.Boot()
 			s.Exec(`CREATE EXTENSION tidemark`)
 			conn := s.Connect("postgres")

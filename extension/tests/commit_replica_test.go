@@ -29,7 +29,7 @@ func commitReplica(t *testing.T, leader *pgtest.Server, admin *pgx.Conn) *pgtest
 func commitPlainServer(t *testing.T) *pgtest.Server {
 	s := pgtest.New(t)
 	pgtest.Must(t, s.Init())
-	pgtest.Must(t, s.Configure("wal_level = logical", "shared_buffers = 32MB", "fsync = off"))
+	pgtest.Must(t, s.Configure("wal_level = logical", "shared_buffers = 32MB"))
 	s.Boot()
 	return s
 }

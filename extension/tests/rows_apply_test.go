@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark-db/tidemark/internal/change"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
 	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
 )
 
@@ -317,7 +318,7 @@ func TestRowsInAnotherEncoding(t *testing.T) {
 	server := pgtest.New(t)
 	pgtest.Must(t, server.Install.MakeDir(server.Dir))
 	pgtest.Must(t, server.Install.Run("initdb", "-D", server.Dir, "-U", "postgres", "-A", "trust", "-E", "LATIN1", "--locale=C", "--no-sync"))
-	pgtest.Must(t, server.Configure(server.Install.Settings...))
+	pgtest.Must(t, server.Configure(append(server.Install.Settings, pgserver.Waiver)...))
 	server.Boot()
 	s := &rowsServer{Server: server, rowsConn: rowsConn{t: t}}
 	s.rowsConn = s.internal()

@@ -134,6 +134,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return lease.KeepVigil(ctx, lease.Env{Server: a.server, Store: a.store, Time: a.time, Memory: &a.leases}, "")
 	})
+	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.keepFence) })
 	group.Go(func() error { return a.archiver.EmptyOutbox(ctx) })
 	group.Go(func() error { return a.receiver.Sync(ctx) })
 	group.Go(func() error { return supervise.Follow(ctx, a.store.WatchRole(ctx), a.receive) })

@@ -62,6 +62,9 @@ nodes is added. Run "tidemark doctor" first.`,
 			if result["point"], err = awaitCopy(ctx, d); err != nil {
 				return err
 			}
+			if err := enrol.AwaitFences(ctx, d.config, added); err != nil {
+				return err
+			}
 			return o.print(result, func(w io.Writer) { fmt.Fprintf(w, "Every node is in sync point %d.\n", result["point"]) })
 		},
 	}

@@ -27,6 +27,7 @@ type Config struct {
 	Archive        Archive       `yaml:"archive,omitempty"`
 	Verify         Verify        `yaml:"verify,omitempty"`
 	TLS            TLS           `yaml:"tls,omitempty"`
+	Waive          []Waiver      `yaml:"waive,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`
 
@@ -57,8 +58,7 @@ type Retention struct {
 
 // Archive says where sync points are kept beyond live history. With no URL there is no archive.
 //
-// There is none by default, because only the operator can name a place for it. Give every real deployment one: "restore" and the
-// refill of a lost disk need it, which is no gain that could be measured. See journal/archive.md.
+// Only the operator can name a place for it, so "tidemark init" demands one: "restore" and the refill of a lost disk need it.
 type Archive struct {
 	URL       string        `yaml:"url,omitempty"`
 	Every     time.Duration `yaml:"every,omitempty"`      // between segments

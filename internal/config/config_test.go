@@ -82,8 +82,11 @@ func TestExampleShowsTheDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if len(example.Waive) > 0 {
+		t.Errorf("the example waives %v", example.Waive)
+	}
 	for _, c := range []*Config{example, defaults} {
-		c.Deployment, c.Path, c.ExcludeSchemas, c.Archive.URL, c.Etcd, c.Clusters = "", "", nil, "", nil, nil
+		c.Deployment, c.Path, c.ExcludeSchemas, c.Archive.URL, c.Waive, c.Etcd, c.Clusters = "", "", nil, "", nil, nil, nil
 	}
 	example.digest = defaults.digest
 	if !reflect.DeepEqual(example, defaults) {

@@ -149,6 +149,7 @@ func (c *Config) check() error {
 	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
 		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
+	c.checkWaivers(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {
 		k.process("etcd member", member.Name)

@@ -30,6 +30,7 @@ type twins struct {
 const twinsConfig = `
 deployment: twins
 shards: public
+waive: [narrow_roles, archive, outside_settings]
 state_dir: %[1]s/state
 tls: {dir: %[1]s/tls}
 etcd:
@@ -45,9 +46,11 @@ clusters:
 
 // newTwins runs the schema on the primary, and enrols both servers. It starts no agent.
 func newTwins(t *testing.T, schema string) *twins {
-	settings := []string{"fsync = on", "superuser_reserved_connections = 40", "max_slot_wal_keep_size = 1GB"}
+	settings := []string{"superuser_reserved_connections = 40", "max_slot_wal_keep_size = 1GB"}
 	dir := t.TempDir()
 	w := &twins{t: t, configPath: filepath.Join(dir, "tidemark.yaml"), primary: pgtest.Start(t, settings...), standby: pgtest.Start(t, settings...)}
+	w.primary.WaiveAsTheGuideDoes()
+	w.standby.WaiveAsTheGuideDoes()
 	w.primary.Exec(schema)
 	address := func() string { return fmt.Sprint("127.0.0.1:", pgtest.FreePort(t)) }
 	text := fmt.Sprintf(twinsConfig, dir, address(), address(),

@@ -24,7 +24,7 @@ func TestACopyGetsPastAChangeThatWasMadeWithoutTheLibrary(t *testing.T) {
 	}
 
 	restartWith(string(settings) + "shared_preload_libraries = ''\n")
-	f.run(primary.AdminConninfo, "CREATE ROLE clerk")
+	f.run(primary.AdminConninfo+" options=-ctidemark.internal=on", "CREATE ROLE clerk")
 	restartWith(string(settings))
 	pgtest.Eventually(t, "status says that the stream has stopped, and what to do", func() bool {
 		out, _ := f.Tidemark(t.Context(), "status").Output()

@@ -21,6 +21,9 @@ import (
 // Superuser is the role that initdb creates.
 const Superuser = "postgres"
 
+// Waiver is the line with which a server that has the library takes writes before it is enrolled.
+const Waiver = "tidemark.require_enrolment = off"
+
 // Install is PostgreSQL's programs, and a private copy of the extension.
 type Install struct {
 	BinDir string
@@ -84,9 +87,12 @@ func NewInstall(extensionDir, dir string) (*Install, error) {
 	return in, nil
 }
 
-// setting is a line of postgresql.conf whose value may hold any character that a folder's name can.
-func setting(name, value string) string {
-	return fmt.Sprintf("%s = '%s'", name, strings.NewReplacer(`'`, `''`, `\`, `\\`, "\n", `\n`).Replace(value))
+// setting is a line of postgresql.conf.
+func setting(name, value string) string { return name + " = " + Quote(value) }
+
+// Quote makes a value for postgresql.conf of any characters that a folder's name can hold.
+func Quote(value string) string {
+	return "'" + strings.NewReplacer(`'`, `''`, `\`, `\\`, "\n", `\n`).Replace(value) + "'"
 }
 
 func unprivileged() (*syscall.Credential, error) {
@@ -149,8 +155,13 @@ func (s Server) Init(more ...string) error {
 }
 
 // Configure appends lines to postgresql.conf, where later lines win.
-func (s Server) Configure(lines ...string) error {
-	f, err := os.OpenFile(filepath.Join(s.Dir, "postgresql.conf"), os.O_APPEND|os.O_WRONLY, 0)
+func (s Server) Configure(lines ...string) error { return s.appendTo("postgresql.conf", lines) }
+
+// AlterSystem appends lines to the file that ALTER SYSTEM writes.
+func (s Server) AlterSystem(lines ...string) error { return s.appendTo("postgresql.auto.conf", lines) }
+
+func (s Server) appendTo(file string, lines []string) error {
+	f, err := os.OpenFile(filepath.Join(s.Dir, file), os.O_APPEND|os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

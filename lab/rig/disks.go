@@ -84,8 +84,7 @@ func (l *Lab) EmptyDisk(ctx context.Context, targets ...string) error {
 			case p.Kind != topology.Server:
 				return l.start(ctx, []topology.Process{p})
 			case l.leads(p):
-				// On separate machines "enrol" runs elsewhere, and could not write this host's file.
-				return errors.Join(l.writeEnrolled(p), l.makeLeader(ctx, p))
+				return l.makeLeader(ctx, p)
 			default:
 				return l.makeReplica(ctx, p)
 			}

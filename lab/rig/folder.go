@@ -67,10 +67,14 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 	}
 	s.Settings = serverSettings(t, host)
 	if o.Mode != Plain {
-		if postgres, err = pgserver.NewInstall(filepath.Join(s.BinDir, "extension"), filepath.Join(s.ServersDir, "install")); err != nil {
+		var include string
+		if postgres, err = pgserver.NewInstall(filepath.Join(s.BinDir, "extension"), filepath.Join(s.ServersDir, "install")); err == nil {
+			include, err = installLibrary(postgres, s.ServersDir)
+		}
+		if err != nil {
 			return nil, errors.Join(err, os.RemoveAll(s.ServersDir), os.RemoveAll(filepath.Join(dir, "servers")))
 		}
-		s.Settings = append(postgres.Settings, s.Settings...)
+		s.Settings = append([]string{include}, s.Settings...)
 	}
 	s.Settings = append(s.Settings, o.Settings...)
 	err = errors.Join(writeJSON(filepath.Join(dir, "topology.json"), t), writeJSON(filepath.Join(dir, "setup.json"), s))
@@ -169,6 +173,9 @@ func (l *Lab) writeConfigs(tune func(*config.Config)) error {
 		}
 		if tune != nil {
 			tune(c)
+		}
+		if c.Archive.URL == "" { // a test's choice, or separate machines with no folder in common
+			c.Waive = append(c.Waive, config.NoArchive)
 		}
 		if err := l.certify(c); err != nil {
 			return err

@@ -90,9 +90,6 @@ func (l *Lab) AddNode(ctx context.Context) (node string, err error) {
 	if _, err := l.Output(ctx, "init", "--wait"); err != nil {
 		return node, err
 	}
-	if err := inParallel(ctx, of(topology.Server), l.requireEnrolment); err != nil {
-		return node, err
-	}
 	return node, inParallel(ctx, of(topology.Server), l.awaitSlotCopy)
 }
 

@@ -163,7 +163,7 @@ func (p *Patroni) adopt(ctx context.Context, leader topology.Process) error {
 			text := fmt.Appendf(nil, patroniConfig, server.Place(), server.Name, p.rest[server.Name], p.etcd,
 				server.Port, l.dataDir(server), l.postgres.BinDir, filepath.Join(folder, "pgpass"), p.store)
 			if err := errors.Join(l.postgres.MakeDir(folder), l.postgres.WriteFile(l.patroniFile(server), text),
-				l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(l.setup.Settings, "\n")+"\n"+l.includeEnrolled(server)+"\n"))); err != nil {
+				l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(l.setup.Settings, "\n")+"\n"))); err != nil {
 				return err
 			}
 			if err := l.bootPatroni(ctx, server); err != nil {

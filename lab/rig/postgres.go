@@ -52,7 +52,7 @@ func (l *Lab) provision(ctx context.Context, o Options) error {
 
 func (l *Lab) makeServers(ctx context.Context, servers []topology.Process) error {
 	leaders := slices.DeleteFunc(slices.Clone(servers), func(p topology.Process) bool { return !l.leads(p) })
-	if err := inParallel(ctx, leaders, l.makeLeader); err != nil {
+	if err := inParallel(ctx, leaders, l.installLeader); err != nil {
 		return err
 	}
 	return inParallel(ctx, slices.DeleteFunc(servers, l.leads), l.makeReplica)
@@ -76,9 +76,13 @@ func (l *Lab) makeTemplate() error {
 	return errors.Join(template.Configure("include 'lab.conf'"), l.postgres.WriteFile(filepath.Join(template.Dir, "pg_hba.conf"), []byte(access)))
 }
 
-// makeLeader starts a server that has never held data.
-func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
-	if err := (pgserver.Server{Install: l.postgres, Dir: l.dataDir(server)}).CloneFrom(l.templateDir()); err != nil {
+// makeLeader starts a server that has never held data. altered are lines that ALTER SYSTEM would have written.
+func (l *Lab) makeLeader(ctx context.Context, server topology.Process, altered ...string) error {
+	fresh := pgserver.Server{Install: l.postgres, Dir: l.dataDir(server)}
+	if err := fresh.CloneFrom(l.templateDir()); err != nil {
+		return err
+	}
+	if err := fresh.AlterSystem(altered...); err != nil {
 		return err
 	}
 	if err := l.startServer(ctx, server); err != nil {
@@ -97,7 +101,7 @@ func (l *Lab) makeLeader(ctx context.Context, server topology.Process) error {
 
 // configure writes the lab's settings for a server. postgresql.auto.conf is read later, so ALTER SYSTEM still wins.
 func (l *Lab) configure(server topology.Process, upstream *topology.Process) error {
-	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{l.includeEnrolled(server), ""})
+	lines := slices.Concat(l.ownSettings(server, upstream), l.setup.Settings, []string{""})
 	return l.postgres.WriteFile(filepath.Join(l.dataDir(server), "lab.conf"), []byte(strings.Join(lines, "\n")))
 }
 

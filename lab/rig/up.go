@@ -121,7 +121,7 @@ func upOnLoopback(ctx context.Context, o Options, t *topology.Topology) (*Lab, e
 			return err
 		}
 		l.awaitFirstBases(ctx, o)
-		return l.RequireEnrolment(ctx, "all")
+		return l.awaitFences(ctx)
 	})
 }
 

@@ -49,6 +49,7 @@ func newFleet(t *testing.T) *fleet {
 		os.RemoveAll(root)
 	})
 	must(t, os.Chmod(root, 0o755))
+	must(t, os.Mkdir(root+"/archive", 0o755))
 	if out, err := exec.Command("../../packaging/debian/build", root, "-Znone").CombinedOutput(); err != nil {
 		t.Fatalf("could not build the packages (run \"make build\" first): %v\n%s", err, out)
 	}
@@ -76,7 +77,7 @@ var (
 func (f *fleet) run(site, script string) string {
 	f.t.Helper()
 	script = guideAddress.ReplaceAllStringFunc(script, f.address)
-	script = strings.NewReplacer("/etc/tidemark", f.root+"/etc/tidemark",
+	script = strings.NewReplacer("/etc/tidemark", f.root+"/etc/tidemark", "/mnt/tidemark-archive", f.root+"/archive",
 		"deployment: payments\n", "deployment: payments\nstate_dir: "+f.root+"/state\ntls: {dir: tls}\n").Replace(script)
 	_, port, _ := net.SplitHostPort(f.address("db0." + site + ":5432"))
 	standIns, err := filepath.Abs("testdata/bin")

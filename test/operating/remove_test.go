@@ -204,12 +204,14 @@ func TestNoStandbyIsPromotedBesideAReleasedPrimary(t *testing.T) {
 	d.exec(d.connect(east.Conninfo), `CREATE TABLE public.payments ()`)
 	d.awaitPoint()
 
-	// Nobody has heard of a release by hand, so only the server itself shows it.
+	// Nobody has heard of a release by hand, so only the server itself shows it. Its agent would end the waiver.
+	must(t, d.Kill(ctx, "agent:east"))
 	admin := d.connect(east.AdminConninfo)
 	d.exec(admin, `ALTER SYSTEM SET tidemark.require_enrolment = off`)
 	d.exec(admin, `SELECT pg_reload_conf(); SET tidemark.internal = on; DELETE FROM tidemark.node`)
 	awaitRefusal("takes writes without a lease", "failover", "--to", "west", "--accept-loss")
 	awaitRefusal("takes writes without a lease", "rebuild")
+	must(t, d.Start(ctx, "agent:east"))
 
 	// The standby remembers a removal, even if etcd has lost it and the primary cannot be asked.
 	d.tidemark("remove", "--yes")

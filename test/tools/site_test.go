@@ -40,8 +40,7 @@ type site struct {
 }
 
 func startSite(t *testing.T, tools []tool) *site {
-	// The databases are small, and none of these checks cuts the power.
-	settings, preload := []string{"shared_buffers = 64MB", "fsync = off"}, "tidemark"
+	settings, preload := []string{"shared_buffers = 64MB"}, "tidemark"
 	for _, one := range tools {
 		settings = append(settings, one.settings...)
 		if one.preload != "" {

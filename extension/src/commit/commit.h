@@ -32,6 +32,11 @@ typedef struct TmTicket
 #define TM_GID_PREFIX "tidemark:"
 #define TM_TICKET_SIZE 256
 
+/* absent.c */
+extern void tm_absent_init(void);
+extern void tm_absent_load_late(void);
+pg_noreturn extern void tm_refuse_late_load(void);
+
 /* decision.c */
 extern void tm_decision_init(void);
 extern void tm_decision_make(const char *gid, ArrayType *tickets);
@@ -100,6 +105,7 @@ extern void tm_statement_init(void);
 extern TmWrites tm_writes(void);
 extern void tm_forget_writes(void);
 extern void tm_check_reign(void);
+extern void tm_withhold_report(const char *setting);
 
 /* ticket.c */
 extern int64 tm_ticket_issue(const char *gid, int64 floor);

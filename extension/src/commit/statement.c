@@ -197,6 +197,13 @@ find_setting(const char *name)
 	elog(ERROR, "there is no setting \"%s\"", name);
 }
 
+/* Keeps a setting out of what this session's client is told without asking. */
+void
+tm_withhold_report(const char *setting)
+{
+	find_setting(setting)->flags &= ~GUC_REPORT;
+}
+
 /*
  * libpq trusts the two settings that a server reports at login, and a pooler
  * repeats those of its first connection to every later client.  After a handoff
@@ -214,7 +221,7 @@ withhold_hot_standby(XactEvent event, void *arg)
 {
 	if (event == XACT_EVENT_COMMIT && IsInitProcessingMode() && MyBackendType == B_BACKEND && !am_walsender &&
 		announce_fence && !tm_internal && strcmp(MyProcPort->database_name, tm_database) == 0)
-		find_setting("in_hot_standby")->flags &= ~GUC_REPORT;
+		tm_withhold_report("in_hot_standby");
 }
 
 /* The transaction stays read-only to its end: a serializable one may have relied on it. */

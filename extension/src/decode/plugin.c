@@ -26,6 +26,7 @@
 #include "utils/rel.h"
 #include "utils/wait_event.h"
 
+#include "commit/commit.h"
 #include "decode/decode.h"
 #include "image/image.h"
 #include "node/node.h"
@@ -562,6 +563,8 @@ on_truncate(LogicalDecodingContext *ctx, ReorderBufferTXN *txn, int count, Relat
 void
 _PG_output_plugin_init(OutputPluginCallbacks *callbacks)
 {
+	if (tm_shared == NULL)
+		tm_refuse_late_load();
 	callbacks->startup_cb = on_startup;
 	callbacks->shutdown_cb = on_shutdown;
 	callbacks->filter_by_origin_cb = on_record;

@@ -41,6 +41,19 @@ tm_has_replica(void)
 #endif
 }
 
+/* Why the node could lose a commit that it acknowledged now, or NULL.  Loading the extension changes nothing; enrolling does. */
+const char *
+tm_why_not_durable(void)
+{
+	if (!tm_mode_is_primary(tm_mode()))
+		return NULL;
+	if (unlikely(!enableFsync))
+		return "fsync is off";
+	if (tm_require_replica && unlikely(!tm_has_replica()))
+		return "the node has replicas, and synchronous_standby_names names none";
+	return NULL;
+}
+
 /* How far the synchronous replica has flushed.  With none, there is no limit. */
 XLogRecPtr
 tm_replicated_lsn(void)
@@ -58,7 +71,7 @@ tm_replicated_lsn(void)
 bool
 tm_is_durable(XLogRecPtr lsn)
 {
-	return !RecoveryInProgress() && lsn <= GetFlushRecPtr(NULL) && lsn <= tm_replicated_lsn();
+	return !RecoveryInProgress() && lsn <= GetFlushRecPtr(NULL) && lsn <= tm_replicated_lsn() && tm_why_not_durable() == NULL;
 }
 
 /*

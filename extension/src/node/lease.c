@@ -88,7 +88,7 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 		return TM_ON_STANDBY;
 
 	/*
-	 * Without the setting, a server is free until its first lease, so that
+	 * With the waiver, a server is free until its first lease, so that
 	 * installing and enrolling stop no writes.  But a restored dump, an empty
 	 * disk and a disk from before the first lease all look just like that.
 	 */
@@ -100,6 +100,9 @@ tm_fence_verdict(TmNeed need, int stated_epoch)
 	sealed_epoch = tm_get(&tm_shared->sealed_epoch);
 	if (need == TM_NEED_OPEN && sealed_epoch != 0 && sealed_epoch >= epoch)
 		return TM_SEALED;
+	/* A commit is asked again once it is flushed, since emptying the list of replicas ends the wait for them. */
+	if (unlikely(tm_why_not_durable() != NULL))
+		return TM_NOT_DURABLE;
 	/* Before the lease, which the same cause may have cost. */
 	if (need == TM_NEED_OPEN && tm_is_stalled())
 		return TM_STALLED;
@@ -173,7 +176,8 @@ tm_fence_check(TmNeed need)
 		case TM_NOT_ENROLLED:
 			refuse("It has lost its enrolment, or never had one, and tidemark.require_enrolment is on.",
 				   "Nothing was written. Retry on the primary; \"tidemark status\" shows which cluster that is, and what this server needs. "
-				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\".");
+				   "If this is a copy that is no part of the deployment, run \"tidemark release-clone\". "
+				   "If Tidemark is only being installed, turn the setting off with ALTER SYSTEM, and reload.");
 			break;
 		case TM_ON_STANDBY:
 			refuse("It belongs to the standby cluster.", psprintf("%s %s", find_primary, if_clone));
@@ -189,6 +193,14 @@ tm_fence_check(TmNeed need)
 			break;
 		case TM_STALLED:
 			tm_stall_refuse();
+			break;
+		case TM_NOT_DURABLE:
+			{
+				const char *why = tm_why_not_durable();
+
+				refuse(psprintf("It could lose the commit, because %s.", why != NULL ? why : "a setting was being changed"),
+					   "Nothing was written. Writes resume once that is mended; \"tidemark doctor\" says how.");
+			}
 			break;
 		case TM_WRONG_EPOCH:
 			refuse(psprintf("The session states epoch %d, but the server is in epoch " INT64_FORMAT ".",

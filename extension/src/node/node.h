@@ -190,6 +190,7 @@ typedef enum TmVerdict
 	TM_NO_LEASE,
 	TM_SEALED,
 	TM_STALLED,
+	TM_NOT_DURABLE,
 	TM_WRONG_EPOCH
 } TmVerdict;
 
@@ -222,6 +223,7 @@ extern bool tm_is_durable(XLogRecPtr lsn);
 
 extern void tm_durable_init(void);
 extern bool tm_has_replica(void);
+extern const char *tm_why_not_durable(void);
 extern XLogRecPtr tm_replicated_lsn(void);
 extern void tm_cut_off_client(const char *why);
 
@@ -282,6 +284,7 @@ extern TmFlight *tm_flights;
 extern char *tm_database;
 extern int	tm_stated_epoch;
 extern bool tm_require_enrolment;
+extern bool tm_require_replica;
 extern int	tm_max_clock_skew_ms;
 extern int64 tm_random_id(void);
 extern void tm_wake(Latch *worker);

@@ -29,6 +29,7 @@ TmFlight   *tm_flights;
 char	   *tm_database;
 int			tm_stated_epoch;
 bool		tm_require_enrolment;
+bool		tm_require_replica;
 int			tm_max_clock_skew_ms = 1000;
 
 

@@ -177,13 +177,17 @@ tm_stall_refuse(void)
 			 errhint("Nothing was written. Writes resume by themselves once the cause is gone. A superuser can mend it with tidemark.internal on.")));
 }
 
-/* Why a failure of the keeper stops writes, or NULL if it does not. */
+/* Why a failure of the keeper or a setting stops writes, or NULL if none does. */
 PG_FUNCTION_INFO_V1(tm_write_stall);
 Datum
 tm_write_stall(PG_FUNCTION_ARGS)
 {
+	const char *why;
+
 	if (!tm_node_here())
 		PG_RETURN_NULL();
+	if ((why = tm_why_not_durable()) != NULL)
+		PG_RETURN_TEXT_P(cstring_to_text(why));
 	tm_stall_watch();
 	if (!tm_is_stalled())
 		PG_RETURN_NULL();

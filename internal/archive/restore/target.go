@@ -116,6 +116,9 @@ func (n *node) claim(ctx context.Context, shard string, memory int64) (err error
 
 // release makes the target an ordinary database.
 func (n *node) release(ctx context.Context) error {
+	if err := database.MakeOrdinary(ctx, n.conn); err != nil {
+		return err
+	}
 	statements := n.term.Statements()
 	for _, table := range []string{"restore_loads", "copy", "copy_tables", "regroupings", "tables", "node"} {
 		statements.Queue(`DELETE FROM tidemark.` + table)

@@ -90,7 +90,11 @@ func (r *Report) checkEtcd(cfg *config.Config, all *facts) {
 
 func (r *Report) checkProcesses(cfg *config.Config, all *facts) {
 	if cfg.Archive.URL == "" {
-		r.add(Processes, Warning, cfg.Path, fmt.Sprintf("there is no archive, so sync points older than %v cannot be restored", cfg.Retention.History),
+		level := Failure
+		if cfg.Waives(config.NoArchive) {
+			level = Warning
+		}
+		r.add(Processes, level, cfg.Path, fmt.Sprintf("there is no archive, so sync points older than %v cannot be restored", cfg.Retention.History),
 			"Set archive.url.")
 	}
 	for _, cluster := range cfg.Clusters {

@@ -46,10 +46,6 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 			case !c.Superuser:
 				c.fail(Privileges, fmt.Sprintf("role %q is not a superuser", c.User), fmt.Sprintf("ALTER ROLE %s SUPERUSER;", c.User))
 			default:
-				if !c.NarrowLogins {
-					c.warn(Privileges, "the roles tidemark_peer and tidemark_lease cannot log in, so other machines need this server's superuser password",
-						"Create them with LOGIN and CONNECT on the database, and no other right. docs/security.md says which machine needs which password.")
-				}
 				reached = append(reached, c)
 			}
 		}
@@ -61,6 +57,7 @@ func (r *Report) checkServers(cfg *config.Config, all *facts) {
 		c.checkExtension()
 		c.checkSettings()
 		c.checkEnrolment(all)
+		c.checkSafeguards()
 		c.checkReplicas()
 		c.checkClock(reached)
 		c.checkDisks(all)
@@ -159,13 +156,8 @@ func (c serverCheck) checkScope() {
 }
 
 func (c serverCheck) checkSettings() {
-	for _, need := range []struct{ setting, value, why, then string }{
-		{"wal_level", "logical", "changes cannot be decoded", "restart"},
-		{"fsync", "on", "a crash can lose published sync points", "reload"},
-	} {
-		if have := c.Settings[need.setting]; have != need.value {
-			c.fail(Settings, fmt.Sprintf("%s is %s, so %s", need.setting, have, need.why), set(need.setting, need.value, need.then))
-		}
+	if have := c.Settings["wal_level"]; have != "logical" {
+		c.fail(Settings, fmt.Sprintf("wal_level is %s, so changes cannot be decoded", have), set("wal_level", "logical", "restart"))
 	}
 	if need, reserved := database.AgentConnections(c.cfg.Agent), c.number("superuser_reserved_connections"); reserved < need {
 		c.fail(Settings, fmt.Sprintf("superuser_reserved_connections is below %d: a pool that fills max_connections would keep the agent out", need),
@@ -186,10 +178,6 @@ func (c serverCheck) checkSettings() {
 				set(need.setting, strconv.Itoa(max(need.least, need.advise)), "restart"))
 		}
 	}
-	if c.number("max_slot_wal_keep_size") < 0 {
-		c.warn(Settings, "max_slot_wal_keep_size has no limit, so a stuck standby can fill the primary's disk and stop writes",
-			set("max_slot_wal_keep_size", "'100GB'", "reload")+" Choose what the WAL's disk can spare.")
-	}
 	// The first copy locks every table and its indexes in one transaction.
 	if locks := c.number("max_locks_per_transaction") * (c.number("max_connections") + c.number("max_prepared_transactions")); 2*c.Tables > locks {
 		c.warn(Settings, "the lock table may be too small to copy this many tables",
@@ -204,10 +192,6 @@ func (c serverCheck) checkReplicas() {
 	}
 	if len(c.cfg.Cluster(c.server.Cluster).Node(c.server.Node).Servers) == 1 {
 		return
-	}
-	if standbys == "" && !c.Replica {
-		c.fail(Settings, "the node has replicas but none is synchronous, so a leader move could lose published commits",
-			"Name the replicas in synchronous_standby_names; then reload. With Patroni, set synchronous_mode_strict.")
 	}
 	if c.Settings["hot_standby_feedback"] != "on" {
 		c.fail(Settings, "hot_standby_feedback is off, so the slot would not survive a leader move", set("hot_standby_feedback", "on", "reload"))

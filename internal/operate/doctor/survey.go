@@ -33,21 +33,19 @@ type facts struct {
 type serverFacts struct {
 	err error
 
-	Version   int    `json:"version"`
-	Database  string `json:"database"`
-	User      string `json:"user"`
-	Superuser bool   `json:"superuser"`
-	// NarrowLogins says that the roles for Tidemark's other machines exist, and may connect to the database.
-	NarrowLogins bool              `json:"narrow_logins"`
-	Replica      bool              `json:"replica"`
-	Encrypted    bool              `json:"encrypted"` // or on this machine
-	Local        bool              `json:"local"`
-	Locale       database.Locale   `json:"locale"`
-	Available    bool              `json:"available"`
-	Created      bool              `json:"created"`
-	Settings     map[string]string `json:"settings"`
-	// RequiredIn is the file that sets tidemark.require_enrolment, if one does.
-	RequiredIn    string   `json:"required_in"`
+	Version   int               `json:"version"`
+	Database  string            `json:"database"`
+	User      string            `json:"user"`
+	Superuser bool              `json:"superuser"`
+	Replica   bool              `json:"replica"`
+	Encrypted bool              `json:"encrypted"` // or on this machine
+	Local     bool              `json:"local"`
+	Locale    database.Locale   `json:"locale"`
+	Available bool              `json:"available"`
+	Created   bool              `json:"created"`
+	Settings  map[string]string `json:"settings"`
+	// OwnPreloads are the roles whose own session_preload_libraries hides the database's.
+	OwnPreloads   []string `json:"own_preloads"`
 	OtherSlots    int      `json:"other_slots"`
 	Bytes         int64    `json:"bytes"`
 	Tables        int      `json:"tables"`
@@ -81,7 +79,7 @@ type serverFacts struct {
 	unloadable string
 	// writeStall and markStall are what the extension says of its workers. They are empty if all is well.
 	writeStall, markStall string
-	loading               []fileSetting
+	shortfalls            []database.Shortfall
 	// shortGaps are those of a primary's leader. gapsErr says why there may be more.
 	shortGaps []history.ShortGap
 	gapsErr   error
@@ -113,8 +111,6 @@ SELECT json_build_object(
     'database', current_database(),
     'user', current_user,
     'superuser', current_setting('is_superuser')::boolean,
-    'narrow_logins', (SELECT count(*) = 2 FROM pg_roles WHERE rolname IN ('tidemark_peer', 'tidemark_lease') AND rolcanlogin AND NOT rolsuper
-                         AND has_database_privilege(oid, current_database(), 'CONNECT')),
     'replica', pg_is_in_recovery(),
     'encrypted', (SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()),
     'local', coalesce(inet_server_addr() << '127.0.0.0/8' OR inet_server_addr() = '::1', true),
@@ -122,7 +118,10 @@ SELECT json_build_object(
     'available', EXISTS (SELECT FROM pg_available_extensions WHERE name = 'tidemark'),
     'created', EXISTS (SELECT FROM pg_extension WHERE extname = 'tidemark'),
     'settings', (SELECT json_object_agg(name, setting) FROM pg_settings),
-    'required_in', (SELECT sourcefile FROM pg_settings WHERE name = 'tidemark.require_enrolment'),
+    'own_preloads', ARRAY(SELECT name FROM (
+        SELECT DISTINCT ON (setrole) setrole::regrole::text AS name, option_value FROM pg_db_role_setting, pg_options_to_table(setconfig)
+        WHERE setrole <> 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+          AND option_name = 'session_preload_libraries' ORDER BY setrole, setdatabase DESC) own WHERE option_value !~ 'tidemark' ORDER BY 1),
     'other_slots', (SELECT count(*) FROM pg_replication_slots WHERE slot_name !~ '^tidemark'),
     'bytes', pg_database_size(current_database()),
     'tables', (SELECT count(*) FROM replicated WHERE relkind = 'r'),
@@ -201,7 +200,7 @@ func (f *serverFacts) gather(ctx context.Context, cfg *config.Config, server con
 		if err := f.gatherLibrary(ctx, conn); err != nil {
 			return err
 		}
-		if err := conn.QueryRow(ctx, loadingSQL).Scan(&f.loading); err != nil {
+		if f.shortfalls, err = database.Shortfalls(ctx, conn, cfg.Cluster(server.Cluster).Node(server.Node)); err != nil {
 			return err
 		}
 		if f.obstacles, err = database.Obstacles(ctx, conn, cfg.ExcludeSchemas); err != nil {

@@ -141,7 +141,7 @@ SELECT json_build_object(
     'retained_wal_bytes', greatest(0, flushed - slot.restart_lsn),
     'retained_wal_limit', greatest(0, pg_size_bytes(current_setting('max_slot_wal_keep_size'))),
     'undecoded_wal_bytes', greatest(0, flushed - (SELECT sent_lsn FROM pg_stat_replication WHERE pid = slot.active_pid)),
-    'lacks_replica', current_setting('synchronous_standby_names') <> '' AND NOT pg_is_in_recovery() AND (
+    'lacks_replica', (current_setting('synchronous_standby_names') <> '' OR current_setting('tidemark.require_replica')::boolean) AND NOT pg_is_in_recovery() AND (
         NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
         OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND xact_start < now() - interval '0.5 s')
            AND NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= flushed)),

@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/problem"
-	"github.com/tidemark-db/tidemark/internal/supervise"
 )
-
-// settingTimeout bounds the wait for a reload to take effect.
-const settingTimeout = 30 * time.Second
 
 // Clone is a copy of one of the deployment's servers that is no part of it, such as a base backup that was started to
 // rehearse a migration. It has its origin's enrolment, and no agent, so it is fenced.
@@ -93,32 +88,8 @@ func (c *Clone) Release(ctx context.Context) error {
 	if _, err := c.conn.Exec(ctx, `ALTER SYSTEM SET synchronous_standby_names = ''`); err != nil {
 		return err
 	}
-	if err := waiveEnrolment(ctx, c.conn); err != nil {
+	if err := database.Waive(ctx, c.conn); err != nil {
 		return err
 	}
 	return release(ctx, c.conn)
-}
-
-// waiveEnrolment turns tidemark.require_enrolment off, and returns once the fence goes by that.
-func waiveEnrolment(ctx context.Context, conn *pgx.Conn) error {
-	for _, statement := range []string{`ALTER SYSTEM SET tidemark.require_enrolment = off`, `SELECT pg_reload_conf()`} {
-		if _, err := conn.Exec(ctx, statement); err != nil {
-			return err
-		}
-	}
-	for giveUp := time.Now().Add(settingTimeout); time.Now().Before(giveUp); {
-		var required bool
-		err := conn.QueryRow(ctx, `SELECT tidemark.enrolment_required()`).Scan(&required)
-		if code := database.ServerError(err).Code; code == "3F000" || code == "42883" { // the extension is gone
-			err = conn.QueryRow(ctx, `SELECT current_setting('tidemark.require_enrolment')::boolean`).Scan(&required)
-		}
-		if err != nil || !required {
-			return err
-		}
-		if err := supervise.Pause(ctx, 10*time.Millisecond); err != nil {
-			return err
-		}
-	}
-	return problem.New(problem.Refused, "could not turn tidemark.require_enrolment off: something overrides ALTER SYSTEM").
-		WithHint("Take it off the server's command line, restart the server, and run this again.")
 }

@@ -30,6 +30,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 	if err := checkLocales(ctx, cfg, role, added); err != nil {
 		return role, nil, err
 	}
+	if err := checkSafeguards(ctx, cfg, added); err != nil {
+		return role, nil, err
+	}
 	// The standby goes first: it is refused if it holds data, which is what naming the wrong primary comes to.
 	for _, cluster := range []fleet.ClusterName{role.Standby, role.Primary} {
 		if cluster == role.Primary && !acceptDifferences {
@@ -62,6 +65,9 @@ func Deployment(ctx context.Context, cfg *config.Config, s *store.Store, primary
 		if err := group.Wait(); err != nil {
 			return role, nil, err
 		}
+	}
+	if err := requireReplicas(ctx, cfg, added); err != nil {
+		return role, nil, err
 	}
 	if role.Revision == 0 {
 		contents := store.Contents{Role: role}

@@ -29,6 +29,9 @@ func Server(ctx context.Context, conn *pgx.Conn, cfg *config.Config, server conf
 	if problem.Has(err, database.NotEnrolled) {
 		err = introduce(ctx, conn, cfg, server, role)
 	}
+	if err == nil {
+		err = database.PreloadInSessions(ctx, conn, true)
+	}
 	if err != nil {
 		return err
 	}

@@ -128,10 +128,9 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		return head, nil, err
 	}
 	// Before anything that starts the leases running out.
-	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return waiveEnrolment(ctx, conn) }); err != nil {
+	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return database.Waive(ctx, conn) }); err != nil {
 		return head, nil, err
 	}
-	r.waiveOnReplicas(ctx)
 	now, err := r.store.SwapRole(ctx, r.emptied())
 	if err != nil {
 		return head, nil, err
@@ -149,6 +148,11 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 		return head, nil, problem.New(problem.Unreachable, "could not release every node of %s: %w", r.Role.Primary, err).
 			WithHint("Run this again at once: those nodes refuse writes until then.")
 	}
+	// An agent ends a waiver until it hears of the removal, and a replica's does not see this command's connection.
+	if err := each(r.primaries, func(_ int, conn *pgx.Conn) error { return database.Waive(ctx, conn) }); err != nil {
+		return head, nil, err
+	}
+	r.waiveOnReplicas(ctx)
 	if head, err = r.store.Head(ctx); err != nil {
 		return head, nil, err
 	}
@@ -238,7 +242,7 @@ func awaitPrepared(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // waiveOnReplicas keeps a replica of the primary from refusing writes once it is promoted. One that is away is left to the
-// operator, who deletes the setting's file in any case.
+// operator, who waives it there in any case.
 func (r *Removal) waiveOnReplicas(ctx context.Context) {
 	_ = each(r.config.Cluster(r.Role.Primary).Servers(), func(_ int, server config.Server) error {
 		conn, err := database.Connect(ctx, server, "remove")
@@ -249,7 +253,7 @@ func (r *Removal) waiveOnReplicas(ctx context.Context) {
 		if conn.PgConn().ParameterStatus("in_hot_standby") != "on" {
 			return nil
 		}
-		return waiveEnrolment(ctx, conn)
+		return database.Waive(ctx, conn)
 	})
 }
 
@@ -258,6 +262,9 @@ func release(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	if err := database.DropSlot(ctx, conn); err != nil {
+		return err
+	}
+	if err := database.PreloadInSessions(ctx, conn, false); err != nil {
 		return err
 	}
 	return history.ForgetRaises(ctx, conn)

@@ -22,6 +22,9 @@ func TestAnExtensionThatWasChangedBeforeEnrollingIsRefused(t *testing.T) {
 		return config.Cluster{Name: name, Nodes: []config.Node{{Name: "n0", Servers: []config.Server{server}}}}
 	}
 	cfg := &config.Config{Deployment: "d", Shards: "shard_*", ExcludeSchemas: []string{"own"}}
+	cfg.Waive = []config.Waiver{config.NarrowRoles, config.NoArchive, config.WALBound, config.OutsideSettings}
+	primary.WaiveAsTheGuideDoes()
+	twin.WaiveAsTheGuideDoes()
 	cfg.Clusters = []config.Cluster{cluster("east", primary), cluster("west", twin)}
 	try := func(sql string, accept bool) error {
 		primary.Exec(`DROP SCHEMA IF EXISTS s, own CASCADE; CREATE SCHEMA s; CREATE SCHEMA own;

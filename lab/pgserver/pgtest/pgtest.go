@@ -57,8 +57,8 @@ func New(t testing.TB) *Server {
 	return s
 }
 
-// Scratch is where servers live: in memory if there is room, unless TMPDIR says otherwise. They never sync, so a disk
-// would add nothing to a test but the cost of making a thousand files.
+// Scratch is where servers live: in memory if there is room, unless TMPDIR says otherwise. An enrolled primary
+// refuses writes with fsync off, and in memory a sync costs nothing.
 func Scratch() string {
 	const memory, room = "/dev/shm", 8 << 30
 	var fs unix.Statfs_t
@@ -69,17 +69,32 @@ func Scratch() string {
 	return os.TempDir()
 }
 
+// Init runs initdb, and waives the enrolment, as installing does. A later Configure can ask for it again.
+func (s *Server) Init(more ...string) error {
+	if err := s.Server.Init(more...); err != nil {
+		return err
+	}
+	return s.Configure(pgserver.Waiver)
+}
+
 // Start gives a running server in which the extension is created but not enrolled.
 func Start(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	s := New(t)
 	Must(t, s.Init())
 	Must(t, s.Configure(s.Install.Settings...))
-	Must(t, s.Configure("shared_buffers = 32MB", "fsync = off"))
+	Must(t, s.Configure("shared_buffers = 32MB"))
 	Must(t, s.Configure(settings...))
 	s.Boot()
 	s.Exec("CREATE EXTENSION tidemark")
 	return s
+}
+
+// WaiveAsTheGuideDoes moves the waiver to ALTER SYSTEM, the only place in which "tidemark init" accepts it.
+func (s *Server) WaiveAsTheGuideDoes() {
+	s.t.Helper()
+	Must(s.t, s.AlterSystem(pgserver.Waiver))
+	Must(s.t, s.Configure("tidemark.require_enrolment = on"))
 }
 
 // Boot starts the postmaster and waits until it takes connections.

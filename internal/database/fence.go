@@ -1,0 +1,135 @@
+package database
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/internal/supervise"
+)
+
+// A server's fence is the row in tidemark.node. Three settings keep it closed where that row cannot:
+//
+//   - tidemark.require_enrolment, which is on by default, refuses writes on a server that has lost the row. Whoever installs the
+//     library turns it off with ALTER SYSTEM, so that installing stops no writes. That is the waiver, and it is lost with its disk.
+//   - tidemark.require_replica refuses writes that no synchronous replica would confirm.
+//   - The database's session_preload_libraries refuses writes on a server that has started without the library.
+
+// settingTimeout bounds the wait for a reload to take effect.
+const settingTimeout = 30 * time.Second
+
+// alterSystem sets one of the server's switches, and has every session read it.
+func alterSystem(ctx context.Context, conn *pgx.Conn, name string, on bool) error {
+	value := "off"
+	if on {
+		value = "on"
+	}
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`ALTER SYSTEM SET %s = %s`, name, value)); err != nil {
+		return fmt.Errorf("could not turn %s %s: %w", name, value, err)
+	}
+	_, err := conn.Exec(ctx, `SELECT pg_reload_conf()`)
+	return err
+}
+
+// settle is alterSystem for a switch that is not as wanted yet. It leaves alone one that the command line overrides.
+func settle(ctx context.Context, conn *pgx.Conn, name string, on bool) error {
+	var differs bool
+	err := conn.QueryRow(ctx, `
+		SELECT CASE WHEN current_setting($1, true)::boolean = $2 THEN false
+		            ELSE EXISTS (SELECT FROM pg_settings WHERE name = $1 AND source <> 'command line') END`, name, on).Scan(&differs)
+	if err != nil || !differs {
+		return err
+	}
+	return alterSystem(ctx, conn, name, on)
+}
+
+// RequireReplica tells a server whether its node has other servers.
+func RequireReplica(ctx context.Context, conn *pgx.Conn, has bool) error {
+	return settle(ctx, conn, "tidemark.require_replica", has)
+}
+
+// EndWaiver makes a server refuse writes unless it is enrolled and holds a lease. It does nothing while "tidemark remove" is
+// connected, which sets the waiver before it releases the server.
+func EndWaiver(ctx context.Context, conn *pgx.Conn) error {
+	var removing bool
+	err := conn.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_stat_activity JOIN pg_roles r ON r.oid = usesysid WHERE application_name = 'tidemark remove' AND rolsuper)`).Scan(&removing)
+	if err != nil || removing {
+		return err
+	}
+	return settle(ctx, conn, "tidemark.require_enrolment", true)
+}
+
+// Waived reports whether a server would take writes without an enrolment.
+func Waived(ctx context.Context, q Querier) (waived bool, err error) {
+	err = q.QueryRow(ctx, `SELECT current_setting('tidemark.require_enrolment', true)::boolean IS FALSE`).Scan(&waived)
+	return waived, err
+}
+
+// Waive lets a server take writes without an enrolment, and returns once the fence goes by that.
+func Waive(ctx context.Context, conn *pgx.Conn) error {
+	if err := alterSystem(ctx, conn, "tidemark.require_enrolment", false); err != nil {
+		return err
+	}
+	for giveUp := time.Now().Add(settingTimeout); time.Now().Before(giveUp); {
+		var required bool
+		err := conn.QueryRow(ctx, `SELECT tidemark.enrolment_required()`).Scan(&required)
+		if code := ServerError(err).Code; code == "3F000" || code == "42883" { // the extension is gone
+			err = conn.QueryRow(ctx, `SELECT current_setting('tidemark.require_enrolment')::boolean`).Scan(&required)
+		}
+		if err != nil || !required {
+			return err
+		}
+		if err := supervise.Pause(ctx, 10*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return problem.New(problem.Refused, "could not turn tidemark.require_enrolment off: something overrides ALTER SYSTEM").
+		WithHint("Take it off the server's command line, restart the server, and run this again.")
+}
+
+// MakeOrdinary prepares the target of a restore for taking writes. A server on which somebody has asked for the enrolment keeps
+// refusing them: it may be one of a deposed primary's.
+func MakeOrdinary(ctx context.Context, conn *pgx.Conn) error {
+	var unasked bool
+	if err := conn.QueryRow(ctx, `SELECT source = 'default' FROM pg_settings WHERE name = 'tidemark.require_enrolment'`).Scan(&unasked); err != nil {
+		return err
+	}
+	if unasked {
+		if err := Waive(ctx, conn); err != nil {
+			return err
+		}
+	}
+	return PreloadInSessions(ctx, conn, false)
+}
+
+// preloadStatement gives the statement that puts the library into the database's session_preload_libraries ($1) or takes it out,
+// or no row if that is so already. The database's list replaces the server's, so it starts as a copy of that.
+const preloadStatement = `
+	WITH own AS (
+		SELECT option_value AS list FROM pg_db_role_setting, pg_options_to_table(setconfig)
+		WHERE setrole = 0 AND setdatabase = (SELECT oid FROM pg_database WHERE datname = current_database())
+		  AND option_name = 'session_preload_libraries'
+	), due AS (
+		SELECT coalesce((TABLE own), (SELECT setting FROM pg_file_settings WHERE name = 'session_preload_libraries' ORDER BY seqno DESC LIMIT 1), '') AS list
+		WHERE EXISTS (SELECT FROM own WHERE list ~ '(^|[ ,"])tidemark([ ,"]|$)') <> $1
+	)
+	SELECT format('ALTER DATABASE %I %s', current_database(), coalesce('SET session_preload_libraries = ' || (
+		SELECT string_agg(quote_literal(name), ', ')
+		FROM unnest(ARRAY(SELECT name FROM string_to_table(list, ',') part, btrim(part, ' "') name WHERE name NOT IN ('', 'tidemark'))
+		            || CASE WHEN $1 THEN '{tidemark}'::text[] END) name), 'RESET session_preload_libraries'))
+	FROM due`
+
+// PreloadInSessions says whether a leader's database refuses writes when its server runs without the library. Each twin does
+// this for itself, so the statement is not replicated.
+func PreloadInSessions(ctx context.Context, q Querier, preload bool) error {
+	var statement *string
+	if err := q.QueryRow(ctx, `SELECT (`+preloadStatement+`)`, preload).Scan(&statement); err != nil || statement == nil {
+		return err
+	}
+	_, err := q.Exec(ctx, *statement)
+	return err
+}

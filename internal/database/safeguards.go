@@ -1,0 +1,124 @@
+package database
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+)
+
+// Shortfall is a safeguard that a server lacks. "tidemark init" refuses such a server, and "tidemark doctor" lists it.
+type Shortfall struct {
+	Fact, Fix string
+	// Waiver is the word with which the configuration does without it. It is empty if nothing can.
+	Waiver config.Waiver
+}
+
+// safeguards is what a server says of them.
+type safeguards struct {
+	NarrowLogins bool              `json:"narrow_logins"`
+	Replica      bool              `json:"replica"`
+	Database     string            `json:"database"`
+	Settings     map[string]string `json:"settings"`
+	// Lines are in the order in which the server reads them. What its command line sets comes last, with no file.
+	Lines []fileSetting `json:"lines"`
+}
+
+// fileSetting is one line of a configuration file.
+type fileSetting struct {
+	Name, Value, File string
+}
+
+const safeguardsSQL = `
+WITH fence (name) AS (VALUES ('shared_preload_libraries'), ('tidemark.database'), ('tidemark.require_enrolment'))
+SELECT json_build_object(
+    'narrow_logins', (SELECT count(*) = 2 FROM pg_roles WHERE rolname IN ('tidemark_peer', 'tidemark_lease') AND rolcanlogin AND NOT rolsuper
+                         AND has_database_privilege(oid, current_database(), 'CONNECT')),
+    'replica', pg_is_in_recovery(),
+    'database', current_database(),
+    'settings', (SELECT json_object_agg(name, setting) FROM pg_settings
+                 WHERE name IN ('data_directory', 'fsync', 'synchronous_standby_names', 'max_slot_wal_keep_size')),
+    'lines', (SELECT json_agg(json_build_object('name', name, 'value', setting, 'file', sourcefile) ORDER BY seqno) FROM (
+        SELECT name, setting, sourcefile, seqno FROM pg_file_settings JOIN fence USING (name)
+        UNION ALL
+        SELECT name, setting, '', NULL FROM pg_settings JOIN fence USING (name) WHERE source = 'command line') lines))`
+
+// Shortfalls lists the safeguards that a server lacks, whether or not the configuration waives them. It needs a superuser.
+func Shortfalls(ctx context.Context, q Querier, node config.Node) ([]Shortfall, error) {
+	var s safeguards
+	if err := q.QueryRow(ctx, safeguardsSQL).Scan(&s); err != nil {
+		return nil, err
+	}
+	return s.shortfalls(len(node.Servers) > 1), nil
+}
+
+func (s safeguards) shortfalls(hasReplicas bool) (found []Shortfall) {
+	if s.Settings["fsync"] != "on" {
+		found = append(found, Shortfall{Fact: "fsync is off, so a crash could lose commits, and an enrolled primary refuses them",
+			Fix: "ALTER SYSTEM SET fsync = on; then reload."})
+	}
+	if hasReplicas && !s.Replica && s.Settings["synchronous_standby_names"] == "" {
+		found = append(found, Shortfall{Fact: "the node has replicas but none is synchronous, so a leader move could lose commits, and an enrolled primary refuses them",
+			Fix: "Name the replicas in synchronous_standby_names; then reload. With Patroni, set synchronous_mode_strict."})
+	}
+	if !s.NarrowLogins {
+		found = append(found, Shortfall{Waiver: config.NarrowRoles,
+			Fact: "the roles tidemark_peer and tidemark_lease cannot log in, so other machines need this server's superuser password",
+			Fix:  "Create them with LOGIN and CONNECT on the database, and no other right. docs/security.md says which machine needs which password."})
+	}
+	if s.Settings["max_slot_wal_keep_size"] == "-1" {
+		found = append(found, Shortfall{Waiver: config.WALBound,
+			Fact: "max_slot_wal_keep_size has no limit, so a stuck standby can fill the primary's disk and stop writes",
+			Fix:  "ALTER SYSTEM SET max_slot_wal_keep_size = '100GB'; then reload. Choose what the WAL's disk can spare."})
+	}
+	if isOff(s.value("tidemark.require_enrolment", "on", func(file string) bool { return filepath.Base(file) != "postgresql.auto.conf" })) {
+		found = append(found, Shortfall{Fact: "tidemark.require_enrolment is turned off in a file or on the command line, so with an empty disk this server would take writes",
+			Fix: "Take it out there. Until the server is enrolled, turn it off with ALTER SYSTEM instead."})
+	}
+	if lost := s.lostWithDisk(); lost != "" {
+		found = append(found, Shortfall{Waiver: config.OutsideSettings,
+			Fact: fmt.Sprintf("%s is set only in the data directory, so with an empty disk this server would take writes", lost),
+			Fix: `Run "tidemark-require-enrolment" on that machine. Without Debian's packages, put shared_preload_libraries and tidemark.database ` +
+				"on the server's command line, or in a file outside the data directory that it reads at every start."})
+	}
+	return found
+}
+
+// value is what a setting would be if the server read only some of its files.
+func (s safeguards) value(name, unset string, reads func(file string) bool) string {
+	for _, line := range s.Lines {
+		if line.Name == name && (line.File == "" || reads(line.File)) {
+			unset = line.Value
+		}
+	}
+	return unset
+}
+
+// lostWithDisk names a setting that the fence needs, and that is right only thanks to the data directory. It gives "" if there is none.
+func (s safeguards) lostWithDisk() string {
+	outside := func(file string) bool {
+		relative, err := filepath.Rel(s.Settings["data_directory"], file)
+		return err != nil || !filepath.IsLocal(relative)
+	}
+	wrong := func(reads func(string) bool) string {
+		switch {
+		case !strings.Contains(s.value("shared_preload_libraries", "", reads), "tidemark"):
+			return "shared_preload_libraries"
+		case s.value("tidemark.database", "postgres", reads) != s.Database:
+			return "tidemark.database"
+		}
+		return ""
+	}
+	if wrong(func(string) bool { return true }) != "" {
+		return "" // the library is not loaded at all, which is reported as that
+	}
+	return wrong(outside)
+}
+
+// isOff reads a Boolean as PostgreSQL does, which takes any unambiguous start of a word.
+func isOff(value string) bool {
+	value = strings.ToLower(value)
+	return value == "0" || strings.HasPrefix(value, "of") || strings.HasPrefix(value, "f") || strings.HasPrefix(value, "n")
+}

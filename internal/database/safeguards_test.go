@@ -1,0 +1,37 @@
+package database
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestSettingsThatTheFenceNeedsMustOutliveTheDisk(t *testing.T) {
+	const libraries, database, required = "shared_preload_libraries", "tidemark.database", "tidemark.require_enrolment"
+	const auto, inside, outside = "/data/postgresql.auto.conf", "/data/postgresql.conf", "/etc/tidemark.conf"
+	named := fileSetting{database, "payments", outside}
+	loaded := fileSetting{libraries, "tidemark", outside}
+	for name, c := range map[string]struct {
+		lines []fileSetting
+		wrong []string
+	}{
+		"both outside":                    {[]fileSetting{loaded, named}, nil},
+		"both on the command line":        {[]fileSetting{{libraries, "tidemark", ""}, {database, "payments", ""}}, nil},
+		"the library by ALTER SYSTEM":     {[]fileSetting{named, {libraries, "pgaudit", outside}, {libraries, "pgaudit, tidemark", auto}}, []string{libraries}},
+		"the library in the directory":    {[]fileSetting{named, {libraries, "tidemark", inside}}, []string{libraries}},
+		"the database by ALTER SYSTEM":    {[]fileSetting{loaded, {database, "payments", auto}}, []string{database}},
+		"another library by ALTER SYSTEM": {[]fileSetting{loaded, named, {libraries, "tidemark, pgaudit", auto}}, nil},
+		"the waiver by ALTER SYSTEM":      {[]fileSetting{loaded, named, {required, "off", auto}}, nil},
+		"a waiver in a file, overridden":  {[]fileSetting{loaded, named, {required, "False", outside}, {required, "on", auto}}, []string{required}},
+		"a waiver on the command line":    {[]fileSetting{loaded, named, {required, "off", ""}}, []string{required}},
+	} {
+		server := safeguards{NarrowLogins: true, Database: "payments", Settings: map[string]string{"data_directory": "/data", "fsync": "on"}, Lines: c.lines}
+		var got []string
+		for _, s := range server.shortfalls(false) {
+			got = append(got, strings.Fields(s.Fact)[0])
+		}
+		if !slices.Equal(got, c.wrong) {
+			t.Errorf("%s: found %q, want %q", name, got, c.wrong)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package enrol
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/internal/fleet"
+	"github.com/tidemark-db/tidemark/internal/problem"
+	"github.com/tidemark-db/tidemark/lab/pgserver"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+)
+
+func TestInitDemandsEachSafeguardUnlessItIsWaived(t *testing.T) {
+	t.Parallel()
+	s := pgtest.Start(t)
+	s.WaiveAsTheGuideDoes()
+	server := config.Server{Name: "east-n0", Cluster: "east", Node: "n0", Conninfo: s.Conninfo(pgserver.Superuser)}
+	cfg := &config.Config{Clusters: []config.Cluster{{Name: "east", Nodes: []config.Node{{Name: "n0", Servers: []config.Server{server}}}}, {}}}
+	check := func() error { return checkSafeguards(t.Context(), cfg, []fleet.NodeName{"n0"}) }
+
+	for _, waiver := range []config.Waiver{config.NoArchive, config.NarrowRoles, config.WALBound, config.OutsideSettings} {
+		if err := check(); !problem.Has(err, problem.Refused) || !strings.Contains(problem.From(err).Hint, "add "+string(waiver)+" to") {
+			t.Fatalf("without the waiver %s: %v", waiver, err)
+		}
+		cfg.Waive = append(cfg.Waive, waiver)
+	}
+	pgtest.Must(t, check())
+
+	cfg.Clusters[0].Nodes[0].Servers = []config.Server{server, server}
+	if err := check(); !problem.Has(err, problem.Refused) || !strings.Contains(err.Error(), "none is synchronous") {
+		t.Errorf("with an asynchronous replica: %v", err)
+	}
+}
