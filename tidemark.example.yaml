@@ -61,6 +61,11 @@ tls:
   dir: /etc/tidemark/tls # "tidemark certs" fills it; a relative path starts at this file
   disabled: false        # true sends plain text and lets anyone who can connect do anything
 
+# Optional. Commands for /bin/sh. docs/hooks.md says when each runs, and what it is told. By default there are none.
+hooks:
+  fence: ""   # stops the cluster or server in $TIDEMARK_FENCE, before a command relies on your word that it is down
+  timeout: 1m # then a hook is killed, and counts as failed
+
 # etcd decides who may write. It needs a member at a third site: two regions alone cannot tell a loss from a cut link.
 etcd:
   - name: etcd-east

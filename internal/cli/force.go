@@ -29,7 +29,9 @@ member first, on your word that the primary is down. Tidemark cannot check that 
 still reaches the witness, goes on taking writes. One that is down comes back fenced, even together with the old witness.
 
 --force also gives that word if the primary has been silent since etcd was without a quorum for long. It may have been
-given a new etcd meanwhile, with "tidemark rebuild --without", and would then still take writes.`
+given a new etcd meanwhile, with "tidemark rebuild --without", and would then still take writes.
+
+If the configuration has the hook "fence", --force first runs it for the primary, and is refused if it fails.`
 	// This gains a primary when etcd cannot give one; the time saved was not measured. It is off because both sides take writes if
 	// the word is false. Pass it only once the old primary is known to be down. See
 	// journal/N52-a-forced-failover-on-a-false-word.md.
@@ -86,6 +88,9 @@ func (o *options) makeQuorum(cmd *cobra.Command) (goOn bool, err error) {
 		return false, o.print(told, func(w io.Writer) { fmt.Fprintf(w, "The failover to %s would follow. Nothing was changed.\n", to) })
 	}
 	if err := c.ask(cmd); err != nil {
+		return false, err
+	}
+	if err := o.fenceUnheard(ctx, builder, plan); err != nil {
 		return false, err
 	}
 	result, err := builder.Run(ctx, plan)

@@ -341,6 +341,11 @@ func handoffCommand(o *options, kind fleet.HandoffKind, cmd *cobra.Command) *cob
 		} else if kind == fleet.Failover && plan.Role.CatchingUp && plan.Epoch == plan.Role.Epoch {
 			machine.Request = handoff.Request{Kind: kind, Deadline: left, AcceptLoss: wish.AcceptLoss}
 		}
+		if wish.Force {
+			if err := o.fenceAllBut(cmd.Context(), d, plan.Role, wish.To); err != nil {
+				return err
+			}
+		}
 		if err := planner.GiveWord(cmd.Context(), wish, clock); err != nil {
 			return err
 		}

@@ -48,7 +48,8 @@ on a member that answers, and the others join it when they return. It is safe to
 
 The leader of every node must answer, in both clusters. --without gives your word that some are down. Tidemark cannot
 check that: if they are only cut off and still have a quorum of the old etcd, they go on taking writes. To promote the
-standby when the primary's region and the witness are both gone, use "tidemark failover --force".
+standby when the primary's region and the witness are both gone, use "tidemark failover --force". If the configuration
+has the hook "fence", --without first runs it for each name, and is refused if it fails.
 
 It refuses a handoff or a sync point that only one node knows of, since one stolen machine could forge that. --believe
 gives your word that it happened. It also needs --believe if both clusters have taken writes, each without knowing of the other.`,
@@ -87,6 +88,9 @@ gives your word that it happened. It also needs --believe if both clusters have 
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		if err := c.ask(cmd); err != nil {
+			return err
+		}
+		if err := o.fenceUnheard(cmd.Context(), builder, plan); err != nil {
 			return err
 		}
 		result, err := builder.Run(cmd.Context(), plan)
@@ -145,7 +149,8 @@ again. The standby may have been promoted meanwhile, which an old or restored et
 standby does not answer, the primary stays fenced, and "tidemark status" shows lease_lapsed.
 
 This command gives your word that the standby has not been promoted. If it has been, there will be two writable sides.
-It is refused if the standby answers and says so.`,
+It is refused if the standby answers and says so. If the configuration has the hook "fence", this first runs it for
+the standby, and is refused if it fails.`,
 		Example: "  tidemark unfence",
 		Args:    cobra.NoArgs,
 	}
@@ -178,6 +183,9 @@ It is refused if the standby answers and says so.`,
 			return o.print(told, func(w io.Writer) { fmt.Fprintln(w, "Nothing was changed.") })
 		}
 		if err := c.ask(cmd); err != nil {
+			return err
+		}
+		if err := o.fenceAllBut(cmd.Context(), d, role, role.Primary); err != nil {
 			return err
 		}
 		var leaders []config.Server

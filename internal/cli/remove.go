@@ -48,7 +48,9 @@ Stop applications from committing across nodes first: nothing finishes their aba
 				return err
 			}
 			removal.AcceptUnarchived = acceptUnarchived
-			removal.WithoutStandby = withoutStandby
+			if withoutStandby {
+				removal.WithoutStandby = func() error { return o.fenceAllBut(cmd.Context(), d, role, role.Primary) }
+			}
 			head, leftovers, err := removal.Run(cmd.Context(), func() {
 				fmt.Fprintf(o.commentary(), "%s is released. Waiting for the archive to get the last sync points.\n", role.Primary)
 			})

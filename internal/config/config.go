@@ -27,6 +27,7 @@ type Config struct {
 	Archive        Archive       `yaml:"archive,omitempty"`
 	Verify         Verify        `yaml:"verify,omitempty"`
 	TLS            TLS           `yaml:"tls,omitempty"`
+	Hooks          Hooks         `yaml:"hooks,omitempty"`
 	Waive          []Waiver      `yaml:"waive,omitempty"`
 	Etcd           []EtcdMember  `yaml:"etcd"`
 	Clusters       []Cluster     `yaml:"clusters"`

@@ -61,6 +61,7 @@ func Parse(text []byte) (*Config, error) {
 		Retention: Retention{History: time.Hour, Archive: 35 * 24 * time.Hour},
 		Archive:   Archive{Every: 5 * time.Second, BaseEvery: 24 * time.Hour, RateMiB: 64},
 		Verify:    Verify{Every: time.Hour, RateMiB: 8},
+		Hooks:     Hooks{Timeout: time.Minute},
 		TLS:       TLS{Dir: "/etc/tidemark/tls"},
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
@@ -149,6 +150,7 @@ func (c *Config) check() error {
 	k.require(c.Archive.Every >= 100*time.Millisecond && c.Archive.BaseEvery >= time.Second && c.Archive.RateMiB >= 1,
 		"archive.every must be at least 100ms, archive.base_every at least 1s, and archive.rate_mib at least 1")
 	k.require(c.Verify.Every >= time.Second && c.Verify.RateMiB >= 1, "verify.every must be at least 1s, and verify.rate_mib at least 1")
+	k.require(c.Hooks.Timeout > 0, "hooks.timeout must be above 0")
 	c.checkWaivers(&k)
 	k.require(len(c.Etcd) > 0, "etcd lists no members")
 	for _, member := range c.Etcd {

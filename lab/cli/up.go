@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/lab/rig"
 	"github.com/tidemark-db/tidemark/lab/topology"
 )
@@ -18,6 +20,7 @@ const shardsPerNode = 40
 func upCommand() *cobra.Command {
 	var start startFlags
 	var data dataFlags
+	var hooks []string
 	o := &start.options
 	cmd := &cobra.Command{
 		Use:     "up",
@@ -27,6 +30,15 @@ func upCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("shards") {
 				o.Shards = shardsPerNode * o.Nodes
+			}
+			for _, hook := range hooks {
+				name, command, _ := strings.Cut(hook, "=")
+				if command == "" {
+					return fmt.Errorf("--hook must be NAME=COMMAND, not %q", hook)
+				}
+				if err := o.Hooks.Set(config.HookName(name), command); err != nil {
+					return err
+				}
 			}
 			o.Populate = data.populate
 			return start.run(cmd, rig.Up)
@@ -41,6 +53,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Reserve, "reserve", 0, "further nodes that \"fault add-node\" can add")
 	flags.DurationVar(&o.RTT, "rtt", 80*time.Millisecond, "round trip between east and west; the witness is half as far from each")
 	flags.Var((*byteRate)(&o.Bandwidth), "bandwidth", "cap on each direction between east and west, such as 100MB (a second)")
+	flags.StringArrayVar(&hooks, "hook", nil, "a hook for the configuration, as `NAME=COMMAND`")
 	data.add(cmd, 2000)
 	return cmd
 }

@@ -95,7 +95,7 @@ func create(o Options, t *topology.Topology, host string) (*Lab, error) {
 			return nil, err
 		}
 	}
-	return l, l.writeConfigs(o.Tune)
+	return l, l.writeConfigs(o.Hooks, o.Tune)
 }
 
 func findPrograms(o Options) (string, error) {
@@ -163,11 +163,12 @@ func (l *Lab) configPaths() map[string]string {
 	return paths
 }
 
-func (l *Lab) writeConfigs(tune func(*config.Config)) error {
+func (l *Lab) writeConfigs(hooks config.Hooks, tune func(*config.Config)) error {
 	for site := range l.configPaths() {
 		c := l.Topology.View(site)
 		c.StateDir = l.path("state")
 		c.TLS.Dir = l.TLSDir()
+		c.Hooks = hooks
 		if c.Archive.URL == "" && l.linked() {
 			c.Archive.URL = (&url.URL{Scheme: "file", Path: l.path("archive")}).String()
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Populate func(context.Context, *Lab) error
 	// Settings are further lines for every postgresql.conf.
 	Settings []string
+	// Hooks go into each configuration file.
+	Hooks config.Hooks
 	// Tune, if set, adjusts each configuration file before it is written.
 	Tune func(*config.Config)
 	// FakeClocks starts every server so that SetClock needs no restart.

@@ -37,8 +37,9 @@ type Removal struct {
 	Role fleet.Role
 	// AcceptUnarchived consents to sync points that can never be restored.
 	AcceptUnarchived bool
-	// WithoutStandby is the operator's word that the standby's nodes which do not answer will never be promoted.
-	WithoutStandby bool
+	// WithoutStandby, if it is set, is the operator's word that the standby's nodes which do not answer will never be promoted. It
+	// is called if there are any, and may still refuse.
+	WithoutStandby func() error
 
 	config *config.Config
 	store  *store.Store
@@ -174,9 +175,6 @@ func (r *Removal) Run(ctx context.Context, waiting func()) (head fleet.Marker, l
 // requireStandby refuses to begin while a node of the standby cannot be told. Its servers would follow an etcd that was restored from
 // before the removal, and could then be promoted. A removal that has begun has no members left to ask, and is never held up.
 func (r *Removal) requireStandby(ctx context.Context) error {
-	if r.WithoutStandby {
-		return nil
-	}
 	err := each(r.Role.Nodes, func(_ int, node fleet.NodeName) error {
 		conn, _, err := database.ConnectLeader(ctx, r.config.Cluster(r.Role.Standby).Node(node), "remove")
 		if err == nil {
@@ -186,6 +184,9 @@ func (r *Removal) requireStandby(ctx context.Context) error {
 	})
 	if err == nil {
 		return nil
+	}
+	if r.WithoutStandby != nil {
+		return r.WithoutStandby()
 	}
 	return problem.New(problem.Refused, "cannot remove Tidemark: not every node of %q answers, so it would not know that it must never be promoted", r.Role.Standby).
 		WithDetail("%v. Nothing was changed.", err).

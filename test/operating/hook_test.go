@@ -1,0 +1,67 @@
+package operating
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/internal/config"
+	"github.com/tidemark-db/tidemark/lab/labtest"
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+// The operator's word is false: east and the witness are only cut off from west, and go on giving east its leases.
+func TestAForcedFailoverOnAFalseWordHasOneWriterIfTheHookFences(t *testing.T) {
+	t.Parallel()
+	ctx, dir := t.Context(), t.TempDir()
+	script, told := filepath.Join(dir, "fence"), filepath.Join(dir, "told")
+	hooks := config.Hooks{Fence: fmt.Sprintf(`echo $TIDEMARK_FENCE $TIDEMARK_FROM $TIDEMARK_TO $TIDEMARK_EPOCH >>%q; sh %q`, told, script)}
+	d := &deployment{Lab: labtest.Start(t, rig.Options{Nodes: 1, Shards: 1, Hooks: hooks}), t: t}
+	east, west := d.Leaders("east")[0], d.Leaders("west")[0]
+	d.exec(d.connect(east.Conninfo), `CREATE TABLE public.payments (id int)`)
+	d.awaitPoint()
+	heard := func() string {
+		text, _ := os.ReadFile(told)
+		os.Remove(told)
+		return strings.TrimSpace(string(text))
+	}
+	fromWest := func(args ...string) []string { return append([]string{"-c", d.SiteConfigPath("west")}, args...) }
+	force := []string{"failover", "--to", "west", "--force", "--accept-loss", "--yes", "--json"}
+	refused := func(fenced string, args ...string) {
+		t.Helper()
+		if _, err := d.Output(ctx, args...); err == nil || !strings.Contains(err.Error(), `the hook \"fence\" failed`) && !strings.Contains(err.Error(), `the hook "fence" failed`) {
+			t.Fatalf("with a hook that fails, %v gave %v", args, err)
+		}
+		if got := heard(); !strings.HasPrefix(got, fenced+" ") {
+			t.Errorf("%v told the hook %q", args, got)
+		}
+		d.exec(d.connect(east.Conninfo), `INSERT INTO public.payments VALUES (1)`)
+	}
+
+	must(t, os.WriteFile(script, []byte("exit 1"), 0o600))
+	d.tidemark("unfence", "--dry-run")
+	if got := heard(); got != "" {
+		t.Errorf("a dry run told the hook %q", got)
+	}
+	refused("west", "unfence", "--yes")
+	refused(west.Name, "rebuild", "--without", west.Name, "--yes")
+	refused("east", force...)
+	must(t, d.Partition(ctx, "west"))
+	refused("east", fromWest(force...)...)
+
+	must(t, os.WriteFile(script, fmt.Appendf(nil, `%q fault --dir %q kill "server:$TIDEMARK_FENCE"`, filepath.Join(pgtest.BinDir(), "tidemark-lab"), d.Dir), 0o600))
+	var promoted struct{ Epoch uint64 }
+	must(t, json.Unmarshal([]byte(d.tidemark(fromWest(force...)...)), &promoted))
+	if got, want := heard(), fmt.Sprint("east east west ", promoted.Epoch); got != want {
+		t.Errorf("the hook was told %q, and not %q", got, want)
+	}
+	d.exec(d.connect(west.Conninfo), `INSERT INTO public.payments VALUES (2)`)
+	if trial.Exec(ctx, east.Conninfo, `INSERT INTO public.payments VALUES (3)`) == nil {
+		t.Error("both clusters have acknowledged a write")
+	}
+}
