@@ -155,6 +155,13 @@
 #define tm_local_backend_entry pgstat_fetch_stat_local_beentry
 #endif
 
+/* Keeps the database's login triggers from firing for this session. */
+#if PG_VERSION_NUM >= 170000
+#define tm_forget_login_triggers() (MyDatabaseHasLoginEventTriggers = false)
+#else
+#define tm_forget_login_triggers() ((void) 0)
+#endif
+
 /* Rewrites a table that the caller has locked, in its present order. */
 #if PG_VERSION_NUM >= 180000
 #define tm_cluster_rel(relid, options) cluster_rel(table_open(relid, NoLock), InvalidOid, options)

@@ -40,8 +40,8 @@ func TestAServerWhoseLeaseIsInDoubtDoesNotPassForThePrimary(t *testing.T) {
 	app := s.Connect("app")
 	reported := func(want string) {
 		t.Helper()
-		if got := app.PgConn().ParameterStatus("default_transaction_read_only"); got != want {
-			t.Errorf("the server reports default_transaction_read_only as %q, want %q", got, want)
+		if got := app.PgConn().ParameterStatus("in_hot_standby"); got != want {
+			t.Errorf("the server reports in_hot_standby as %q, want %q", got, want)
 		}
 	}
 	reported("on")

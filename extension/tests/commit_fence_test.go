@@ -73,8 +73,8 @@ func TestFenceRefusesEveryKindOfWrite(t *testing.T) {
 		commitExpect(t, conn, `CREATE TEMP TABLE x (a serial PRIMARY KEY); INSERT INTO x DEFAULT VALUES`, "",
 			`DROP TABLE x`, "", `VACUUM ANALYZE t`, "", `SHOW transaction_read_only`, "on")
 	}
-	if got := s.Connect("app").PgConn().ParameterStatus("default_transaction_read_only"); got != "on" {
-		t.Errorf("libpq would take a fenced server for writable: it reports %q", got)
+	if got := s.Connect("app").PgConn().ParameterStatus("in_hot_standby"); got != "on" {
+		t.Errorf("a driver that never asks would take a fenced server for writable: it reports %q", got)
 	}
 	s.Exec(`SET tidemark.internal = on; ALTER ROLE app SET tidemark.announce_fence = off`)
 	failoverTool := s.Connect("app")

@@ -24,6 +24,7 @@
 #include "libpq/pqformat.h"
 #include "miscadmin.h"
 #include "replication/walsender.h"
+#include "tcop/pquery.h"
 #include "tcop/tcopprot.h"
 #include "tcop/utility.h"
 #include "utils/fmgroids.h"
@@ -37,6 +38,7 @@
 
 #define READ_ONLY_SETTING "default_transaction_read_only"
 #define XACT_READ_ONLY_SETTING "transaction_read_only"
+#define STANDBY_SETTING "in_hot_standby"
 
 typedef enum Kind
 {
@@ -162,26 +164,33 @@ show_transaction_read_only(void)
 	return XactReadOnly || announces_doubt() ? "on" : "off";
 }
 
+static bool
+announces_fence(void)
+{
+	return announce_fence && tm_shared != NULL && applies() && (is_fenced() || announces_doubt());
+}
+
 /*
- * libpq's target_session_attrs goes by what the server reports for this
- * setting.  Only what is shown changes, so there is nothing to undo when the
- * lease returns.
+ * Only what is shown changes, so there is nothing to undo when the lease returns.
+ * And it changes only for a statement that asks.  A pooler takes what the server
+ * reports unasked for its client's own choice, and would set it on the next primary.
  */
 static const char *
 show_default_read_only(void)
 {
-	reported_fenced = announce_fence && tm_shared != NULL && applies() && (is_fenced() || announces_doubt());
-	return DefaultXactReadOnly || reported_fenced ? "on" : "off";
+	return DefaultXactReadOnly || (ActivePortal != NULL && announces_fence()) ? "on" : "off";
 }
 
+/* A fenced server passes for a replica.  That is the one such report which nobody can SET. */
 static void
-report_read_only(void)
+report_fence(bool fenced)
 {
 	StringInfoData message;
 
+	reported_fenced = fenced;
 	pq_beginmessage(&message, 'S');
-	pq_sendstring(&message, READ_ONLY_SETTING);
-	pq_sendstring(&message, show_default_read_only());
+	pq_sendstring(&message, STANDBY_SETTING);
+	pq_sendstring(&message, fenced ? "on" : "off");
 	pq_endmessage(&message);
 }
 
@@ -209,19 +218,25 @@ tm_withhold_report(const char *setting)
  * repeats those of its first connection to every later client.  After a handoff
  * they would be wrong for good.  But if either is missing, libpq asks for
  * transaction_read_only, and that question reaches the server.  So an
- * application's session is not told in_hot_standby.  Drivers have a query in its
- * place, as older servers lack it; some have none for the other setting.
+ * application's session is told only one of them.  A fenced server says that it
+ * is a standby, for the drivers that never ask.  Any other says nothing of that.
  *
  * The transaction in which a backend starts has applied the role's settings, and
  * ends before anything is reported.  MyProcPort does not tell a client's backend
  * from a background worker: pglogical gives its workers an empty one.
  */
 static void
-withhold_hot_standby(XactEvent event, void *arg)
+report_at_login(XactEvent event, void *arg)
 {
-	if (event == XACT_EVENT_COMMIT && IsInitProcessingMode() && MyBackendType == B_BACKEND && !am_walsender &&
-		announce_fence && !tm_internal && strcmp(MyProcPort->database_name, tm_database) == 0)
-		tm_withhold_report("in_hot_standby");
+	if (event != XACT_EVENT_PRE_COMMIT || !IsInitProcessingMode() || MyBackendType != B_BACKEND || am_walsender ||
+		!announce_fence || tm_internal || strcmp(MyProcPort->database_name, tm_database) != 0)
+		return;
+	tm_withhold_report(STANDBY_SETTING);
+	if (announces_fence())
+	{
+		tm_withhold_report(READ_ONLY_SETTING);
+		report_fence(true);
+	}
 }
 
 /* The transaction stays read-only to its end: a serializable one may have relied on it. */
@@ -237,7 +252,7 @@ begin_statement(void)
 	else if (tm_internal)
 		lift_read_only();
 	if ((fenced && announce_fence) != reported_fenced && whereToSendOutput == DestRemote && !tm_internal)
-		report_read_only();
+		report_fence(announces_fence());
 }
 
 static bool
@@ -520,7 +535,7 @@ tm_statement_init(void)
 	DefineCustomBoolVariable("tidemark.announce_fence", "Tells a driver that a fenced server is read-only.",
 							 "Writes are refused either way.", &announce_fence, true, PGC_USERSET, 0, NULL, NULL, NULL);
 
-	RegisterXactCallback(withhold_hot_standby, NULL);
+	RegisterXactCallback(report_at_login, NULL);
 	next_executor_start = ExecutorStart_hook;
 	ExecutorStart_hook = on_executor_start;
 	next_process_utility = ProcessUtility_hook;

@@ -21,6 +21,7 @@
 #include "access/genam.h"
 #include "access/htup_details.h"
 #include "access/table.h"
+#include "access/xact.h"
 #include "catalog/pg_database.h"
 #include "fmgr.h"
 #include "libpq/auth.h"
@@ -30,8 +31,10 @@
 #include "tcop/utility.h"
 #include "utils/acl.h"
 #include "utils/fmgroids.h"
+#include "utils/guc.h"
 #include "utils/syscache.h"
 
+#include "gate/gate.h"
 #include "node/node.h"
 #include "workers/workers.h"
 
@@ -206,9 +209,25 @@ on_process_utility(PlannedStmt *plan, const char *source, bool read_only_tree, P
 		(plan, source, read_only_tree, context, params, environment, dest, completion);
 }
 
+/*
+ * An application's login trigger is written for its own sessions.  In one of ours
+ * that passes the fence it would write on the standby, and in any other it would
+ * fail there and keep us out.  The transaction in which a backend starts has
+ * applied the client's settings, and ends before such a trigger fires.
+ */
+static void
+skip_login_triggers(XactEvent event, void *arg)
+{
+	if (event == XACT_EVENT_PRE_COMMIT && IsInitProcessingMode() && (MyBackendType == B_BACKEND || am_walsender) &&
+		OidIsValid(MyDatabaseId) &&
+		(tm_internal || is_our_login(MyProcPort->user_name) || (strncmp(application_name, "tidemark ", 9) == 0 && superuser())))
+		tm_forget_login_triggers();
+}
+
 void
 tm_logins_init(void)
 {
+	RegisterXactCallback(skip_login_triggers, NULL);
 	next_process_utility = ProcessUtility_hook;
 	ProcessUtility_hook = on_process_utility;
 	next_client_authentication = ClientAuthentication_hook;
