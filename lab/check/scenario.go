@@ -74,6 +74,7 @@ func Scenarios() []Scenario {
 		patroniScenarios(),
 		diskScenarios(),
 		enrolmentScenarios(),
+		settingScenarios(),
 		rebuildScenarios(),
 		reshardScenarios(),
 		stormScenarios(),
