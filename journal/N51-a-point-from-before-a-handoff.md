@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**Open.** The case in `test/known-bugs` reads the standby at a sync point, switches over, and reads again. Both clusters refuse, and say why. The same holds after a new copy of a node. No answer is wrong,
+**Closed on 2027-01-08, since [`init` demands an archive](a-fence-that-is-closed-by-default.md).** The read is still refused. The case read the standby at a sync point, switched over, and read again. Both clusters refuse, and say why. The same holds after a new copy of a node. No answer is wrong,
 and `restore` gives that sync point from the archive. Without an archive nothing does.
 
 **Why it stays.** A read at D takes the present rows and undoes the history since. The cluster that has the history is now the primary, and keeps none of its own writes. The new standby has history only from the handoff on.

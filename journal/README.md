@@ -46,6 +46,7 @@ The entries are records of their day. [docs/architecture.md](../docs/architectur
 - [An etcd member that has forgotten](forgetful-members.md)
 - [An etcd that is lost, and a failover with no quorum](rebuilding-etcd.md)
 - [A fence that outlives the database](lost-enrolment.md)
+- [A fence that is closed by default, and the hook that fences a region](a-fence-that-is-closed-by-default.md)
 - [What real Patroni showed](patroni.md)
 - [Moving shards and retiring nodes](resharding.md)
 
