@@ -1,8 +1,12 @@
 package lease_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
+
+	"go.yaml.in/yaml/v3"
 
 	"github.com/tidemark-db/tidemark/internal/config"
 	"github.com/tidemark-db/tidemark/internal/fleet"
@@ -228,5 +232,12 @@ func TestAServerTakesOverFromADeadOneWhoseTimelineHasTheSameNumber(t *testing.T)
 
 	promoteTwo("east-n0")
 	n.doWithoutReplicas("east-n0-c")
+	n.awaitLeader("east-n0-c")
+	// A primary takes no writes alone for as long as its agent's configuration gives it replicas.
+	cfg, err := config.Load(n.SiteConfigPath("east"))
+	pgtest.Must(t, err)
+	cfg.Clusters[0].Nodes[0].Servers = cfg.Clusters[0].Nodes[0].Servers[2:]
+	text, err := yaml.Marshal(cfg)
+	pgtest.Must(t, errors.Join(err, os.WriteFile(cfg.Path, text, 0o644)))
 	n.awaitWritable("east-n0-c")
 }

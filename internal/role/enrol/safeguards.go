@@ -15,8 +15,12 @@ import (
 	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
-// waiverPatience is far longer than an agent takes to end its server's waiver.
-const waiverPatience = 30 * time.Second
+const (
+	// restartPatience waits out a replica's restart, with which a failover tool gives it the new slot.
+	restartPatience = 30 * time.Second
+	// waiverPatience adds the time for a reload.
+	waiverPatience = 2 * restartPatience
+)
 
 // onServers works on every server of some nodes, in both clusters, replicas too.
 func onServers(ctx context.Context, cfg *config.Config, nodes []fleet.NodeName, work func(*pgx.Conn, config.Server, config.Node) error) error {
@@ -25,6 +29,9 @@ func onServers(ctx context.Context, cfg *config.Config, nodes []fleet.NodeName, 
 	failures := make([]error, len(servers))
 	_ = each(servers, func(i int, server config.Server) error {
 		conn, err := database.Connect(ctx, server, "init")
+		for giveUp := time.Now().Add(restartPatience); err != nil && time.Now().Before(giveUp) && supervise.Pause(ctx, 200*time.Millisecond) == nil; {
+			conn, err = database.Connect(ctx, server, "init")
+		}
 		if err == nil {
 			defer database.Close(conn)
 			err = work(conn, server, cfg.Cluster(server.Cluster).Node(server.Node))
