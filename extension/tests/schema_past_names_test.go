@@ -166,3 +166,64 @@ func TestSchemaPastOfAShardFromBeforeItMovedHere(t *testing.T) {
 	w.replicates(`ALTER SCHEMA shard_1 RENAME TO gone`)
 	w.showsAt("gone.u", moved, "(1)")
 }
+
+func TestSchemaPastOfANameThatARelationWithoutADefinitionHad(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE FOREIGN DATA WRAPPER nowhere; CREATE SERVER far FOREIGN DATA WRAPPER nowhere; GRANT USAGE ON FOREIGN SERVER far TO app`)
+	first := w.replicates(`CREATE TABLE a AS SELECT 1 AS i; CREATE TABLE b AS TABLE a; CREATE TABLE c AS TABLE a; CREATE TABLE d AS TABLE a;
+		CREATE VIEW viewed AS SELECT 2 AS i; CREATE MATERIALIZED VIEW kept AS SELECT 2 AS i; CREATE UNLOGGED TABLE unlogged (i int);
+		CREATE FOREIGN TABLE remote (i int) SERVER far; CREATE TABLE other AS TABLE a;
+		CREATE SCHEMA o; CREATE VIEW o.t AS SELECT 2 AS i; CREATE SCHEMA staged; CREATE TABLE staged.t AS TABLE a`)
+	w.replicates(`DROP VIEW viewed; ALTER MATERIALIZED VIEW kept RENAME TO away; DROP TABLE unlogged; ALTER SCHEMA o RENAME TO old`)
+	last := w.replicates(`ALTER FOREIGN TABLE remote SET SCHEMA old; ALTER TABLE a RENAME TO viewed; ALTER TABLE b RENAME TO kept;
+		ALTER TABLE c RENAME TO unlogged; ALTER TABLE d RENAME TO remote; ALTER SCHEMA staged RENAME TO o; ALTER TABLE other RENAME TO unused`)
+	for _, table := range []string{"s.viewed", "s.kept", "s.unlogged", "s.remote", "o.t"} {
+		w.cannotShowAt(table, first, "55000")
+		w.showsAt(table, last, "(1)")
+	}
+	w.showsAt("s.unused", first, "(1)")
+}
+
+func TestSchemaPastOfAColumnThatMovedToATypeWithOtherFields(t *testing.T) {
+	w := startSchemaTwins(t)
+	first := w.replicates(`CREATE TYPE parties AS (payer int, payee int); CREATE TYPE swapped AS (payee int, payer int); CREATE TYPE wider AS (payer bigint, payee bigint);
+		CREATE TYPE deal AS (who parties); CREATE TYPE swapped_deal AS (who swapped);
+		CREATE TABLE direct AS SELECT (1, 2)::parties AS who; CREATE TABLE by_text AS TABLE direct; CREATE TABLE widened AS TABLE direct;
+		CREATE TABLE nested AS SELECT ARRAY[ROW(who)::deal] AS deals FROM direct;
+		CREATE TABLE whole (who parties, n int) PARTITION BY LIST (n); CREATE TABLE part PARTITION OF whole DEFAULT; INSERT INTO whole TABLE direct`)
+	const swap = ` ALTER who TYPE swapped USING ((who).payee, (who).payer)::swapped`
+	last := w.replicates(`ALTER TABLE direct`+swap, `ALTER TABLE whole`+swap,
+		`ALTER TABLE by_text ALTER who TYPE text`, `ALTER TABLE by_text ALTER who TYPE swapped USING (2, 1)::swapped`,
+		`ALTER TABLE nested ALTER deals TYPE swapped_deal[] USING ARRAY[ROW((2, 1))::swapped_deal]`,
+		`ALTER TABLE widened ALTER who TYPE wider USING who::text::wider`)
+	for _, table := range []string{"s.direct", "s.by_text", "s.nested", "s.whole", "s.part"} {
+		w.cannotShowAt(table, first, "55000")
+	}
+	w.showsAt("s.direct", last, `("(2,1)")`)
+	w.showsAt("s.widened", first, `("(1,2)")`)
+}
+
+func TestSchemaPastRefusesATypeThatWasBoundUnderANameThatHasPassedOn(t *testing.T) {
+	w := startSchemaTwins(t)
+	d := w.replicates(`CREATE TABLE a AS SELECT 'old' v; CREATE TABLE b AS SELECT 'new' v; CREATE TABLE c AS SELECT 'same' v;
+		CREATE FUNCTION by_variable(d bigint) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r s.a%ROWTYPE;
+		BEGIN IF d IS NULL THEN RETURN NULL; END IF; RETURN (SELECT v FROM tidemark.at(r, d)); END $$;
+		CREATE FUNCTION wrapper(t anyelement, d bigint) RETURNS SETOF anyelement LANGUAGE sql STABLE AS 'SELECT * FROM tidemark.at(t, d)'`)
+	const prepare = `PREPARE q AS SELECT v FROM s.wrapper(NULL::s.a, $1); PREPARE renamed AS SELECT v FROM s.wrapper(NULL::s.c, $1)`
+	compiled, forgetful := w.standby.Connect(pgserver.Superuser), w.standby.Connect(pgserver.Superuser)
+	w.exec(compiled, `SELECT s.by_variable(NULL)`) // it binds the type, and does not reach the call
+	for _, conn := range []*pgx.Conn{w.reader, forgetful} {
+		w.exec(conn, prepare, fmt.Sprintf(`EXECUTE q(%d); EXECUTE renamed(%[1]d); SELECT s.by_variable(%[1]d)`, d))
+	}
+	w.exec(w.app, `ALTER TABLE a RENAME TO old; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO unused`)
+	d = w.ship()
+	w.fails(w.reader, fmt.Sprintf(`EXECUTE q(%d)`, d), "55000")
+	w.fails(w.reader, fmt.Sprintf(`SELECT s.by_variable(%d)`, d), "55000")
+	w.fails(compiled, fmt.Sprintf(`SELECT s.by_variable(%d)`, d), "55000")
+	w.exec(w.reader, fmt.Sprintf(`EXECUTE renamed(%d)`, d))
+	w.expect(w.reader, fmt.Sprintf(`SELECT v FROM s.wrapper(NULL::s.a, %d)`, d), "new")
+	w.expect(w.standby.Connect(pgserver.Superuser), fmt.Sprintf(`SELECT s.by_variable(%d) || v FROM s.wrapper(NULL::s.old, %[1]d)`, d), "newold")
+
+	w.exec(w.applier, `DELETE FROM tidemark.former_definitions`) // as when history has been pruned
+	w.fails(forgetful, fmt.Sprintf(`EXECUTE q(%d)`, d), "55000")
+}

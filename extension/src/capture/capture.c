@@ -237,6 +237,8 @@ object_access(ObjectAccessType access, Oid class, Oid object, int column, void *
 	if (is_replaying() && class == RelationRelationId && column != 0 &&
 		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(tm_statement->tree, RenameStmt))))
 		tm_note_lost_field(object);
+	if (is_replaying() && class == RelationRelationId && column != 0 && access == OAT_POST_ALTER && !IsA(tm_statement->tree, RenameStmt))
+		tm_note_retyped_column(object, column);
 	if ((class == AuthIdRelationId || class == ForeignServerRelationId) &&
 		(access == OAT_DROP || (access == OAT_POST_ALTER && IsA(tm_statement->tree, RenameStmt))))
 		tm_note_former_name(class, object);

@@ -142,6 +142,7 @@ extern bool tm_has_new_shapes(void);
 extern void tm_protect_indexes(Oid relid);
 extern void tm_protect_indexes_early(Oid relid);
 extern void tm_note_lost_field(Oid relid);
+extern void tm_note_retyped_column(Oid relid, AttrNumber column);
 extern void tm_hide_past_of_narrowed_types(int64 u);
 
 /* scope.c */

@@ -29,9 +29,11 @@
 #include "miscadmin.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/acl.h"
+#include "utils/builtins.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 #include "utils/rel.h"
+#include "utils/typcache.h"
 
 #include "apply/apply.h"
 #include "ddl/ddl.h"
@@ -46,6 +48,17 @@ static List *reshaped_types;
 
 /* Those that have lost a field since tm_hide_past_of_narrowed_types was last called. */
 static List *narrowed_types;
+
+/* A column that may be getting another type, and the fields that its values had. */
+typedef struct FormerFields
+{
+	Oid			relid;
+	AttrNumber	column;
+	char	   *fields;
+} FormerFields;
+
+/* Those that were noted since that call. */
+static List *former_fields;
 
 /* On the primary: the numbers of the index files that were made since a row type last changed. */
 static List *fresh_files;
@@ -128,6 +141,34 @@ before_delta(int64 table_id, const char *delta, int length)
 }
 
 /*
+ * PostgreSQL lets a type lose the field in which alone two unique values differ.
+ * The standby could not store both rows again, so the rebuild checks them.  An
+ * index that calls an application's function may hold conflicts of its own.
+ */
+static void
+rebuild_on_primary(Relation rel, Oid index, bool runs_code)
+{
+	MemoryContext memory = CurrentMemoryContext;
+	char	   *name = get_rel_name(index);
+
+	PG_TRY();
+	{
+		tm_rebuild_index(index, runs_code, rel->rd_rel->relpersistence);
+	}
+	PG_CATCH();
+	{
+		if (geterrcode() != ERRCODE_UNIQUE_VIOLATION && geterrcode() != ERRCODE_EXCLUSION_VIOLATION)
+			PG_RE_THROW();
+		MemoryContextSwitchTo(memory);
+		FlushErrorState();
+		tm_refuse(psprintf("a change to a type that makes entries of index \"%s\" conflict", name),
+				  "The rows differed only in a field that is gone, and the standby could not store them all.",
+				  "Change or delete such rows first, or drop the index.");
+	}
+	PG_END_TRY();
+}
+
+/*
  * A client can roll back to a savepoint, so it is not enough that an index's
  * file is new in this transaction.  It must be newer than the type's shape.  An
  * invalid index is left alone, since a rebuild would make it valid.
@@ -147,20 +188,22 @@ renew_files(Relation rel, bool writes)
 		bool		rebuilds = index->rd_index->indisvalid && !list_member_oid(fresh_files, index->rd_rel->relfilenode) &&
 			is_at_risk(rel, index, false);
 		bool		in_use = index->rd_refcnt > 1;
+		bool		runs_code;
 		bool		may_rebuild;
 		MemoryContext caller;
 
 		index_close(index, AccessShareLock);
 		if (!rebuilds)
 			continue;
-		may_rebuild = tm_owns_relation(RelationGetRelid(rel)) || !list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), lfirst_oid(cell));
+		runs_code = list_member_oid(tm_indexes_with_code(rel, tm_layout(rel)), lfirst_oid(cell));
+		may_rebuild = tm_owns_relation(RelationGetRelid(rel)) || !runs_code;
 		if (!may_rebuild && !writes)
 			continue;
 		if (!may_rebuild || in_use)
 			tm_refuse(psprintf("a change to a type in index \"%s\" together with this use of its table", get_rel_name(lfirst_oid(cell))),
 					  "The index must be rebuilt first, or a rollback would spoil it. But a running query uses it, or it calls functions for another role.",
 					  "Change the type in a transaction of its own.");
-		tm_rebuild_index(lfirst_oid(cell), true, rel->rd_rel->relpersistence);
+		rebuild_on_primary(rel, lfirst_oid(cell), runs_code);
 		CommandCounterIncrement();
 		index = index_open(lfirst_oid(cell), AccessShareLock);
 		caller = MemoryContextSwitchTo(TopTransactionContext);
@@ -220,6 +263,7 @@ forget_changes(void *arg)
 	new_labels = NIL;
 	reshaped_types = NIL;
 	narrowed_types = NIL;
+	former_fields = NIL;
 	tm_before_delta = NULL;
 }
 
@@ -279,19 +323,74 @@ tm_note_lost_field(Oid relid)
 	MemoryContextSwitchTo(caller);
 }
 
+/* The names of the fields within a type's values, in their order and nesting.  Empty if it has none. */
+static char *
+fields_within(Oid type)
+{
+	StringInfoData names;
+	TupleDesc	fields;
+
+	type = getBaseType(type);
+	if (type_is_array(type))
+		return fields_within(get_element_type(type));
+	if (type_is_multirange(type))
+		return fields_within(get_multirange_range(type));
+	if (type_is_range(type))
+		return fields_within(get_range_subtype(type));
+	if (get_typtype(type) != TYPTYPE_COMPOSITE)
+		return "";
+	fields = lookup_rowtype_tupdesc_copy(type, -1);
+	initStringInfo(&names);
+	for (int i = 0; i < fields->natts; i++)
+		if (!TupleDescAttr(fields, i)->attisdropped)
+			appendStringInfo(&names, "%s(%s)", quote_identifier(NameStr(TupleDescAttr(fields, i)->attname)),
+							 fields_within(TupleDescAttr(fields, i)->atttypid));
+	return names.data;
+}
+
+/* Call this from the hook for an altered column.  The caches still have its former type. */
+void
+tm_note_retyped_column(Oid relid, AttrNumber column)
+{
+	Oid			type = get_atttype(relid, column);
+	MemoryContext caller;
+	FormerFields *former;
+
+	if (!OidIsValid(type))
+		return;
+	watch_deltas();
+	caller = MemoryContextSwitchTo(TopTransactionContext);
+	former = palloc(sizeof(FormerFields));
+	*former = (FormerFields) {relid, column, fields_within(type)};
+	former_fields = lappend(former_fields, former);
+	MemoryContextSwitchTo(caller);
+}
+
 /*
  * The text of a composite value gives its fields by position.  Once one has been
  * dropped and another added, a value from history would fit the type again, in
  * the wrong places.  The same goes for a name that passes to another field.  So
  * tidemark.at is told to refuse the time before batch u for each table that
- * stores a type which has just lost a field, or a field's name.
+ * stores a type which has just lost a field, or a field's name, and for each one
+ * with a column whose new type has other fields than the old.
  */
 void
 tm_hide_past_of_narrowed_types(int64 u)
 {
 	ListCell   *type;
 	ListCell   *table;
+	ListCell   *cell;
 
+	foreach(cell, former_fields)
+	{
+		FormerFields *former = lfirst(cell);
+		Oid			present = get_atttype(former->relid, former->column);
+		char	   *fields = OidIsValid(present) ? fields_within(present) : "";
+
+		if (*fields != '\0' && strcmp(fields, former->fields) != 0)
+			tm_note_regrouping(lcons_oid(former->relid, tm_ancestors(former->relid)), u);
+	}
+	former_fields = NIL;
 	foreach(type, narrowed_types)
 		foreach(table, tm_query_oids("SELECT tidemark.tables_using(ARRAY[$1])", lfirst_oid(type)))
 			tm_note_regrouping(lcons_oid(lfirst_oid(table), tm_ancestors(lfirst_oid(table))), u);

@@ -16,6 +16,7 @@
  *	  before each execution, and parses the statement again if it has changed.
  *
  * No lock of a reader keeps a schema's name, so the read itself checks that.
+ * A call that is handed its type has no name to check: see bound.c.
  */
 #include "postgres.h"
 
@@ -162,10 +163,12 @@ check_table_name(FuncExpr *call, Oid relid, const char *text)
 
 		if (IsA(argument, NamedArgExpr))
 			argument = (Node *) ((NamedArgExpr *) argument)->arg;
-		if (!IsA(argument, Const) || exprType(argument) != call->funcresulttype)
+		if (exprType(argument) != call->funcresulttype)
 			continue;
-		name = written_type(text, (Const *) argument);
-		if (name != NULL && DatumGetObjectId(DirectFunctionCall1(regtypein, CStringGetDatum(name))) != call->funcresulttype)
+		name = IsA(argument, Const) ? written_type(text, (Const *) argument) : NULL;
+		if (!IsA(argument, Const))
+			tm_check_bound_type(relid);
+		else if (name != NULL && DatumGetObjectId(DirectFunctionCall1(regtypein, CStringGetDatum(name))) != call->funcresulttype)
 			refuse_changed_name(relid);
 	}
 }
@@ -300,6 +303,7 @@ after_analysis(ParseState *state, Query *query, JumbleState *jumble)
 
 	if (next_post_parse_analyze)
 		next_post_parse_analyze(state, query, jumble);
+	tm_note_session_start();
 	check_calls((Node *) inner, &analysis);
 	foreach(cell, analysis.tables)
 		inner->rtable = lappend(inner->rtable, unscanned_entry(lfirst_oid(cell)));

@@ -26,6 +26,10 @@ typedef struct TmPastScan
 	TmBytes		image;
 } TmPastScan;
 
+/* bound.c */
+extern void tm_note_session_start(void);
+extern void tm_check_bound_type(Oid relid);
+
 /* collations.c */
 
 /* Whether the database uses a collation whose recorded version is not its library's. */

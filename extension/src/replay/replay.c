@@ -613,7 +613,7 @@ tidemark_apply_schema_change(PG_FUNCTION_ARGS)
 	if (!PG_ARGISNULL(1))
 	{
 		history = tm_query("SELECT tidemark.before_schema_change($1, $2)", false, lengthof(args), args);
-		tm_watch_partitioned_names();
+		tm_watch_vacated_names();
 	}
 
 	foreach(cell, elements(&change->root, "script_rows"))

@@ -44,7 +44,7 @@ extern List *tm_replay_past_temporary_objects(TmReplayer run, JsonbContainer *re
 
 /* vacated.c */
 extern void tm_vacated_init(void);
-extern void tm_watch_partitioned_names(void);
+extern void tm_watch_vacated_names(void);
 extern void tm_store_vacated_names(int64 u);
 
 #endif							/* TIDEMARK_REPLAY_H */

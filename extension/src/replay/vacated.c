@@ -1,12 +1,13 @@
 /*
  * vacated.c
- *		Remembers the names that partitioned tables give up on a standby.
+ *		Remembers the names that relations without a definition give up on a standby.
  *
- * tidemark.at() refuses a name that belonged to another table at D.  It knows
- * former names from the definitions that a change replaces, but a partitioned
- * table has no definition, and shows only in those of its partitions.  One that
- * had no partitions would leave no trace.  So replay notes each that it renames,
- * moves or drops in tidemark.former_definitions, under the negative of its OID.
+ * tidemark.at() refuses a name that belonged to another relation at D.  It knows
+ * former names from the definitions that a change replaces, but only replicated
+ * tables have those.  A view, a foreign or an unlogged table, and a partitioned
+ * table with no partitions, would leave no trace.  So replay notes each that it
+ * renames, moves or drops in tidemark.former_definitions, under the negative of
+ * its OID.
  */
 #include "postgres.h"
 
@@ -16,9 +17,9 @@
 #include "catalog/objectaccess.h"
 #include "catalog/pg_class.h"
 #include "catalog/pg_namespace.h"
-#include "catalog/pg_partitioned_table.h"
 #include "catalog/pg_type.h"
 #include "utils/builtins.h"
+#include "utils/fmgroids.h"
 #include "utils/lsyscache.h"
 #include "utils/memutils.h"
 
@@ -51,19 +52,31 @@ note_name(Oid relid)
 	MemoryContextSwitchTo(caller);
 }
 
+static bool
+has_rows_but_no_definition(char kind, char persistence)
+{
+	if (kind == RELKIND_RELATION)
+		return persistence == RELPERSISTENCE_UNLOGGED;
+	return persistence != RELPERSISTENCE_TEMP &&
+		(kind == RELKIND_PARTITIONED_TABLE || kind == RELKIND_VIEW || kind == RELKIND_MATVIEW || kind == RELKIND_FOREIGN_TABLE);
+}
+
 static void
 note_names_in(Oid schema)
 {
-	Relation	catalog = table_open(PartitionedRelationId, AccessShareLock);
-	SysScanDesc scan = systable_beginscan(catalog, InvalidOid, false, NULL, 0, NULL);
+	Relation	catalog = table_open(RelationRelationId, AccessShareLock);
+	ScanKeyData key;
+	SysScanDesc scan;
 	HeapTuple	tuple;
 
+	ScanKeyInit(&key, Anum_pg_class_relnamespace, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(schema));
+	scan = systable_beginscan(catalog, InvalidOid, false, NULL, 1, &key);
 	while ((tuple = systable_getnext(scan)) != NULL)
 	{
-		Oid			relid = ((Form_pg_partitioned_table) GETSTRUCT(tuple))->partrelid;
+		Form_pg_class relation = (Form_pg_class) GETSTRUCT(tuple);
 
-		if (get_rel_namespace(relid) == schema)
-			note_name(relid);
+		if (has_rows_but_no_definition(relation->relkind, relation->relpersistence))
+			note_name(relation->oid);
 	}
 	systable_endscan(scan);
 	table_close(catalog, AccessShareLock);
@@ -74,7 +87,8 @@ on_object_access(ObjectAccessType access, Oid class, Oid object, int column, voi
 {
 	if (watching && (access == OAT_DROP || access == OAT_POST_ALTER))
 	{
-		if (class == RelationRelationId && column == 0 && get_rel_relkind(object) == RELKIND_PARTITIONED_TABLE)
+		if (class == RelationRelationId && column == 0 && get_rel_relkind(object) != '\0' &&
+			has_rows_but_no_definition(get_rel_relkind(object), get_rel_persistence(object)))
 			note_name(object);
 		else if (class == NamespaceRelationId && access == OAT_POST_ALTER)
 			note_names_in(object);
@@ -92,7 +106,7 @@ stop_watching(void *arg)
 
 /* Call this before a change is replayed. */
 void
-tm_watch_partitioned_names(void)
+tm_watch_vacated_names(void)
 {
 	MemoryContextCallback *at_end = MemoryContextAllocZero(TopTransactionContext, sizeof(MemoryContextCallback));
 
@@ -102,7 +116,7 @@ tm_watch_partitioned_names(void)
 	former_names = NIL;
 }
 
-/* Call this afterwards.  Of a table's names in one batch only the first is kept, for no sync point saw the others. */
+/* Call this afterwards.  Of a relation's names in one batch only the first is kept, for no sync point saw the others. */
 void
 tm_store_vacated_names(int64 u)
 {
