@@ -83,13 +83,26 @@ func TestRowsApplyNotesARowOutsideItsPartition(t *testing.T) {
 		CREATE TABLE lowered_early PARTITION OF lowered FOR VALUES FROM ('a') TO ('m');
 		CREATE FUNCTION private(name text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN name || current_setting('app.suffix'); END$$;
 		CREATE TABLE coded (name text COLLATE "en-x-icu") PARTITION BY RANGE (private(name));
-		CREATE TABLE coded_early PARTITION OF coded FOR VALUES FROM ('a') TO ('m')`)
+		CREATE TABLE coded_early PARTITION OF coded FOR VALUES FROM ('a') TO ('m');
+		CREATE FUNCTION tidy(name text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN btrim(name); END';
+		CREATE TABLE tidied (name text COLLATE "en-x-icu") PARTITION BY RANGE (tidy(name));
+		CREATE TABLE tidied_early PARTITION OF tidied FOR VALUES FROM ('a') TO ('m');
+		CREATE EXTENSION citext; CREATE TABLE emails (email citext COLLATE "en-x-icu") PARTITION BY RANGE (email);
+		CREATE TABLE emails_early PARTITION OF emails FOR VALUES FROM ('a') TO ('m')`)
 	const noted = `SELECT relid FROM tidemark.misplaced JOIN tidemark.tables ON id = table_id ORDER BY relid::text`
 	s.apply(1, "all_early", rowsInsert("Bob", 1))
 	s.apply(1, "others", rowsInsert("Zoe", 1), rowsInsert(nil, 2))
 	s.apply(1, "lowered_early", rowsInsert("Bob"))
-	s.apply(1, "coded_early", rowsInsert("Zoe")) // this key would fail, so it is not worked out
+	s.apply(1, "tidied_early", rowsInsert(" Bob"), rowsInsert("Cy "))
+	s.apply(1, "emails_early", rowsInsert("Bob"))
 	s.expect("", noted)
+
+	s.apply(2, "tidied_early", rowsInsert("Di"), rowsInsert(" Zoe"))
+	s.apply(2, "emails_early", rowsInsert("Zoe"))
+	s.apply(2, "coded_early", rowsInsert("Bob"), rowsInsert("Zoe")) // this key fails, so nothing is known of their places
+	s.expect("coded_early emails_early tidied_early", noted)
+	s.expect("Bob Zoe", `SELECT name FROM coded_early ORDER BY 1`)
+	s.run(`DELETE FROM tidemark.misplaced`)
 
 	s.apply(2, "all_early", change.Pair{Old: rowsImage("Bob", 1), New: rowsImage("Zoe", 1)})
 	s.apply(2, "others", rowsInsert("Bob", 1), rowsInsert("Zed", 3))

@@ -62,7 +62,7 @@ typedef struct Applier
 	bool		unchecked;		/* new rows are not encoded again */
 	bool		emptied;		/* the old rows are gone, and the indexes come last */
 	bool		runs_code;		/* an index calls an application's function */
-	bool		tests_bounds;	/* see placement.c */
+	TmBounds   *bounds;			/* NULL unless new rows are tested: see placement.c */
 	bool		misplaced;		/* a new row has failed that test */
 	MemoryContext per_table;
 	MemoryContext per_key;		/* the key that the index scan holds */
@@ -79,8 +79,6 @@ typedef struct Applier
 	TupleTableSlot *found;
 	EState	   *estate;
 	ResultRelInfo *target;
-	EState	   *bounds_estate;
-	ResultRelInfo *bounds;
 	List	   *lenient;		/* the indexes in which entries may conflict */
 	TupleTableSlot *slots[INSERT_ROWS];
 	tm_multiset_hash *unfound;	/* old images left for the scan */
@@ -112,25 +110,6 @@ is_unchanged(Applier *applier, int position)
 	TmBytes		new = applier->new_texts[position];
 
 	return old.data == NULL || new.data == NULL ? old.data == new.data : tm_bytes_equal(old, new);
-}
-
-/* Would this server look for the row in this partition? */
-static bool
-is_within_bounds(Applier *applier, TupleTableSlot *slot)
-{
-	bool		within;
-
-	if (applier->bounds == NULL)
-	{
-		MemoryContextSwitchTo(applier->per_table);
-		applier->bounds_estate = CreateExecutorState();
-		applier->bounds = makeNode(ResultRelInfo);
-		InitResultRelInfo(applier->bounds, applier->rel, 0, NULL, 0);
-		MemoryContextSwitchTo(applier->per_row);
-	}
-	within = ExecPartitionCheck(applier->bounds, slot, applier->bounds_estate, false);
-	ResetPerTupleExprContext(applier->bounds_estate);
-	return within;
 }
 
 /* Builds the row in new_texts.  Unchanged values come from "old", if given. */
@@ -170,8 +149,8 @@ build_row(Applier *applier, TmBytes image, const TmRow *old, int slot_number)
 	ExecStoreHeapTuple(heap_form_tuple(desc, row.values, row.nulls), *slot, true);
 	if (!applier->unchecked && !tm_row_matches(applier->layout, tm_row_of(*slot), image, &applier->scratch))
 		diverged(applier, "A new row would be stored with other values than it came with.");
-	if (applier->tests_bounds && !applier->misplaced)
-		applier->misplaced = !is_within_bounds(applier, *slot);
+	if (applier->bounds != NULL && !applier->misplaced)
+		applier->misplaced = !tm_is_within_bounds(applier->bounds, *slot);
 	return *slot;
 }
 
@@ -510,7 +489,7 @@ prepare(Applier *applier)
 	applier->layout = layout;
 	applier->access = tm_access(applier->rel, layout);
 	applier->runs_code = tm_indexes_run_code(applier->rel, layout);
-	applier->tests_bounds = tm_library_chooses_partition(applier->rel);
+	applier->bounds = tm_begin_bounds(applier->rel);
 	applier->snapshot = GetActiveSnapshot();
 	applier->command = GetCurrentCommandId(true);
 	applier->per_row = AllocSetContextCreate(applier->per_table, "tidemark row", ALLOCSET_DEFAULT_SIZES);
@@ -538,7 +517,7 @@ release(Applier *applier)
 		FreeExecutorState(applier->estate);
 	}
 	if (applier->bounds != NULL)
-		FreeExecutorState(applier->bounds_estate);
+		tm_end_bounds(applier->bounds);
 	for (int i = 0; i < INSERT_ROWS && applier->slots[i] != NULL; i++)
 		ExecDropSingleTupleTableSlot(applier->slots[i]);
 }

@@ -92,7 +92,10 @@ extern void tm_store_history(int64 u, int32 step, int64 table_id, bytea *delta);
 extern void tm_read_history(int64 table_id, int64 u, Snapshot snapshot, TmDeltaSink sink, void *arg);
 
 /* placement.c */
-extern bool tm_library_chooses_partition(Relation rel);
+typedef struct TmBounds TmBounds;
+extern TmBounds *tm_begin_bounds(Relation rel);
+extern bool tm_is_within_bounds(TmBounds *bounds, TupleTableSlot *row);
+extern void tm_end_bounds(TmBounds *bounds);
 extern void tm_note_misplaced(int64 table_id, Oid relid);
 extern bool tm_holds_misplaced(Oid relid);
 

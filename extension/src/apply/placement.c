@@ -24,6 +24,7 @@
 #include "catalog/partition.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_partitioned_table.h"
+#include "executor/executor.h"
 #include "nodes/nodeFuncs.h"
 #include "utils/builtins.h"
 #include "utils/inval.h"
@@ -34,6 +35,8 @@
 #include "utils/xid8.h"
 
 #include "apply/apply.h"
+#include "gate/gate.h"
+#include "image/image.h"
 #include "tables/tables.h"
 
 /* The columns of tidemark.misplaced, from 0. */
@@ -90,33 +93,81 @@ sorts_by_library(HeapTuple key, bool has_expressions)
 	return false;
 }
 
-/*
- * Does a key above this table sort by a library, and can its bounds be tested?
- * They cannot if any of those keys calls an application's function.  It may
- * need what only the application's sessions have, and its error would stop apply.
- */
-bool
-tm_library_chooses_partition(Relation rel)
+struct TmBounds
+{
+	EState	   *state;
+	ResultRelInfo *partition;
+	bool		runs_code;		/* some key calls what is not part of PostgreSQL */
+};
+
+/* Gives what tm_is_within_bounds needs, or NULL if no key above this table sorts by a library. */
+TmBounds *
+tm_begin_bounds(Relation rel)
 {
 	bool		found = false;
+	bool		runs_code = false;
+	TmBounds   *bounds;
 	ListCell   *cell;
 
 	if (!rel->rd_rel->relispartition)
-		return false;
+		return NULL;
 	foreach(cell, get_partition_ancestors(RelationGetRelid(rel)))
 	{
 		HeapTuple	key = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(lfirst_oid(cell)));
 		bool		isnull;
 		Datum		expressions;
 
-		if (key == NULL || has_added_operator_class(key))
-			return false;
+		if (key == NULL)
+			return NULL;
 		expressions = SysCacheGetAttr(PARTRELID, key, Anum_pg_partitioned_table_partexprs, &isnull);
-		if (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL))
-			return false;
-		found = found || sorts_by_library(key, !isnull);
+		runs_code |= has_added_operator_class(key) || (!isnull && calls_added_code(stringToNode(TextDatumGetCString(expressions)), NULL));
+		found |= sorts_by_library(key, !isnull);
 	}
-	return found;
+	if (!found)
+		return NULL;
+	bounds = palloc(sizeof(TmBounds));
+	*bounds = (TmBounds) {CreateExecutorState(), makeNode(ResultRelInfo), runs_code};
+	InitResultRelInfo(bounds->partition, rel, 0, NULL, 0);
+	return bounds;
+}
+
+void
+tm_end_bounds(TmBounds *bounds)
+{
+	FreeExecutorState(bounds->state);
+}
+
+typedef struct BoundsTest
+{
+	TmBounds   *bounds;
+	TupleTableSlot *row;
+	bool		within;
+} BoundsTest;
+
+static void
+test_in_gate(void *arg)
+{
+	BoundsTest *test = arg;
+	int			gate = tm_enter_keys_of(test->bounds->partition->ri_RelationDesc);
+
+	test->within = ExecPartitionCheck(test->bounds->partition, test->row, test->bounds->state, false);
+	tm_gate_leave(gate);
+}
+
+/*
+ * An application's function may need what only its own sessions have.  Its error
+ * must not stop apply, and leaves the row's place unknown, which counts as wrong.
+ * After false, the bounds may only be ended.
+ */
+bool
+tm_is_within_bounds(TmBounds *bounds, TupleTableSlot *row)
+{
+	BoundsTest	test = {bounds, row, false};
+
+	ResetPerTupleExprContext(bounds->state);
+	if (!bounds->runs_code)
+		return ExecPartitionCheck(bounds->partition, row, bounds->state, false);
+	return tm_attempt_code(test_in_gate, &test) && test.within;
 }
 
 /*

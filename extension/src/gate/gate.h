@@ -66,6 +66,9 @@ extern bool tm_internal;
 /* The extension's schema, or InvalidOid if this database lacks the extension.  Never look it up by its name alone. */
 extern Oid	tm_own_schema(void);
 
+/* Runs work in a subtransaction, and gives false if it failed: see attempt.c. */
+extern bool tm_attempt_code(void (*work) (void *), void *arg);
+
 /* The rest is for the files of gate/, and for tidemark.c. */
 extern void tm_gate_init(void);
 extern void tm_gate_rules_init(void);

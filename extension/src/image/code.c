@@ -216,7 +216,7 @@ choose_role(Relation rel, TmCode *code)
 	return OidIsValid(author) ? author : rel->rd_rel->relowner;
 }
 
-/* As tm_enter_code_of, for the functions in the keys that lead to a partition. */
+/* As tm_enter_code_of, for the functions in the keys that lead to a partition, and in its own if it has one. */
 int
 tm_enter_keys_of(Relation partition)
 {
@@ -225,7 +225,7 @@ tm_enter_keys_of(Relation partition)
 	Oid			role;
 	int			gate;
 
-	foreach(cell, get_partition_ancestors(RelationGetRelid(partition)))
+	foreach(cell, lcons_oid(RelationGetRelid(partition), get_partition_ancestors(RelationGetRelid(partition))))
 	{
 		HeapTuple	key = SearchSysCacheCopy1(PARTRELID, ObjectIdGetDatum(lfirst_oid(cell)));
 		bool		isnull = true;
