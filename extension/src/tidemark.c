@@ -52,6 +52,7 @@ static void (*const parts[]) (void) = {
 	tm_subscribed_init,			/* Xact */
 	tm_called_init,				/* fmgr */
 	tm_lacking_init,			/* ExecutorStart, object_access */
+	tm_constants_init,			/* ExecutorStart */
 	tm_circular_init,			/* ExecutorStart */
 
 	/* Schema changes. */

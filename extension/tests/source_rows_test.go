@@ -117,7 +117,7 @@ func TestAUniqueIndexMustNotDependOnItsBuildersSettings(t *testing.T) {
 		CREATE TABLE keyed AS SELECT * FROM t; CREATE UNIQUE INDEX ON keyed (day(at));
 		INSERT INTO t VALUES (1, '2027-01-01 14:00')`, `SET TimeZone = 'Asia/Tokyo'`)
 	for _, sql := range []string{
-		`CREATE UNIQUE INDEX ON t (day(at))`, `ALTER TABLE t ADD EXCLUDE (day(at) WITH =)`, `CREATE UNIQUE INDEX ON parted (i, day(at))`,
+		`CREATE INDEX ON t (day(at))`, `CREATE UNIQUE INDEX ON t (day(at))`, `ALTER TABLE t ADD EXCLUDE (day(at) WITH =)`, `CREATE UNIQUE INDEX ON parted (i, day(at))`,
 		`ALTER TABLE keyed ALTER i TYPE bigint`, `CREATE UNIQUE INDEX CONCURRENTLY half ON t (day(at))`,
 	} {
 		w.refuses(w.app, sql)

@@ -3,7 +3,7 @@ package extension_test
 import "testing"
 
 // Two times that are on different days in Tokyo can be on the same day for the table's owner.
-func TestAUniqueEntryMustNotDependOnTheWritersSettings(t *testing.T) {
+func TestAnEntryMustNotDependOnTheWritersSettings(t *testing.T) {
 	w := startSchemaTwins(t)
 	w.exec(w.admin, `ALTER ROLE app SET TimeZone = 'UTC'`)
 	w.replicates(`CREATE FUNCTION day(timestamptz) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
@@ -11,18 +11,14 @@ func TestAUniqueEntryMustNotDependOnTheWritersSettings(t *testing.T) {
 		CREATE TABLE keyed (at timestamptz); CREATE UNIQUE INDEX ON keyed (day(at));
 		CREATE TABLE excluding (at timestamptz, EXCLUDE (label(at) WITH =));
 		CREATE TABLE partial (at timestamptz, i int DEFAULT 1); CREATE UNIQUE INDEX ON partial (i) WHERE day(at) = '2027-01-01';
-		CREATE TABLE plain (at timestamptz); CREATE INDEX ON plain (day(at))`, `SET TimeZone = 'Asia/Tokyo'`)
-	for _, table := range []string{"keyed", "excluding", "partial"} {
+		CREATE TABLE plain (at timestamptz); CREATE INDEX ON plain (day(at));
+		CREATE TABLE sparse (at timestamptz); CREATE INDEX ON sparse (at) WHERE day(at) = '2027-01-02'`, `SET TimeZone = 'Asia/Tokyo'`)
+	for _, table := range []string{"keyed", "excluding", "partial", "plain", "sparse"} {
 		w.replicates(`INSERT INTO ` + table + ` VALUES ('2027-01-01 23:00'), ('2027-01-05 12:00'), (NULL)`)
 		w.refuses(w.app, `INSERT INTO `+table+` VALUES ('2027-01-02 01:00')`)
 		w.refuses(w.app, `UPDATE `+table+` SET at = '2027-01-02 01:00' WHERE at IS NULL`)
 	}
-
-	// Other indexes are not compared. The primary's own now fails a check of its entries in any other time zone.
-	w.exec(w.app, `INSERT INTO plain VALUES ('2027-01-01 23:00'), ('2027-01-02 01:00')`)
-	w.ship()
-	w.expect(w.reader, `SELECT count(*) FROM s.plain`, "2")
-	w.replicates(`DROP TABLE plain; ALTER FUNCTION day SET TimeZone = 'Asia/Tokyo'`, `INSERT INTO keyed VALUES ('2027-01-02 01:00')`)
+	w.replicates(`ALTER FUNCTION day SET TimeZone = 'Asia/Tokyo'`, `INSERT INTO keyed VALUES ('2027-01-02 01:00')`)
 }
 
 func TestTheExtremesOfTimeReplicate(t *testing.T) {

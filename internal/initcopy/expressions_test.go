@@ -79,3 +79,15 @@ func FuzzCanonical(f *testing.F) {
 	f.Add(`CHECK (((a AND b) AND (x = ANY ((ARRAY['a'::character varying])::text[])))) AS text`)
 	f.Fuzz(func(_ *testing.T, sql string) { initcopy.Canonical(sql) })
 }
+
+func TestACopyTakesAFunctionInSQLThatFailsOnEmptyTables(t *testing.T) {
+	t.Parallel()
+	w := startTwins(t, `CREATE TABLE settings AS SELECT 100 AS size;
+		CREATE FUNCTION written() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT (100 / count(*))::int FROM public.settings';
+		CREATE FUNCTION parsed() RETURNS int IMMUTABLE RETURN 100 / (SELECT count(*) FROM settings);
+		CREATE FUNCTION inlined(n int) RETURNS int IMMUTABLE RETURN n / parsed();
+		CREATE TABLE payments (id int, a int GENERATED ALWAYS AS (id / written()) STORED, b int GENERATED ALWAYS AS (inlined(id)) STORED);
+		INSERT INTO payments VALUES (700)`)
+	w.finish()
+	w.mustBeEqual()
+}

@@ -16,6 +16,7 @@
 #include "access/transam.h"
 #include "access/xact.h"
 #include "catalog/index.h"
+#include "catalog/partition.h"
 #include "catalog/pg_authid.h"
 #include "catalog/pg_collation.h"
 #include "catalog/pg_namespace.h"
@@ -446,7 +447,7 @@ tm_admit_stored(TmAdmission *admission, Relation rel, ItemPointer tid)
 	/* A heap-only update changed nothing that an index reads. */
 	admit(admission, rel, ExecStoreHeapTuple(copy, admission->slot, false), !HeapTupleIsHeapOnly(copy));
 	if (admission->trial != NULL && !HeapTupleIsHeapOnly(copy))
-		tm_compare_unique_entries(admission->trial, rel, InvalidOid);
+		tm_compare_entries(admission->trial, rel, InvalidOid);
 }
 
 /* Which of a table's rows to check, and for what more than each new row is. */
@@ -501,7 +502,7 @@ admit_scanned(Sweep sweep, TmScan *scan)
 			tm_check_circular(rel, scan->slot);
 		admit(admission, rel, scan->slot, true);
 		if (OidIsValid(sweep.built_index) && admission->trial != NULL)
-			tm_compare_unique_entries(admission->trial, rel, sweep.built_index);
+			tm_compare_entries(admission->trial, rel, sweep.built_index);
 		MemoryContextReset(per_row);
 	}
 	error_context_stack = context.previous;
@@ -547,7 +548,7 @@ tm_admit_built_index(Oid index)
 	Relation	rel = relation_open(IndexGetRelation(index, false), AccessShareLock);
 	TmLayout   *layout = tm_layout(rel);
 
-	if (layout != NULL && list_member_oid(tm_indexes_with_code(rel, layout), index) && tm_entries_can_conflict(index))
+	if (layout != NULL && list_member_oid(tm_indexes_with_code(rel, layout), index))
 		admit_latest((Sweep) {.rel = rel,.limit = PG_INT64_MAX,.built_index = index});
 	relation_close(rel, NoLock);
 }
@@ -614,7 +615,11 @@ Datum
 tidemark_track(PG_FUNCTION_ARGS)
 {
 	int64		id = tm_track(PG_GETARG_OID(0));
+	ListCell   *cell;
 
+	if (get_rel_relispartition(PG_GETARG_OID(0)))
+		foreach(cell, get_partition_ancestors(PG_GETARG_OID(0)))
+			tm_check_key_constants(lfirst_oid(cell));
 	tm_admit_table(PG_GETARG_OID(0), TM_SAMPLE_ROWS);
 	PG_RETURN_INT64(id);
 }

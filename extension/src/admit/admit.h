@@ -45,7 +45,7 @@ extern void tm_admit_table(Oid relid, int64 limit);
 /* Checks every row of a table that has gained a column, if one could now be too wide for a page. */
 extern void tm_admit_widened(Oid relid);
 
-/* A copy will build these indexes under the owner's settings.  If one is unique, it must then get the entries that it has just got. */
+/* A copy will build these indexes under the owner's settings.  Each must then get the entries that it has just got. */
 extern void tm_admit_built_index(Oid index);
 extern void tm_admit_rebuilt_indexes(Oid relid);	/* those of a table, if this transaction has rewritten it */
 
@@ -64,6 +64,11 @@ extern void tm_called_init(void);
 extern bool tm_may_be_circular(Relation rel);
 extern void tm_check_circular(Relation rel, TupleTableSlot *slot);
 extern void tm_circular_init(void);
+
+/* constants.c */
+extern void tm_check_key_constants(Oid relid);
+extern void tm_check_all_key_constants(void);
+extern void tm_constants_init(void);
 
 /* copied.c */
 extern void tm_admit_logged(List *relids, XLogRecPtr start, XLogRecPtr end);
@@ -87,7 +92,12 @@ extern void tm_note_nested(TmStatement *statement, const char *deed);
 extern void tm_check_nested(TmStatement *statement);
 extern void tm_nested_init(void);
 
+/* numbered.c */
+extern void tm_check_numbered_triggers(Node *tree);
+extern void tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address);
+
 /* partitions.c */
+extern bool tm_is_name_type(Oid type);
 extern void tm_check_partition_keys(Oid relid);
 
 /* strays.c */
@@ -103,8 +113,7 @@ extern void tm_subscribed_init(void);
 /* trial.c */
 extern TmTrial *tm_begin_trial(Relation rel);
 extern void tm_try_indexes(TmTrial *trial, Relation rel, TupleTableSlot *row);
-extern void tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only);
-extern bool tm_entries_can_conflict(Oid index);
+extern void tm_compare_entries(TmTrial *trial, Relation rel, Oid only);
 
 /* workers.c */
 extern void tm_worker_rows_init(void);

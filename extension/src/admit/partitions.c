@@ -24,8 +24,8 @@
 #include "ddl/ddl.h"
 #include "image/image.h"
 
-static bool
-is_name_type(Oid type)
+bool
+tm_is_name_type(Oid type)
 {
 	static const Oid names[] = {
 		ACLITEMOID, REGCLASSOID, REGCOLLATIONOID, REGCONFIGOID, REGDICTIONARYOID, REGNAMESPACEOID, REGOPERATOROID,
@@ -47,7 +47,7 @@ goes_by_oid(Oid type, bool is_hashed)
 	if (get_typtype(type) == TYPTYPE_PSEUDO)
 		return false;
 	foreach(cell, tm_types_within(type))
-		if (is_name_type(lfirst_oid(cell)) || (is_hashed && type_is_enum(lfirst_oid(cell))))
+		if (tm_is_name_type(lfirst_oid(cell)) || (is_hashed && type_is_enum(lfirst_oid(cell))))
 			return true;
 	return false;
 }

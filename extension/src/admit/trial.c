@@ -7,8 +7,9 @@
  * of a function's text can tell whether it needs more, so it is simply run again,
  * inside the gate.
  *
- * A unique index must also get the same entry there.  If its function depends on
- * a setting, two rows that differ for their writers could collide on the standby.
+ * Each index must also get the same entry there.  If its function depends on a
+ * setting, a query that finds the row here would miss it after a handoff, and two
+ * unique values that differ for their writers could collide on the standby.
  */
 #include "postgres.h"
 
@@ -42,7 +43,7 @@ typedef struct Entry
 typedef struct TriedIndex
 {
 	HeapTuple	definition;
-	bool		is_compared;	/* it computes something, and two of its entries can conflict */
+	bool		is_compared;	/* it computes something */
 	Entry	   *standbys;
 	Entry	   *writers;		/* NULL until it is first compared */
 } TriedIndex;
@@ -87,14 +88,6 @@ prepare_entry(TmTrial *trial, HeapTuple index)
 	return entry;
 }
 
-bool
-tm_entries_can_conflict(Oid index)
-{
-	HeapTuple	tuple = SearchSysCacheCopy1(INDEXRELID, ObjectIdGetDatum(index));
-
-	return tuple != NULL && (((Form_pg_index) GETSTRUCT(tuple))->indisunique || ((Form_pg_index) GETSTRUCT(tuple))->indisexclusion);
-}
-
 /* The standby has only the indexes that are valid. */
 static void
 prepare_indexes(TmTrial *trial, Relation rel)
@@ -114,8 +107,7 @@ prepare_indexes(TmTrial *trial, Relation rel)
 			continue;
 		index->definition = tuple;
 		index->standbys = prepare_entry(trial, tuple);
-		index->is_compared = tm_entries_can_conflict(form->indexrelid) &&
-			(index->standbys->predicate != NULL || index->standbys->expressions != NIL);
+		index->is_compared = index->standbys->predicate != NULL || index->standbys->expressions != NIL;
 		trial->compares |= index->is_compared;
 		trial->indexes = lappend(trial->indexes, index);
 	}
@@ -201,10 +193,10 @@ have_same_values(Entry *a, Entry *b)
 /*
  * Follows tm_try_indexes, for a row that this session has just stored, or for
  * the one index that it has just built.  The settings are those with which
- * PostgreSQL made the entries.  One that only the primary has harms no copy.
+ * PostgreSQL made the entries.
  */
 void
-tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only)
+tm_compare_entries(TmTrial *trial, Relation rel, Oid only)
 {
 	ListCell   *cell;
 	int			gate;
@@ -217,13 +209,13 @@ tm_compare_unique_entries(TmTrial *trial, Relation rel, Oid only)
 		TriedIndex *index = lfirst(cell);
 		Oid			id = ((Form_pg_index) GETSTRUCT(index->definition))->indexrelid;
 
-		if (!index->is_compared || !index->standbys->exists || (OidIsValid(only) && id != only))
+		if (!index->is_compared || (OidIsValid(only) && id != only))
 			continue;
 		if (index->writers == NULL)
 			index->writers = prepare_entry(trial, index->definition);
 		compute(index->writers, trial->context);
-		if (!index->writers->exists || !have_same_values(index->standbys, index->writers))
-			tm_refuse_row(rel, psprintf("Its entry in index \"%s\" would be another on the standby, where it could conflict with that of another row.",
+		if (index->writers->exists != index->standbys->exists || (index->writers->exists && !have_same_values(index->standbys, index->writers)))
+			tm_refuse_row(rel, psprintf("Its entry in index \"%s\" would be another on the standby, where queries could miss the row, or it could conflict with another.",
 										get_rel_name(id)),
 						  "A function in the index depends on a setting, such as TimeZone, and the standby uses the defaults of the table's owner. "
 						  "Give the function a SET clause for that setting, and rebuild the index.");

@@ -71,6 +71,8 @@ tm_check_before(TmStatement *statement)
 	if (statement->scope == (TM_REPLICATED | TM_LOCAL))
 		refuse_mixture();
 	tm_check_extension_members(tree);
+	if (statement->scope != TM_LOCAL)
+		tm_check_numbered_triggers(tree);
 	check_name_for_headings(tree);
 	tm_check_password_change(tree, false);
 	/* pg_dump reads every comment in UTF-8, even a local object's, so no copy could be made. */
@@ -269,11 +271,15 @@ tm_check_after(TmStatement *statement)
 			tm_object_scope(ExtensionRelationId, address->objectId) == TM_LOCAL)
 			refuse_mixture();
 		check_dependencies(address);
+		tm_check_numbered_objects(statement, address);
 		tm_check_outside_catalog(statement->tree, address);
 		if (address->classId != RelationRelationId)
 			continue;
 		if (list_member_ptr(statement->created, address) && get_rel_relkind(relid) == RELKIND_PARTITIONED_TABLE)
+		{
 			tm_check_partition_keys(relid);
+			tm_check_key_constants(relid);
+		}
 		if (list_member_ptr(statement->created, address) && get_rel_relkind(relid) == RELKIND_FOREIGN_TABLE &&
 			tm_scripted_extension(statement->tree) == NULL)
 			check_new_foreign_table(relid);
@@ -284,6 +290,8 @@ tm_check_after(TmStatement *statement)
 	}
 	tm_check_half_detached(statement);
 	tm_check_nested(statement);
+	if (IsA(statement->tree, CreateFunctionStmt) && ((CreateFunctionStmt *) statement->tree)->replace)
+		tm_check_all_key_constants();
 	if (IsA(statement->tree, AlterDomainStmt) && ((AlterDomainStmt *) statement->tree)->subtype == 'C')
 		tm_admit_holders_of(typenameTypeId(NULL, makeTypeNameFromNameList(((AlterDomainStmt *) statement->tree)->typeName)));
 	if (overloads(statement, ProcedureRelationId,

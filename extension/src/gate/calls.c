@@ -23,6 +23,8 @@
 #include "executor/executor.h"
 #include "fmgr.h"
 #include "miscadmin.h"
+#include "utils/builtins.h"
+#include "utils/formatting.h"
 #include "utils/guc.h"
 #include "utils/lsyscache.h"
 #include "utils/syscache.h"
@@ -130,6 +132,22 @@ find_function(Oid oid)
 	return tuple ? (Form_pg_proc) GETSTRUCT(tuple) : NULL;
 }
 
+/* Might this function in SQL read a table?  One that does is never inlined, so a hook on it changes no expression. */
+static bool
+may_read_a_table(Oid oid)
+{
+	HeapTuple	tuple = SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(oid));
+	bool		is_text;
+	Datum		parsed = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_text);
+	char	   *body;
+
+	if (!is_text)
+		return strstr(TextDatumGetCString(parsed), "{RANGETBLREF") != NULL;
+	body = TextDatumGetCString(SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosrc, &is_text));
+	body = asc_tolower(body, strlen(body));
+	return strstr(body, "from") != NULL || strstr(body, "table") != NULL;
+}
+
 static bool
 needs_hook(Oid oid)
 {
@@ -141,6 +159,8 @@ needs_hook(Oid oid)
 		return false;
 	if (function->prolang == INTERNALlanguageId || function->prolang == ClanguageId)
 		return false;
+	if (blank_calls && function->prolang == SQLlanguageId && function->provolatile == PROVOLATILE_IMMUTABLE && may_read_a_table(oid))
+		return true;
 	return tm_in_gate() ? function->prolang != SQLlanguageId : OidIsValid(role_in_net(function));
 }
 

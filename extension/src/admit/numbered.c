@@ -1,0 +1,151 @@
+/*
+ * numbered.c
+ *		Refuses a statement that names an object by its OID.
+ *
+ * The standby replays the statement's text, and gives its objects other OIDs.
+ * There the number means nothing, or another object: a default would draw on
+ * another sequence, and nothing would show it before a handoff.
+ */
+#include "postgres.h"
+
+#include <ctype.h>
+
+#include "access/genam.h"
+#include "access/htup_details.h"
+#include "access/table.h"
+#include "access/transam.h"
+#include "catalog/namespace.h"
+#include "catalog/pg_attrdef.h"
+#include "catalog/pg_class.h"
+#include "catalog/pg_constraint.h"
+#include "catalog/pg_index.h"
+#include "catalog/pg_policy.h"
+#include "catalog/pg_proc.h"
+#include "catalog/pg_rewrite.h"
+#include "catalog/pg_trigger.h"
+#include "catalog/pg_type.h"
+#include "nodes/nodeFuncs.h"
+#include "utils/builtins.h"
+#include "utils/fmgroids.h"
+#include "utils/rel.h"
+
+#include "admit/admit.h"
+#include "ddl/ddl.h"
+
+/* The catalogs that keep expressions, each with the index on its first column, which is the object's OID. */
+static const Oid holders[][2] = {
+	{AttrDefaultRelationId, AttrDefaultOidIndexId}, {ConstraintRelationId, ConstraintOidIndexId}, {IndexRelationId, IndexRelidIndexId},
+	{PolicyRelationId, PolicyOidIndexId}, {ProcedureRelationId, ProcedureOidIndexId}, {RewriteRelationId, RewriteOidIndexId},
+	{TriggerRelationId, TriggerOidIndexId}, {TypeRelationId, TypeOidIndexId},
+};
+
+/* Does the text have this number, and not as a part of a name or of another number? */
+static bool
+has_number(const char *text, Oid number)
+{
+	char	   *digits = psprintf("%u", number);
+
+	for (const char *at = strstr(text, digits); at != NULL; at = strstr(at + 1, digits))
+		if (at > text && !isalnum((unsigned char) at[-1]) && at[-1] != '_' && !isdigit((unsigned char) at[strlen(digits)]))
+			return true;
+	return false;
+}
+
+/* The OID that an expression stands for, if it is a constant or a cast of one. */
+static Oid
+constant_oid(Node *node)
+{
+	Const	   *constant = (Const *) node;
+
+	if (IsA(node, RelabelType))
+		return constant_oid((Node *) ((RelabelType *) node)->arg);
+	if (IsA(node, FuncExpr) && ((FuncExpr *) node)->funcformat != COERCE_EXPLICIT_CALL && list_length(((FuncExpr *) node)->args) == 1)
+		return constant_oid(linitial(((FuncExpr *) node)->args));
+	if (!IsA(node, Const) || constant->constisnull || !constant->constbyval)
+		return InvalidOid;
+	return DatumGetObjectId(constant->constvalue);
+}
+
+static bool
+check_constants(Node *node, void *sql)
+{
+	if (node == NULL)
+		return false;
+	if (IsA(node, Query))
+		return query_tree_walker((Query *) node, check_constants, sql, 0);
+	if (constant_oid(node) >= FirstNormalObjectId && tm_is_name_type(exprType(node)) && has_number(sql, constant_oid(node)))
+		tm_refuse(psprintf("a statement that names an object by its OID, %u", constant_oid(node)),
+				  "The standby has other OIDs, so there it would mean another object or none.", "Write the object's name.");
+	return expression_tree_walker(node, check_constants, sql);
+}
+
+/* Looks through the expressions that the catalogs keep for an object that the statement has made or altered. */
+void
+tm_check_numbered_objects(TmStatement *statement, const ObjectAddress *address)
+{
+	Oid			class = address->classId == RelationRelationId ? IndexRelationId : address->classId;
+	Oid			object = class == AttrDefaultRelationId ? GetAttrDefaultOid(address->objectId, address->objectSubId) : address->objectId;
+	Oid			index = InvalidOid;
+	Relation	catalog;
+	ScanKeyData key;
+	SysScanDesc scan;
+	HeapTuple	tuple;
+
+	for (int i = 0; i < lengthof(holders); i++)
+		if (holders[i][0] == class)
+			index = holders[i][1];
+	if (!OidIsValid(index))
+		return;
+	catalog = table_open(class, AccessShareLock);
+	ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(object));
+	scan = systable_beginscan(catalog, index, true, NULL, 1, &key);
+	tuple = systable_getnext(scan);
+	for (int i = 0; tuple != NULL && i < RelationGetNumberOfAttributes(catalog); i++)
+	{
+		bool		isnull = true;
+		Datum		stored = 0;
+
+		if (TupleDescAttr(RelationGetDescr(catalog), i)->atttypid == PG_NODE_TREEOID)
+			stored = heap_getattr(tuple, i + 1, RelationGetDescr(catalog), &isnull);
+		if (!isnull)
+			(void) check_constants(stringToNode(TextDatumGetCString(stored)), statement->sql);
+	}
+	systable_endscan(scan);
+	table_close(catalog, AccessShareLock);
+}
+
+static void
+check_trigger(RangeVar *table, const char *name)
+{
+	TmArgument	args[] = {{OIDOID, ObjectIdGetDatum(RangeVarGetRelid(table, NoLock, true))}, {TEXTOID, CStringGetTextDatum(name)}};
+
+	if (tm_query("SELECT max(tgname::text) FROM pg_trigger WHERE tgrelid = $1 AND tgname = $2 AND tgisinternal", true, lengthof(args), args) != 0)
+		tm_refuse(psprintf("a statement that names the trigger \"%s\"", name),
+				  "PostgreSQL made it for a constraint, and its name holds an OID. The standby's has another.",
+				  "Use TRIGGER ALL, or SET session_replication_role = replica in the session that must not fire it.");
+}
+
+/* Call this before the statement runs. */
+void
+tm_check_numbered_triggers(Node *tree)
+{
+	ListCell   *cell;
+
+	if (IsA(tree, RenameStmt) && ((RenameStmt *) tree)->renameType == OBJECT_TRIGGER)
+		check_trigger(((RenameStmt *) tree)->relation, ((RenameStmt *) tree)->subname);
+	else if (IsA(tree, CommentStmt) && ((CommentStmt *) tree)->objtype == OBJECT_TRIGGER)
+	{
+		List	   *names = castNode(List, ((CommentStmt *) tree)->object);
+
+		check_trigger(makeRangeVarFromNameList(list_truncate(list_copy(names), list_length(names) - 1)), strVal(llast(names)));
+	}
+	else if (IsA(tree, AlterTableStmt))
+		foreach(cell, ((AlterTableStmt *) tree)->cmds)
+		{
+			AlterTableCmd *command = lfirst(cell);
+
+			if (command->subtype == AT_EnableTrig || command->subtype == AT_DisableTrig ||
+				command->subtype == AT_EnableAlwaysTrig || command->subtype == AT_EnableReplicaTrig)
+				check_trigger(((AlterTableStmt *) tree)->relation, command->name);
+		}
+}
