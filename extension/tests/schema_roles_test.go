@@ -128,3 +128,20 @@ func TestAFirstPasswordThatCommandsThePrimaryIsRefusedToo(t *testing.T) {
 	w.replicates()
 	w.expect(w.reader, "SELECT count(*) FROM pg_authid WHERE rolname IN ('postgres', 'tidemark_lease') AND rolpassword IS NULL", "2")
 }
+
+func TestSchemaARoleThatOnlyTheStandbyKeepsLosesItsRights(t *testing.T) {
+	w := startSchemaTwins(t)
+	w.exec(w.admin, `CREATE ROLE readers; CREATE ROLE deputy; CREATE ROLE manager CREATEROLE;
+		CREATE ROLE ann SUPERUSER LOGIN PASSWORD 'known' VALID UNTIL '2040-01-01' IN ROLE readers ROLE deputy; ALTER ROLE ann SET jit = off;
+		CREATE ROLE bob CREATEDB NOINHERIT CONNECTION LIMIT 1 IN ROLE pg_read_all_data; COMMENT ON ROLE bob IS 'the former one'`)
+	w.replicates()
+	w.exec(w.applier, `CREATE SCHEMA scratch AUTHORIZATION ann; CREATE TABLE scratch.notes (); GRANT SELECT ON scratch.notes TO bob`)
+	w.exec(w.admin, `DROP ROLE ann; SET ROLE manager; DROP ROLE bob; RESET ROLE`)
+	w.replicates()
+	w.expect(w.reader, `pg_has_role('deputy', 'readers', 'USAGE')`, "false")
+	w.exec(w.admin, `CREATE USER ann; CREATE ROLE bob`)
+	w.replicates()
+	const rights = `SELECT array_agg((to_jsonb(r) - 'oid', shobj_description(oid, 'pg_authid'), (SELECT count(*) FROM pg_auth_members WHERE r.oid IN (roleid, member)),
+		(SELECT count(*) FROM pg_db_role_setting WHERE setrole = r.oid)) ORDER BY rolname) FROM pg_authid r WHERE rolname IN ('ann', 'bob')`
+	w.expect(w.reader, rights, w.text(w.admin, rights))
+}

@@ -562,9 +562,28 @@ tm_images_before_script_write(TmChange *change, Oid relid)
 	MemoryContextSwitchTo(caller);
 }
 
+static bool
+has_altered_column(TmChange *change, Oid relid, AttrNumber attnum)
+{
+	ListCell   *statement;
+	ListCell   *cell;
+
+	foreach(statement, change->statements)
+		foreach(cell, ((TmStatement *) lfirst(statement))->altered)
+		{
+			ObjectAddress *address = lfirst(cell);
+
+			if (address->classId == RelationRelationId && address->objectId == relid && address->objectSubId == attnum)
+				return true;
+		}
+	return false;
+}
+
 /*
  * The standby can set a column to NULL ahead of its drop, unless something
  * there forbids or computes that value.  All such things are dropped first.
+ * It does so before any part of the change, so it still has what an earlier
+ * subcommand has lifted here.
  */
 static void
 before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
@@ -572,7 +591,7 @@ before_column_drop(TmChange *change, Oid relid, AttrNumber attnum)
 	Form_pg_attribute column = (Form_pg_attribute) GETSTRUCT(SearchSysCacheCopyAttNum(relid, attnum));
 
 	empty_users(change, get_rel_type_id(relid));
-	if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid))
+	if (column->attnotnull || column->attgenerated || list_member_oid(change->constrained, relid) || has_altered_column(change, relid, attnum))
 		empty_table(change, relid);
 	else if (has_logged_rows(change, relid))
 	{

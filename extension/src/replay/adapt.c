@@ -19,6 +19,7 @@
 #include "catalog/pg_authid.h"
 #include "catalog/pg_constraint.h"
 #include "catalog/pg_inherits.h"
+#include "catalog/pg_type.h"
 #include "commands/cluster.h"
 #include "commands/dbcommands.h"
 #include "commands/tablecmds.h"
@@ -197,6 +198,76 @@ skip_check(Node *node)
 	return true;
 }
 
+static bool
+drops_constraint(AlterTableStmt *alter, const char *name)
+{
+	ListCell   *cell;
+
+	foreach(cell, alter->cmds)
+		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_DropConstraint && strcmp(lfirst_node(AlterTableCmd, cell)->name, name) == 0)
+			return true;
+	return false;
+}
+
+/* The check of this name that the statement adds, alone or with a column.  NULL if there is none. */
+static Constraint *
+added_check(AlterTableStmt *alter, const char *name)
+{
+	ListCell   *cell;
+	ListCell   *clause;
+
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+
+		if (command->subtype != AT_AddConstraint && command->subtype != AT_AddColumn)
+			continue;
+		foreach(clause, command->subtype == AT_AddColumn ? ((ColumnDef *) command->def)->constraints : list_make1(command->def))
+		{
+			Constraint *check = lfirst(clause);
+
+			if (check->contype == CONSTR_CHECK && check->conname != NULL && strcmp(check->conname, name) == 0)
+				return check;
+		}
+	}
+	return NULL;
+}
+
+/*
+ * VALIDATE CONSTRAINT would meet another clock here, and also rows that were
+ * written after it began.  Each passed the check in its own transaction, but need
+ * not under this statement's now() and settings.  So the check is marked as valid,
+ * and the subcommand is taken out.
+ */
+static void
+trust_validated_checks(AlterTableStmt *alter, Oid relid)
+{
+	LOCKMODE	lockmode = AlterTableGetLockLevel(alter->cmds);
+	ListCell   *cell;
+
+	LockRelationOid(relid, lockmode);
+	foreach(cell, alter->cmds)
+	{
+		AlterTableCmd *command = lfirst(cell);
+		Constraint *added;
+		HeapTuple	present;
+		ListCell   *member;
+
+		if (command->subtype != AT_ValidateConstraint)
+			continue;
+		added = added_check(alter, command->name);
+		present = SearchSysCacheCopy1(CONSTROID, ObjectIdGetDatum(get_relation_constraint_oid(relid, command->name, true)));
+		if (added != NULL)
+			added->initially_valid = added->skip_validation = true;
+		else if (present == NULL || ((Form_pg_constraint) GETSTRUCT(present))->contype != CONSTRAINT_CHECK || drops_constraint(alter, command->name))
+			continue;
+		if (mark_check_valid(relid, command->name))
+			foreach(member, find_all_inheritors(relid, lockmode, NULL))
+				(void) mark_check_valid(lfirst_oid(member), command->name);
+		alter->cmds = foreach_delete_current(alter->cmds, cell);
+	}
+}
+
 /*
  * The primary has validated a new check on the same rows.  Here they could fail
  * it, if it reads the clock or a sequence.  So it is added without reading them.
@@ -209,6 +280,12 @@ tm_trust_checks(Node *tree, bool *mark_afterwards)
 	ListCell   *cell;
 	ListCell   *clause;
 
+	if (tm_has_subcommand(tree, AT_ValidateConstraint) && OidIsValid(target_of(tree)))
+	{
+		trust_validated_checks((AlterTableStmt *) tree, target_of(tree));
+		if (((AlterTableStmt *) tree)->cmds == NIL)
+			return NULL;
+	}
 	if (IsA(tree, AlterTableStmt))
 		foreach(cell, ((AlterTableStmt *) tree)->cmds)
 		{
@@ -246,34 +323,6 @@ tm_mark_new_checks_valid(List *created)
 			(void) mark_valid(((ObjectAddress *) lfirst(cell))->objectId);
 }
 
-/*
- * VALIDATE CONSTRAINT lets writes go on, so here it would also meet rows that were
- * written after it began.  Each passed the check in its own transaction, but need
- * not under this statement's now() and settings.  So the check is marked as valid
- * beforehand, which leaves the statement nothing to read.
- */
-static void
-trust_validated_checks(AlterTableStmt *alter, Oid relid)
-{
-	ListCell   *cell;
-
-	if (AlterTableGetLockLevel(alter->cmds) > ShareUpdateExclusiveLock || !tm_has_subcommand((Node *) alter, AT_ValidateConstraint))
-		return;
-	LockRelationOid(relid, ShareUpdateExclusiveLock);
-	foreach(cell, alter->cmds)
-	{
-		AlterTableCmd *command = lfirst(cell);
-		List	   *family;
-		ListCell   *child;
-
-		if (command->subtype != AT_ValidateConstraint || !mark_check_valid(relid, command->name))
-			continue;
-		family = find_all_inheritors(relid, ShareUpdateExclusiveLock, NULL);
-		for_each_from(child, family, 1)
-			(void) mark_check_valid(lfirst_oid(child), command->name);
-	}
-}
-
 /* A check that keeps its name while a statement makes it anew. */
 typedef struct SuspendedCheck
 {
@@ -292,13 +341,11 @@ drops_check(AlterTableStmt *alter, Form_pg_constraint check, Node *expression)
 	{
 		AlterTableCmd *command = lfirst(cell);
 
-		if (command->subtype == AT_DropConstraint && strcmp(command->name, NameStr(check->conname)) == 0)
-			return true;
 		if (command->subtype == AT_DropColumn &&
 			bms_is_member(get_attnum(check->conrelid, command->name) - FirstLowInvalidHeapAttributeNumber, columns))
 			return true;
 	}
-	return false;
+	return drops_constraint(alter, NameStr(check->conname));
 }
 
 static List *
@@ -323,7 +370,7 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
 		if (check->contype != CONSTRAINT_CHECK || !check->convalidated || isnull)
 			continue;
 		expression = stringToNode(TextDatumGetCString(stored));
-		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression))
+		if (!contain_mutable_functions(expression) || drops_check(alter, check, expression) || added_check(alter, NameStr(check->conname)) != NULL)
 			continue;
 		entry = palloc(sizeof(SuspendedCheck));
 		*entry = (SuspendedCheck) {relid, NameStr(check->conname)};
@@ -342,8 +389,8 @@ suspend_checks_of(AlterTableStmt *alter, Oid relid, List *suspended)
  * A change of type makes the column's checks anew, and validates those that were
  * valid.  So the ones that are not immutable are marked NOT VALID until
  * tm_resume_checks.  One that the statement drops is left alone, since a new check
- * that really is NOT VALID could take its name.  All are if the statement may merge
- * checks, which PostgreSQL refuses for one that is NOT VALID.
+ * that really is NOT VALID could take its name.  So is one that it merges with a
+ * new check, which PostgreSQL refuses for one that is NOT VALID.
  */
 List *
 tm_suspend_checks(Node *tree)
@@ -352,12 +399,32 @@ tm_suspend_checks(Node *tree)
 	List	   *suspended = NIL;
 	ListCell   *cell;
 
-	if (!OidIsValid(relid) || tm_has_subcommand(tree, AT_AddInherit) ||
-		(has_subclass(relid) && (tm_has_subcommand(tree, AT_AddConstraint) || tm_has_subcommand(tree, AT_AddColumn))))
+	if (!OidIsValid(relid))
 		return NIL;
 	foreach(cell, find_all_inheritors(relid, AccessExclusiveLock, NULL))
 		suspended = suspend_checks_of((AlterTableStmt *) tree, lfirst_oid(cell), suspended);
 	return suspended;
+}
+
+/* INHERIT merges checks too.  This takes the changes of parents out of a statement, and gives a list of one that makes them afterwards. */
+List *
+tm_postpone_parents(Node *tree)
+{
+	AlterTableStmt *alter = (AlterTableStmt *) tree;
+	AlterTableStmt *later;
+	ListCell   *cell;
+
+	if (!tm_has_subcommand(tree, AT_AddInherit))
+		return NIL;
+	later = copyObject(alter);
+	later->cmds = NIL;
+	foreach(cell, alter->cmds)
+		if (lfirst_node(AlterTableCmd, cell)->subtype == AT_AddInherit || lfirst_node(AlterTableCmd, cell)->subtype == AT_DropInherit)
+		{
+			later->cmds = lappend(later->cmds, lfirst(cell));
+			alter->cmds = foreach_delete_current(alter->cmds, cell);
+		}
+	return list_make1(later);
 }
 
 void
@@ -493,11 +560,25 @@ adopt_role(CreateRoleStmt *create)
 	return lappend(statements, alter_role(role, options));
 }
 
-/* A role that owns something local to the standby stays, but cannot log in. */
+/*
+ * Leaves a role as CREATE ROLE makes one with no options.  Its members would
+ * otherwise keep its rights, and so would a new role of that name, which adopts it.
+ */
+static void
+strip_role(Oid role)
+{
+	tm_query("SELECT tidemark.take_back_rights(concat(format("
+			 "'UPDATE pg_authid SET (rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls,"
+			 " rolconnlimit, rolpassword, rolvaliduntil) = (false, true, false, false, false, false, false, -1, NULL, NULL) WHERE oid = %s;"
+			 " DELETE FROM pg_db_role_setting WHERE setrole = %1$s; COMMENT ON ROLE %2$s IS NULL;', $1, $1::regrole),"
+			 " (SELECT string_agg(format('REVOKE %s FROM %s CASCADE;', roleid::regrole, member::regrole), '')"
+			 " FROM pg_auth_members WHERE $1 IN (roleid, member))))::text", false, 1, &(TmArgument) {OIDOID, ObjectIdGetDatum(role)});
+}
+
+/* A role that owns something local to the standby stays, with nothing else. */
 static List *
 drop_roles(DropRoleStmt *drop)
 {
-	List	   *statements = NIL;
 	ListCell   *cell;
 
 	foreach(cell, drop->roles)
@@ -512,13 +593,12 @@ drop_roles(DropRoleStmt *drop)
 					(errmsg("role \"%s\" was dropped on the primary, but is only disabled here",
 							get_rolespec_name(lfirst(cell))),
 					 errdetail_internal("%s", detail)));
-			statements = lappend(statements, alter_role(lfirst(cell),
-														list_make1(makeDefElem("canlogin", (Node *) makeBoolean(false), -1))));
+			strip_role(role);
 			drop->roles = foreach_delete_current(drop->roles, cell);
 		}
 	}
 	drop->missing_ok = true;
-	return lappend(statements, drop);
+	return list_make1(drop);
 }
 
 bool
@@ -672,8 +752,6 @@ tm_adapt_statement(Node *tree, const char *bound)
 			break;
 		case T_AlterTableStmt:
 			adapt_alter_table((AlterTableStmt *) tree, bound);
-			if (OidIsValid(relid))
-				trust_validated_checks((AlterTableStmt *) tree, relid);
 			if (OidIsValid(relid) && ((AlterTableStmt *) tree)->objtype == OBJECT_TABLE)
 				forget_conversions((AlterTableStmt *) tree, relid);
 			break;

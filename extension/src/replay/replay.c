@@ -263,12 +263,13 @@ run_adapted(JsonbContainer *record, Node *tree, const char *sql, bool second_try
 	else
 		keep_secrets(tree);
 	if (tree != NULL && !is_replacement)
-	{
-		suspended = tm_suspend_checks(tree);
 		tree = tm_trust_checks(tree, &trusts_domain);
-	}
 	if (tree == NULL)
 		return NIL;
+	if (!is_replacement)
+		suspended = tm_suspend_checks(tree);
+	if (suspended != NIL)
+		defaults = list_concat(defaults, tm_postpone_parents(tree));
 	foreach(cell, tm_adapt_statement(tree, optional_string(record, "bound")))
 		created = list_concat(created, run_tree(lfirst(cell), sql, optional_string(record, "dropped_constraints")));
 	tm_resume_checks(suspended);
