@@ -11,30 +11,34 @@ import (
 	"github.com/tidemark-db/tidemark/internal/problem"
 )
 
-// selectKeptTables gives the tables that the restore of the shard $1 must keep, as the text of an array.
-const selectKeptTables = `
-	SELECT coalesce(array_agg(c.oid), '{}')::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-	WHERE c.relkind IN ('r', 'p') AND n.nspname !~ '^pg_' AND n.nspname NOT IN ('tidemark', 'information_schema')
-	  AND n.nspname NOT IN (SELECT name FROM tidemark.shards WHERE name <> $1)
-	  AND n.nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])`
+// selectKeptSchemas gives the schemas that the restore of the shard $1 must keep, as the text of an array.
+const selectKeptSchemas = `
+	SELECT coalesce(array_agg(oid), '{}')::text FROM pg_namespace
+	WHERE nspname !~ '^pg_' AND nspname NOT IN ('tidemark', 'information_schema')
+	  AND nspname NOT IN (SELECT name FROM tidemark.shards WHERE name <> $1)
+	  AND nspname <> ALL ((SELECT excluded_schemas FROM tidemark.node)::name[])`
 
-// dropShard is a format for a block that drops the shard with the oid [1], and keeps the tables in the array [2].
+// dropShard is a format for a block that drops the shard with the oid [1], and keeps the schemas in the array [2].
 //
-// If dropping the whole schema would take a column, default, constraint, index, trigger or policy from a kept table, that is undone.
-// The schema then loses only its tables and views, and keeps its types, its functions and the sequences that kept tables draw on.
-// Whatever refers to a table that is dropped, such as a foreign key, goes in either case. If that is a kept column, the block fails.
+// If dropping the whole schema would take an object from a kept one, or a part of an object, that is undone. The schema then loses only
+// its tables and views, and keeps its types, its functions and the sequences that others draw on. Whatever refers to a table that is
+// dropped, such as a foreign key, goes in either case. If that is a kept column or field, the block fails.
 const dropShard = `DO $$
 	DECLARE
 		shard CONSTANT regnamespace := %[1]d::oid;
 		kept CONSTANT oid[] := '%[2]s';
-		list_columns CONSTANT text := 'SELECT ARRAY(SELECT format(''%%s.%%I'', attrelid::regclass, attname) FROM pg_attribute
-			WHERE attrelid = ANY ($1) AND attnum > 0 AND NOT attisdropped)';
-		count_parts CONSTANT text := 'SELECT (SELECT count(*) FROM pg_attribute WHERE attrelid = ANY ($1) AND NOT attisdropped)
-			+ (SELECT count(*) FROM pg_attrdef WHERE adrelid = ANY ($1))
-			+ (SELECT count(*) FROM pg_constraint WHERE conrelid = ANY ($1) AND contype <> ''f'')
-			+ (SELECT count(*) FROM pg_index WHERE indrelid = ANY ($1))
-			+ (SELECT count(*) FROM pg_trigger WHERE tgrelid = ANY ($1) AND NOT tgisinternal)
-			+ (SELECT count(*) FROM pg_policy WHERE polrelid = ANY ($1))';
+		list_columns CONSTANT text := 'SELECT ARRAY(SELECT format(''%%s.%%I'', attrelid::regclass, attname) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+			WHERE relnamespace = ANY ($1) AND relkind IN (''r'', ''p'', ''c'') AND attnum > 0 AND NOT attisdropped)';
+		count_parts CONSTANT text := 'WITH relations AS (SELECT oid FROM pg_class WHERE relnamespace = ANY ($1))
+			SELECT (SELECT count(*) FROM relations)
+			+ (SELECT count(*) FROM pg_depend WHERE refclassid = ''pg_namespace''::regclass AND refobjid = ANY ($1))
+			+ (SELECT count(*) FROM pg_constraint WHERE connamespace = ANY ($1) AND contype <> ''f'')
+			+ (SELECT count(*) FROM pg_attribute WHERE attrelid IN (TABLE relations) AND NOT attisdropped)
+			+ (SELECT count(*) FROM pg_attrdef WHERE adrelid IN (TABLE relations))
+			+ (SELECT count(*) FROM pg_trigger WHERE tgrelid IN (TABLE relations) AND NOT tgisinternal)
+			+ (SELECT count(*) FROM pg_policy WHERE polrelid IN (TABLE relations))
+			+ (SELECT count(*) FROM pg_rewrite WHERE ev_class IN (TABLE relations))
+			+ (SELECT count(*) FROM pg_cast JOIN pg_type t ON t.oid IN (castsource, casttarget) WHERE typnamespace = ANY ($1))';
 		parts_before bigint; parts_after bigint; columns_before text[]; columns_after text[]; lost text; r record;
 	BEGIN
 		BEGIN
@@ -51,11 +55,11 @@ const dropShard = `DO $$
 
 		EXECUTE list_columns INTO columns_before USING kept;
 		FOR r IN
-			SELECT DISTINCT s.oid::regclass::text AS name FROM pg_attrdef a
-			JOIN pg_depend used ON used.classid = 'pg_attrdef'::regclass AND used.objid = a.oid AND used.refclassid = 'pg_class'::regclass
-			JOIN pg_class s ON s.oid = used.refobjid AND s.relkind = 'S' AND s.relnamespace = shard
-			JOIN pg_depend owned ON owned.classid = 'pg_class'::regclass AND owned.objid = s.oid AND owned.deptype = 'a'
-			WHERE a.adrelid = ANY (kept)
+			SELECT DISTINCT s.oid::regclass::text AS name FROM pg_class s
+			JOIN pg_depend owned ON owned.classid = s.tableoid AND owned.objid = s.oid AND owned.deptype = 'a'
+			JOIN pg_depend used ON used.refclassid = s.tableoid AND used.refobjid = s.oid AND used.deptype = 'n'
+			WHERE s.relkind = 'S' AND s.relnamespace = shard AND NOT EXISTS (
+				SELECT FROM pg_attrdef a JOIN pg_class c ON c.oid = adrelid WHERE (a.tableoid, a.oid) = (used.classid, used.objid) AND c.relnamespace <> ALL (kept))
 		LOOP
 			EXECUTE format('ALTER SEQUENCE %%s OWNED BY NONE', r.name);
 		END LOOP;
@@ -82,7 +86,7 @@ const needsOtherShard = "TMS01"
 // name any of them.
 func (n *node) dropOtherShards(ctx context.Context, conn *pgx.Conn) error {
 	var kept string
-	if err := conn.QueryRow(ctx, selectKeptTables, n.shard).Scan(&kept); err != nil {
+	if err := conn.QueryRow(ctx, selectKeptSchemas, n.shard).Scan(&kept); err != nil {
 		return err
 	}
 	type shard struct {
