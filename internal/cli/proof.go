@@ -118,7 +118,7 @@ func gatherProof(ctx context.Context, d *deployment, number uint64, checkRows bo
 		return s, err
 	}
 	if checkRows {
-		report, err := scanFlags{rateMiB: defaultScanMiB}.run(ctx, d, point.Number, false)
+		report, err := scanFlags{rateMiB: defaultScanMiB}.run(ctx, d, point.Number, false, nil)
 		if err != nil {
 			return s, err
 		} else if !report.OK {

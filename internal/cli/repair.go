@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +14,10 @@ import (
 	"github.com/tidemark-db/tidemark/internal/database"
 	"github.com/tidemark-db/tidemark/internal/fleet"
 	"github.com/tidemark-db/tidemark/internal/initcopy"
+	"github.com/tidemark-db/tidemark/internal/operate/status"
 	"github.com/tidemark-db/tidemark/internal/problem"
 	"github.com/tidemark-db/tidemark/internal/role/handoff"
+	"github.com/tidemark-db/tidemark/internal/supervise"
 )
 
 func repairCommand(o *options) *cobra.Command {
@@ -41,11 +45,29 @@ before it follows the primary there.`,
 			if err != nil {
 				return err
 			}
-			report, err := scan.run(cmd.Context(), d, 0, true)
+			// Another node's scan may wait for a schema change, which waits for the sync point that this damage holds back.
+			var mu sync.Mutex
+			early := verify.Repaired{Mended: []verify.Mismatch{}, Remaining: []verify.Mismatch{}}
+			report, err := scan.run(cmd.Context(), d, 0, true, func(ctx context.Context, found []verify.Mismatch) error {
+				if consent.dryRun {
+					return nil
+				}
+				found = slices.DeleteFunc(found, func(m verify.Mismatch) bool { return !isInStandby(m) })
+				done, err := d.fleet().Repair(ctx, role.Reign, found, false, scan.rateMiB<<20)
+				mu.Lock()
+				defer mu.Unlock()
+				early.Mended, early.Remaining = append(early.Mended, done.Mended...), append(early.Remaining, done.Remaining...)
+				return err
+			})
 			if err != nil {
 				return err
 			}
 			printReport(o.commentary(), report)
+			if report.OK {
+				if err := requireNoDivergence(cmd.Context(), d, scan.shard); err != nil {
+					return err
+				}
+			}
 			result := verify.Repaired{OK: report.OK, Mended: []verify.Mismatch{}, Remaining: report.Mismatches}
 			if consent.dryRun || report.OK {
 				return o.print(result, func(w io.Writer) { fmt.Fprintln(w, "\nNothing was changed.") })
@@ -55,9 +77,11 @@ before it follows the primary there.`,
 				fmt.Fprintln(o.commentary(), "\nWhere the primary's rows are not those of its log, the standby's will be replaced with them.")
 				follow = consent.ask(cmd) == nil
 			}
-			if result, err = d.fleet().Repair(cmd.Context(), role.Reign, report.Mismatches, follow, scan.rateMiB<<20); err != nil {
+			if result, err = d.fleet().Repair(cmd.Context(), role.Reign, slices.DeleteFunc(report.Mismatches, isInStandby), follow, scan.rateMiB<<20); err != nil {
 				return err
 			}
+			result.Mended, result.Remaining = append(early.Mended, result.Mended...), append(early.Remaining, result.Remaining...)
+			result.OK = len(result.Remaining) == 0
 			if err := o.print(result, func(w io.Writer) {
 				fmt.Fprintln(w)
 				for _, m := range result.Mended {
@@ -83,6 +107,29 @@ before it follows the primary there.`,
 	consent.addFlags(cmd)
 	return cmd
 }
+
+func isInStandby(m verify.Mismatch) bool { return m.In == verify.InStandby }
+
+// requireNoDivergence fails if a node cannot apply its stream. A scan sees only the rows that are stored, so it can find
+// nothing wrong with a node that is stuck at a change which does not fit them.
+func requireNoDivergence(ctx context.Context, d *deployment, shard string) error {
+	for giveUp := time.Now().Add(resumePatience); ; {
+		holdups := status.Diagnose(status.Take(ctx, d.sources(), status.Patience)).HoldingBack
+		at := slices.IndexFunc(holdups, func(h status.Holdup) bool {
+			return h.Code == string(problem.Diverged) && (shard == "" || h.Pinpointed && slices.Contains(h.Shards, shard))
+		})
+		if at < 0 {
+			return nil
+		}
+		if time.Now().After(giveUp) || supervise.Pause(ctx, time.Second) != nil {
+			return problem.New(problem.Diverged, "cannot repair node %q: its stored rows are right, and yet it cannot apply its stream", holdups[at].Node).
+				WithDetail("Nothing was changed. %s", holdups[at].Cause).WithHint(`Run "tidemark recopy --node %s".`, holdups[at].Node)
+		}
+	}
+}
+
+// resumePatience is how long a node whose rows have just been put right may take to try its stream again.
+const resumePatience = 10 * time.Second
 
 // recopyPatience is how long recopy waits for a base snapshot or a salvage to finish.
 const recopyPatience = 30 * time.Second

@@ -38,12 +38,12 @@ func (d *deployment) fleet() verify.Fleet {
 }
 
 // run verifies, and tells of its progress on standard error every few seconds.
-func (s scanFlags) run(ctx context.Context, d *deployment, point uint64, deep bool) (verify.Report, error) {
+func (s scanFlags) run(ctx context.Context, d *deployment, point uint64, deep bool, scanned func(context.Context, []verify.Mismatch) error) (verify.Report, error) {
 	if err := d.transport.RequireOperator("read rows"); err != nil {
 		return verify.Report{}, err
 	}
 	told := time.Now()
-	return d.fleet().Run(ctx, verify.Options{Point: point, Deep: deep, Schemas: s.schemas, Shard: s.shard, BytesPerSecond: s.rateMiB << 20,
+	return d.fleet().Run(ctx, verify.Options{Point: point, Deep: deep, Schemas: s.schemas, Shard: s.shard, BytesPerSecond: s.rateMiB << 20, Scanned: scanned,
 		Progress: func(rows, bytes int64) {
 			if time.Since(told) > 5*time.Second {
 				told = time.Now()
@@ -80,7 +80,7 @@ has been retired is always read from there.`,
 			defer d.close()
 			var report verify.Report
 			if !archived {
-				report, err = scan.run(cmd.Context(), d, point, deep)
+				report, err = scan.run(cmd.Context(), d, point, deep, nil)
 			} else if point == 0 {
 				err = problem.New(problem.BadConfig, "cannot tell which sync point to verify in the archive").WithHint(`Give --point. "tidemark archive list" shows what is kept.`)
 			} else {

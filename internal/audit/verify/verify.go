@@ -38,6 +38,8 @@ type Options struct {
 	BytesPerSecond int64  // for each server; 0 for no bound
 	// Progress, if set, is told the totals now and then, by one goroutine at a time.
 	Progress func(rows, bytes int64)
+	// Scanned, if set, is given a node's mismatches as soon as its scan has ended. The other nodes go on meanwhile.
+	Scanned func(context.Context, []Mismatch) error
 }
 
 // Report is the outcome of a verification that ran to its end.
@@ -118,6 +120,7 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 	for _, node := range role.Nodes {
 		group.Go(func() error {
 			before := &wire.CheckReply{}
+			var own []Mismatch
 			err := f.check(groupCtx, role, node, &wire.CheckRequest{
 				Point: wire.NewMarker(point), Read: request.Read, Deep: request.Deep, Schemas: o.Schemas, Shard: o.Shard, BytesPerSecond: o.BytesPerSecond,
 			}, func(reply *wire.CheckReply, found []Mismatch) {
@@ -125,6 +128,7 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 				defer mu.Unlock()
 				report.Rows, report.Bytes, before = report.Rows+reply.Rows-before.Rows, report.Bytes+reply.Bytes-before.Bytes, reply
 				report.Tables, report.Mismatches = report.Tables+reply.Tables, append(report.Mismatches, found...)
+				own = append(own, found...)
 				if reply.Uncompared != "" {
 					report.Uncompared[node] = reply.Uncompared
 				}
@@ -135,6 +139,9 @@ func (f Fleet) Run(ctx context.Context, o Options) (Report, error) {
 					o.Progress(report.Rows, report.Bytes)
 				}
 			})
+			if err == nil && o.Scanned != nil && len(own) > 0 {
+				return o.Scanned(groupCtx, own)
+			}
 			if problem.Has(err, problem.NoSuchPoint) && slices.Contains(role.Added, node) {
 				mu.Lock()
 				defer mu.Unlock()

@@ -1,0 +1,46 @@
+package verify_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark-db/tidemark/lab/pgserver/pgtest"
+	"github.com/tidemark-db/tidemark/lab/rig"
+	"github.com/tidemark-db/tidemark/lab/trial"
+)
+
+func TestRepairEndsWhileAnotherNodeKeepsAMigrationPrepared(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	other, otherTwin := s.Leaders("east")[1], s.Leaders("west")[1]
+	pgtest.Must(t, trial.Exec(t.Context(), other.Conninfo, `CREATE TABLE shard_0003.migrated AS SELECT 1 AS n`))
+	s.fresh()
+	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
+
+	// No target passes a prepared transaction, so the two changes share a batch.
+	s.write(`BEGIN; UPDATE shard_0000.cold SET note = 'held' WHERE id = 8; PREPARE TRANSACTION 'holds the marks'`)
+	s.write(`UPDATE shard_0000.cold SET note = 'touched' WHERE id = 7`)
+	pgtest.Must(t, trial.Exec(t.Context(), other.Conninfo, `ALTER TABLE shard_0003.migrated ADD note text`))
+	s.write(`ROLLBACK PREPARED 'holds the marks'`)
+	pgtest.Eventually(t, "the other node has prepared its migration", func() bool {
+		prepared, err := trial.Ask[bool](t.Context(), otherTwin.AdminConninfo, `SELECT count(*) > 0 FROM pg_prepared_xacts`)
+		return err == nil && prepared
+	})
+	s.repair()
+	s.fresh()
+	s.expect("--deep")
+}
+
+func TestRepairFailsIfItFindsNothingAndTheStreamStaysStuck(t *testing.T) {
+	s := startSite(t, rig.Options{})
+	s.fresh()
+	s.tamper(`ALTER TABLE shard_0000.cold ALTER note SET NOT NULL`)
+	s.write(`INSERT INTO shard_0000.cold VALUES (0, 'zero', NULL); ALTER TABLE shard_0000.cold ADD later int;
+		DELETE FROM shard_0000.cold WHERE id = 0; ALTER TABLE shard_0000.cold DROP later, ALTER note SET NOT NULL`)
+	pgtest.Eventually(t, "the node has diverged", func() bool {
+		out, _ := s.Tidemark(t.Context(), "status").CombinedOutput()
+		return strings.Contains(string(out), "DIVERGED")
+	})
+	if out, err := s.Tidemark(t.Context(), "repair", "--yes").CombinedOutput(); err == nil || !strings.Contains(string(out), "cannot apply its stream") {
+		t.Fatalf("repair ended with %v, and printed:\n%s", err, out)
+	}
+}
