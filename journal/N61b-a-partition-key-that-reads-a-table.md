@@ -1,6 +1,6 @@
 # N61b: a partition key that looks up a constant defeats a copy and a restore
 
-2027-01-05. This bug is open.
+2027-01-05.
 
 **How it shows.** A table is partitioned by `id / bucket_size()`, and that function is declared immutable but reads its answer from a table. A copy of the node does not end, and a restore
 fails. The error names the table. The way forward is to give the function on the primary a body that reads no table; that helps the copy, and restores from a later base snapshot.
@@ -17,3 +17,6 @@ where the primary's had the database's. In a database that sorts as English does
 that fails, so the fix was taken out. Keys of a domain's type also got other rows in `pg_depend`, from which we saw no harm.
 
 A correction of the collation was built too, and not kept. With it, the query found its row and the dumps of 25 kinds of key agreed. The rows in `pg_depend` still differed, and nobody but its author tried to break the correction.
+
+**The fix, on 2027-01-08, is a refusal.** The primary simplifies the key as PostgreSQL does, inside the gate, and refuses it if a query reads a table meanwhile (`admit/constants.c`). That goes by what the function does
+and not by its words. It is done for a new key, in `init`, and for the caller's own keys whenever a function is replaced. Another role's keys are not run, since their code would run as the caller.

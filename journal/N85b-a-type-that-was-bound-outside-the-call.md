@@ -1,10 +1,16 @@
 # N85b: a read at a sync point keeps a name's former table if the type was bound outside the call
 
-2027-01-06. Found by an independent tester who attacked the fix of N85. **This bug is open, and no further fix was tried.**
+2027-01-06. Found by an independent tester who attacked the fix of N85.
 
 **How it shows.** Two tables swap names. A connection that has used a variable or parameter of the table's row type in `tidemark.at`, or has prepared a call of a generic wrapper of it, goes on reading the old table, with no error.
-A new connection is right. The case is in `test/known-bugs`.
+A new connection is right.
 
 **The cause.** PostgreSQL binds the type of a variable, a parameter or a wrapper's argument once, and does not look its name up again after a rename. The call is given only that type, and not the name that was written.
 
-**The way round.** Write `NULL::name` in the call itself, or connect anew after such a migration.
+**The fix, on 2027-01-08.** Such a call is refused if its table has had a name during this connection that now means another relation (`past/bound.c`). The names come from
+`tidemark.former_definitions`, by the transaction that wrote each row, and from the session's own memory of its first read, since those rows are pruned with history.
+
+**Options.** Refusing after any rename, or after any change to the type's or schema's row, needs no names, but would break a pool's wrappers after every `GRANT ON SCHEMA`. Having every `NULL::table`
+parsed again mends a prepared wrapper and not a variable.
+
+**What is left.** A connection that bound the type, never reached the call, and first does so after history has been pruned past the swap. **The cost** is one small query each time such a call is parsed.

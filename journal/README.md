@@ -462,6 +462,8 @@ Each entry says how a bug showed, its cause, its fix, its test and its cost. The
 - [N82: a rebuild just after a leader move refuses the intact leader as an old disk](N82-a-rebuild-before-a-new-leaders-first-lease.md)
 - [N83: the restore of one shard dropped what it used of another, and blamed the archive](N83-a-shard-that-uses-another.md)
 - [N83b: `restore --shard` drops what the shard's own types and views use of another shard](N83b-a-shards-own-type-uses-another-shard.md)
+- [Y10: a copy gave a partition's key other marks than its original had](Y10-marks-that-a-dump-lacks.md)
+- [Eight ways in which a statement meant something else on the standby](names-and-entries-that-differ-between-twins.md)
 - [Y6: adding a node held every sync point for 20 s](Y6-an-added-node-stalled-sync-points.md)
 - [Y1: a plain read on the standby saw half a transaction](Y1-whole-transactions-on-the-standby.md)
 - [Q6, Q1: the standby's own vacuum and limits stopped the stream](Q6-the-standbys-own-vacuum.md)

@@ -16,11 +16,11 @@ func TestRepairEndsWhileAnotherNodeKeepsAMigrationPrepared(t *testing.T) {
 	s.fresh()
 	s.tamper(`UPDATE shard_0000.cold SET note = 'x' WHERE id = 7`)
 
-	// No target passes a prepared transaction, so the two changes share a batch.
-	s.write(`BEGIN; UPDATE shard_0000.cold SET note = 'held' WHERE id = 8; PREPARE TRANSACTION 'holds the marks'`)
-	s.write(`UPDATE shard_0000.cold SET note = 'touched' WHERE id = 7`)
+	// The next target is all that both nodes have received by then, so the two changes share a batch.
+	pgtest.Must(t, s.Kill(t.Context(), "coordinator:west"))
 	pgtest.Must(t, trial.Exec(t.Context(), other.Conninfo, `ALTER TABLE shard_0003.migrated ADD note text`))
-	s.write(`ROLLBACK PREPARED 'holds the marks'`)
+	s.write(`UPDATE shard_0000.cold SET note = 'touched' WHERE id = 7`)
+	pgtest.Must(t, s.Start(t.Context(), "coordinator:west"))
 	pgtest.Eventually(t, "the other node has prepared its migration", func() bool {
 		prepared, err := trial.Ask[bool](t.Context(), otherTwin.AdminConninfo, `SELECT count(*) > 0 FROM pg_prepared_xacts`)
 		return err == nil && prepared
